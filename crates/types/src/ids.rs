@@ -1,0 +1,81 @@
+//! Numbers that must not be mistaken for one another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! ids {
+    ($($(#[$doc:meta])* $name:ident($inner:ty) as $format:literal;)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, $format, self.0)
+            }
+        }
+    )*};
+}
+
+ids! {
+    /// A transaction's place in its world's history. The empty world is at 0.
+    Position(u64) as "{}";
+    /// A log entry's place in its world's log, from 1. An entry holds a batch of inputs.
+    LogIndex(u64) as "{}";
+    /// A primary's reign: a Raft term.
+    Epoch(u64) as "{}";
+    /// Tells one cluster's nodes and data folders from another's.
+    ClusterId(u64) as "{:016x}";
+    /// A node of the cluster, from 1.
+    NodeId(u64) as "{}";
+    /// One run of a node's process, drawn at random when it starts.
+    BootId(u64) as "{:016x}";
+    /// A world. Ids are never used again.
+    WorldId(u64) as "{}";
+    /// A table's place in [`Schema::tables`](crate::Schema::tables).
+    TableId(u16) as "{}";
+    /// An index's place in [`Table::indexes`](crate::Table::indexes).
+    IndexId(u16) as "{}";
+    /// A reducer's place in [`Schema::reducers`](crate::Schema::reducers).
+    ReducerId(u16) as "{}";
+    /// A client's session: the position at which it was opened.
+    SessionId(u64) as "{}";
+    /// A call's place among its session's calls, from 1.
+    Sequence(u64) as "{}";
+    /// A client's own name for one of its live queries.
+    QueryId(u32) as "{}";
+    /// Pairs a request with its response.
+    RequestId(u64) as "{}";
+    /// Who is calling.
+    Identity(u128) as "{:032x}";
+    /// A hash of state, which detects accidents and not attackers.
+    Digest(u128) as "{:032x}";
+}
+
+impl WorldId {
+    /// The world that lists all the others.
+    pub const DIRECTORY: Self = Self(0);
+}
+
+impl IndexId {
+    /// Every stored table's first index is its primary key.
+    pub const PRIMARY: Self = Self(0);
+}
+
+impl Identity {
+    /// The world itself: the caller of timers.
+    pub const WORLD: Self = Self(0);
+    /// Whoever holds the admin token.
+    pub const OWNER: Self = Self(1);
+
+    /// Reads the form that `Display` writes.
+    pub fn parse(text: &str) -> Option<Self> {
+        let is_hex = text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        u128::from_str_radix(text, 16)
+            .ok()
+            .filter(|_| is_hex)
+            .map(Self)
+    }
+}

@@ -1,0 +1,143 @@
+//! What the log holds: everything that can change a world, and nothing else.
+//!
+//! Any input may be lost on its way to the primary, or logged late or twice, so each is safe to
+//! repeat, and whoever wants it repeats it until they hear the result. The order of variants and
+//! fields is the log's format: add new variants last.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BootId, Identity, NodeId, Sequence, SessionId, Timestamp};
+
+/// One log entry: inputs, with the time and the seed that the primary gave them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// A world's time is the latest of these so far, so it never goes back.
+    pub time: Timestamp,
+    /// With a transaction's position, decides its random numbers. No player ever sees it.
+    pub seed: [u8; 16],
+    /// Run in order.
+    pub inputs: Vec<Input>,
+}
+
+/// Where an input came in, and so where its result is awaited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Origin {
+    /// The node.
+    pub node: NodeId,
+    /// The run of its process.
+    pub boot: BootId,
+    /// The connection or request, in terms that only that process needs to understand.
+    pub ticket: u64,
+}
+
+/// Something for a world to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Input {
+    /// A call in a session.
+    Call(Call),
+    /// A request outside any session.
+    Keyed(Box<Keyed>),
+    /// Opens a session, or moves one to a new connection.
+    Attach(Box<Attach>),
+    /// A session's connection has closed.
+    Detach {
+        /// Whose.
+        session: SessionId,
+        /// Which; if the session has moved on, nothing happens.
+        attachment: u32,
+        /// Whether the client said goodbye, so that there is no need to wait for it.
+        for_good: bool,
+    },
+    /// A process is taken for dead: detaches every session that is attached to it.
+    NodeLost {
+        /// The node.
+        node: NodeId,
+        /// The run of its process.
+        boot: BootId,
+    },
+    /// Runs what is due by the batch's time: timers, and the expiry of sessions and receipts.
+    Tick,
+}
+
+/// A reducer and its packed arguments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invocation {
+    /// By name, which a publish between the call and its turn cannot change the meaning of.
+    pub reducer: String,
+    /// Packed like a row.
+    pub arguments: Bytes,
+}
+
+/// One attempt at a session's call.
+///
+/// With `last` the highest sequence that the session has settled: if `sequence <= last`, the
+/// answer is the receipt, or that it never runs if there is none. Otherwise it runs if
+/// `after <= last`, and is passed over in silence if not, since it has overtaken a lost call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    /// Whose call it is.
+    pub session: SessionId,
+    /// Which call it is.
+    pub sequence: Sequence,
+    /// The latest earlier call that its connection sent to the log, or 0.
+    pub after: Sequence,
+    /// The client needs no receipt up to here.
+    pub acknowledged: Sequence,
+    /// What to run. With `None` the call is withdrawn, unless it has already run.
+    pub invocation: Option<Invocation>,
+}
+
+/// A request that runs once for its caller and key, for as long as the receipt is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keyed {
+    /// Who awaits the answer.
+    pub origin: Origin,
+    /// Who asks.
+    pub caller: Identity,
+    /// A hash of the client's idempotency key, or a random number.
+    pub key: u128,
+    /// What they ask for.
+    pub action: Action,
+}
+
+/// What a [`Keyed`] request can ask for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Runs a reducer.
+    Invoke(Invocation),
+    /// Makes this the world's module.
+    Publish {
+        /// The WebAssembly, as its author built it.
+        module: Bytes,
+        /// The version of the rules that it is metered by, for as long as it is live.
+        metering: u32,
+        /// Sets the largest budget that a reducer may declare, in nominal microseconds.
+        ceiling_us: Option<u32>,
+    },
+}
+
+/// A connection's claim to a session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attach {
+    /// The connection, which gets the session's answers from here on.
+    pub origin: Origin,
+    /// Who signed in. A session only ever belongs to one identity.
+    pub identity: Identity,
+    /// Which session.
+    pub claim: Claim,
+    /// Counts the client's attempts to connect, so that a late one cannot displace a newer.
+    pub attachment: u32,
+}
+
+/// Which session a client wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// A new one, or the one that an earlier attempt with this identity and nonce opened.
+    Open {
+        /// The client's random number.
+        nonce: u64,
+    },
+    /// One that it has been welcomed to before.
+    Resume(SessionId),
+}

@@ -1,0 +1,131 @@
+//! Values as the HTTP API and the command line show them.
+//!
+//! Bytes and identities are hexadecimal text, times are microseconds, an empty option is `null`,
+//! and a variant is its name, or `{"name": payload}` if it has one.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde_json::{Map, Value as Json, json};
+
+use crate::protocol::Rows;
+use crate::{Error, Field, Identity, Malformed, Reducer, Timestamp, Type, Value, Variant};
+
+/// Shows a packed value.
+pub fn from_packed(ty: &Type, packed: &[u8]) -> Result<Json, Malformed> {
+    Value::from_packed(ty, packed).map(|value| from_value(ty, &value))
+}
+
+/// Shows what a query found, as `{"position": 7, "rows": [{"column": …}]}`.
+pub fn from_rows(found: &Rows) -> Result<Json, Malformed> {
+    let ty = Type::Struct(found.columns.clone());
+    let rows = found.rows.iter().map(|row| from_packed(&ty, row));
+    Ok(json!({"position": found.position, "rows": rows.collect::<Result<Vec<_>, _>>()?}))
+}
+
+/// Shows a value of type `ty`.
+pub fn from_value(ty: &Type, value: &Value) -> Json {
+    match (value, ty) {
+        (Value::Bool(flag), _) => json!(flag),
+        (Value::Integer(integer), _) => json!(integer),
+        (Value::Float(float), _) if float.is_finite() => json!(float),
+        (Value::Float(float), _) => json!(float.to_string()),
+        (Value::String(text), _) => json!(text),
+        (Value::Bytes(bytes), _) => json!(hex::encode(bytes)),
+        (Value::Identity(identity), _) => json!(identity.to_string()),
+        (Value::Timestamp(time), _) => json!(time.0),
+        (Value::Duration(span), _) => json!(span.as_micros()),
+        (Value::Option(Some(value)), Type::Option(inner)) => from_value(inner, value),
+        (Value::List(values), Type::List(item)) => {
+            values.iter().map(|value| from_value(item, value)).collect()
+        }
+        (Value::Struct(values), Type::Struct(fields)) if !fields.is_empty() => {
+            let entry =
+                |(field, value): (&Field, _)| (field.name.clone(), from_value(&field.ty, value));
+            fields.iter().zip(values).map(entry).collect()
+        }
+        (Value::Enum(tag, payload), Type::Enum(variants)) => {
+            let Variant { name, ty } = &variants[usize::from(*tag)];
+            match *ty == Type::UNIT {
+                true => json!(name),
+                false => json!({ name: from_value(ty, payload) }),
+            }
+        }
+        _ => Json::Null,
+    }
+}
+
+/// Packs a reducer's arguments, given by name.
+pub fn pack_arguments(reducer: &Reducer, arguments: &Json) -> Result<Bytes, Error> {
+    let ty = Type::Struct(reducer.parameters.clone());
+    let value = to_value(&ty, arguments).map_err(|problem| reducer.bad_arguments(problem))?;
+
+    let mut packed = Vec::new();
+    value
+        .pack(&ty, &mut packed)
+        .map_err(|problem| reducer.bad_arguments(problem))?;
+    reducer.check_arguments(&packed)?;
+    Ok(packed.into())
+}
+
+/// Reads a value of type `ty`, or says what is wrong and where.
+pub fn to_value(ty: &Type, json: &Json) -> Result<Value, String> {
+    let value = match (ty, json) {
+        (Type::Option(_), Json::Null) => Some(Value::Option(None)),
+        (Type::Option(inner), _) => Some(Value::Option(Some(Box::new(to_value(inner, json)?)))),
+        (Type::List(item), Json::Array(items)) => {
+            let values = items.iter().map(|json| to_value(item, json));
+            Some(Value::List(values.collect::<Result<_, _>>()?))
+        }
+        (Type::Struct(fields), Json::Object(object)) => Some(to_struct(fields, object)?),
+        (Type::Struct(fields), Json::Null) => Some(to_struct(fields, &Map::new())?),
+        (Type::Enum(variants), Json::String(name)) => to_variant(variants, name, &Json::Null)?,
+        (Type::Enum(variants), Json::Object(object)) => match object.iter().next() {
+            Some((name, payload)) if object.len() == 1 => to_variant(variants, name, payload)?,
+            _ => None,
+        },
+        _ => to_scalar(ty, json),
+    };
+    value.ok_or_else(|| format!("expected {ty} but found {:.40}", json.to_string()))
+}
+
+fn to_scalar(ty: &Type, json: &Json) -> Option<Value> {
+    let value = match ty {
+        Type::Bool => Value::Bool(json.as_bool()?),
+        Type::F32 | Type::F64 => {
+            Value::Float(json.as_f64().or_else(|| json.as_str()?.parse().ok())?)
+        }
+        Type::String => Value::String(json.as_str()?.to_owned()),
+        Type::Bytes => Value::Bytes(hex::decode(json.as_str()?).ok()?),
+        Type::Identity => Value::Identity(Identity::parse(json.as_str()?)?),
+        Type::Timestamp => Value::Timestamp(Timestamp(json.as_i64()?)),
+        Type::Duration => Value::Duration(Duration::from_micros(json.as_u64()?)),
+        _ => Value::Integer(json.as_number()?.as_i128()?),
+    };
+    value.pack(ty, &mut Vec::new()).is_ok().then_some(value)
+}
+
+fn to_struct(fields: &[Field], object: &Map<String, Json>) -> Result<Value, String> {
+    let is_unknown = |name: &&String| fields.iter().all(|field| field.name != **name);
+    if let Some(name) = object.keys().find(is_unknown) {
+        return Err(format!("`{name:.64}` is not expected"));
+    }
+    let read = |Field { name, ty }: &Field| match object.get(name) {
+        Some(json) => to_value(ty, json).map_err(|problem| format!("`{name}`: {problem}")),
+        None if matches!(ty, Type::Option(_)) => Ok(Value::Option(None)),
+        None => Err(format!("`{name}` is missing")),
+    };
+    fields
+        .iter()
+        .map(read)
+        .collect::<Result<_, _>>()
+        .map(Value::Struct)
+}
+
+fn to_variant(variants: &[Variant], name: &str, payload: &Json) -> Result<Option<Value>, String> {
+    let Some(tag) = variants.iter().position(|variant| variant.name == name) else {
+        return Ok(None);
+    };
+    let payload = to_value(&variants[tag].ty, payload)?;
+    Ok(Some(Value::Enum(tag as u8, Box::new(payload))))
+}

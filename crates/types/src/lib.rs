@@ -1,0 +1,33 @@
+//! The vocabulary that every other part of Reprise shares: ids, values and schemas, how rows are
+//! packed, what the log holds and what crosses a client's socket.
+//!
+//! Modules compile this crate to WebAssembly, so it stays small and does no I/O.
+
+mod data;
+mod error;
+mod ids;
+pub mod input;
+#[cfg(feature = "json")]
+pub mod json;
+pub mod limits;
+mod outcome;
+mod packing;
+pub mod probe;
+pub mod protocol;
+pub mod row;
+mod schema;
+mod time;
+mod ty;
+mod value;
+pub mod wire;
+
+pub use bytes::Bytes;
+pub use data::{Blob, Data, KeyPart};
+pub use error::{Error, ErrorCode};
+pub use ids::*;
+pub use outcome::{Answer, Failure, FailureKind, LogLevel, LogLine, Outcome};
+pub use packing::{Malformed, Reader, write_escaped, write_length};
+pub use schema::*;
+pub use time::{Moment, Timestamp};
+pub use ty::{Field, Type, Variant};
+pub use value::Value;

@@ -1,0 +1,42 @@
+//! The bounds that clients and modules can run into. Those that decide an outcome are part of the
+//! log's meaning: changing one changes what a replay does.
+
+use std::time::Duration;
+
+/// Types nest no deeper than this.
+pub const MAX_TYPE_DEPTH: usize = 16;
+/// Tables in a module.
+pub const MAX_TABLES: usize = 1024;
+/// Reducers in a module.
+pub const MAX_REDUCERS: usize = 4096;
+/// Columns in a table; a change names its columns in one 64-bit mask.
+pub const MAX_COLUMNS: usize = 64;
+/// Indexes on a table, the primary key included.
+pub const MAX_INDEXES: usize = 16;
+/// The name of a world, table, column, index or reducer.
+pub const MAX_NAME_BYTES: usize = 64;
+
+/// A packed row or event.
+pub const MAX_ROW_BYTES: usize = 1 << 20;
+/// A row's key in any one index.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// A call's packed arguments.
+pub const MAX_ARGUMENT_BYTES: usize = 512 << 10;
+/// What a reducer returns. It is kept until the caller has it.
+pub const MAX_RESULT_BYTES: usize = 64 << 10;
+/// A module, as published.
+pub const MAX_MODULE_BYTES: usize = 16 << 20;
+
+/// A WebSocket message from a client.
+pub const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
+/// The text of a query.
+pub const MAX_SQL_BYTES: usize = 16 << 10;
+/// Live queries on one connection.
+pub const MAX_LIVE_QUERIES: usize = 1024;
+/// How far a session's newest call may be ahead of those that the client has seen settled.
+pub const MAX_UNSETTLED_CALLS: u64 = 4096;
+
+/// How long a player whose connection broke counts as present, and so has to come back.
+pub const PRESENCE_GRACE: Duration = Duration::from_secs(5);
+/// How long an abandoned session, or an `Idempotency-Key`, keeps its receipts.
+pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(600);

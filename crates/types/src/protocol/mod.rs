@@ -1,0 +1,169 @@
+//! What a client and a node say to each other over a WebSocket at `/v1/worlds/NAME/connect`.
+//!
+//! Each binary frame holds one or more messages, end to end, in the [`wire`](crate::wire) format.
+//! The order of variants and fields is the protocol: add new variants last.
+
+pub mod delta;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::input::{Claim, Invocation};
+use crate::{
+    Answer, Error, Field, Identity, Position, QueryId, RequestId, Schema, Sequence, SessionId,
+    TableId,
+};
+
+/// The version that this build speaks.
+pub const VERSION: u32 = 1;
+
+/// From a client. It says `Hello`, and nothing else but `Ping` until it is welcomed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientMessage {
+    /// Signs in and claims a session.
+    Hello {
+        /// First, so that it can be read whatever follows.
+        version: u32,
+        /// The admin token, or a player's. Without one, the client becomes a new guest.
+        token: Option<String>,
+        /// Which session.
+        claim: Claim,
+        /// Higher at each attempt to connect.
+        attachment: u32,
+    },
+    /// Runs a reducer. A new connection first repeats the unsettled calls, in order.
+    Call {
+        /// Higher for each new call. Gaps are allowed.
+        sequence: Sequence,
+        /// The client will never ask about calls up to here again.
+        acknowledged: Sequence,
+        /// What to run.
+        invocation: Invocation,
+    },
+    /// Asks for a call's outcome and, if it has not run, that it never does.
+    Withdraw {
+        /// Which call.
+        sequence: Sequence,
+    },
+    /// Changes the view, wholly or not at all. Changes are answered in order.
+    Subscribe(Subscribe),
+    /// Runs a query once.
+    Query {
+        /// Repeated in the response.
+        request: RequestId,
+        /// The query.
+        sql: String,
+        /// How recent the answer must be.
+        freshness: Freshness,
+    },
+    /// Asks for a `Pong`, to learn whether the node is still there.
+    Ping,
+    /// Ends the session.
+    Goodbye,
+}
+
+/// A change of view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscribe {
+    /// Repeated in the response.
+    pub request: RequestId,
+    /// Live queries to start, under ids that are not in use.
+    pub add: Vec<(QueryId, String)>,
+    /// Live queries to end. Unknown ids are ignored.
+    pub remove: Vec<QueryId>,
+    /// The client already holds the added queries' rows as of this position.
+    pub resume_from: Option<Position>,
+}
+
+/// How recent a query's answer must be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Freshness {
+    /// It sees every write that was acknowledged, to anyone, before it was sent.
+    #[default]
+    Latest,
+    /// It sees whatever this copy has executed.
+    Local,
+}
+
+/// From a node. The positions of `Welcome`, `Update` and `Subscribed` never go down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerMessage {
+    /// The session is attached to this connection.
+    Welcome(Box<Welcome>),
+    /// Brings the whole view to a position.
+    Update {
+        /// Where the view stands afterwards.
+        position: Position,
+        /// See [`delta`].
+        delta: Bytes,
+    },
+    /// Answers a call. The view has already been brought to the call's position or past it.
+    Reply {
+        /// Which call.
+        sequence: Sequence,
+        /// What came of it.
+        answer: Answer,
+    },
+    /// Answers a `Subscribe`. After an error the view is as it was.
+    Subscribed {
+        /// Which one.
+        request: RequestId,
+        /// The swap.
+        result: Result<Swap, Error>,
+    },
+    /// Answers a `Query`.
+    Rows {
+        /// Which one.
+        request: RequestId,
+        /// What it found.
+        result: Result<Rows, Error>,
+    },
+    /// Answers a `Ping`.
+    Pong,
+    /// The node is closing the connection. If the error is transient, try another node.
+    Closing(Error),
+}
+
+/// What a client needs to know to take part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// Who the client is.
+    pub identity: Identity,
+    /// For a new guest, the token to present from now on.
+    pub token: Option<String>,
+    /// The session to resume after a broken connection.
+    pub session: SessionId,
+    /// No lower than any position that anyone had seen when the client said hello.
+    pub position: Position,
+    /// The world's tables and reducers.
+    pub schema: Arc<Schema>,
+    /// The URLs of the nodes that serve this world.
+    pub nodes: Vec<String>,
+}
+
+/// A change of view, to be applied as one step: drop the removed queries, then apply the delta.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Swap {
+    /// Where the whole view stands afterwards.
+    pub position: Position,
+    /// The table that each added query reads, in the order they were asked for.
+    pub tables: Vec<TableId>,
+    /// Whether the added queries carry on from `resume_from`, events included. If not they start
+    /// empty, and events since then have been missed.
+    pub resumed: bool,
+    /// The added queries' rows, and any changes to the others. See [`delta`].
+    pub delta: Bytes,
+}
+
+/// What a query found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    /// The state that it read.
+    pub position: Position,
+    /// What each row holds.
+    pub columns: Vec<Field>,
+    /// Packed.
+    pub rows: Vec<Bytes>,
+}
