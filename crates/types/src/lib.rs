@@ -3,6 +3,7 @@
 //!
 //! Modules compile this crate to WebAssembly, so it stays small and does no I/O.
 
+pub mod abi;
 mod data;
 mod error;
 mod ids;
