@@ -1,0 +1,32 @@
+//! The plain model that the real system is compared with.
+//!
+//! It shares nothing with the store, the sandbox, the world or the query engine: tables are sorted
+//! lists of unpacked rows, a query is a closure, and a rollback is a copy thrown away.
+
+mod state;
+
+use std::rc::Rc;
+
+use reprise_types::{Identity, Position, TableId, Timestamp, Value};
+
+pub use state::{Conflict, State, pack_all};
+
+/// One value for each column.
+pub type Row = Rc<[Value]>;
+
+/// What a reducer's model works on. If the reducer fails, all of it is thrown away.
+#[derive(Debug)]
+pub struct Transaction {
+    /// The tables.
+    pub state: State,
+    /// The events so far, in order.
+    pub events: Vec<(TableId, Row)>,
+    /// Who calls.
+    pub caller: Identity,
+    /// The assigned time.
+    pub time: Timestamp,
+    /// The seed of the batch that holds the call.
+    pub seed: [u8; 16],
+    /// Where the transaction runs.
+    pub position: Position,
+}

@@ -1,0 +1,180 @@
+//! A world's tables, kept in the plainest way that could work.
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use reprise_types::{Index, Schema, Table, TableId, Type, Value};
+
+use super::Row;
+
+/// Every table at one position. A clone shares the tables until they change.
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    schema: Arc<Schema>,
+    tables: Vec<Rc<Contents>>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Contents {
+    /// In the order of their primary keys.
+    rows: Vec<Row>,
+    /// The highest number that the auto-increment column has held.
+    counter: i128,
+}
+
+/// Why a write was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conflict {
+    /// Another row has the same key in a unique index.
+    Duplicate,
+    /// There is no row to update.
+    Missing,
+    /// The auto-increment column has no numbers left.
+    Exhausted,
+}
+
+impl State {
+    /// What the live module declares.
+    pub fn schema(&self) -> &Arc<Schema> {
+        &self.schema
+    }
+
+    /// The table with this name, which must exist.
+    pub fn table(&self, name: &str) -> TableId {
+        let table = self.schema.table_id(name);
+        table.unwrap_or_else(|| panic!("the model expects a table named {name}"))
+    }
+
+    /// A table's rows, in the order of their primary keys.
+    pub fn rows(&self, table: TableId) -> &[Row] {
+        &self.tables[usize::from(table.0)].rows
+    }
+
+    /// Whether a table is certainly the same here as in `other`.
+    pub fn shares(&self, other: &Self, table: TableId) -> bool {
+        let place = usize::from(table.0);
+        let theirs = other.tables.get(place);
+        theirs.is_some_and(|theirs| Rc::ptr_eq(theirs, &self.tables[place]))
+    }
+
+    /// The values of a row's primary key.
+    pub fn key(&self, table: TableId, row: &[Value]) -> Vec<Value> {
+        values(&self.schema.table(table).indexes[0], row)
+            .cloned()
+            .collect()
+    }
+
+    /// The row with this primary key.
+    pub fn get(&self, table: TableId, key: &[Value]) -> Option<&Row> {
+        let place = self.find(table, key).ok()?;
+        Some(&self.rows(table)[place])
+    }
+
+    /// Adds a row and returns it, numbered if its auto-increment column was 0.
+    pub fn insert(&mut self, table: TableId, mut row: Vec<Value>) -> Result<Row, Conflict> {
+        let declared = self.schema.table(table);
+        if let Some(column) = declared.auto_increment.map(usize::from)
+            && row[column] == Value::Integer(0)
+        {
+            let next = Value::Integer(self.tables[usize::from(table.0)].counter + 1);
+            let fits = next.pack(&declared.columns[column].ty, &mut Vec::new());
+            fits.map_err(|_| Conflict::Exhausted)?;
+            row[column] = next;
+        }
+
+        let place = self.find(table, &self.key(table, &row)).err();
+        let place = place.ok_or(Conflict::Duplicate)?;
+        self.check_unique(table, &row, None)?;
+        let row = Row::from(row);
+        self.change(table, &row).rows.insert(place, row.clone());
+        Ok(row)
+    }
+
+    /// Replaces the row that has the same primary key.
+    pub fn update(&mut self, table: TableId, row: Vec<Value>) -> Result<(), Conflict> {
+        let place = self.find(table, &self.key(table, &row));
+        let place = place.map_err(|_| Conflict::Missing)?;
+        self.check_unique(table, &row, Some(place))?;
+        let row = Row::from(row);
+        self.change(table, &row).rows[place] = row.clone();
+        Ok(())
+    }
+
+    /// Removes the row with this primary key, and says whether there was one.
+    pub fn delete(&mut self, table: TableId, key: &[Value]) -> bool {
+        let place = self.find(table, key).ok();
+        let remove = |place| {
+            let contents = Rc::make_mut(&mut self.tables[usize::from(table.0)]);
+            contents.rows.remove(place)
+        };
+        place.map(remove).is_some()
+    }
+
+    /// The same rows under another schema. Tables are matched by name.
+    pub fn migrate(&self, schema: Arc<Schema>) -> Self {
+        let carry = |table: &Table| match self.schema.table_id(&table.name) {
+            Some(old) => self.tables[usize::from(old.0)].clone(),
+            None => Rc::default(),
+        };
+        let tables = schema.tables.iter().map(carry).collect();
+        Self { schema, tables }
+    }
+
+    /// A row as the real system would hold it.
+    pub fn pack(&self, table: TableId, row: &[Value]) -> Vec<u8> {
+        let types = self.schema.table(table).columns.iter().map(|it| &it.ty);
+        pack_all(types, row)
+    }
+
+    fn find(&self, table: TableId, key: &[Value]) -> Result<usize, usize> {
+        let primary = &self.schema.table(table).indexes[0];
+        let order = |row: &Row| values(primary, row).partial_cmp(key);
+        let rows = self.rows(table);
+        rows.binary_search_by(|row| order(row).unwrap_or(Ordering::Equal))
+    }
+
+    fn check_unique(
+        &self,
+        table: TableId,
+        row: &[Value],
+        replacing: Option<usize>,
+    ) -> Result<(), Conflict> {
+        let is_taken = |index: &Index| {
+            let mut others = self.rows(table).iter().enumerate();
+            others.any(|(place, other)| {
+                Some(place) != replacing && values(index, other).eq(values(index, row))
+            })
+        };
+        let mut secondary = self.schema.table(table).indexes.iter().skip(1);
+        match secondary.any(|index| index.unique && is_taken(index)) {
+            true => Err(Conflict::Duplicate),
+            false => Ok(()),
+        }
+    }
+
+    /// Opens a table to put `row` in it.
+    fn change(&mut self, table: TableId, row: &[Value]) -> &mut Contents {
+        let contents = Rc::make_mut(&mut self.tables[usize::from(table.0)]);
+        if let Some(column) = self.schema.table(table).auto_increment
+            && let Value::Integer(number) = row[usize::from(column)]
+        {
+            contents.counter = contents.counter.max(number);
+        }
+        contents
+    }
+}
+
+fn values<'a>(index: &'a Index, row: &'a [Value]) -> impl Iterator<Item = &'a Value> {
+    index.columns.iter().map(|&place| &row[usize::from(place)])
+}
+
+/// Packs values end to end, as a row or as arguments.
+pub fn pack_all<'a>(types: impl IntoIterator<Item = &'a Type>, values: &[Value]) -> Vec<u8> {
+    let mut packed = Vec::new();
+    for (ty, value) in types.into_iter().zip(values) {
+        let result = value.pack(ty, &mut packed);
+        result.unwrap_or_else(|_| panic!("the model made {value:?} where {ty} belongs"));
+    }
+    packed
+}
