@@ -1,0 +1,88 @@
+//! Compiles a module's folder to the WebAssembly that a world runs.
+//!
+//! A module is an ordinary Rust library. The target, the profile and the linker's flags are all
+//! chosen here, so its `Cargo.toml` needs nothing but the SDK.
+
+mod debian;
+mod package;
+mod system;
+mod toolchain;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::{Mutex, PoisonError};
+
+use anyhow::{Context, Result};
+
+use crate::package::Package;
+use crate::toolchain::{TARGET, Toolchain};
+
+/// The guest's stack. The default of 1 MiB would be most of an idle world's memory.
+const STACK_BYTES: usize = 128 << 10;
+
+/// Overflow checks stay on: a purse that wraps around is worse than a call that fails.
+const PROFILE: [(&str, &str); 7] = [
+    ("OPT_LEVEL", "3"),
+    ("LTO", "fat"),
+    ("CODEGEN_UNITS", "1"),
+    ("PANIC", "abort"),
+    ("OVERFLOW_CHECKS", "true"),
+    ("DEBUG", "false"),
+    ("STRIP", "symbols"),
+];
+
+/// Where this repository keeps its modules.
+const BUNDLED_FOLDERS: [&str; 2] = ["examples", "tests/modules"];
+
+/// Builds the Cargo package in `folder`, first installing what that needs. An error carries the
+/// compiler's messages.
+pub fn build_module(folder: impl AsRef<Path>) -> Result<Vec<u8>> {
+    let package = Package::read(folder.as_ref())?;
+    let toolchain = Toolchain::find(&package.folder)?;
+
+    // Cargo's own lock is released before we have read what it built.
+    let _lock = system::lock(&package.output)?;
+    system::run(&mut build_command(&toolchain, &package))
+        .with_context(|| format!("cannot build the module in {}", package.folder.display()))?;
+
+    let wasm = package.wasm_path();
+    fs::read(&wasm).with_context(|| format!("cannot read {}", wasm.display()))
+}
+
+/// Builds one of this repository's modules, such as `bank`, at most once in a process.
+pub fn bundled_module(name: &str) -> Result<Vec<u8>> {
+    static BUILT: Mutex<BTreeMap<String, Vec<u8>>> = Mutex::new(BTreeMap::new());
+
+    let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
+    if !built.contains_key(name) {
+        let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        let mut folders = (BUNDLED_FOLDERS.iter()).map(|it| repository.join(it).join(name));
+        let folder = folders.find(|folder| folder.is_dir()).with_context(|| {
+            let places = BUNDLED_FOLDERS.join(" or ");
+            format!("there is no module `{name}` in {places}")
+        })?;
+        built.insert(name.to_owned(), build_module(folder)?);
+    }
+    Ok(built[name].clone())
+}
+
+fn build_command(toolchain: &Toolchain, package: &Package) -> Command {
+    let mut flags = vec![format!("-Clink-arg=-zstack-size={STACK_BYTES}")];
+
+    // Panics name their source file. The module's bytes must not depend on where that was.
+    let registry = system::cargo_home().map(|home| (home.join("registry/src"), "registry".into()));
+    for (folder, name) in registry.iter().chain(&package.sources) {
+        flags.push(format!("--remap-path-prefix={}={name}", folder.display()));
+    }
+
+    let mut command = toolchain.cargo(flags);
+    command
+        .args(["rustc", "--lib", "--crate-type", "cdylib", "--release"])
+        .args(["--quiet", "--target", TARGET, "--target-dir"])
+        .arg(&package.output)
+        .envs(PROFILE.map(|(name, value)| (format!("CARGO_PROFILE_RELEASE_{name}"), value)))
+        .current_dir(&package.folder);
+    command
+}

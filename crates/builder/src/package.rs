@@ -1,0 +1,101 @@
+//! What Cargo knows about a module's folder.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use crate::system;
+use crate::toolchain::TARGET;
+
+pub(crate) struct Package {
+    pub(crate) folder: PathBuf,
+    /// Apart from native builds, whose flags and perhaps whose compiler differ.
+    pub(crate) output: PathBuf,
+    /// Folders outside the workspace that sources come from, each with a name to show instead.
+    pub(crate) sources: Vec<(PathBuf, String)>,
+    library: String,
+}
+
+#[derive(Deserialize)]
+struct Metadata {
+    packages: Vec<Member>,
+    target_directory: PathBuf,
+    workspace_root: PathBuf,
+}
+
+#[derive(Deserialize)]
+struct Member {
+    manifest_path: PathBuf,
+    targets: Vec<Target>,
+    dependencies: Vec<Dependency>,
+}
+
+#[derive(Deserialize)]
+struct Target {
+    name: String,
+    kind: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Dependency {
+    name: String,
+    path: Option<PathBuf>,
+}
+
+impl Package {
+    pub(crate) fn read(folder: &Path) -> Result<Self> {
+        ensure!(
+            folder.join("Cargo.toml").is_file(),
+            "{} is not a module's folder: it has no Cargo.toml",
+            folder.display()
+        );
+        let folder = folder.canonicalize()?;
+        let metadata = metadata(&folder)?;
+
+        let manifest = folder.join("Cargo.toml");
+        let member = (metadata.packages.iter())
+            .find(|member| member.manifest_path == manifest)
+            .with_context(|| format!("{} declares no package", manifest.display()))?;
+        let library = (member.targets.iter())
+            .find(|target| target.kind.iter().any(|kind| kind.ends_with("lib")))
+            .with_context(|| {
+                format!("a module is a library: add {}/src/lib.rs", folder.display())
+            })?;
+
+        // Cargo already names the workspace's own files by relative paths.
+        let sources = (member.dependencies.iter())
+            .filter_map(Dependency::source)
+            .filter(|(path, _)| !path.starts_with(&metadata.workspace_root));
+        Ok(Self {
+            sources: sources.collect(),
+            library: library.name.replace('-', "_"),
+            output: metadata.target_directory.join("modules"),
+            folder,
+        })
+    }
+
+    pub(crate) fn wasm_path(&self) -> PathBuf {
+        let file = format!("{}.wasm", self.library);
+        self.output.join(TARGET).join("release").join(file)
+    }
+}
+
+impl Dependency {
+    /// The SDK brings other crates of its repository with it, so it stands for all of that.
+    fn source(&self) -> Option<(PathBuf, String)> {
+        let path = self.path.as_deref()?;
+        Some(match self.name.as_str() {
+            "reprise-module" => (path.ancestors().nth(2)?.to_owned(), "reprise".to_owned()),
+            name => (path.to_owned(), name.to_owned()),
+        })
+    }
+}
+
+fn metadata(folder: &Path) -> Result<Metadata> {
+    let mut command = Command::new("cargo");
+    command.args(["metadata", "--no-deps", "--format-version", "1"]);
+    let json = system::run(command.current_dir(folder))?;
+    serde_json::from_str(&json).context("cannot understand `cargo metadata`")
+}
