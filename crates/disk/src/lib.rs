@@ -1,0 +1,10 @@
+//! What a node keeps on disk, and how it gets it back after a crash.
+//!
+//! Files are reached only through [`Folder`], so the simulator can cut the power under the code
+//! that ships. `docs/FORMATS.md` gives the byte layouts.
+
+mod record;
+mod seam;
+
+pub use record::{Doubt, Entry, Owner, Record, RecordBody, Recovered, Standing, WorldLog};
+pub use seam::{File, Folder, Mark};

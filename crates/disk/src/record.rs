@@ -1,0 +1,126 @@
+//! What goes into the log, and what comes out of it at the next start.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
+use serde::{Deserialize, Serialize};
+
+/// Whose folder it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Owner {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The node.
+    pub node: NodeId,
+}
+
+/// One entry of a world's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The epoch of the primary that made it.
+    pub epoch: Epoch,
+    /// Opaque to the log.
+    pub data: Bytes,
+}
+
+/// What a copy has promised in elections, and whether its word can be trusted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The latest epoch that it has heard of.
+    pub epoch: Epoch,
+    /// Whom it voted for in that epoch.
+    pub vote: Option<NodeId>,
+    /// It may have forgotten entries or votes.
+    pub suspect: bool,
+}
+
+/// A change to one world's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// Which world.
+    pub world: WorldId,
+    /// What changes.
+    pub body: RecordBody,
+}
+
+/// The kinds of [`Record`]. Their order is part of the format: add new ones last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordBody {
+    /// Replaces everything from `first` on. It must leave no gap.
+    Entries {
+        /// Where the first of them goes.
+        first: LogIndex,
+        /// In order.
+        entries: Vec<Entry>,
+    },
+    /// The entries up to here are committed.
+    Commit(LogIndex),
+    /// Replaces the standing.
+    Standing(Standing),
+    /// The entries up to here are in a snapshot.
+    Trim {
+        /// The last entry to drop.
+        index: LogIndex,
+        /// Its epoch.
+        epoch: Epoch,
+    },
+    /// Drops every entry and starts a new incarnation. The standing is kept.
+    Reset {
+        /// The next entry comes after this one.
+        index: LogIndex,
+        /// Its epoch.
+        epoch: Epoch,
+    },
+}
+
+/// What the log held when it was opened. All of it is durable.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Recovered {
+    /// Every world that has a record.
+    pub worlds: BTreeMap<WorldId, WorldLog>,
+    /// Why something that was synced may be missing. If there is doubt, every world is suspect, and
+    /// stays so across restarts until a record says otherwise.
+    pub doubt: Option<Doubt>,
+}
+
+/// One world's part of the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WorldLog {
+    /// Its epoch and vote.
+    pub standing: Standing,
+    /// The entry before the first of `entries`.
+    pub base: (LogIndex, Epoch),
+    /// In order.
+    pub entries: Vec<Entry>,
+    /// No lower than the base, and no higher than the last entry.
+    pub commit: LogIndex,
+}
+
+/// Why a log cannot prove that it has forgotten nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// The folder holds no log.
+    Empty,
+    /// There is no mark, as after a reboot.
+    NoMark,
+    /// The log is not the one that the mark describes.
+    Old,
+    /// Part of the log is unreadable or missing, and it is not a torn tail.
+    Damaged {
+        /// The file at fault.
+        file: String,
+    },
+}
+
+impl fmt::Display for Doubt {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Empty => write!(formatter, "the data folder is new or has been wiped"),
+            Self::NoMark => write!(formatter, "no mark vouches for the log, as after a reboot"),
+            Self::Old => write!(formatter, "the log is not the one that was last written"),
+            Self::Damaged { file } => write!(formatter, "{file} is damaged or missing"),
+        }
+    }
+}
