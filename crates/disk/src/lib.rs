@@ -3,8 +3,10 @@
 //! Files are reached only through [`Folder`], so the simulator can cut the power under the code
 //! that ships. `docs/FORMATS.md` gives the byte layouts.
 
+mod log;
 mod record;
 mod seam;
 
+pub use log::{Log, LogError, LogOptions, OpenError};
 pub use record::{Doubt, Entry, Owner, Record, RecordBody, Recovered, Standing, WorldLog};
 pub use seam::{File, Folder, Mark};

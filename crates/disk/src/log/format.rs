@@ -1,0 +1,178 @@
+//! The bytes of a segment: a header, then frames. See `docs/FORMATS.md`.
+
+use std::ops::Range;
+
+use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{Entry, Owner, Record, Standing};
+
+/// The format that this build writes, and the newest that it reads.
+pub(super) const VERSION: u64 = 1;
+pub(super) const SEGMENT_HEADER_BYTES: usize = 56;
+pub(super) const FRAME_HEADER_BYTES: usize = 56;
+const MAGIC: u64 = u64::from_le_bytes(*b"RepriLog");
+
+pub(super) fn segment_name(number: u64) -> String {
+    format!("log-{number:010}")
+}
+
+pub(super) fn segment_number(name: &str) -> Option<u64> {
+    let number = name.strip_prefix("log-")?.parse().ok()?;
+    (segment_name(number) == name && number < u64::MAX / 2).then_some(number)
+}
+
+/// What a frame holds, end to end. The order of the variants is part of the format.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Item {
+    Record(Record),
+    /// Each segment starts with one for every world, so that only entries pin older segments.
+    Summary(WorldId, Summary),
+    /// A second copy of an entry, which frees the segment that held the first.
+    Carried(WorldId, LogIndex, Entry),
+}
+
+/// All of a world's log except its entries.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub(super) standing: Standing,
+    pub(super) base: (LogIndex, Epoch),
+    pub(super) commit: LogIndex,
+    pub(super) last: LogIndex,
+}
+
+/// The same in every version of the format, so that any build can tell whose folder it has.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SegmentHeader {
+    pub(super) version: u64,
+    pub(super) owner: Owner,
+    pub(super) number: u64,
+    /// The segment that this one continues, or 0.
+    pub(super) previous: u64,
+}
+
+impl SegmentHeader {
+    pub(super) fn write(&self, out: &mut [u8]) {
+        let (cluster, node) = (self.owner.cluster.0, self.owner.node.0);
+        let (version, number, previous) = (self.version, self.number, self.previous);
+        write_words([MAGIC, version, cluster, node, number, previous], 0, out);
+    }
+
+    pub(super) fn read(bytes: &[u8]) -> Option<Self> {
+        let ([magic, version, cluster, node, number, previous], _) = read_words(bytes, 0)?;
+        let owner = Owner {
+            cluster: ClusterId(cluster),
+            node: NodeId(node),
+        };
+        (magic == MAGIC).then_some(Self {
+            version,
+            owner,
+            number,
+            previous,
+        })
+    }
+}
+
+/// Seeds the checksums of a segment's frames, so that they are valid nowhere else.
+pub(super) fn seed(owner: Owner, segment: u64) -> u64 {
+    let words = [owner.cluster.0, owner.node.0, segment].map(u64::to_le_bytes);
+    xxh3_64(words.as_flattened())
+}
+
+/// Names a frame. Each checksum covers the one before, so this names the whole history up to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Link {
+    pub(super) sequence: u64,
+    pub(super) checksum: u64,
+}
+
+impl Link {
+    /// As a mark holds it.
+    pub(super) fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.checksum) << 64 | u128::from(self.sequence)).to_le_bytes()
+    }
+
+    pub(super) fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let both = u128::from_le_bytes(bytes.try_into().ok()?);
+        Some(Self {
+            sequence: both as u64,
+            checksum: (both >> 64) as u64,
+        })
+    }
+}
+
+/// What a frame says about the log around it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FrameHeader {
+    pub(super) previous: Link,
+    /// The sequence of the last frame that was durable when this one was written.
+    pub(super) synced: u64,
+    /// The oldest segment that is needed once this frame has been read.
+    pub(super) floor: u64,
+}
+
+impl FrameHeader {
+    /// Fills the room that was left at the front of `frame`.
+    pub(super) fn seal(self, seed: u64, frame: &mut [u8]) -> Link {
+        let (header, items) = frame.split_at_mut(FRAME_HEADER_BYTES);
+        let words = [
+            self.previous.sequence + 1,
+            self.previous.checksum,
+            self.synced,
+            self.floor,
+            items.len() as u64,
+            xxh3_64(items),
+        ];
+        Link {
+            sequence: words[0],
+            checksum: write_words(words, seed, header),
+        }
+    }
+}
+
+/// A whole frame, found in a segment's bytes.
+#[derive(Clone, Debug)]
+pub(super) struct Frame {
+    pub(super) header: FrameHeader,
+    pub(super) link: Link,
+    pub(super) items: Range<usize>,
+}
+
+impl Frame {
+    pub(super) fn read(segment: &[u8], at: usize, seed: u64) -> Option<Self> {
+        let (words, checksum) = read_words(segment.get(at..)?, seed)?;
+        let [sequence, previous, synced, floor, length, items_sum] = words;
+        let start = at + FRAME_HEADER_BYTES;
+        let items = start..start.checked_add(usize::try_from(length).ok()?)?;
+        let previous = Link {
+            sequence: sequence.checked_sub(1)?,
+            checksum: previous,
+        };
+        (xxh3_64(segment.get(items.clone())?) == items_sum).then_some(Self {
+            header: FrameHeader {
+                previous,
+                synced,
+                floor,
+            },
+            link: Link { sequence, checksum },
+            items,
+        })
+    }
+}
+
+/// Both headers are six words and their checksum, which this returns.
+fn write_words(words: [u64; 6], seed: u64, out: &mut [u8]) -> u64 {
+    let words = words.map(u64::to_le_bytes);
+    let checksum = xxh3_64_with_seed(words.as_flattened(), seed);
+    out[..48].copy_from_slice(words.as_flattened());
+    out[48..56].copy_from_slice(&checksum.to_le_bytes());
+    checksum
+}
+
+fn read_words(bytes: &[u8], seed: u64) -> Option<([u64; 6], u64)> {
+    let (words, rest) = bytes.as_chunks::<8>().0.split_first_chunk::<6>()?;
+    let checksum = u64::from_le_bytes(*rest.first()?);
+    let is_whole = xxh3_64_with_seed(words.as_flattened(), seed) == checksum;
+    is_whole.then(|| (words.map(u64::from_le_bytes), checksum))
+}

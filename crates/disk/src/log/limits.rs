@@ -1,0 +1,12 @@
+//! The log's bounds.
+
+/// A segment takes no more frames once it is this long, unless the options say otherwise.
+pub(super) const SEGMENT_BYTES: u64 = 64 << 20;
+/// Segment files are created this many at a time, to share one sync of the folder.
+pub(super) const SEGMENTS_PER_FOLDER_SYNC: u64 = 16;
+/// Old entries are carried forward only to free this many times their size.
+pub(super) const CARRY_GAIN: u64 = 4;
+/// A frame carries this fraction of a segment, or as much as its own records if they are more.
+pub(super) const CARRY_PIECES: u64 = 256;
+/// Copies of damaged segments that are kept.
+pub(super) const EVIDENCE_FILES: usize = 4;

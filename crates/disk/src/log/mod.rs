@@ -1,0 +1,252 @@
+//! The log that all of a node's worlds share.
+//!
+//! It is a chain of frames in numbered segment files. A frame holds whatever was appended since the
+//! last one, and is read back wholly or not at all. `journal/log.md` gives the reasons.
+
+mod carry;
+mod contents;
+mod error;
+mod format;
+mod limits;
+mod recover;
+mod scan;
+mod segments;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::{io, mem};
+
+use reprise_types::{LogIndex, WorldId, probe, wire};
+
+use self::contents::Contents;
+pub use self::error::{LogError, OpenError};
+use self::format::{FRAME_HEADER_BYTES, FrameHeader, Item, Link};
+use self::format::{SEGMENT_HEADER_BYTES, SegmentHeader};
+use self::recover::Found;
+use self::segments::Segments;
+use crate::{Folder, Mark, Owner, Record, RecordBody, Recovered};
+
+/// How a log is laid out.
+#[derive(Clone, Copy, Debug)]
+pub struct LogOptions {
+    /// A segment takes no more frames once it is this long.
+    pub segment_bytes: u64,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self {
+            segment_bytes: limits::SEGMENT_BYTES,
+        }
+    }
+}
+
+/// An open log. Records pass from [`append`](Self::append) through [`write`](Self::write) to
+/// [`sync`](Self::sync), and are durable when that succeeds.
+pub struct Log {
+    owner: Owner,
+    options: LogOptions,
+    segments: Segments,
+    mark: Option<Arc<dyn Mark>>,
+    /// As of the last frame.
+    contents: Contents,
+    /// Appended, and in no frame yet.
+    pending: Vec<Record>,
+    /// Old entries that the next frames are to carry forward.
+    to_carry: VecDeque<(WorldId, LogIndex)>,
+    /// The last frame's bytes, until the disk has taken them.
+    unwritten: Vec<u8>,
+    last: Link,
+    /// The segment that holds the last frame.
+    head: u64,
+    /// The oldest segment that the last frame needs.
+    floor: u64,
+    /// The sequence of the last durable frame.
+    synced: u64,
+    has_failed: bool,
+}
+
+impl Log {
+    /// Reads the folder back, and starts a new segment in it.
+    pub fn open(
+        folder: Arc<dyn Folder>,
+        mark: Option<Arc<dyn Mark>>,
+        owner: Owner,
+        options: LogOptions,
+    ) -> Result<(Self, Recovered), OpenError> {
+        let mut found = Found::in_folder(&*folder, owner)?;
+        let mut contents = found.replay()?;
+        let marked = mark.as_ref().and_then(|it| Link::from_bytes(&it.load()?));
+        let doubt = found.doubt(marked);
+        let doubt = doubt.filter(|_| !probe::planted("trust-any-disk"));
+
+        // Erasing the mark makes doubt last even on a full disk: the mark returns only once the
+        // new segment, which says that every world is suspect, is durable.
+        if doubt.is_some() {
+            mark.iter().try_for_each(|mark| mark.erase())?;
+            contents.suspect_every_world();
+            found.keep_evidence(&*folder)?;
+        }
+        found.make_durable(&*folder, marked)?;
+        if let (None, Some(mark)) = (&doubt, &mark) {
+            mark.store(&found.last().to_bytes())?;
+        }
+
+        let worlds = contents.world_logs();
+        let mut log = Self {
+            owner,
+            options,
+            mark,
+            contents,
+            pending: Vec::new(),
+            to_carry: VecDeque::new(),
+            unwritten: Vec::new(),
+            last: found.last(),
+            head: found.head(),
+            floor: 0,
+            synced: found.last().sequence,
+            has_failed: false,
+            segments: Segments::new(folder, found.sizes),
+        };
+        match log.sync() {
+            Err(LogError::Failed(error)) => return Err(error.into()),
+            Err(LogError::Full) => probe::reached("disk: opened when full"),
+            Ok(()) => {}
+        }
+        Ok((log, Recovered { worlds, doubt }))
+    }
+
+    /// Adds records, in memory only.
+    pub fn append(&mut self, mut records: Vec<Record>) {
+        self.pending.append(&mut records);
+    }
+
+    /// Gives the disk whatever has been appended, without waiting for it to be durable.
+    pub fn write(&mut self) -> Result<(), LogError> {
+        self.unless_failed(|log| {
+            log.write_frame()?;
+            if !log.pending.is_empty() || log.segments.appended_bytes().is_none() {
+                log.seal_frame()?;
+                log.write_frame()?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Makes whatever has been appended durable, with one flush.
+    pub fn sync(&mut self) -> Result<(), LogError> {
+        self.write()?;
+        self.unless_failed(|log| log.flush().map_err(LogError::Failed))
+    }
+
+    fn unless_failed(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<(), LogError>,
+    ) -> Result<(), LogError> {
+        if self.has_failed {
+            return Err(LogError::Failed(io::Error::other("it failed earlier")));
+        }
+        let result = step(self);
+        self.has_failed = matches!(result, Err(LogError::Failed(_)));
+        result
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        if self.synced == self.last.sequence {
+            return Ok(());
+        }
+        self.segments.sync()?;
+        self.synced = self.last.sequence;
+        if let Some(mark) = &self.mark {
+            mark.store(&self.last.to_bytes())?;
+        }
+        self.segments.remove_before(self.floor)
+    }
+
+    fn write_frame(&mut self) -> Result<(), LogError> {
+        if !self.unwritten.is_empty() {
+            let written = self.segments.append(&self.unwritten);
+            written.map_err(LogError::from_write)?;
+            self.unwritten.clear();
+        }
+        Ok(())
+    }
+
+    /// Turns the pending records into a frame. If the disk is full, those very bytes are tried
+    /// again, so a partial write never needs undoing.
+    fn seal_frame(&mut self) -> Result<(), LogError> {
+        let rolls = self.must_roll();
+        if rolls {
+            self.roll()?;
+        }
+        let start = self.unwritten.len();
+        self.unwritten.resize(start + FRAME_HEADER_BYTES, 0);
+        if rolls {
+            for summary in self.contents.summaries() {
+                wire::write(&mut self.unwritten, &summary);
+            }
+        }
+        for record in mem::take(&mut self.pending) {
+            if let RecordBody::Entries { first, .. } = record.body {
+                let last = self.contents.last_index(record.world);
+                assert!((1..=last.0 + 1).contains(&first.0), "entries leave a gap");
+            }
+            self.add(Item::Record(record));
+        }
+        self.carry();
+
+        self.floor = self.contents.oldest_segment().unwrap_or(self.head);
+        let header = FrameHeader {
+            previous: self.last,
+            synced: self.synced,
+            floor: self.floor,
+        };
+        let seed = format::seed(self.owner, self.head);
+        self.last = header.seal(seed, &mut self.unwritten[start..]);
+        Ok(())
+    }
+
+    /// A full segment is left only once it is durable, so that a sync has one file to flush.
+    fn must_roll(&self) -> bool {
+        self.segments.appended_bytes().is_none_or(|bytes| {
+            bytes >= self.options.segment_bytes && self.synced == self.last.sequence
+        })
+    }
+
+    fn roll(&mut self) -> Result<(), LogError> {
+        if (self.segments.create_spares()).map_err(LogError::from_write)? {
+            self.segments.sync_spares().map_err(LogError::Failed)?;
+        }
+        self.segments.roll().map_err(LogError::Failed)?;
+
+        let header = SegmentHeader {
+            version: format::VERSION,
+            owner: self.owner,
+            number: self.segments.newest(),
+            previous: self.head,
+        };
+        self.head = header.number;
+        self.unwritten.resize(SEGMENT_HEADER_BYTES, 0);
+        header.write(&mut self.unwritten);
+        self.to_carry = carry::plan(self.segments.sizes(), &self.contents);
+        Ok(())
+    }
+
+    fn carry(&mut self) {
+        let piece = self.options.segment_bytes / limits::CARRY_PIECES;
+        let size = self.unwritten.len() as u64;
+        while (self.unwritten.len() as u64) < size + size.max(piece)
+            && let Some((world, index)) = self.to_carry.pop_front()
+        {
+            if let Some(entry) = self.contents.entry(world, index) {
+                probe::reached("disk: carried an entry forward");
+                self.add(Item::Carried(world, index, entry.clone()));
+            }
+        }
+    }
+
+    fn add(&mut self, item: Item) {
+        wire::write(&mut self.unwritten, &item);
+        self.contents.apply(item, self.head);
+    }
+}

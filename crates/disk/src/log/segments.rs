@@ -1,0 +1,108 @@
+//! The log's files: starting the next, appending to the newest, and removing the dead.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use reprise_types::probe;
+
+use super::format::segment_name;
+use super::limits::SEGMENTS_PER_FOLDER_SYNC;
+use crate::{File, Folder};
+
+pub(super) struct Segments {
+    folder: Arc<dyn Folder>,
+    /// The size of every file that has been written to, by number.
+    sizes: BTreeMap<u64, u64>,
+    /// Files after the newest and up to this one are empty, and durably in the folder.
+    ready_through: u64,
+    /// None until the first roll. A file from an earlier run may end in anything, so it is never
+    /// appended to.
+    file: Option<Box<dyn File>>,
+}
+
+impl Segments {
+    pub(super) fn new(folder: Arc<dyn Folder>, sizes: BTreeMap<u64, u64>) -> Self {
+        Self {
+            folder,
+            sizes,
+            ready_through: 0,
+            file: None,
+        }
+    }
+
+    pub(super) fn sizes(&self) -> &BTreeMap<u64, u64> {
+        &self.sizes
+    }
+
+    pub(super) fn newest(&self) -> u64 {
+        self.sizes.keys().next_back().copied().unwrap_or(0)
+    }
+
+    /// How much has been appended since the last roll, if there was one.
+    pub(super) fn appended_bytes(&self) -> Option<u64> {
+        self.file.as_ref().map(|_| self.sizes[&self.newest()])
+    }
+
+    /// Creates the next few files, if none is ready. Returns whether the folder must be synced.
+    pub(super) fn create_spares(&self) -> io::Result<bool> {
+        if self.newest() < self.ready_through {
+            return Ok(false);
+        }
+        for ahead in 1..=SEGMENTS_PER_FOLDER_SYNC {
+            self.folder.create(&segment_name(self.newest() + ahead))?;
+        }
+        Ok(true)
+    }
+
+    pub(super) fn sync_spares(&mut self) -> io::Result<()> {
+        if !probe::planted("skip-folder-sync") {
+            self.folder.sync()?;
+        }
+        self.ready_through = self.newest() + SEGMENTS_PER_FOLDER_SYNC;
+        Ok(())
+    }
+
+    /// Moves on to a spare file.
+    pub(super) fn roll(&mut self) -> io::Result<()> {
+        let next = self.newest() + 1;
+        assert!(next <= self.ready_through, "a spare is ready");
+        self.file = Some(self.folder.open(&segment_name(next))?);
+        self.sizes.insert(next, 0);
+        Ok(())
+    }
+
+    /// After a failure, the next append goes to the same place.
+    pub(super) fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let file = self.file.as_ref().expect("the log has rolled");
+        let size = self
+            .sizes
+            .values_mut()
+            .next_back()
+            .expect("so it has a file");
+        file.write_at(*size, bytes)?;
+        *size += bytes.len() as u64;
+        Ok(())
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        match &self.file {
+            Some(file) if !probe::planted("skip-log-sync") => file.sync(),
+            _ => Ok(()),
+        }
+    }
+
+    /// The folder is not synced: recovery ignores a dead segment that comes back.
+    pub(super) fn remove_before(&mut self, floor: u64) -> io::Result<()> {
+        while let Some(oldest) = self.sizes.first_entry()
+            && *oldest.key() < floor
+        {
+            probe::reached("disk: removed a segment");
+            match self.folder.remove(&segment_name(oldest.remove_entry().0)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,189 @@
+//! One promise of the log at a time.
+
+use reprise_disk::{Doubt, Entry, Folder, Log, LogError, OpenError, Owner};
+use reprise_disk::{Record, RecordBody, Recovered};
+use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
+
+use crate::disk::Disk;
+use crate::{OWNER, open_as};
+
+const BUSY: WorldId = WorldId(1);
+const IDLE: WorldId = WorldId(2);
+
+fn open(disk: &Disk) -> (Log, Recovered) {
+    open_as(disk, OWNER, 1000).unwrap()
+}
+
+fn append(log: &mut Log, world: WorldId, index: u64, fill: u8) {
+    let (first, epoch, data) = (LogIndex(index), Epoch(1), vec![fill; 100].into());
+    let entries = vec![Entry { epoch, data }];
+    let body = RecordBody::Entries { first, entries };
+    log.append(vec![Record { world, body }]);
+}
+
+fn commit(log: &mut Log, indexes: impl IntoIterator<Item = u64>, fill: u8) {
+    for index in indexes {
+        append(log, BUSY, index, fill);
+        log.sync().unwrap();
+    }
+}
+
+fn disk_with(entries: u64) -> Disk {
+    let disk = Disk::default();
+    commit(&mut open(&disk).0, 1..=entries, 0);
+    disk
+}
+
+#[test]
+fn a_commit_costs_one_flush_even_when_it_starts_a_segment() {
+    let disk = Disk::default();
+    let (mut log, _) = open(&disk);
+    disk.state().flushes = 0;
+    commit(&mut log, 1..=60, 0);
+    assert!(disk.files("log-").len() >= 10);
+    assert_eq!(disk.state().flushes, 60);
+}
+
+#[test]
+fn an_idle_world_pins_no_segments() {
+    let disk = Disk::default();
+    let (mut log, _) = open(&disk);
+    append(&mut log, IDLE, 1, 9);
+    for index in 1..=500 {
+        commit(&mut log, [index], 0);
+        let (world, index, epoch) = (BUSY, LogIndex(index), Epoch(1));
+        let body = RecordBody::Trim { index, epoch };
+        log.append(vec![Record { world, body }]);
+        assert!(disk.files("log-").len() <= 3);
+    }
+    assert_eq!(open(&disk).1.worlds[&IDLE].entries[0].data, vec![9; 100]);
+}
+
+#[test]
+fn an_old_copy_is_doubted_and_its_worlds_stay_suspect() {
+    let disk = disk_with(2);
+    let yesterday = disk.state().clone();
+    commit(&mut open(&disk).0, [3], 0);
+
+    disk.restore(&yesterday);
+    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+    let (_, again) = open(&disk);
+    assert_eq!(again.doubt, None);
+    assert!(again.worlds[&BUSY].standing.suspect);
+}
+
+#[test]
+fn an_old_copy_that_has_been_written_to_as_often_is_doubted() {
+    let (disk, elsewhere) = (disk_with(2), disk_with(2));
+    commit(&mut open(&disk).0, [3], 1);
+    commit(&mut open(&elsewhere).0, [3], 2);
+
+    disk.restore(&elsewhere.state());
+    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+}
+
+#[test]
+fn a_mark_that_was_not_kept_up_proves_nothing() {
+    let disk = Disk::default();
+    let (mut log, _) = open(&disk);
+    let stale = disk.state().mark.clone();
+    commit(&mut log, 1..=2, 0);
+
+    disk.state().mark = stale;
+    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+}
+
+#[test]
+fn any_missing_segment_is_noticed() {
+    for (name, _) in disk_with(20).files("log-") {
+        let disk = disk_with(20);
+        disk.remove(&name).unwrap();
+        assert!(open(&disk).1.doubt.is_some(), "{name}");
+    }
+}
+
+#[test]
+fn damage_is_told_from_a_torn_tail_without_a_mark() {
+    let flipped_in_frame_from_end = |frames: usize| {
+        let disk = disk_with(3);
+        let (name, size) = disk.files("log-").remove(0);
+        disk.flip(&name, (size - frames * 170 - 20) * 8);
+        disk.cut_power(0);
+        (open(&disk).1.doubt, disk.files("damaged-").len())
+    };
+    let file = "log-0000000001".to_owned();
+    assert_eq!(flipped_in_frame_from_end(0), (Some(Doubt::NoMark), 0));
+    assert_eq!(
+        flipped_in_frame_from_end(1),
+        (Some(Doubt::Damaged { file }), 1)
+    );
+}
+
+#[test]
+fn evidence_is_bounded() {
+    let disk = Disk::default();
+    for _ in 0..10 {
+        commit(&mut open(&disk).0, 1..=3, 0);
+        let (name, size) = disk.files("log-").pop().unwrap();
+        disk.flip(&name, (size - 200) * 8);
+    }
+    assert_eq!(disk.files("damaged-").len(), 4);
+}
+
+#[test]
+fn a_failed_flush_is_not_retried_and_a_restart_writes_its_bytes_again() {
+    let disk = Disk::default();
+    let (mut log, _) = open(&disk);
+    append(&mut log, BUSY, 1, 0);
+    disk.state().steps_left = Some(1);
+    assert!(matches!(log.sync(), Err(LogError::Failed(_))));
+    disk.state().steps_left = None;
+    assert!(matches!(log.sync(), Err(LogError::Failed(_))));
+
+    assert_eq!(open(&disk).1.worlds[&BUSY].entries.len(), 1);
+    disk.cut_power(0);
+    assert_eq!(open(&disk).1.worlds[&BUSY].entries.len(), 1);
+}
+
+#[test]
+fn a_full_disk_opens_and_loses_nothing() {
+    let disk = disk_with(1);
+    disk.cut_power(0);
+    disk.state().room = Some(0);
+    let (mut log, _) = open(&disk);
+    for (index, room) in [(2, 0), (3, 150)] {
+        disk.state().room = Some(room);
+        append(&mut log, BUSY, index, 0);
+        assert!(matches!(log.sync(), Err(LogError::Full)));
+    }
+
+    disk.state().room = None;
+    log.sync().unwrap();
+    let world = &open(&disk).1.worlds[&BUSY];
+    assert_eq!((world.entries.len(), world.standing.suspect), (3, true));
+}
+
+#[test]
+fn another_owners_folder_is_refused_and_left_alone() {
+    let disk = disk_with(1);
+    for (cluster, node) in [(OWNER.cluster, NodeId(2)), (ClusterId(8), OWNER.node)] {
+        let opened = open_as(&disk, Owner { cluster, node }, 1000);
+        assert!(matches!(opened, Err(OpenError::Foreign(OWNER))));
+    }
+    assert_eq!(open(&disk).1.doubt, None);
+}
+
+#[test]
+fn a_newer_format_is_refused() {
+    let disk = disk_with(1);
+    let file = disk.open("log-0000000001").unwrap();
+    let mut header = [0; 48];
+    file.read_at(0, &mut header).unwrap();
+    header[8] = 2;
+    let checksum = xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes();
+    file.write_at(0, &[&header[..], &checksum].concat())
+        .unwrap();
+
+    let opened = open_as(&disk, OWNER, 1000);
+    assert!(matches!(opened, Err(OpenError::NewerFormat(2))));
+}
