@@ -1,0 +1,55 @@
+//! What a client is told before it starts.
+
+use std::time::Duration;
+
+/// Where a world is served, and who is asking.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The URLs of one or more nodes. The first connection goes to one of them at random.
+    pub nodes: Vec<String>,
+    /// Whether to use the other nodes that they name, too.
+    pub discover: bool,
+    /// The admin token, or a player's. Without one, the client becomes a new guest.
+    pub token: Option<String>,
+    /// How long a node may be silent.
+    pub patience: Patience,
+}
+
+impl Config {
+    /// A guest that starts from these nodes.
+    pub fn new(nodes: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            nodes: nodes.into_iter().map(Into::into).collect(),
+            discover: true,
+            token: None,
+            patience: Patience::default(),
+        }
+    }
+
+    /// Signs in with a token.
+    pub fn token(mut self, token: impl Into<String>) -> Self {
+        self.token = Some(token.into());
+        self
+    }
+}
+
+/// How long a node may be silent. The client stretches these while every node seems slow.
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    /// While an answer is owed, the silence after which the client pings.
+    pub ping_after: Duration,
+    /// While an answer is owed, the further silence after which it tries another node.
+    pub leave_after: Duration,
+    /// Takes the place of each of those while nothing is owed.
+    pub idle: Duration,
+}
+
+impl Default for Patience {
+    fn default() -> Self {
+        Self {
+            ping_after: Duration::from_millis(80),
+            leave_after: Duration::from_millis(120),
+            idle: Duration::from_secs(1),
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! The client's own bounds. Those that a game may want to change are in `Patience`.
+
+use std::time::Duration;
+
+/// Calls that may be unsettled at once, sent or not. More are refused.
+pub(crate) const MAX_QUEUED_CALLS: usize = 1 << 16;
+/// Queries that may be waiting at once, and likewise changes of view.
+pub(crate) const MAX_QUEUED_REQUESTS: usize = 1024;
+
+/// The wait after a node's first failure. It doubles with each further one.
+pub(crate) const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+/// The longest wait between two attempts on a node, unless the node asks for more.
+pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// How long other nodes are preferred to one that went silent: trying it costs a whole time-out.
+pub(crate) const SILENT_NODE_SHUNNED: Duration = Duration::from_secs(1);
+/// How long a node's failure counts toward every node seeming slow.
+pub(crate) const FAILURE_REMEMBERED: Duration = Duration::from_secs(3);
+
+/// The most that patience is multiplied by when every node seems slow.
+pub(crate) const MAX_STRETCH: u32 = 32;
+/// How often a client with stretched patience measures whether it still needs it.
+pub(crate) const STRETCH_REVIEW: Duration = Duration::from_millis(500);
+/// A client that wakes this long after its deadline was paused itself.
+pub(crate) const OWN_PAUSE: Duration = Duration::from_millis(20);
+/// Own pauses that excuse one silence, so that a client that is always late still moves on.
+pub(crate) const MAX_EXCUSES: u32 = 3;
+
+/// The wait before repeating a refused withdrawal or restoration, if the node names none.
+pub(crate) const REFUSAL_PAUSE: Duration = Duration::from_millis(50);

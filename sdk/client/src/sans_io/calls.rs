@@ -1,0 +1,213 @@
+//! Calls, from when they are made until they are settled.
+//!
+//! A call keeps its sequence number at every attempt, and that is what makes it run at most once.
+//! The care is all in what may be said afterwards: "refused" promises that no attempt will ever
+//! run, including one that is still on its way through a node that the client has left.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reprise_types::input::Invocation;
+use reprise_types::limits::{MAX_ARGUMENT_BYTES, MAX_NAME_BYTES, MAX_UNSETTLED_CALLS};
+use reprise_types::protocol::ClientMessage;
+use reprise_types::{Answer, Error, ErrorCode, Moment, Outcome, Sequence, probe};
+
+use super::{Outbox, pause_after};
+use crate::limits::MAX_QUEUED_CALLS;
+use crate::{Event, Verdict};
+
+#[derive(Debug, Default)]
+pub(super) struct Calls {
+    unsettled: BTreeMap<Sequence, Call>,
+    newest: Sequence,
+    /// The current link has been sent every unsettled call up to here.
+    sent: Sequence,
+    deadlines: BTreeSet<(Moment, Sequence)>,
+    /// When to send the current link each withdrawal that is not on its way.
+    withdrawals: BTreeSet<(Moment, Sequence)>,
+}
+
+#[derive(Debug)]
+struct Call {
+    invocation: Invocation,
+    deadline: Option<Moment>,
+    stage: Stage,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Unsent,
+    /// Its only attempt is on the current link.
+    Sent,
+    /// An attempt on an earlier link may have run, or may yet.
+    InDoubt,
+    /// It was in doubt, and then an attempt was refused for this reason.
+    Withdrawing(Error),
+}
+
+impl Calls {
+    /// Takes a call on, or refuses it if no node could.
+    pub(super) fn add(
+        &mut self,
+        invocation: Invocation,
+        deadline: Option<Moment>,
+        outbox: &mut Outbox,
+    ) -> Sequence {
+        self.newest.0 += 1;
+        let call = self.newest;
+        if let Err(error) = self.admit(&invocation) {
+            let verdict = Verdict::Refused(error);
+            outbox.tell(Event::Settled { call, verdict });
+            return call;
+        }
+
+        self.deadlines.extend(deadline.map(|at| (at, call)));
+        let unsent = Call {
+            invocation,
+            deadline,
+            stage: Stage::Unsent,
+        };
+        self.unsettled.insert(call, unsent);
+        call
+    }
+
+    fn admit(&self, invocation: &Invocation) -> Result<(), Error> {
+        if invocation.reducer.len() > MAX_NAME_BYTES {
+            Err(ErrorCode::UnknownReducer.because("no reducer has so long a name"))
+        } else if invocation.arguments.len() > MAX_ARGUMENT_BYTES {
+            let message = format!("a call's arguments may be {MAX_ARGUMENT_BYTES} bytes at most");
+            Err(ErrorCode::TooLarge.because(message))
+        } else if self.unsettled.len() >= MAX_QUEUED_CALLS {
+            Err(ErrorCode::Overloaded.because("this client has too many calls unsettled"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether the node owes an answer to any.
+    pub(super) fn are_waiting(&self) -> bool {
+        !self.unsettled.is_empty()
+    }
+
+    pub(super) fn deadline(&self) -> Option<Moment> {
+        let firsts = [self.deadlines.first(), self.withdrawals.first()];
+        firsts.into_iter().flatten().map(|(at, _)| *at).min()
+    }
+
+    /// The next message for the current link: calls in order, as far as the window allows.
+    pub(super) fn next_message(&mut self, now: Moment) -> Option<ClientMessage> {
+        while let Some(sequence) = pop_due(&mut self.withdrawals, now) {
+            if self.unsettled.contains_key(&sequence) {
+                return Some(ClientMessage::Withdraw { sequence });
+            }
+        }
+
+        let acknowledged = Sequence(self.unsettled.first_key_value()?.0.0 - 1);
+        let (&sequence, call) = (self.unsettled.range_mut(Sequence(self.sent.0 + 1)..)).next()?;
+        if sequence.0 - acknowledged.0 > MAX_UNSETTLED_CALLS {
+            return None;
+        }
+        self.sent = sequence;
+        match call.stage {
+            Stage::Withdrawing(_) => return Some(ClientMessage::Withdraw { sequence }),
+            Stage::Unsent => call.stage = Stage::Sent,
+            Stage::Sent | Stage::InDoubt => probe::reached("client: call repeated"),
+        }
+        Some(ClientMessage::Call {
+            sequence,
+            acknowledged,
+            invocation: call.invocation.clone(),
+        })
+    }
+
+    /// Takes the answer to an attempt, and gives the verdict if it settles the call.
+    pub(super) fn answered(
+        &mut self,
+        sequence: Sequence,
+        answer: Answer,
+        now: Moment,
+    ) -> Option<Verdict> {
+        let call = self.unsettled.get_mut(&sequence)?;
+        let verdict = match (answer, &call.stage) {
+            (Answer::Ran(Outcome { position, result }), _) => match result {
+                Ok(value) => Verdict::Committed { position, value },
+                Err(failure) => Verdict::Failed { position, failure },
+            },
+            (Answer::Refused(error), Stage::Unsent | Stage::Sent) => Verdict::Refused(error),
+            // Without the session's receipts, the node cannot speak for earlier attempts.
+            (Answer::Refused(error) | Answer::NeverRuns(error), _)
+                if error.code == ErrorCode::SessionExpired =>
+            {
+                Verdict::Unknown(error)
+            }
+            (Answer::NeverRuns(_), Stage::Withdrawing(reason)) => Verdict::Refused(reason.clone()),
+            (Answer::NeverRuns(error), _) => Verdict::Refused(error),
+            (Answer::Refused(error), Stage::InDoubt) => {
+                probe::reached("client: call in doubt withdrawn");
+                call.stage = Stage::Withdrawing(error);
+                self.withdrawals.insert((now, sequence));
+                return None;
+            }
+            (Answer::Refused(error), Stage::Withdrawing(_)) => {
+                (self.withdrawals).insert((now + pause_after(&error), sequence));
+                return None;
+            }
+        };
+        self.remove(sequence);
+        Some(verdict)
+    }
+
+    pub(super) fn link_lost(&mut self) {
+        self.sent = Sequence(0);
+        self.withdrawals.clear();
+        for call in self.unsettled.values_mut() {
+            if matches!(call.stage, Stage::Sent) {
+                call.stage = Stage::InDoubt;
+            }
+        }
+    }
+
+    /// Gives up on the calls whose deadlines have passed.
+    pub(super) fn expire(&mut self, now: Moment, outbox: &mut Outbox) {
+        while let Some(sequence) = pop_due(&mut self.deadlines, now) {
+            let error = ErrorCode::Unavailable.because("the call's deadline passed");
+            self.give_up(sequence, error, outbox);
+        }
+    }
+
+    /// Gives up on the calls that were sent in a session which has ended. The rest go to the next.
+    pub(super) fn give_up_sent(&mut self, error: &Error, outbox: &mut Outbox) {
+        while let Some((&sequence, call)) = self.unsettled.first_key_value()
+            && !matches!(call.stage, Stage::Unsent)
+        {
+            self.give_up(sequence, error.clone(), outbox);
+        }
+    }
+
+    pub(super) fn give_up_all(&mut self, error: &Error, outbox: &mut Outbox) {
+        while let Some((&sequence, _)) = self.unsettled.first_key_value() {
+            self.give_up(sequence, error.clone(), outbox);
+        }
+    }
+
+    fn give_up(&mut self, call: Sequence, error: Error, outbox: &mut Outbox) {
+        let verdict = match self.remove(call).stage {
+            Stage::Unsent => Verdict::Refused(error),
+            _ => Verdict::Unknown(error),
+        };
+        outbox.tell(Event::Settled { call, verdict });
+    }
+
+    fn remove(&mut self, sequence: Sequence) -> Call {
+        let call = self.unsettled.remove(&sequence);
+        let call = call.expect("a call is settled once");
+        if let Some(deadline) = call.deadline {
+            self.deadlines.remove(&(deadline, sequence));
+        }
+        call
+    }
+}
+
+fn pop_due(timers: &mut BTreeSet<(Moment, Sequence)>, now: Moment) -> Option<Sequence> {
+    timers.first().filter(|(at, _)| *at <= now)?;
+    timers.pop_first().map(|(_, sequence)| sequence)
+}

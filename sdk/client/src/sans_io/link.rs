@@ -1,0 +1,238 @@
+//! The life of a link: opening one, being welcomed, reading its messages and leaving it.
+
+use std::collections::VecDeque;
+
+use reprise_types::input::Claim;
+use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION, Welcome};
+use reprise_types::{Bytes, Error, ErrorCode, Malformed, Moment, probe, wire};
+
+use super::watch::Alarm;
+use super::{Core, asked_pause, new_claim};
+use crate::{Event, LinkId, Output};
+
+#[derive(Debug)]
+pub(super) struct Link {
+    pub(super) id: LinkId,
+    url: String,
+    phase: Phase,
+    frames: VecDeque<Bytes>,
+    /// How much of the first frame has been read.
+    offset: usize,
+    /// It has closed. What came before that still counts.
+    pub(super) is_broken: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    Opening,
+    Greeted,
+    Welcomed,
+}
+
+impl Link {
+    pub(super) fn receive(&mut self, frame: Bytes) {
+        if !frame.is_empty() {
+            self.frames.push_back(frame);
+        }
+    }
+
+    fn next_message(&mut self) -> Option<Result<ServerMessage, Malformed>> {
+        let frame = self.frames.front()?;
+        let mut rest = &frame[self.offset..];
+        let message = wire::take(&mut rest);
+
+        self.offset = frame.len() - rest.len();
+        if rest.is_empty() {
+            self.frames.pop_front();
+            self.offset = 0;
+        }
+        Some(message)
+    }
+}
+
+impl Core {
+    /// The link, if it is in this phase and is not known to be broken.
+    pub(super) fn link_in(&self, phase: Phase) -> Option<LinkId> {
+        let link = self.link.as_ref()?;
+        (link.phase == phase && !link.is_broken).then_some(link.id)
+    }
+
+    /// Pings a quiet link, leaves a dead one, and opens one if there is none.
+    pub(super) fn tend_link(&mut self, now: Moment) {
+        match &self.link {
+            Some(link) if link.is_broken => {
+                let message = format!("the connection to {} failed", link.url);
+                self.leave(ErrorCode::Unavailable.because(message), false, now);
+            }
+            Some(_) => self.mind_silence(now),
+            None => {}
+        }
+        if self.link.is_none() {
+            self.open(now);
+        }
+    }
+
+    fn mind_silence(&mut self, now: Moment) {
+        let Some(link) = &self.link else { return };
+        let is_owed = link.phase != Phase::Welcomed
+            || self.calls.are_waiting()
+            || self.view.is_waiting()
+            || self.queries.are_waiting();
+        self.watch.set_owed(is_owed, now);
+
+        match self.watch.poll(now) {
+            Some(Alarm::Ping) if link.phase != Phase::Opening => {
+                self.outbox.send(link.id, &ClientMessage::Ping);
+            }
+            Some(Alarm::Leave) => {
+                probe::reached("client: silent node left");
+                let message = format!("{} went silent", link.url);
+                self.leave(ErrorCode::Unavailable.because(message), true, now);
+                if self.nodes.have_all_failed(self.watch.stretch(), now) {
+                    self.watch.be_more_patient();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn open(&mut self, now: Moment) {
+        let Some((url, rests_until)) = self.nodes.next() else {
+            let error = ErrorCode::Malformed.because("a client needs the URL of a node");
+            return self.end(Some(error));
+        };
+        if rests_until > Some(now) {
+            return;
+        }
+
+        self.links += 1;
+        let (link, url) = (LinkId(self.links), url.to_owned());
+        self.link = Some(Link {
+            id: link,
+            url: url.clone(),
+            phase: Phase::Opening,
+            frames: VecDeque::new(),
+            offset: 0,
+            is_broken: false,
+        });
+        self.watch.restart(now);
+        self.outbox.push(Output::Open { link, url });
+    }
+
+    pub(super) fn greet(&mut self) {
+        let Some(link) = &mut self.link else { return };
+        link.phase = Phase::Greeted;
+        let hello = ClientMessage::Hello {
+            version: VERSION,
+            token: self.config.token.clone(),
+            claim: self.claim,
+            attachment: link.id.0,
+        };
+        self.outbox.send(link.id, &hello);
+    }
+
+    /// Acts on the next message, if there is one.
+    pub(super) fn read_message(&mut self, now: Moment) -> bool {
+        let Some(message) = self.link.as_mut().and_then(Link::next_message) else {
+            return false;
+        };
+        // Trying another node would hide the fault, and the cache may already be wrong.
+        if let Err(problem) = message.and_then(|message| self.handle_message(message, now)) {
+            let message = format!("the node broke the protocol: {problem}");
+            self.end(Some(ErrorCode::Malformed.because(message)));
+        }
+        true
+    }
+
+    fn handle_message(&mut self, message: ServerMessage, now: Moment) -> Result<(), Malformed> {
+        let outbox = &mut self.outbox;
+        match message {
+            ServerMessage::Welcome(welcome) => self.welcomed(*welcome, now)?,
+            ServerMessage::Update { position, delta } => {
+                self.view.updated(position, &delta, outbox)?;
+            }
+            ServerMessage::Reply { sequence, answer } => {
+                if let Some(verdict) = self.calls.answered(sequence, answer, now) {
+                    self.view.deliver(sequence, verdict, outbox);
+                }
+            }
+            ServerMessage::Subscribed { request, result } => {
+                self.view.subscribed(request, result, now, outbox)?;
+            }
+            ServerMessage::Rows { request, result } => {
+                self.queries.answered(request, result, outbox);
+            }
+            ServerMessage::Pong => self.watch.ponged(now),
+            ServerMessage::Closing(error) => self.turned_away(error, now),
+        }
+        Ok(())
+    }
+
+    fn welcomed(&mut self, welcome: Welcome, now: Moment) -> Result<(), Malformed> {
+        let link = self.link.as_mut().filter(|it| it.phase == Phase::Greeted);
+        let link = link.ok_or(Malformed("a welcome came out of turn"))?;
+        if welcome.position < self.view.position {
+            return Err(Malformed("a welcome is behind what the client has seen"));
+        }
+        (welcome.schema.check()).map_err(|_| Malformed("the schema is not valid"))?;
+
+        link.phase = Phase::Welcomed;
+        self.claim = Claim::Resume(welcome.session);
+        self.identity = Some(welcome.identity);
+        self.config.token = welcome.token.or(self.config.token.take());
+        self.nodes.welcomed(&link.url);
+        if self.config.discover {
+            self.nodes.learn(&welcome.nodes, &mut self.random);
+        }
+
+        self.view.welcomed(welcome.schema, welcome.position, now);
+        self.outbox.tell(Event::Connected {
+            url: link.url.clone(),
+            identity: welcome.identity,
+            session: welcome.session,
+        });
+        Ok(())
+    }
+
+    fn turned_away(&mut self, error: Error, now: Moment) {
+        match error.code {
+            ErrorCode::SessionExpired => {
+                probe::reached("client: session expired");
+                self.claim = new_claim(&mut self.random);
+                self.calls.give_up_sent(&error, &mut self.outbox);
+                self.leave(error, false, now);
+            }
+            // One node may not have heard of a world that the others serve.
+            ErrorCode::UnknownWorld => {
+                self.leave(error.clone(), false, now);
+                if self.identity.is_none() && self.nodes.have_all_failed(1, now) {
+                    self.end(Some(error));
+                }
+            }
+            code if code.is_transient() => self.leave(error, false, now),
+            _ => self.end(Some(error)),
+        }
+    }
+
+    fn leave(&mut self, reason: Error, was_silent: bool, now: Moment) {
+        let Some(link) = self.drop_link() else { return };
+        let asked = asked_pause(&reason).unwrap_or_default();
+        (self.nodes).failed(&link.url, was_silent, asked, now, &mut self.random);
+
+        if probe::planted("retry-as-new-call") {
+            self.claim = new_claim(&mut self.random);
+        }
+        if link.phase == Phase::Welcomed {
+            self.outbox.tell(Event::Disconnected(reason));
+        }
+    }
+
+    pub(super) fn drop_link(&mut self) -> Option<Link> {
+        let link = self.link.take()?;
+        self.calls.link_lost();
+        self.view.link_lost();
+        self.queries.link_lost();
+        self.outbox.push(Output::Close { link: link.id });
+        Some(link)
+    }
+}

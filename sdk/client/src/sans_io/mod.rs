@@ -1,0 +1,259 @@
+//! The client without its sockets or its clock.
+
+mod calls;
+mod link;
+mod nodes;
+mod outbox;
+mod queries;
+mod view;
+mod watch;
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use reprise_types::input::{Claim, Invocation};
+use reprise_types::protocol::{ClientMessage, Freshness};
+use reprise_types::{
+    Bytes, Error, ErrorCode, Identity, Moment, Position, QueryId, RequestId, Sequence,
+};
+
+use crate::limits::REFUSAL_PAUSE;
+use crate::{Cache, Config, Event, LinkId, Output};
+use calls::Calls;
+use link::{Link, Phase};
+use nodes::Nodes;
+use outbox::Outbox;
+use queries::Queries;
+use view::View;
+pub use view::ViewChange;
+use watch::Watch;
+
+/// One client of one world: everything that it decides, and none of its I/O.
+///
+/// The user makes requests, and the driver reports on the link with the `handle_*` methods. After
+/// either, and at [`deadline`](Self::deadline), call [`poll`](Self::poll) until it returns `None`.
+/// Messages are read one at a time as their events are polled, so at each event the cache is as that
+/// event left it.
+#[derive(Debug)]
+pub struct Core {
+    config: Config,
+    random: ChaCha8Rng,
+    nodes: Nodes,
+    link: Option<Link>,
+    /// How many links there have been. Each one's number is also its attachment to the session.
+    links: u32,
+    watch: Watch,
+    claim: Claim,
+    identity: Option<Identity>,
+    /// Why the client has stopped for good, if it has.
+    ended: Option<Error>,
+
+    calls: Calls,
+    view: View,
+    queries: Queries,
+    requests: RequestId,
+    outbox: Outbox,
+}
+
+impl Core {
+    /// A client that connects at its first poll. No two clients of a player may share a `seed`.
+    pub fn new(config: Config, seed: u64, now: Moment) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        Self {
+            nodes: Nodes::new(&config.nodes, &mut random),
+            link: None,
+            links: 0,
+            watch: Watch::new(config.patience, now),
+            claim: new_claim(&mut random),
+            identity: None,
+            ended: None,
+            calls: Calls::default(),
+            view: View::default(),
+            queries: Queries::default(),
+            requests: RequestId(0),
+            outbox: Outbox::default(),
+            config,
+            random,
+        }
+    }
+
+    /// Runs a reducer, after this client's earlier calls. [`Event::Settled`] says what came of it.
+    ///
+    /// The client keeps trying until it knows, or until `deadline`.
+    pub fn call(&mut self, invocation: Invocation, deadline: Option<Moment>) -> Sequence {
+        self.calls.add(invocation, deadline, &mut self.outbox)
+    }
+
+    /// Changes the view, after earlier changes. [`Event::ViewChanged`] says when it has.
+    pub fn change_view(&mut self, change: ViewChange) -> RequestId {
+        let request = self.next_request();
+        if let Err(error) = self.view.change(request, change) {
+            let result = Err(error);
+            self.outbox.tell(Event::ViewChanged { request, result });
+        }
+        request
+    }
+
+    /// Runs a query once. [`Event::Rows`] brings the answer.
+    pub fn query(&mut self, sql: String, freshness: Freshness) -> RequestId {
+        let request = self.next_request();
+        if let Err(error) = self.queries.add(request, sql, freshness) {
+            let result = Err(error);
+            self.outbox.tell(Event::Rows { request, result });
+        }
+        request
+    }
+
+    /// Ends the session. Calls that were sent and are not yet settled become unknown.
+    pub fn close(&mut self) {
+        if let Some(link) = self.link_in(Phase::Welcomed) {
+            self.outbox.send(link, &ClientMessage::Goodbye);
+        }
+        self.end(None);
+    }
+
+    /// The rows in the view.
+    pub fn cache(&self) -> &Cache {
+        &self.view.cache
+    }
+
+    /// Where the view stands. It never goes down.
+    pub fn position(&self) -> Position {
+        self.view.position
+    }
+
+    /// The queries whose rows are in the cache.
+    pub fn view(&self) -> impl Iterator<Item = (QueryId, &str)> {
+        (self.view.queries.iter()).map(|(id, sql)| (*id, sql.as_str()))
+    }
+
+    /// Whether a node is keeping the view up to date.
+    pub fn is_live(&self) -> bool {
+        self.view.is_live()
+    }
+
+    /// Who the client is, once it has been welcomed.
+    pub fn identity(&self) -> Option<Identity> {
+        self.identity
+    }
+
+    /// The token that signs in as the same player again. A guest has one once it is welcomed.
+    pub fn token(&self) -> Option<&str> {
+        self.config.token.as_deref()
+    }
+
+    /// The link's WebSocket is open.
+    pub fn handle_opened(&mut self, link: LinkId, now: Moment) {
+        if self.link_in(Phase::Opening) == Some(link) {
+            self.watch.heard(now);
+            self.greet();
+        }
+    }
+
+    /// A binary frame has arrived.
+    pub fn handle_frame(&mut self, link: LinkId, frame: Bytes, now: Moment) {
+        if let Some(link) = self.link.as_mut().filter(|it| it.id == link) {
+            link.receive(frame);
+            self.watch.heard(now);
+        }
+    }
+
+    /// Part of a frame has arrived. A large one can take longer than the client would wait.
+    pub fn handle_progress(&mut self, link: LinkId, now: Moment) {
+        if self.link.as_ref().is_some_and(|it| it.id == link) {
+            self.watch.heard(now);
+        }
+    }
+
+    /// The link has closed, or could not be opened.
+    pub fn handle_closed(&mut self, link: LinkId) {
+        if let Some(link) = self.link.as_mut().filter(|it| it.id == link) {
+            link.is_broken = true;
+        }
+    }
+
+    /// The next thing to do or to tell.
+    pub fn poll(&mut self, now: Moment) -> Option<Output> {
+        loop {
+            if let Some(output) = self.outbox.pop() {
+                return Some(output);
+            }
+            if !self.read_message(now) {
+                break;
+            }
+        }
+
+        match self.ended.clone() {
+            Some(error) => self.give_up_all(&error),
+            None => {
+                self.calls.expire(now, &mut self.outbox);
+                self.send_requests(now);
+                self.tend_link(now);
+            }
+        }
+        self.outbox.pop()
+    }
+
+    /// When to poll if nothing else happens first.
+    pub fn deadline(&self) -> Option<Moment> {
+        let link = match (&self.ended, &self.link) {
+            (Some(_), _) => return None,
+            (None, Some(_)) => Some(self.watch.deadline()),
+            (None, None) => self.nodes.next().and_then(|(_, rests_until)| rests_until),
+        };
+        let deadlines = [link, self.calls.deadline(), self.view.deadline()];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn next_request(&mut self) -> RequestId {
+        self.requests.0 += 1;
+        self.requests
+    }
+
+    /// The view goes first, so that it is restored by the time that repeated calls are answered.
+    fn send_requests(&mut self, now: Moment) {
+        let Some(link) = self.link_in(Phase::Welcomed) else {
+            return;
+        };
+        while let Some(message) = (self.view.next_message(now, &mut self.outbox))
+            .or_else(|| self.calls.next_message(now))
+            .or_else(|| self.queries.next_message())
+        {
+            self.outbox.send(link, &message);
+        }
+    }
+
+    fn end(&mut self, reason: Option<Error>) {
+        if self.ended.is_some() {
+            return;
+        }
+        let closed = || ErrorCode::SessionExpired.because("the client was closed");
+        let error = reason.clone().unwrap_or_else(closed);
+        self.drop_link();
+        self.give_up_all(&error);
+        self.ended = Some(error);
+        self.outbox.tell(Event::Closed(reason));
+    }
+
+    fn give_up_all(&mut self, error: &Error) {
+        self.view.give_up_all(error, &mut self.outbox);
+        self.calls.give_up_all(error, &mut self.outbox);
+        self.queries.give_up_all(error, &mut self.outbox);
+    }
+}
+
+fn new_claim(random: &mut impl Rng) -> Claim {
+    let nonce = random.random();
+    Claim::Open { nonce }
+}
+
+/// How long a node asked the client to wait, if it did.
+fn asked_pause(error: &Error) -> Option<Duration> {
+    (error.retry_after_ms).map(|millis| Duration::from_millis(millis.into()))
+}
+
+/// How long to wait before repeating something that was refused.
+fn pause_after(error: &Error) -> Duration {
+    asked_pause(error).unwrap_or(REFUSAL_PAUSE)
+}

@@ -1,0 +1,340 @@
+//! The view: which live queries the client has, changing them, and restoring them on a new link.
+//!
+//! One `Subscribe` is out at a time, and the client's queries change only when it is answered. So
+//! whenever a link breaks, the cache holds exactly `queries` at exactly `position`, which is what
+//! the next node is asked to carry on from.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use reprise_types::limits::MAX_CLIENT_FRAME_BYTES;
+use reprise_types::protocol::{ClientMessage, Subscribe, Swap};
+use reprise_types::{
+    Error, ErrorCode, Malformed, Moment, Position, QueryId, RequestId, Schema, Sequence, probe,
+};
+
+use super::{Outbox, pause_after, queries};
+use crate::limits::MAX_QUEUED_REQUESTS;
+use crate::{Cache, Event, Verdict};
+
+/// Names a restoration. The user's requests count from 1.
+const RESTORATION: RequestId = RequestId(0);
+
+/// A change to the set of live queries, made wholly or not at all. A query is known by its text.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ViewChange {
+    /// Makes these the whole view. Those that are in it already are not loaded again.
+    Replace(Vec<String>),
+    /// Leaves the rest of the view as it is.
+    Amend {
+        /// Queries to start.
+        add: Vec<String>,
+        /// Queries to end, unless they are also added.
+        remove: Vec<String>,
+    },
+}
+
+#[derive(Debug, Default)]
+pub(super) struct View {
+    pub(super) cache: Cache,
+    pub(super) position: Position,
+    pub(super) queries: BTreeMap<QueryId, String>,
+    state: State,
+    changes: VecDeque<(RequestId, ViewChange)>,
+    in_flight: Option<Subscribe>,
+    /// Replies that came while the view was behind them.
+    held: Vec<(Sequence, Verdict)>,
+}
+
+#[derive(Debug, Default)]
+enum State {
+    /// There is no link.
+    #[default]
+    Adrift,
+    /// The link's node does not have the view yet.
+    Restoring {
+        schema: Arc<Schema>,
+        welcomed_at: Position,
+        ask_at: Moment,
+    },
+    Live,
+}
+
+impl View {
+    pub(super) fn change(&mut self, request: RequestId, change: ViewChange) -> Result<(), Error> {
+        if self.changes.len() >= MAX_QUEUED_REQUESTS {
+            let message = "this client has too many changes of view waiting";
+            return Err(ErrorCode::Overloaded.because(message));
+        }
+        self.changes.push_back((request, change));
+        Ok(())
+    }
+
+    pub(super) fn is_live(&self) -> bool {
+        matches!(self.state, State::Live)
+    }
+
+    /// Whether the node owes an answer.
+    pub(super) fn is_waiting(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
+    pub(super) fn deadline(&self) -> Option<Moment> {
+        match self.state {
+            State::Restoring { ask_at, .. } if self.in_flight.is_none() => Some(ask_at),
+            _ => None,
+        }
+    }
+
+    pub(super) fn welcomed(&mut self, schema: Arc<Schema>, position: Position, now: Moment) {
+        if self.queries.is_empty() {
+            self.cache.adopt(schema);
+            self.position = position;
+            self.state = State::Live;
+        } else {
+            self.state = State::Restoring {
+                schema,
+                welcomed_at: position,
+                ask_at: now,
+            };
+        }
+    }
+
+    pub(super) fn link_lost(&mut self) {
+        self.state = State::Adrift;
+        self.in_flight = None;
+    }
+
+    pub(super) fn next_message(
+        &mut self,
+        now: Moment,
+        outbox: &mut Outbox,
+    ) -> Option<ClientMessage> {
+        if self.in_flight.is_some() {
+            return None;
+        }
+        self.in_flight = match &self.state {
+            State::Live => self.next_change(outbox),
+            State::Restoring { schema, ask_at, .. } if *ask_at <= now => Some(Subscribe {
+                request: RESTORATION,
+                add: self.queries.clone().into_iter().collect(),
+                remove: Vec::new(),
+                resume_from: (schema == self.cache.schema()).then_some(self.position),
+            }),
+            _ => None,
+        };
+        self.in_flight.clone().map(ClientMessage::Subscribe)
+    }
+
+    fn next_change(&mut self, outbox: &mut Outbox) -> Option<Subscribe> {
+        loop {
+            let (request, change) = self.changes.front()?;
+            let subscribe = self.plan(*request, change);
+            match self.check_size(&subscribe) {
+                Ok(()) => return Some(subscribe),
+                Err(error) => self.finish_change(Err(error), outbox),
+            }
+        }
+    }
+
+    /// Works out what a change adds and removes. Low ids take less room in every delta.
+    fn plan(&self, request: RequestId, change: &ViewChange) -> Subscribe {
+        let (ViewChange::Replace(wanted) | ViewChange::Amend { add: wanted, .. }) = change;
+        let is_unwanted = |sql: &String| match change {
+            ViewChange::Replace(_) => !wanted.contains(sql),
+            ViewChange::Amend { remove, .. } => remove.contains(sql) && !wanted.contains(sql),
+        };
+        let is_new = |&(place, sql): &(usize, &String)| {
+            !wanted[..place].contains(sql) && !self.queries.values().any(|it| it == sql)
+        };
+
+        let free_ids = (0..)
+            .map(QueryId)
+            .filter(|id| !self.queries.contains_key(id));
+        let added = wanted.iter().enumerate().filter(is_new);
+        let removed = self.queries.iter().filter(|(_, sql)| is_unwanted(sql));
+        Subscribe {
+            request,
+            add: free_ids.zip(added.map(|(_, sql)| sql.clone())).collect(),
+            remove: removed.map(|(id, _)| *id).collect(),
+            resume_from: None,
+        }
+    }
+
+    /// The whole view must fit in the one message that restores it.
+    fn check_size(&self, subscribe: &Subscribe) -> Result<(), Error> {
+        const FRAMING_BYTES: usize = 16;
+
+        let added = subscribe.add.iter().map(|(_, sql)| sql);
+        added
+            .clone()
+            .try_for_each(|sql| queries::check_length(sql))?;
+        let sizes = added.chain(self.queries.values());
+        let bytes: usize = sizes.map(|sql| sql.len() + FRAMING_BYTES).sum();
+        if bytes + FRAMING_BYTES > MAX_CLIENT_FRAME_BYTES {
+            return Err(ErrorCode::TooLarge.because("the view's queries are too long in all"));
+        }
+        Ok(())
+    }
+
+    pub(super) fn updated(
+        &mut self,
+        position: Position,
+        delta: &[u8],
+        outbox: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        // Until it is restored, the view that the node is updating is an empty one.
+        if self.is_live() {
+            self.check_rising(position)?;
+            self.cache.update(&[], &[], delta)?;
+            self.arrive(position, false, outbox);
+        }
+        Ok(())
+    }
+
+    /// Delivers a verdict, unless the view does not yet show what the call did.
+    pub(super) fn deliver(&mut self, call: Sequence, verdict: Verdict, outbox: &mut Outbox) {
+        let is_ahead = verdict.position() > Some(self.position);
+        let must_wait = !self.is_live() && (is_ahead || !self.held.is_empty());
+        if must_wait && !probe::planted("reply-before-view") {
+            probe::reached("client: reply held for the view");
+            return self.held.push((call, verdict));
+        }
+        // A node sends what a call changed before its reply, so the view had nothing to change.
+        if self.is_live() {
+            self.position = self.position.max(verdict.position().unwrap_or_default());
+        }
+        outbox.tell(Event::Settled { call, verdict });
+    }
+
+    pub(super) fn subscribed(
+        &mut self,
+        request: RequestId,
+        result: Result<Swap, Error>,
+        now: Moment,
+        outbox: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        let asked = self.in_flight.take_if(|asked| asked.request == request);
+        let asked = asked.ok_or(Malformed("a change of view was answered out of turn"))?;
+
+        match (result, &mut self.state) {
+            (Ok(swap), State::Restoring { .. }) => self.restore(asked, &swap, outbox)?,
+            (Err(error), State::Restoring { ask_at, .. }) if error.code.is_transient() => {
+                *ask_at = now + pause_after(&error);
+            }
+            (Err(error), State::Restoring { welcomed_at, .. }) => {
+                let position = *welcomed_at;
+                self.lose(position, error, outbox)?;
+            }
+            (Ok(swap), _) => {
+                self.swap(&asked.remove, asked.add, &swap)?;
+                self.arrive(swap.position, false, outbox);
+                self.finish_change(Ok(swap.position), outbox);
+            }
+            (Err(error), _) => self.finish_change(Err(error), outbox),
+        }
+        Ok(())
+    }
+
+    fn restore(
+        &mut self,
+        asked: Subscribe,
+        swap: &Swap,
+        outbox: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        let is_resumed = swap.resumed && asked.resume_from.is_some();
+        let dropped = match is_resumed {
+            true => Vec::new(),
+            false => self.queries.keys().copied().collect(),
+        };
+        probe::reached(match is_resumed {
+            true => "client: view resumed",
+            false => "client: view reloaded",
+        });
+
+        self.go_live();
+        self.swap(&dropped, asked.add, swap)?;
+        self.arrive(swap.position, !is_resumed, outbox);
+        self.release_held(outbox);
+        Ok(())
+    }
+
+    fn lose(
+        &mut self,
+        position: Position,
+        error: Error,
+        outbox: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        probe::reached("client: view lost");
+        self.go_live();
+        let dropped: Vec<_> = std::mem::take(&mut self.queries).into_keys().collect();
+        self.cache.update(&dropped, &[], &[])?;
+
+        self.arrive(position, true, outbox);
+        outbox.tell(Event::ViewLost(error));
+        self.release_held(outbox);
+        Ok(())
+    }
+
+    fn go_live(&mut self) {
+        if let State::Restoring { schema, .. } = std::mem::replace(&mut self.state, State::Live) {
+            self.cache.adopt(schema);
+        }
+    }
+
+    fn swap(
+        &mut self,
+        dropped: &[QueryId],
+        added: Vec<(QueryId, String)>,
+        swap: &Swap,
+    ) -> Result<(), Malformed> {
+        self.check_rising(swap.position)?;
+        if swap.tables.len() != added.len() {
+            return Err(Malformed("a swap does not name a table for each query"));
+        }
+        let ids = added.iter().map(|(id, _)| *id);
+        let sources: Vec<_> = ids.zip(swap.tables.iter().copied()).collect();
+        self.cache.update(dropped, &sources, &swap.delta)?;
+
+        self.queries.retain(|id, _| !dropped.contains(id));
+        self.queries.extend(added);
+        Ok(())
+    }
+
+    fn check_rising(&self, position: Position) -> Result<(), Malformed> {
+        match position < self.position {
+            true => Err(Malformed("the view's position went down")),
+            false => Ok(()),
+        }
+    }
+
+    fn arrive(&mut self, position: Position, missed_events: bool, outbox: &mut Outbox) {
+        self.position = position;
+        outbox.tell(Event::Updated {
+            position,
+            missed_events,
+        });
+    }
+
+    fn release_held(&mut self, outbox: &mut Outbox) {
+        for (call, verdict) in std::mem::take(&mut self.held) {
+            self.deliver(call, verdict, outbox);
+        }
+    }
+
+    fn finish_change(&mut self, result: Result<Position, Error>, outbox: &mut Outbox) {
+        if let Some((request, _)) = self.changes.pop_front() {
+            outbox.tell(Event::ViewChanged { request, result });
+        }
+    }
+
+    /// Answers everything that is waiting, since the view will never move again.
+    pub(super) fn give_up_all(&mut self, error: &Error, outbox: &mut Outbox) {
+        for (call, verdict) in self.held.drain(..) {
+            outbox.tell(Event::Settled { call, verdict });
+        }
+        while !self.changes.is_empty() {
+            self.finish_change(Err(error.clone()), outbox);
+        }
+    }
+}
