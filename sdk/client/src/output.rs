@@ -3,7 +3,9 @@
 use std::fmt;
 
 use reprise_types::protocol::Rows;
-use reprise_types::{Bytes, Error, Failure, Identity, Position, RequestId, Sequence, SessionId};
+use reprise_types::{
+    Bytes, Data, Error, Failure, Identity, Position, RequestId, Sequence, SessionId,
+};
 
 /// One attempt to connect, and the connection that comes of it. A client has one at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -108,6 +110,14 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// What the call returned, if it committed and returned a `T`.
+    pub fn value<T: Data>(&self) -> Option<T> {
+        match self {
+            Self::Committed { value, .. } => T::from_packed(value).ok(),
+            _ => None,
+        }
+    }
+
     /// Where the call ran, if it is known to have.
     pub fn position(&self) -> Option<Position> {
         match self {

@@ -1,0 +1,226 @@
+//! [`Client`]: the core, run by a Tokio task over real WebSockets.
+//!
+//! The task owns everything, and a handle sends it closures. So there are no locks, and a callback
+//! may use the client that called it.
+
+mod socket;
+mod task;
+
+use std::time::Duration;
+
+use reprise_types::input::Invocation;
+use reprise_types::protocol::{Freshness, Rows};
+use reprise_types::{Data, Error, ErrorCode, Field, Position, Schema, Type, json};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{Cache, Config, Core, Event, RowChange, Verdict, ViewChange};
+use task::{Command, Task};
+
+/// How long [`Client::connect`] looks for a node. Once connected, a client never stops looking.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A player's connection to a world. Clones share it, and it closes when the last is dropped.
+///
+/// Requests are made when a method is called, in that order, whether or not its future is awaited.
+#[derive(Clone, Debug)]
+pub struct Client {
+    commands: mpsc::UnboundedSender<Command>,
+}
+
+impl Client {
+    /// Connects to a world, on the current Tokio runtime.
+    pub async fn connect(config: Config, world: &str) -> Result<Self, Error> {
+        config.nodes.iter().try_for_each(|url| socket::check(url))?;
+        let nodes = config.nodes.join(", ");
+        let (commands, inbox) = mpsc::unbounded_channel();
+        let (connected, first_welcome) = oneshot::channel();
+        tokio::spawn(Task::new(config, world, connected).run(inbox));
+
+        match tokio::time::timeout(CONNECT_TIMEOUT, first_welcome).await {
+            Ok(Ok(result)) => result.map(|()| Self { commands }),
+            _ => Err(ErrorCode::Unavailable.because(format!("`{world}` is not served at {nodes}"))),
+        }
+    }
+
+    /// Runs a reducer once. Its arguments are a tuple, or a struct, in the order that it takes them.
+    pub fn call<A: Data>(
+        &self,
+        reducer: &str,
+        arguments: &A,
+    ) -> impl Future<Output = Verdict> + use<A> {
+        let invocation = Invocation {
+            reducer: reducer.to_owned(),
+            arguments: arguments.to_packed().into(),
+        };
+        self.invoke(invocation, None)
+    }
+
+    /// Runs a reducer once, with its arguments by name.
+    pub fn call_json(
+        &self,
+        reducer: &str,
+        arguments: serde_json::Value,
+    ) -> impl Future<Output = Verdict> + use<> {
+        let reducer = reducer.to_owned();
+        let verdict = self.ask(move |task, answer| {
+            match pack_json(task.core.cache().schema(), reducer, &arguments) {
+                Ok(invocation) => task.call(invocation, None, answer),
+                Err(error) => drop(answer.send(Verdict::Refused(error))),
+            }
+        });
+        async { verdict.await.unwrap_or_else(Verdict::Unknown) }
+    }
+
+    /// Runs a reducer once, with packed arguments, and stops trying after `timeout`.
+    pub fn invoke(
+        &self,
+        invocation: Invocation,
+        timeout: Option<Duration>,
+    ) -> impl Future<Output = Verdict> + use<> {
+        let verdict = self.ask(move |task, answer| task.call(invocation, timeout, answer));
+        async { verdict.await.unwrap_or_else(Verdict::Unknown) }
+    }
+
+    /// Adds live queries to the view. When this is done, their rows are in the cache.
+    pub fn subscribe<Queries: IntoIterator<Item: Into<String>>>(
+        &self,
+        queries: Queries,
+    ) -> impl Future<Output = Result<Position, Error>> + use<Queries> {
+        self.change_view(ViewChange::Amend {
+            add: queries.into_iter().map(Into::into).collect(),
+            remove: Vec::new(),
+        })
+    }
+
+    /// Makes these the whole view, in one step.
+    pub fn set_view<Queries: IntoIterator<Item: Into<String>>>(
+        &self,
+        queries: Queries,
+    ) -> impl Future<Output = Result<Position, Error>> + use<Queries> {
+        let queries = queries.into_iter().map(Into::into).collect();
+        self.change_view(ViewChange::Replace(queries))
+    }
+
+    /// Adds and removes live queries, in one step.
+    pub fn change_view(
+        &self,
+        change: ViewChange,
+    ) -> impl Future<Output = Result<Position, Error>> + use<> {
+        let result = self.ask(|task, answer| task.change_view(change, answer));
+        async { result.await? }
+    }
+
+    /// Runs a query once. It sees every write that was acknowledged before it began.
+    pub fn query(&self, sql: &str) -> impl Future<Output = Result<Rows, Error>> + use<> {
+        self.query_with(sql, Freshness::Latest)
+    }
+
+    /// Runs a query once, with a choice of how recent its answer must be.
+    pub fn query_with(
+        &self,
+        sql: &str,
+        freshness: Freshness,
+    ) -> impl Future<Output = Result<Rows, Error>> + use<> {
+        let sql = sql.to_owned();
+        let result = self.ask(move |task, answer| task.query(sql, freshness, answer));
+        async { result.await? }
+    }
+
+    /// Looks at the cache, the identity, the token or the position, between two updates.
+    pub fn read<T: Send + 'static, Look: FnOnce(&Core) -> T + Send + 'static>(
+        &self,
+        look: Look,
+    ) -> impl Future<Output = Result<T, Error>> + use<T, Look> {
+        self.ask(|task, answer| drop(answer.send(look(&task.core))))
+    }
+
+    /// Calls back for each insert, update, delete and event of a table, once the whole update that
+    /// brought it is in the cache. It is an error if `T` is not laid out as the table is.
+    pub fn on_row<T: Data, Callback: FnMut(RowChange<T>, &Cache) + Send + 'static>(
+        &self,
+        table: &str,
+        mut callback: Callback,
+    ) -> impl Future<Output = Result<(), Error>> + use<T, Callback> {
+        let table = table.to_owned();
+        let checked = self.ask(move |task, answer| {
+            let checked = check_layout(task.core.cache().schema(), &table, &T::ty());
+            if checked.is_ok() {
+                task.listen(move |event, cache| {
+                    if matches!(event, Event::Updated { .. }) {
+                        changes_to(cache, &table).for_each(|change| callback(change, cache));
+                    }
+                });
+            }
+            drop(answer.send(checked));
+        });
+        async { checked.await? }
+    }
+
+    /// Calls back for everything that happens to the client, before any future hears of it.
+    pub fn on_event(&self, callback: impl FnMut(&Event, &Cache) + Send + 'static) {
+        self.send(|task| task.listen(callback));
+    }
+
+    /// Says goodbye, so that the player leaves the world at once, and waits for that to be sent.
+    pub async fn close(&self) {
+        let closing = self.ask(|task, answer| drop(answer.send(task.close())));
+        if let Ok(Some(socket)) = closing.await {
+            drop(socket.await);
+        }
+    }
+
+    /// If the task has gone, the command is dropped, and with it whatever would have answered.
+    fn send(&self, command: impl FnOnce(&mut Task) + Send + 'static) {
+        drop(self.commands.send(Box::new(command)));
+    }
+
+    fn ask<T: Send + 'static, Ask: FnOnce(&mut Task, oneshot::Sender<T>) + Send + 'static>(
+        &self,
+        ask: Ask,
+    ) -> impl Future<Output = Result<T, Error>> + use<T, Ask> {
+        let (answer, answered) = oneshot::channel();
+        self.send(|task| ask(task, answer));
+        let stopped = |_| ErrorCode::Unknown.because("the client's task has stopped");
+        async move { answered.await.map_err(stopped) }
+    }
+}
+
+fn pack_json(
+    schema: &Schema,
+    reducer: String,
+    arguments: &serde_json::Value,
+) -> Result<Invocation, Error> {
+    let unknown = || ErrorCode::UnknownReducer.because(format!("there is no reducer `{reducer}`"));
+    let id = schema.reducer_id(&reducer).ok_or_else(unknown)?;
+    let arguments = json::pack_arguments(schema.reducer(id), arguments)?;
+    Ok(Invocation { reducer, arguments })
+}
+
+fn changes_to<T: Data>(cache: &Cache, table: &str) -> impl Iterator<Item = RowChange<T>> {
+    let wanted = cache.schema().table_id(table);
+    let changes = cache.changes().filter(move |(id, _)| Some(*id) == wanted);
+    changes.filter_map(|(_, change)| change.unpack().ok())
+}
+
+fn check_layout(schema: &Schema, name: &str, ty: &Type) -> Result<(), Error> {
+    let unknown = || ErrorCode::BadQuery.because(format!("there is no table `{name}`"));
+    let table = schema.table(schema.table_id(name).ok_or_else(unknown)?);
+    let row = Type::Struct(table.columns.clone());
+    match is_packed_alike(&row, ty) {
+        true => Ok(()),
+        false => Err(ErrorCode::BadQuery.because(format!("`{name}` holds {row}, not {ty}"))),
+    }
+}
+
+fn is_packed_alike(left: &Type, right: &Type) -> bool {
+    let are_alike = |(left, right): (&Field, &Field)| is_packed_alike(&left.ty, &right.ty);
+    match (left, right) {
+        (Type::Option(left), Type::Option(right)) | (Type::List(left), Type::List(right)) => {
+            is_packed_alike(left, right)
+        }
+        (Type::Struct(left), Type::Struct(right)) | (Type::Enum(left), Type::Enum(right)) => {
+            left.len() == right.len() && left.iter().zip(right).all(are_alike)
+        }
+        _ => left == right,
+    }
+}

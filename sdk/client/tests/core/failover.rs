@@ -1,0 +1,145 @@
+//! Noticing that a node has failed, and choosing the next.
+
+use std::time::Duration;
+
+use reprise_client::{Config, Event};
+use reprise_types::ErrorCode;
+use reprise_types::input::Claim;
+use reprise_types::protocol::{ClientMessage, Freshness, ServerMessage, VERSION};
+
+use crate::stage::{SESSION, Stage};
+
+/// How many milliseconds of silence the client now puts up with while it is owed an answer.
+fn patience(stage: &mut Stage) -> u64 {
+    let link = stage.link;
+    let mut waited = 0;
+    while stage.link == link {
+        stage.wait(1);
+        waited += 1;
+    }
+    waited
+}
+
+#[test]
+fn a_silent_node_is_pinged_and_then_left_for_one_that_it_named() {
+    let mut stage = Stage::connected();
+    stage.wait(500);
+    stage.call();
+    stage.wait(80);
+    assert_eq!(stage.sent.last(), Some(&ClientMessage::Ping));
+
+    assert_eq!(patience(&mut stage), 120);
+    assert_ne!(stage.dialled[1], "a");
+
+    stage.open();
+    let hello = ClientMessage::Hello {
+        version: VERSION,
+        token: Some("guest".to_owned()),
+        claim: Claim::Resume(SESSION),
+        attachment: 2,
+    };
+    assert_eq!(stage.sent.last(), Some(&hello));
+}
+
+#[test]
+fn a_node_that_answers_pings_or_is_sending_a_large_frame_is_kept() {
+    let mut stage = Stage::connected();
+    stage.call();
+    for _ in 0..20 {
+        stage.wait(150);
+        stage.hear(ServerMessage::Pong);
+        stage.wait(150);
+        stage.core.handle_progress(stage.link.unwrap(), stage.now);
+    }
+    assert_eq!(stage.dialled, ["a"]);
+}
+
+#[test]
+fn an_idle_client_is_slower_to_leave() {
+    assert_eq!(patience(&mut Stage::connected()), 2000);
+}
+
+#[test]
+fn a_client_does_not_blame_the_node_for_its_own_pause() {
+    let mut stage = Stage::connected();
+    stage.call();
+    for _ in 0..2 {
+        stage.now = stage.now + Duration::from_secs(5);
+        stage.poll();
+    }
+    assert_eq!(stage.dialled, ["a"]);
+    assert_eq!(patience(&mut stage), 120);
+}
+
+#[test]
+fn patience_grows_while_every_node_seems_slow_and_shrinks_when_pongs_are_quick() {
+    let mut stage = Stage::dialling(Config::new(["a", "b", "c"]));
+    let waits = [(); 3].map(|()| patience(&mut stage));
+    assert_eq!(waits, [200, 200, 200]);
+    assert_eq!(patience(&mut stage), 400);
+
+    stage.welcome(10);
+    for _ in 0..2000 {
+        stage.wait(1);
+        if stage.sent.pop() == Some(ClientMessage::Ping) {
+            stage.hear(ServerMessage::Pong);
+        }
+    }
+    stage.hear(ServerMessage::Pong);
+    stage.call();
+    assert_eq!(patience(&mut stage), 200);
+}
+
+#[test]
+fn nodes_that_say_they_cannot_serve_yet_are_tried_again_before_the_silent_one() {
+    let mut stage = Stage::connected();
+    stage.call();
+    patience(&mut stage);
+    for _ in 0..6 {
+        stage.open();
+        stage.hear(ServerMessage::Closing(ErrorCode::Unavailable.because("")));
+    }
+    assert!(stage.dialled[1..].iter().all(|url| url != "a"));
+}
+
+#[test]
+fn a_lone_node_is_left_alone_for_as_long_as_it_asks() {
+    let mut stage = Stage::dialling(Config::new(["a"]));
+    stage.open();
+    let busy = ErrorCode::Overloaded.because("busy");
+    let busy = busy.retry_after(Duration::from_secs(3));
+    stage.hear(ServerMessage::Closing(busy));
+
+    stage.wait(3000);
+    assert_eq!(stage.dialled.len(), 1);
+    stage.wait(20);
+    assert_eq!(stage.dialled.len(), 2);
+}
+
+#[test]
+fn a_bad_token_stops_the_client_but_an_unknown_world_only_once_every_node_agrees() {
+    for (code, nodes_asked) in [
+        (ErrorCode::Unauthenticated, 1),
+        (ErrorCode::UnknownWorld, 3),
+    ] {
+        let mut stage = Stage::dialling(Config::new(["a", "b", "c"]));
+        while stage.events.is_empty() {
+            stage.open();
+            stage.hear(ServerMessage::Closing(code.because("no")));
+        }
+        assert_eq!(stage.events, [Event::Closed(Some(code.because("no")))]);
+        assert_eq!(stage.dialled.len(), nodes_asked);
+    }
+}
+
+#[test]
+fn an_unanswered_query_is_asked_of_the_next_node() {
+    let mut stage = Stage::connected();
+    stage.core.query("SELECT 1".to_owned(), Freshness::Latest);
+    stage.poll();
+    let asked = stage.sent.clone();
+    assert_eq!(asked.len(), 1);
+
+    stage.reconnect(20);
+    assert_eq!(stage.sent, asked);
+}

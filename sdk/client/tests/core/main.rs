@@ -1,0 +1,6 @@
+//! The client's core against a scripted node, on a clock that only the test moves.
+
+mod calls;
+mod failover;
+mod stage;
+mod views;

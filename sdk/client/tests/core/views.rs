@@ -1,0 +1,155 @@
+//! The cache, changes of view, and restoring a view on another node.
+
+use reprise_client::{Event, RowChange};
+use reprise_types::{ErrorCode, Position, QueryId};
+
+use crate::stage::Op::{Move, Put, Remove, Signal};
+use crate::stage::{Ship, Stage, table};
+
+fn update(before: Ship, after: Ship) -> RowChange<Ship> {
+    RowChange::Update { before, after }
+}
+
+fn updated(position: u64, missed_events: bool) -> Event {
+    Event::Updated {
+        position: Position(position),
+        missed_events,
+    }
+}
+
+#[test]
+fn a_row_that_two_queries_share_appears_once_and_stays_until_both_drop_it() {
+    let mut stage = Stage::watching(&[]);
+    stage.update(11, &[(0, Put(1, 1)), (1, Put(1, 1))]);
+    stage.update(12, &[(0, Remove(1))]);
+    assert_eq!(stage.ships(), [(1, 1)]);
+
+    stage.update(13, &[(1, Remove(1))]);
+    let expected = [RowChange::Insert((1, 1)), RowChange::Delete((1, 1))];
+    assert_eq!(stage.changes, expected);
+}
+
+#[test]
+fn a_row_that_moves_between_queries_is_an_update_in_either_order() {
+    let mut stage = Stage::watching(&[(0, Put(1, 1))]);
+    stage.update(11, &[(0, Remove(1)), (1, Put(1, 2))]);
+    stage.update(12, &[(0, Put(1, 1)), (1, Remove(1))]);
+    assert_eq!(
+        stage.changes,
+        [update((1, 1), (1, 2)), update((1, 2), (1, 1))]
+    );
+}
+
+#[test]
+fn an_older_patch_for_one_query_does_not_undo_a_newer_one_for_another() {
+    let mut stage = Stage::watching(&[(0, Put(1, 1)), (1, Put(1, 1))]);
+    let first = [(0, Move(1, 2)), (0, Move(1, 3))];
+    let second = [(1, Move(1, 2)), (1, Remove(1))];
+    stage.update(12, &[first, second].concat());
+
+    assert_eq!(stage.changes, [update((1, 1), (1, 3))]);
+}
+
+#[test]
+fn changes_that_cancel_out_are_not_reported_but_every_event_is() {
+    let mut stage = Stage::watching(&[]);
+    let signal = (1, Signal(5, 5));
+    stage.update(13, &[(0, Put(1, 1)), signal, (0, Remove(1)), signal]);
+    assert_eq!(stage.changes, [RowChange::Event((5, 5)); 2]);
+}
+
+#[test]
+fn a_swap_loads_only_new_queries_and_reports_only_what_differs() {
+    let mut stage = Stage::watching(&[(0, Put(1, 1)), (0, Put(2, 1)), (1, Put(3, 2))]);
+    stage.set_view(&["second", "third"]);
+    let asked = stage.last_subscribe();
+    assert_eq!(asked.add, [(QueryId(2), "third".to_owned())]);
+    assert_eq!(asked.remove, [QueryId(0)]);
+
+    stage.swap(11, false, &[(2, Put(2, 1)), (2, Put(4, 3))]);
+    let expected = [RowChange::Delete((1, 1)), RowChange::Insert((4, 3))];
+    assert_eq!(stage.changes, expected);
+    assert_eq!(stage.ships(), [(2, 1), (3, 2), (4, 3)]);
+}
+
+#[test]
+fn changes_of_view_go_one_at_a_time_and_a_refused_one_changes_nothing() {
+    let mut stage = Stage::watching(&[(0, Put(1, 1))]);
+    stage.set_view(&["nonsense"]);
+    stage.set_view(&["first"]);
+    assert_eq!(stage.sent.len(), 1);
+
+    stage.refuse_swap(ErrorCode::BadQuery);
+    assert_eq!(stage.ships(), [(1, 1)]);
+    let next = stage.last_subscribe();
+    assert_eq!((next.add, next.remove), (vec![], vec![QueryId(1)]));
+}
+
+#[test]
+fn a_view_resumes_from_its_position_before_an_unanswered_change_is_repeated() {
+    let mut stage = Stage::watching(&[(0, Put(1, 1)), (1, Put(2, 2))]);
+    stage.set_view(&["third"]);
+    stage.reconnect(20);
+    let restoration = stage.last_subscribe();
+    assert_eq!(restoration.add.len(), 2);
+    assert_eq!(restoration.resume_from, Some(Position(10)));
+
+    stage.swap(20, true, &[(0, Move(1, 5))]);
+    assert_eq!(stage.ships(), [(1, 5), (2, 2)]);
+    assert_eq!(stage.events.last(), Some(&updated(20, false)));
+    assert_eq!(stage.last_subscribe().add[0].1, "third");
+}
+
+#[test]
+fn a_reload_is_compared_with_the_cache_and_warns_of_missed_events() {
+    let mut stage = Stage::watching(&[(0, Put(1, 1)), (0, Put(2, 1)), (1, Put(3, 2))]);
+    stage.reconnect(20);
+    stage.swap(20, false, &[(0, Put(1, 1)), (1, Put(2, 2))]);
+
+    assert_eq!(stage.changes.len(), 2);
+    assert!(stage.changes.contains(&update((2, 1), (2, 2))));
+    assert!(stage.changes.contains(&RowChange::Delete((3, 2))));
+    assert_eq!(stage.events.last(), Some(&updated(20, true)));
+}
+
+#[test]
+fn after_a_publish_the_view_is_reloaded_and_tables_are_matched_by_name() {
+    let mut stage = Stage::watching(&[(0, Put(1, 1)), (0, Put(2, 1))]);
+    stage.schema.tables.insert(0, table("dock"));
+    stage.reconnect(20);
+    assert_eq!(stage.last_subscribe().resume_from, None);
+
+    stage.swap(20, false, &[(0, Put(1, 1))]);
+    assert_eq!(stage.changes, [RowChange::Delete((2, 1))]);
+    assert_eq!(stage.ships(), [(1, 1)]);
+}
+
+#[test]
+fn a_restoration_is_repeated_while_the_node_is_busy_and_dropped_if_it_can_never_work() {
+    let mut stage = Stage::watching(&[(0, Put(1, 1))]);
+    stage.reconnect(20);
+    stage.refuse_swap(ErrorCode::Overloaded);
+    stage.wait(50);
+    assert_eq!((stage.sent.len(), stage.ships().len()), (2, 1));
+
+    stage.refuse_swap(ErrorCode::BadQuery);
+    assert_eq!(stage.changes, [RowChange::Delete((1, 1))]);
+    assert!(matches!(stage.events.last(), Some(Event::ViewLost(_))));
+    assert_eq!(stage.core.view().count(), 0);
+}
+
+#[test]
+fn a_node_that_breaks_the_protocol_stops_the_client() {
+    let faults = [
+        (9, (0, Put(1, 1))),
+        (11, (0, Move(8, 1))),
+        (11, (5, Remove(1))),
+    ];
+    for (position, operation) in faults {
+        let mut stage = Stage::watching(&[]);
+        stage.update(position, &[operation]);
+
+        assert!(matches!(stage.events[..], [Event::Closed(Some(_))]));
+        assert_eq!(stage.core.position(), Position(10));
+    }
+}
