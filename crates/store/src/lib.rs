@@ -1,0 +1,23 @@
+//! A world's tables: packed rows in copy-on-write ordered trees.
+//!
+//! One thread writes through a [`Store`], in transactions that an undo list can roll back. Every
+//! read goes through [`Tables`], and a clone of that is a frozen view that any thread may keep.
+//! Nothing that can be observed from outside, the state hash included, depends on a tree's shape,
+//! so copies that came to the same rows by different roads agree.
+
+mod limits;
+mod migrate;
+mod plan;
+mod range;
+mod row;
+mod store;
+mod table;
+mod tables;
+mod tree;
+
+pub use range::{Direction, KeyRange};
+pub use row::Row;
+pub use store::{Change, Store};
+pub use table::WriteError;
+pub use tables::{Scan, Tables};
+pub use tree::Generation;

@@ -1,0 +1,11 @@
+//! The sizes of tree nodes. They trade speed against memory, and never decide an outcome.
+
+/// The most that a leaf of several entries allocates. A larger entry has a leaf to itself.
+pub(crate) const LEAF_BYTES: usize = 8192;
+/// Entries in a leaf, so that small rows make small leaves, which are cheap to copy.
+pub(crate) const LEAF_ENTRIES: usize = 64;
+/// Children of a branch. Copying a branch touches the reference count of each.
+pub(crate) const BRANCH_CHILDREN: usize = 32;
+/// Branches on the way to a leaf. Only those on a tree's right edge are under a quarter full, so
+/// no memory could hold a deeper tree.
+pub(crate) const MAX_DEPTH: usize = 14;

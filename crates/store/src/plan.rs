@@ -1,0 +1,146 @@
+//! What can be worked out once from a table's definition: how to check a row, where its keys are,
+//! and how each index lays out its entries.
+
+use std::ops::Range;
+
+use reprise_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
+use reprise_types::{IndexId, Table, Type, row};
+
+use crate::WriteError;
+use crate::tree::Layout;
+
+pub(crate) struct Plan {
+    pub(crate) definition: Table,
+    /// The size of every row, if all the columns are numbers. Then size is all there is to check.
+    plain_row_bytes: Option<usize>,
+    /// For each index whose columns are at the same place in every row, those places.
+    extents: Vec<Option<Vec<Range<usize>>>>,
+}
+
+impl Plan {
+    pub(crate) fn new(definition: &Table) -> Self {
+        let mut start = 0;
+        let fixed_columns = definition.columns.iter().map_while(|column| {
+            let extent = start..start + fixed_bytes(&column.ty)?;
+            start = extent.end;
+            Some(extent)
+        });
+        let fixed_columns: Vec<_> = fixed_columns.collect();
+        let extent = |&place: &u16| fixed_columns.get(usize::from(place)).cloned();
+
+        let columns = definition.columns.iter();
+        let indexes = definition.indexes.iter();
+        Self {
+            definition: definition.clone(),
+            plain_row_bytes: columns.map(|column| column.ty.number_bytes()).sum(),
+            extents: (indexes.map(|index| index.columns.iter().map(extent).collect())).collect(),
+        }
+    }
+
+    /// Every index, the primary key first.
+    pub(crate) fn indexes(&self) -> impl Iterator<Item = IndexId> + use<> {
+        (0..self.extents.len() as u16).map(IndexId)
+    }
+
+    pub(crate) fn is_unique(&self, index: IndexId) -> bool {
+        self.definition.indexes[usize::from(index.0)].unique
+    }
+
+    /// The primary tree maps primary keys to rows, and the others map tree keys to primary keys.
+    pub(crate) fn layout(&self, index: IndexId) -> Layout {
+        let fixed = |key_end, value_start| Layout::Fixed {
+            key_end,
+            value_start,
+        };
+        let columns = &self.definition.indexes[usize::from(index.0)].columns;
+        let is_leading = columns.iter().copied().eq(0..columns.len() as u16);
+        let Some(own) = self.key_bytes(index) else {
+            return Layout::Framed;
+        };
+        match (index, self.key_bytes(IndexId::PRIMARY)) {
+            (IndexId::PRIMARY, _) if is_leading => fixed(own, 0),
+            _ if self.is_unique(index) => fixed(own, own),
+            (_, Some(primary)) => fixed(own + primary, own),
+            (_, None) => Layout::Framed,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn check_row(&self, row: &[u8]) -> Result<(), WriteError> {
+        if self.plain_row_bytes == Some(row.len()) {
+            return Ok(());
+        }
+        if row.len() > MAX_ROW_BYTES {
+            return Err(WriteError::TooLarge);
+        }
+        row::check(&self.definition.columns, row).map_err(WriteError::Malformed)
+    }
+
+    /// Replaces `key` with what orders a checked row in an index's tree: the index's key and then,
+    /// if there can be ties, the primary key.
+    #[inline]
+    pub(crate) fn tree_key(
+        &self,
+        key: &mut Vec<u8>,
+        index: IndexId,
+        row: &[u8],
+    ) -> Result<(), WriteError> {
+        key.clear();
+        self.write_key(key, index, row);
+        let is_too_large = key.len() > MAX_KEY_BYTES;
+        if !self.is_unique(index) {
+            self.write_key(key, IndexId::PRIMARY, row);
+        }
+        match is_too_large {
+            true => Err(WriteError::KeyTooLarge { index }),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether two checked rows agree in an index's columns.
+    #[inline]
+    pub(crate) fn has_same_key(&self, index: IndexId, left: &[u8], right: &[u8]) -> bool {
+        let place = usize::from(index.0);
+        if let Some(extents) = &self.extents[place] {
+            return (extents.iter()).all(|it| left[it.clone()] == right[it.clone()]);
+        }
+        let column = |row, place| row::column(&self.definition.columns, row, place);
+        let columns = &self.definition.indexes[place].columns;
+        (columns.iter()).all(|&place| column(left, place) == column(right, place))
+    }
+
+    /// Where a checked row has its auto-increment column.
+    #[inline]
+    pub(crate) fn counter_extent(&self, row: &[u8]) -> Option<Range<usize>> {
+        let place = self.definition.auto_increment?;
+        let mut sizes = row::columns(&self.definition.columns, row).map(<[u8]>::len);
+        let start = sizes.by_ref().take(place.into()).sum();
+        Some(start..start + sizes.next()?)
+    }
+
+    #[inline]
+    fn write_key(&self, out: &mut Vec<u8>, index: IndexId, row: &[u8]) {
+        match &self.extents[usize::from(index.0)] {
+            Some(extents) => (extents.iter()).for_each(|it| out.extend(&row[it.clone()])),
+            None => self.definition.write_key(out, index, row),
+        }
+    }
+
+    /// The size of every key in an index, if they are all the same.
+    fn key_bytes(&self, index: IndexId) -> Option<u16> {
+        let size = |&place: &u16| fixed_bytes(&self.definition.columns[usize::from(place)].ty);
+        let columns = &self.definition.indexes[usize::from(index.0)].columns;
+        let bytes: usize = columns.iter().map(size).sum::<Option<_>>()?;
+        Some(bytes as u16)
+    }
+}
+
+/// The size of every value of a type, if they are all the same.
+fn fixed_bytes(ty: &Type) -> Option<usize> {
+    match ty {
+        Type::Bool => Some(1),
+        Type::Enum(_) if ty.is_indexable() => Some(1),
+        Type::Struct(fields) => fields.iter().map(|field| fixed_bytes(&field.ty)).sum(),
+        _ => ty.number_bytes(),
+    }
+}

@@ -1,0 +1,240 @@
+//! Writing: transactions, auto-increment and undo.
+
+use std::sync::Arc;
+
+use reprise_types::{IndexId, Schema, TableId, probe};
+
+use crate::table::{Scratch, StoredTable};
+use crate::tree::Generation;
+use crate::{Row, Tables, WriteError, migrate};
+
+/// One write to one row. A transaction that writes a row twice makes two of these.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// Where the row is.
+    pub table: TableId,
+    /// Its primary key.
+    pub key: Row,
+    /// What it was, unless it was inserted.
+    pub before: Option<Row>,
+    /// What it became, unless it was deleted.
+    pub after: Option<Row>,
+}
+
+/// The tables and their one open transaction, which starts where the last one ended.
+pub struct Store {
+    tables: Tables,
+    /// The open transaction's writes. Read backwards, they are its undo list.
+    changes: Vec<Change>,
+    /// What counters were before the open transaction raised them.
+    old_counters: Vec<(TableId, u64)>,
+    scratch: Scratch,
+}
+
+/// Whether a write wants its row to be there already.
+#[derive(Clone, Copy)]
+enum Expect {
+    Absent,
+    Present,
+    Either,
+}
+
+impl Store {
+    /// Empty tables, of a schema that has passed its check.
+    pub fn new(schema: Arc<Schema>) -> Self {
+        Self::holding(Tables {
+            tables: schema.tables.iter().map(StoredTable::new).collect(),
+            schema,
+            generation: Generation::RESTORED,
+        })
+    }
+
+    /// Carries on from a frozen view, in the generation after it.
+    pub fn holding(mut tables: Tables) -> Self {
+        tables.generation = tables.generation.next();
+        Self {
+            tables,
+            changes: Vec::new(),
+            old_counters: Vec::new(),
+            scratch: Scratch::default(),
+        }
+    }
+
+    /// The rows as they are now, with the open transaction's writes.
+    #[inline]
+    pub fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
+    /// A view of the rows as they are now, which later writes leave alone.
+    pub fn freeze(&self) -> Tables {
+        self.tables.clone()
+    }
+
+    /// Freezes a view for a snapshot, and starts a new generation so that the next snapshot can
+    /// tell what was written after this one.
+    pub fn checkpoint(&mut self) -> Tables {
+        let frozen = self.freeze();
+        self.tables.generation = frozen.generation.next();
+        frozen
+    }
+
+    /// Adds a row. If its auto-increment column is 0, returns the number that it got instead.
+    pub fn insert(&mut self, table: TableId, row: &[u8]) -> Result<Option<u64>, WriteError> {
+        self.write(table, row, Expect::Absent)
+    }
+
+    /// Replaces the row that has the same primary key.
+    pub fn update(&mut self, table: TableId, row: &[u8]) -> Result<(), WriteError> {
+        self.write(table, row, Expect::Present).map(drop)
+    }
+
+    /// Numbers a row as [`insert`](Self::insert) does, then adds it or replaces its namesake.
+    pub fn upsert(&mut self, table: TableId, row: &[u8]) -> Result<Option<u64>, WriteError> {
+        self.write(table, row, Expect::Either)
+    }
+
+    /// Removes a row, and says whether it was there.
+    pub fn delete(&mut self, table: TableId, primary_key: &[u8]) -> bool {
+        let (now, scratch) = (self.tables.generation, &mut self.scratch);
+        let stored = &mut self.tables.tables[usize::from(table.0)];
+        if stored.trees.is_empty() {
+            return false;
+        }
+        let Some(before) = stored.swap_row(primary_key, None, |_| true, now, scratch) else {
+            return false;
+        };
+
+        stored.reindex(primary_key, (Some(&before), None), now, scratch);
+        self.changes.push(Change {
+            table,
+            key: primary_key.into(),
+            before: Some(before),
+            after: None,
+        });
+        true
+    }
+
+    /// The open transaction's writes so far. Updates that left a row as it was are not among them.
+    pub fn pending(&self) -> &[Change] {
+        &self.changes
+    }
+
+    /// Keeps the open transaction's writes, and appends them to `changes` in order.
+    #[inline]
+    pub fn commit(&mut self, changes: &mut Vec<Change>) {
+        changes.append(&mut self.changes);
+        self.old_counters.clear();
+    }
+
+    /// Undoes the open transaction: its rows, index entries and counters.
+    pub fn rollback(&mut self) {
+        let (now, scratch) = (self.tables.generation, &mut self.scratch);
+        for change in self.changes.drain(..).rev() {
+            let stored = &mut self.tables.tables[usize::from(change.table.0)];
+            let (before, after) = (change.before.as_deref(), change.after.as_deref());
+            stored.swap_row(&change.key, before, |_| true, now, scratch);
+            if !probe::planted("skip-index-undo") {
+                stored.reindex(&change.key, (after, before), now, scratch);
+            }
+        }
+        for (table, counter) in self.old_counters.drain(..).rev() {
+            if !probe::planted("skip-counter-undo") {
+                self.tables.tables[usize::from(table.0)].counter = counter;
+            }
+        }
+    }
+
+    /// Moves to a new schema that has passed its check, between transactions. Tables are matched
+    /// by name. Tables may be added, and indexes added or dropped. Anything that would lose or
+    /// reshape rows is refused, and then nothing changes.
+    pub fn migrate(&mut self, schema: Arc<Schema>) -> Result<(), String> {
+        assert!(self.changes.is_empty(), "a transaction is open");
+        self.tables = migrate::migrate(&self.tables, schema)?;
+        Ok(())
+    }
+
+    #[inline]
+    fn write(
+        &mut self,
+        table: TableId,
+        row: &[u8],
+        expect: Expect,
+    ) -> Result<Option<u64>, WriteError> {
+        let stored = self.tables.table(table);
+        if stored.trees.is_empty() {
+            return Err(WriteError::NotStored);
+        }
+        stored.plan.check_row(row)?;
+        let Some(extent) = stored.plan.counter_extent(row) else {
+            return self.put(table, row.into(), expect).map(|()| None);
+        };
+
+        let digits = row[extent.clone()].iter();
+        let number = digits.fold(0, |number, &byte| number << 8 | u64::from(byte));
+        if number != 0 || matches!(expect, Expect::Present) {
+            self.put(table, row.into(), expect)?;
+            self.raise_counter(table, number);
+            return Ok(None);
+        }
+
+        let largest = u64::MAX >> (64 - 8 * extent.len());
+        if stored.counter >= largest {
+            return Err(WriteError::CounterExhausted);
+        }
+        let (number, mut numbered) = (stored.counter + 1, row.to_vec());
+        numbered[extent.clone()].copy_from_slice(&number.to_be_bytes()[8 - extent.len()..]);
+        self.put(table, numbered.into(), expect)?;
+        self.raise_counter(table, number);
+        Ok(Some(number))
+    }
+
+    /// Numbers that rows bring with them count too, so the counter never gives one that is taken.
+    fn raise_counter(&mut self, table: TableId, number: u64) {
+        let counter = &mut self.tables.tables[usize::from(table.0)].counter;
+        if number > *counter {
+            self.old_counters.push((table, *counter));
+            *counter = number;
+        }
+    }
+
+    #[inline]
+    fn put(&mut self, table: TableId, row: Row, expect: Expect) -> Result<(), WriteError> {
+        let (now, scratch) = (self.tables.generation, &mut self.scratch);
+        let stored = &mut self.tables.tables[usize::from(table.0)];
+        (stored.plan).tree_key(&mut scratch.key, IndexId::PRIMARY, &row)?;
+        let key = Row::from(&scratch.key[..]);
+
+        let allows = |is_there| expect.check(is_there).is_ok();
+        let before = stored.swap_row(&key, Some(&row), allows, now, scratch);
+        expect.check(before.is_some())?;
+        if before.as_ref() == Some(&row) {
+            return Ok(());
+        }
+
+        // Writing first and taking it back saves every write that succeeds a second descent.
+        if let Err(error) = stored.check_indexes(before.as_deref(), &row, scratch) {
+            stored.swap_row(&key, before.as_deref(), |_| true, now, scratch);
+            return Err(error);
+        }
+        stored.reindex(&key, (before.as_deref(), Some(&row)), now, scratch);
+        self.changes.push(Change {
+            table,
+            key,
+            before,
+            after: Some(row),
+        });
+        Ok(())
+    }
+}
+
+impl Expect {
+    fn check(self, is_there: bool) -> Result<(), WriteError> {
+        let index = IndexId::PRIMARY;
+        match (self, is_there) {
+            (Self::Absent, true) => Err(WriteError::Duplicate { index }),
+            (Self::Present, false) => Err(WriteError::Missing),
+            _ => Ok(()),
+        }
+    }
+}

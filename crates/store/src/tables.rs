@@ -1,0 +1,181 @@
+//! Reading: lookups, scans and hashes, of the live tables or of a frozen view.
+
+use std::fmt;
+use std::sync::Arc;
+
+use reprise_types::{Digest, IndexId, Schema, TableId};
+
+use crate::table::StoredTable;
+use crate::tree::{Cursor, Generation, Layout, Tree};
+use crate::{Direction, KeyRange, Row};
+
+/// A world's rows. A clone is a frozen view: it costs a few pointers for each table, and keeps alive
+/// whatever the store has overwritten since.
+///
+/// Table and index ids must be the schema's. A stream of events reads as an empty table.
+#[derive(Clone)]
+pub struct Tables {
+    pub(crate) schema: Arc<Schema>,
+    pub(crate) tables: Vec<StoredTable>,
+    pub(crate) generation: Generation,
+}
+
+impl Tables {
+    /// What the tables are.
+    pub fn schema(&self) -> &Arc<Schema> {
+        &self.schema
+    }
+
+    /// How many rows a table has.
+    pub fn len(&self, table: TableId) -> u64 {
+        self.table(table).totals.count
+    }
+
+    /// The highest number that a table's auto-increment column has held.
+    pub fn counter(&self, table: TableId) -> u64 {
+        self.table(table).counter
+    }
+
+    /// The hash of every table's name, rows and counter.
+    pub fn hash(&self) -> Digest {
+        combine(self.tables.iter().map(StoredTable::hash))
+    }
+
+    /// The hash of one table's name, rows and counter.
+    pub fn table_hash(&self, table: TableId) -> Digest {
+        self.table(table).hash()
+    }
+
+    /// The size of all the rows, packed. Unlike the memory in use, it is the same on every copy.
+    pub fn logical_bytes(&self) -> u64 {
+        self.tables.iter().map(|table| table.totals.bytes).sum()
+    }
+
+    /// The size of one table's rows, packed.
+    pub fn table_bytes(&self, table: TableId) -> u64 {
+        self.table(table).totals.bytes
+    }
+
+    /// The row with this primary key.
+    #[inline]
+    pub fn get(&self, table: TableId, primary_key: &[u8]) -> Option<&[u8]> {
+        self.table(table).trees.first()?.get(primary_key)
+    }
+
+    /// The row with this whole key in a unique index.
+    #[inline]
+    pub fn get_by(&self, table: TableId, index: IndexId, key: &[u8]) -> Option<&[u8]> {
+        let trees = &self.table(table).trees;
+        let value = trees.get(usize::from(index.0))?.get(key)?;
+        match index {
+            IndexId::PRIMARY => Some(value),
+            _ => trees[0].get(value),
+        }
+    }
+
+    /// The rows whose keys in an index are in `range`. Ties are in order of their primary keys.
+    pub fn scan(
+        &self,
+        table: TableId,
+        index: IndexId,
+        range: &KeyRange,
+        direction: Direction,
+    ) -> Scan<'_> {
+        let trees = &self.table(table).trees;
+        let (start, stop) = match direction {
+            Direction::Forward => (Some(range.lower()), range.upper.clone()),
+            Direction::Backward => (range.upper(), Some(range.lower.clone())),
+        };
+        let tree = trees.get(usize::from(index.0));
+        Scan {
+            cursor: tree.map(|tree| (tree.seek(start), tree.layout)),
+            rows: trees.first().filter(|_| index != IndexId::PRIMARY),
+            direction,
+            stop,
+        }
+    }
+
+    /// Every row, in order of the primary key.
+    pub fn rows(&self, table: TableId) -> Scan<'_> {
+        let all = KeyRange::all();
+        self.scan(table, IndexId::PRIMARY, &all, Direction::Forward)
+    }
+
+    /// What is left of `range` once a scan has given `row`, which need not be there any more.
+    pub fn range_after(
+        &self,
+        table: TableId,
+        index: IndexId,
+        range: &KeyRange,
+        direction: Direction,
+        row: &[u8],
+    ) -> KeyRange {
+        let (mut key, mut rest) = (Vec::new(), range.clone());
+        let written = self.table(table).plan.tree_key(&mut key, index, row);
+        written.expect("the row came from this index");
+        match direction {
+            Direction::Forward => {
+                key.push(0);
+                rest.lower = key.into();
+            }
+            Direction::Backward => rest.upper = Some(key.into()),
+        }
+        rest
+    }
+
+    /// The generation of the newest writes that this view can hold.
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    #[inline]
+    pub(crate) fn table(&self, id: TableId) -> &StoredTable {
+        &self.tables[usize::from(id.0)]
+    }
+}
+
+impl fmt::Debug for Tables {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Tables({})", self.hash())
+    }
+}
+
+/// The hash of a set of tables, given each one's.
+pub(crate) fn combine(hashes: impl Iterator<Item = Digest>) -> Digest {
+    Digest(hashes.fold(0, |sum, hash| sum.wrapping_add(hash.0)))
+}
+
+/// The rows of [`Tables::scan`].
+pub struct Scan<'a> {
+    cursor: Option<(Cursor<'a>, Layout)>,
+    /// Where to look up primary keys, if that is what the cursor finds.
+    rows: Option<&'a Tree>,
+    direction: Direction,
+    stop: Option<Row>,
+}
+
+impl<'a> Iterator for Scan<'a> {
+    type Item = &'a [u8];
+
+    #[inline]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let (cursor, layout) = self.cursor.as_mut()?;
+        let is_forward = self.direction == Direction::Forward;
+        let entry = match is_forward {
+            true => cursor.forward()?,
+            false => cursor.backward()?,
+        };
+        let is_past = |stop: &[u8]| (layout.key(entry) < stop) != is_forward;
+        if self.stop.as_deref().is_some_and(is_past) {
+            return None;
+        }
+
+        let value = layout.value(entry);
+        Some(match self.rows {
+            Some(rows) => rows
+                .get(value)
+                .expect("an index names only rows that exist"),
+            None => value,
+        })
+    }
+}

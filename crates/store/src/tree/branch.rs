@@ -1,0 +1,127 @@
+//! A branch: a run of children, and the keys that separate them.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+
+use super::layout::head;
+use super::{Generation, Node};
+use crate::limits::BRANCH_CHILDREN;
+
+/// A leaf can split in three around a large row, and its parent splits only afterwards.
+const ROOM: usize = BRANCH_CHILDREN + 2;
+
+/// Every key under child `n` is below separator `n`, and none under child `n + 1` is.
+#[derive(Clone)]
+#[repr(C)] // Keeps what a search reads next to the reference count.
+pub(crate) struct Branch {
+    /// When anything below was last written.
+    pub(super) written: Generation,
+    /// The separators' heads, which settle most searches.
+    heads: ArrayVec<u64, ROOM>,
+    pub(super) children: ArrayVec<Node, ROOM>,
+    /// Where each separator ends in `separators`.
+    ends: ArrayVec<u32, ROOM>,
+    separators: Vec<u8>,
+}
+
+/// A node, with a key that separates it from its left neighbour.
+pub(super) struct Sibling {
+    pub(super) separator: Vec<u8>,
+    pub(super) node: Node,
+}
+
+impl Branch {
+    /// Adopts `children`. The first one's separator is not needed here, and goes with the result.
+    pub(super) fn over(mut children: impl Iterator<Item = Sibling>) -> Sibling {
+        let first = children.next().expect("a branch has children");
+        let mut branch = Self {
+            written: first.node.written(),
+            heads: ArrayVec::new(),
+            children: ArrayVec::from_iter([first.node]),
+            ends: ArrayVec::new(),
+            separators: Vec::new(),
+        };
+        for child in children {
+            branch.written = branch.written.max(child.node.written());
+            branch.insert(branch.children.len(), child);
+        }
+        branch.separators.shrink_to_fit();
+        Sibling {
+            separator: first.separator,
+            node: Node::Branch(branch.into()),
+        }
+    }
+
+    /// The children, the first of them with the separator that is given.
+    pub(super) fn siblings<'a>(&'a self, first: &'a [u8]) -> impl Iterator<Item = Sibling> {
+        let separators = (0..self.heads.len()).map(|place| self.separator(place));
+        let pairs = [first].into_iter().chain(separators).zip(&self.children);
+        pairs.map(|(separator, node)| Sibling {
+            separator: separator.to_vec(),
+            node: node.clone(),
+        })
+    }
+
+    /// The place of the child that `key` belongs under.
+    #[inline]
+    pub(super) fn route(&self, key: &[u8]) -> usize {
+        let head = head(key);
+        // Unlike a binary search, counting lets the processor fetch all the cache lines at once.
+        let below = self.heads.iter().filter(|&&other| other < head).count();
+        match self.heads.get(below) == Some(&head) {
+            true => self.route_among_ties(below, key),
+            false => below,
+        }
+    }
+
+    fn route_among_ties(&self, mut low: usize, key: &[u8]) -> usize {
+        let mut high = low + self.heads[low..].partition_point(|&other| other == self.heads[low]);
+        while low < high {
+            let middle = (low + high) / 2;
+            match self.separator(middle) <= key {
+                true => low = middle + 1,
+                false => high = middle,
+            }
+        }
+        low
+    }
+
+    pub(super) fn separator(&self, place: usize) -> &[u8] {
+        &self.separators[self.start(place)..self.ends[place] as usize]
+    }
+
+    /// Adds a child anywhere but first.
+    pub(super) fn insert(&mut self, place: usize, Sibling { separator, node }: Sibling) {
+        let start = self.start(place - 1);
+        self.heads.insert(place - 1, head(&separator));
+        self.ends.insert(place - 1, start as u32);
+        for end in &mut self.ends[place - 1..] {
+            *end += separator.len() as u32;
+        }
+        self.separators.splice(start..start, separator);
+        self.children.insert(place, node);
+    }
+
+    /// Takes out any child but the first.
+    pub(super) fn remove(&mut self, place: usize) -> Sibling {
+        let extent: Range<usize> = self.start(place - 1)..self.ends.remove(place - 1) as usize;
+        self.heads.remove(place - 1);
+        for end in &mut self.ends[place - 1..] {
+            *end -= extent.len() as u32;
+        }
+        Sibling {
+            separator: self.separators.drain(extent).collect(),
+            node: self.children.remove(place),
+        }
+    }
+
+    /// Moves the children from `place` on to a new branch.
+    pub(super) fn split_off(&mut self, place: usize) -> Sibling {
+        Self::over((place..self.children.len()).map(|_| self.remove(place)))
+    }
+
+    fn start(&self, place: usize) -> usize {
+        self.ends[..place].last().map_or(0, |&end| end as usize)
+    }
+}

@@ -1,0 +1,87 @@
+//! How a key and a value share the one run of bytes that a tree stores for them: an entry.
+
+use std::cmp::Ordering;
+
+/// Where an entry's key and value are. All of a tree's entries have the same layout.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Layout {
+    /// The key is a prefix of fixed size and the value is a suffix. They may overlap: a row that
+    /// starts with its key is an entry as it stands.
+    Fixed { key_end: u16, value_start: u16 },
+    /// The key's size in two bytes, the key, and the value.
+    Framed,
+}
+
+impl Layout {
+    #[inline]
+    pub(crate) fn key(self, entry: &[u8]) -> &[u8] {
+        match self {
+            Self::Fixed { key_end, .. } => &entry[..key_end.into()],
+            Self::Framed => &entry[2..frame_end(entry)],
+        }
+    }
+
+    #[inline]
+    pub(crate) fn value(self, entry: &[u8]) -> &[u8] {
+        match self {
+            Self::Fixed { value_start, .. } => &entry[value_start.into()..],
+            Self::Framed => &entry[frame_end(entry)..],
+        }
+    }
+
+    /// Makes an entry, in `scratch` if it has to be put together.
+    #[inline]
+    pub(crate) fn entry<'a>(
+        self,
+        key: &[u8],
+        value: &'a [u8],
+        scratch: &'a mut Vec<u8>,
+    ) -> &'a [u8] {
+        scratch.clear();
+        match self {
+            Self::Fixed { value_start: 0, .. } => return value,
+            Self::Fixed { value_start, .. } => scratch.extend(&key[..value_start.into()]),
+            Self::Framed => {
+                scratch.extend((key.len() as u16).to_be_bytes());
+                scratch.extend(key);
+            }
+        }
+        scratch.extend(value);
+        scratch
+    }
+}
+
+#[inline]
+fn frame_end(entry: &[u8]) -> usize {
+    2 + usize::from(u16::from_be_bytes([entry[0], entry[1]]))
+}
+
+/// A key's first eight bytes as a number, padded with zeros. Keys with different heads sort as
+/// their heads do.
+#[inline]
+pub(super) fn head(key: &[u8]) -> u64 {
+    match key.first_chunk() {
+        Some(first) => u64::from_be_bytes(*first),
+        None => (key.iter().zip((0..8).rev())).fold(0, |head, (&byte, place)| {
+            head | u64::from(byte) << (8 * place)
+        }),
+    }
+}
+
+/// Compares keys, most often without a call to `memcmp`.
+#[inline]
+pub(super) fn compare(left: &[u8], right: &[u8]) -> Ordering {
+    let rest = || match (left.get(8..), right.get(8..)) {
+        (Some(left @ [_, ..]), Some(right @ [_, ..])) => left.cmp(right),
+        _ => left.len().cmp(&right.len()),
+    };
+    head(left).cmp(&head(right)).then_with(rest)
+}
+
+/// A one-byte hash of a key's two ends. Colliding tags cost at most a look at each entry of a leaf.
+#[inline]
+pub(super) fn tag(key: &[u8]) -> u8 {
+    const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
+    let tail = head(&key[key.len().saturating_sub(8)..]);
+    ((head(key).wrapping_mul(MIX).rotate_left(32) ^ tail).wrapping_mul(MIX) >> 56) as u8
+}

@@ -1,0 +1,92 @@
+//! A copy-on-write B+tree of byte entries, ordered by a key inside each.
+//!
+//! A clone shares every node, and a write copies only the shared nodes on its way down. Writes also
+//! leave their [`Generation`] behind, which is how a snapshot finds what changed since the last one
+//! without keeping the old tree to compare with.
+
+mod branch;
+mod build;
+mod cursor;
+mod layout;
+mod leaf;
+mod write;
+
+use triomphe::Arc;
+
+use self::branch::Branch;
+pub(crate) use self::build::Builder;
+pub(crate) use self::cursor::Cursor;
+pub(crate) use self::layout::Layout;
+use self::leaf::{Age, Leaf};
+pub(crate) use self::write::Edit;
+
+/// The span between two checkpoints of one store. It means nothing to any other store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Generation(u32);
+
+impl Generation {
+    /// The generation of everything that a store was restored with.
+    pub const RESTORED: Self = Self(0);
+
+    pub(crate) fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Tree {
+    pub(crate) layout: Layout,
+    root: Node,
+}
+
+/// All leaves are at the same depth. Only a root leaf is ever empty.
+#[derive(Clone)]
+enum Node {
+    Leaf(Leaf),
+    Branch(Arc<Branch>),
+}
+
+impl Tree {
+    pub(crate) fn new(layout: Layout) -> Self {
+        let root = Node::Leaf(Leaf::new(&[], Age::default()));
+        Self { layout, root }
+    }
+
+    /// The value that goes with `key`.
+    #[inline]
+    pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let leaf = self.root.descend(|branch| branch.route(key));
+        let place = leaf.find(self.layout, key)?;
+        Some(self.layout.value(leaf.entry(place)))
+    }
+}
+
+impl Node {
+    #[inline]
+    fn descend(&self, choose: impl Fn(&Branch) -> usize) -> &Leaf {
+        let mut node = self;
+        loop {
+            match node {
+                Self::Leaf(leaf) => return leaf,
+                Self::Branch(branch) => node = &branch.children[choose(branch)],
+            }
+        }
+    }
+
+    fn first_key(&self, layout: Layout) -> &[u8] {
+        layout.key(self.descend(|_| 0).entry(0))
+    }
+
+    fn last_key(&self, layout: Layout) -> &[u8] {
+        let leaf = self.descend(|branch| branch.children.len() - 1);
+        layout.key(leaf.entry(leaf.len() - 1))
+    }
+
+    /// When anything in or under the node was last written.
+    fn written(&self) -> Generation {
+        match self {
+            Self::Leaf(leaf) => leaf.age().marked,
+            Self::Branch(branch) => branch.written,
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Changing a tree: one descent that edits a leaf, then splits and joins on the way back up.
+//!
+//! A written entry is marked, and a removed one marks a neighbour. So two entries that are next to
+//! each other and both unmarked were next to each other, just as they are, a generation ago.
+
+use reprise_types::probe;
+use triomphe::Arc;
+
+use super::branch::{Branch, Sibling};
+use super::layout::{Layout, tag};
+use super::leaf::{self, Age, Item, Leaf};
+use super::{Generation, Node, Tree};
+use crate::limits::BRANCH_CHILDREN;
+
+/// What to do about a key.
+pub(crate) enum Edit<'a> {
+    Keep,
+    /// Store this entry, which has that key.
+    Put(&'a [u8]),
+    Remove,
+}
+
+/// What a node asks of its parent after a write.
+enum Request {
+    Nothing,
+    /// Adopt these, to my right.
+    Adopt(Vec<Sibling>),
+    /// Join me to a neighbour.
+    Join,
+}
+
+struct Write<'a> {
+    layout: Layout,
+    key: &'a [u8],
+    now: Generation,
+}
+
+impl Tree {
+    /// Shows `decide` the value that `key` has, if any, and does as it says.
+    #[inline]
+    pub(crate) fn write<'a>(
+        &mut self,
+        key: &[u8],
+        now: Generation,
+        decide: impl FnOnce(Option<&[u8]>) -> Edit<'a>,
+    ) {
+        let layout = self.layout;
+        match (Write { layout, key, now }).descend(&mut self.root, true, decide) {
+            Request::Nothing => {}
+            Request::Adopt(siblings) => {
+                let first = Sibling {
+                    separator: Vec::new(),
+                    node: self.root.clone(),
+                };
+                self.root = Branch::over([first].into_iter().chain(siblings)).node;
+            }
+            Request::Join => {
+                if let Node::Branch(branch) = &self.root
+                    && let [only] = &branch.children[..]
+                {
+                    self.root = only.clone();
+                }
+            }
+        }
+    }
+}
+
+impl Write<'_> {
+    /// `is_last` says that the node is on the tree's right edge.
+    fn descend<'a>(
+        &self,
+        node: &mut Node,
+        is_last: bool,
+        decide: impl FnOnce(Option<&[u8]>) -> Edit<'a>,
+    ) -> Request {
+        let branch = match node {
+            Node::Leaf(leaf) => return self.edit(leaf, is_last, decide),
+            Node::Branch(branch) => Arc::make_mut(branch),
+        };
+        branch.written = self.now;
+
+        let place = branch.route(self.key);
+        let is_last = is_last && place + 1 == branch.children.len();
+        match self.descend(&mut branch.children[place], is_last, decide) {
+            Request::Nothing => Request::Nothing,
+            Request::Adopt(siblings) => adopt(branch, place, siblings, is_last),
+            Request::Join => self.join(branch, place),
+        }
+    }
+
+    #[inline]
+    fn edit<'a>(
+        &self,
+        leaf: &mut Leaf,
+        is_last: bool,
+        decide: impl FnOnce(Option<&[u8]>) -> Edit<'a>,
+    ) -> Request {
+        let found = leaf.find(self.layout, self.key);
+        let edit = decide(found.map(|place| self.layout.value(leaf.entry(place))));
+        if matches!((&edit, found), (Edit::Keep, _) | (Edit::Remove, None)) {
+            return Request::Nothing;
+        }
+
+        leaf.open(self.now);
+        match (edit, found) {
+            (Edit::Put(entry), Some(place)) if entry.len() == leaf.entry(place).len() => {
+                leaf.overwrite(place, entry);
+                Request::Nothing
+            }
+            (Edit::Put(entry), Some(place)) => {
+                leaf.remove(place);
+                let request = self.insert(leaf, place, entry, is_last);
+                leaf.trim();
+                request
+            }
+            (Edit::Put(entry), None) => {
+                self.insert(leaf, leaf.rank(self.layout, self.key), entry, is_last)
+            }
+            (_, found) => remove(leaf, found.expect("there is something to remove")),
+        }
+    }
+
+    fn insert(&self, leaf: &mut Leaf, place: usize, entry: &[u8], is_last: bool) -> Request {
+        let item = Item {
+            entry,
+            tag: tag(self.key),
+            is_marked: true,
+        };
+        if leaf::fit(leaf.len() + 1, leaf.entry_bytes() + entry.len()) {
+            leaf.insert(place, item);
+            return Request::Nothing;
+        }
+
+        let mut leaves = Vec::new();
+        if is_last && place == leaf.len() {
+            // Keys that only rise would otherwise leave every leaf half full.
+            leaves.extend([leaf.clone(), Leaf::new(&[item], leaf.age())]);
+        } else {
+            let mut items: Vec<_> = leaf.items().collect();
+            items.insert(place, item);
+            divide(&items, leaf.age(), &mut leaves);
+        }
+
+        let nodes: Vec<_> = leaves.iter().cloned().map(Node::Leaf).collect();
+        *leaf = leaves.swap_remove(0);
+        let sibling = |pair: &[Node]| Sibling::after(self.layout, &pair[0], pair[1].clone());
+        Request::Adopt(nodes.windows(2).map(sibling).collect())
+    }
+
+    /// Joins the child at `place` to a neighbour, if they fit together.
+    fn join(&self, parent: &mut Branch, place: usize) -> Request {
+        let left = place.saturating_sub(1);
+        let (joined, rest) = match &parent.children[left..=left + 1] {
+            [Node::Leaf(first), Node::Leaf(second)] => match self.join_leaves(first, second) {
+                Some(leaf) => (Node::Leaf(leaf), None),
+                None => return Request::Nothing,
+            },
+            [Node::Branch(first), Node::Branch(second)] => {
+                join_branches(first, parent.separator(left), second)
+            }
+            _ => unreachable!("all leaves are at the same depth"),
+        };
+
+        parent.children[left] = joined;
+        parent.remove(left + 1);
+        if let Some(rest) = rest {
+            parent.insert(left + 1, rest);
+        }
+        match parent.children.len() < BRANCH_CHILDREN / 4 {
+            true => Request::Join,
+            false => Request::Nothing,
+        }
+    }
+
+    fn join_leaves(&self, first: &Leaf, second: &Leaf) -> Option<Leaf> {
+        let entry_bytes = first.entry_bytes() + second.entry_bytes();
+        if !leaf::fit(first.len() + second.len(), entry_bytes) {
+            return None;
+        }
+
+        // Marks mean the same in both only once they are of the same generation.
+        let mut pair = [first.clone(), second.clone()];
+        pair.iter_mut().for_each(|leaf| leaf.open(self.now));
+        let age = Age {
+            marked: self.now,
+            unmarked: pair[0].age().unmarked.max(pair[1].age().unmarked),
+        };
+        let items: Vec<_> = pair.iter().flat_map(Leaf::items).collect();
+        let mut joined = Leaf::new(&items, age);
+        if first.len() == 0 || second.len() == 0 {
+            // The last entry to leave had no neighbour to mark.
+            joined.mark(first.len().saturating_sub(1));
+        }
+        Some(joined)
+    }
+}
+
+impl Sibling {
+    /// Finds the shortest key that separates `node` from `left`.
+    pub(super) fn after(layout: Layout, left: &Node, node: Node) -> Self {
+        let (below, above) = (left.last_key(layout), node.first_key(layout));
+        let shared = below.iter().zip(above).take_while(|(a, b)| a == b).count();
+        let separator = above[..=shared].to_vec();
+        Self { separator, node }
+    }
+}
+
+fn remove(leaf: &mut Leaf, place: usize) -> Request {
+    leaf.remove(place);
+    leaf.trim();
+    if leaf.len() > 0 {
+        leaf.mark(place.saturating_sub(1));
+    }
+    match leaf.is_sparse() {
+        true => Request::Join,
+        false => Request::Nothing,
+    }
+}
+
+/// Cuts near the middle, at a point where the left part fills one of the allocator's sizes.
+fn divide(items: &[Item<'_>], age: Age, leaves: &mut Vec<Leaf>) {
+    let entry_bytes = items.iter().map(|item| item.entry.len()).sum();
+    if leaf::fit(items.len(), entry_bytes) {
+        return leaves.push(Leaf::new(items, age));
+    }
+
+    let half = leaf::size(items.len() / 2, entry_bytes / 2);
+    let target = half - half % leaf::size_step(half);
+    let mut taken = 0;
+    let past_target = items.iter().zip(1..).position(|(item, count)| {
+        taken += item.entry.len();
+        leaf::size(count, taken) > target
+    });
+    // With no cut of that kind, the first entry is the large one.
+    let (left, right) = items.split_at(past_target.unwrap_or(0).max(1));
+    divide(left, age, leaves);
+    divide(right, age, leaves);
+}
+
+fn adopt(branch: &mut Branch, place: usize, siblings: Vec<Sibling>, is_last: bool) -> Request {
+    if siblings.len() > 1 {
+        probe::reached("store: a leaf split in three");
+    }
+    for sibling in siblings.into_iter().rev() {
+        branch.insert(place + 1, sibling);
+    }
+
+    let count = branch.children.len();
+    if count <= BRANCH_CHILDREN {
+        return Request::Nothing;
+    }
+    let kept = if is_last { count - 2 } else { count / 2 };
+    Request::Adopt(vec![branch.split_off(kept)])
+}
+
+/// Makes one branch of two, or two even ones if there are too many children for one.
+fn join_branches(first: &Branch, separator: &[u8], second: &Branch) -> (Node, Option<Sibling>) {
+    let count = first.children.len() + second.children.len();
+    let mut children = first.siblings(&[]).chain(second.siblings(separator));
+    if count <= BRANCH_CHILDREN {
+        return (Branch::over(children).node, None);
+    }
+    let left = Branch::over(children.by_ref().take(count / 2));
+    (left.node, Some(Branch::over(children)))
+}
