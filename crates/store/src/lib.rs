@@ -5,19 +5,25 @@
 //! Nothing that can be observed from outside, the state hash included, depends on a tree's shape,
 //! so copies that came to the same rows by different roads agree.
 
+mod audit;
 mod limits;
 mod migrate;
 mod plan;
 mod range;
+mod recount;
+mod restore;
 mod row;
 mod store;
 mod table;
 mod tables;
 mod tree;
 
+pub use audit::Audit;
 pub use range::{Direction, KeyRange};
+pub use recount::{Corruption, Recount, Tally};
+pub use restore::{Assembly, Part};
 pub use row::Row;
 pub use store::{Change, Store};
 pub use table::WriteError;
 pub use tables::{Scan, Tables};
-pub use tree::Generation;
+pub use tree::{Generation, Span, Sweep};

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use reprise_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
-use reprise_types::{IndexId, Table, Type, row};
+use reprise_types::{Index, IndexId, Table, Type, row};
 
 use crate::WriteError;
 use crate::tree::Layout;
@@ -15,6 +15,7 @@ pub(crate) struct Plan {
     plain_row_bytes: Option<usize>,
     /// For each index whose columns are at the same place in every row, those places.
     extents: Vec<Option<Vec<Range<usize>>>>,
+    layouts: Vec<Layout>,
 }
 
 impl Plan {
@@ -31,6 +32,11 @@ impl Plan {
         let columns = definition.columns.iter();
         let indexes = definition.indexes.iter();
         Self {
+            layouts: indexes
+                .clone()
+                .enumerate()
+                .map(|(place, index)| choose_layout(definition, index, place == 0))
+                .collect(),
             definition: definition.clone(),
             plain_row_bytes: columns.map(|column| column.ty.number_bytes()).sum(),
             extents: (indexes.map(|index| index.columns.iter().map(extent).collect())).collect(),
@@ -46,23 +52,9 @@ impl Plan {
         self.definition.indexes[usize::from(index.0)].unique
     }
 
-    /// The primary tree maps primary keys to rows, and the others map tree keys to primary keys.
+    #[inline]
     pub(crate) fn layout(&self, index: IndexId) -> Layout {
-        let fixed = |key_end, value_start| Layout::Fixed {
-            key_end,
-            value_start,
-        };
-        let columns = &self.definition.indexes[usize::from(index.0)].columns;
-        let is_leading = columns.iter().copied().eq(0..columns.len() as u16);
-        let Some(own) = self.key_bytes(index) else {
-            return Layout::Framed;
-        };
-        match (index, self.key_bytes(IndexId::PRIMARY)) {
-            (IndexId::PRIMARY, _) if is_leading => fixed(own, 0),
-            _ if self.is_unique(index) => fixed(own, own),
-            (_, Some(primary)) => fixed(own + primary, own),
-            (_, None) => Layout::Framed,
-        }
+        self.layouts[usize::from(index.0)]
     }
 
     #[inline]
@@ -125,14 +117,28 @@ impl Plan {
             None => self.definition.write_key(out, index, row),
         }
     }
+}
 
-    /// The size of every key in an index, if they are all the same.
-    fn key_bytes(&self, index: IndexId) -> Option<u16> {
-        let size = |&place: &u16| fixed_bytes(&self.definition.columns[usize::from(place)].ty);
-        let columns = &self.definition.indexes[usize::from(index.0)].columns;
-        let bytes: usize = columns.iter().map(size).sum::<Option<_>>()?;
-        Some(bytes as u16)
+/// The primary tree maps primary keys to rows, and the others map tree keys to primary keys.
+fn choose_layout(table: &Table, index: &Index, is_primary: bool) -> Layout {
+    let fixed = |key_end, value_start| Layout::Fixed {
+        key_end,
+        value_start,
+    };
+    let is_leading = (index.columns.iter().copied()).eq(0..index.columns.len() as u16);
+    match (key_bytes(table, index), key_bytes(table, &table.indexes[0])) {
+        (Some(own), _) if is_primary && is_leading => fixed(own, 0),
+        (Some(own), _) if index.unique => fixed(own, own),
+        (Some(own), Some(primary)) => fixed(own + primary, own),
+        _ => Layout::Framed,
     }
+}
+
+/// The size of every key in an index, if they are all the same.
+fn key_bytes(table: &Table, index: &Index) -> Option<u16> {
+    let size = |&place: &u16| fixed_bytes(&table.columns[usize::from(place)].ty);
+    let bytes: usize = index.columns.iter().map(size).sum::<Option<_>>()?;
+    Some(bytes as u16)
 }
 
 /// The size of every value of a type, if they are all the same.

@@ -82,6 +82,12 @@ impl Totals {
         self.hashes = self.hashes.wrapping_sub(xxh3_128(row));
     }
 
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.bytes += other.bytes;
+        self.hashes = self.hashes.wrapping_add(other.hashes);
+    }
+
     /// The hash of a table that has these rows. Its name tells it from any other table.
     pub(crate) fn table_hash(&self, name: &str, counter: u64) -> Digest {
         let mut bytes = [0; 32];

@@ -7,7 +7,7 @@ use reprise_types::{Digest, IndexId, Schema, TableId};
 
 use crate::table::StoredTable;
 use crate::tree::{Cursor, Generation, Layout, Tree};
-use crate::{Direction, KeyRange, Row};
+use crate::{Direction, KeyRange, Row, Sweep};
 
 /// A world's rows. A clone is a frozen view: it costs a few pointers for each table, and keeps alive
 /// whatever the store has overwritten since.
@@ -38,7 +38,8 @@ impl Tables {
 
     /// The hash of every table's name, rows and counter.
     pub fn hash(&self) -> Digest {
-        combine(self.tables.iter().map(StoredTable::hash))
+        let hashes = self.tables.iter().map(StoredTable::hash);
+        Digest(hashes.fold(0, |sum, hash| sum.wrapping_add(hash.0)))
     }
 
     /// The hash of one table's name, rows and counter.
@@ -128,6 +129,14 @@ impl Tables {
         self.generation
     }
 
+    /// Takes the view apart into one sweep for each index, in order of table and then index.
+    pub fn into_sweeps(self) -> impl Iterator<Item = (TableId, IndexId, Sweep)> {
+        (0..).zip(self.tables).flat_map(|(id, table)| {
+            let trees = table.plan.indexes().zip(table.trees);
+            trees.map(move |(index, tree)| (TableId(id), index, tree.into_sweep()))
+        })
+    }
+
     #[inline]
     pub(crate) fn table(&self, id: TableId) -> &StoredTable {
         &self.tables[usize::from(id.0)]
@@ -138,11 +147,6 @@ impl fmt::Debug for Tables {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Tables({})", self.hash())
     }
-}
-
-/// The hash of a set of tables, given each one's.
-pub(crate) fn combine(hashes: impl Iterator<Item = Digest>) -> Digest {
-    Digest(hashes.fold(0, |sum, hash| sum.wrapping_add(hash.0)))
 }
 
 /// The rows of [`Tables::scan`].

@@ -39,6 +39,17 @@ impl Builder {
         self.sizes.push(entry.len());
     }
 
+    /// Takes over the entries of a builder whose keys are all higher.
+    pub(crate) fn append(&mut self, mut higher: Self) {
+        self.close_leaf();
+        higher.close_leaf();
+        let mut leaves = higher.leaves.into_iter();
+        if let Some(first) = leaves.next() {
+            self.push_leaf(first.node);
+        }
+        self.leaves.extend(leaves);
+    }
+
     pub(crate) fn finish(mut self) -> Tree {
         self.close_leaf();
         let mut level = self.leaves;

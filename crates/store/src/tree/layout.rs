@@ -29,6 +29,15 @@ impl Layout {
         }
     }
 
+    /// The key, if `entry` is long enough to have one.
+    #[inline]
+    pub(crate) fn checked_key(self, entry: &[u8]) -> Option<&[u8]> {
+        match self {
+            Self::Fixed { key_end, .. } => entry.get(..key_end.into()),
+            Self::Framed => entry.get(2..frame_end(entry.get(..2)?)),
+        }
+    }
+
     /// Makes an entry, in `scratch` if it has to be put together.
     #[inline]
     pub(crate) fn entry<'a>(

@@ -85,6 +85,14 @@ impl Leaf {
         self.0.header.age
     }
 
+    /// When an entry was written, at the latest.
+    pub(super) fn written(&self, place: usize) -> Generation {
+        match self.slot(place) & MARK {
+            0 => self.age().unmarked,
+            _ => self.age().marked,
+        }
+    }
+
     /// Whether it is worth trying to join this leaf to a neighbour.
     pub(super) fn is_sparse(&self) -> bool {
         self.len() < LEAF_ENTRIES / 4 && self.entry_bytes() < LEAF_BYTES / 4

@@ -9,6 +9,7 @@ mod build;
 mod cursor;
 mod layout;
 mod leaf;
+mod sweep;
 mod write;
 
 use triomphe::Arc;
@@ -18,6 +19,7 @@ pub(crate) use self::build::Builder;
 pub(crate) use self::cursor::Cursor;
 pub(crate) use self::layout::Layout;
 use self::leaf::{Age, Leaf};
+pub use self::sweep::{Span, Sweep};
 pub(crate) use self::write::Edit;
 
 /// The span between two checkpoints of one store. It means nothing to any other store.
