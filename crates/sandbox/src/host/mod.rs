@@ -1,0 +1,119 @@
+//! The functions that a module may import, which [`abi`] describes.
+//!
+//! Each pays from the same budget as the module's own instructions, trusts none of its arguments,
+//! and marks the cards that it writes to.
+
+mod guest;
+mod messages;
+mod tables;
+
+use std::sync::Arc;
+
+use reprise_store::Store;
+use reprise_types::limits::MAX_RESULT_BYTES;
+use reprise_types::{Bytes, Failure, LogLevel, Position, abi};
+use wasmtime::{Caller, Engine, Global, Linker, Memory, Val};
+
+use self::guest::Guest;
+use crate::verdict::Stopped;
+use crate::{Event, image, price};
+
+/// What the imports work on during a call.
+pub(crate) struct Host {
+    /// Set as soon as the instance exists.
+    pub(crate) handles: Option<Handles>,
+    /// The world's store during a call, and an empty one otherwise.
+    pub(crate) store: Store,
+    pub(crate) input: Vec<u8>,
+    /// What the transaction's seed is derived from.
+    pub(crate) seed: ([u8; 16], Position),
+    pub(crate) events: Vec<Event>,
+    pub(crate) event_bytes: usize,
+    pub(crate) logs: Vec<(LogLevel, String)>,
+    /// What the module last gave to `finish`.
+    pub(crate) outcome: Result<Bytes, Failure>,
+    pub(crate) max_result_bytes: usize,
+}
+
+/// The parts of an instance that every import needs.
+#[derive(Clone, Copy)]
+pub(crate) struct Handles {
+    pub(crate) memory: Memory,
+    pub(crate) cards: Memory,
+    pub(crate) fuel: Global,
+}
+
+impl Host {
+    pub(crate) fn new() -> Self {
+        Self {
+            handles: None,
+            store: Store::new(Arc::default()),
+            input: Vec::new(),
+            seed: Default::default(),
+            events: Vec::new(),
+            event_bytes: 0,
+            logs: Vec::new(),
+            outcome: Ok(Bytes::new()),
+            max_result_bytes: MAX_RESULT_BYTES,
+        }
+    }
+}
+
+/// Defines every import. The rewriting pass has its own list of their types, to refuse others by.
+pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
+    let mut linker = Linker::new(engine);
+    macro_rules! import {
+        ($name:ident($($parameter:ident),*) as $($argument:expr),*) => {
+            let import = |caller: Caller<'_, Host>, $($parameter: u32),*| {
+                serve(caller, |host, guest| host.$name(guest, $($argument),*))
+            };
+            linker.func_wrap(abi::IMPORTS, stringify!($name), import)?;
+        };
+    }
+
+    import!(input(out) as out);
+    import!(seed(out) as out);
+    import!(get(table, index, key, length, out, room) as (table, index), (key, length), (out, room));
+    import!(count(table) as table);
+    import!(insert(table, row, length, number) as table, (row, length), number);
+    import!(update(table, row, length) as table, (row, length));
+    import!(upsert(table, row, length) as table, (row, length));
+    import!(delete(table, key, length) as table, (key, length));
+    import!(emit(table, row, length) as table, (row, length));
+    import!(log(level, text, length) as level, (text, length));
+    import!(finish(how, bytes, length) as how, (bytes, length));
+    import!(panic(text, length) as (text, length));
+    import!(scan(
+        table, index, flags, lower, lower_length, upper, upper_length, after, after_length,
+        out, room, max_rows
+    ) as tables::Scan {
+        index: (table, index),
+        flags,
+        lower: (lower, lower_length),
+        upper: (upper, upper_length),
+        after: (after, after_length),
+        out: (out, room),
+        max_rows,
+    });
+    Ok(linker)
+}
+
+#[inline]
+fn serve<T>(
+    mut caller: Caller<'_, Host>,
+    import: impl FnOnce(&mut Host, &mut Guest<'_>) -> Result<T, Failure>,
+) -> wasmtime::Result<T> {
+    let handles = (caller.data().handles).expect("a module has no start function");
+    let fuel = handles.fuel.get(&mut caller).unwrap_i64();
+    let (memory, host) = handles.memory.data_and_store_mut(&mut caller);
+
+    let mut guest = Guest::new(memory, fuel);
+    let result = (guest.pay(price::HOST_CALL)).and_then(|()| import(host, &mut guest));
+    let (fuel, written) = guest.finish();
+
+    handles.fuel.set(&mut caller, Val::I64(fuel))?;
+    if let Some(written) = written {
+        image::mark(handles.cards.data_mut(&mut caller), written);
+    }
+    result.map_err(|failure| Stopped(failure).into())
+}

@@ -1,0 +1,180 @@
+//! A world's use of its module: one call after another, with nothing carried between them.
+
+use std::sync::Arc;
+
+use reprise_store::Store;
+use reprise_types::{
+    Bytes, Failure, Identity, LogLine, Position, Reader, Reducer, ReducerId, TableId, Timestamp,
+    abi, probe,
+};
+
+use crate::host::Host;
+use crate::limits::{MAX_IDLE_BUFFER_BYTES, PAGE_BYTES};
+use crate::machine::Machine;
+use crate::{HostFault, Module, price, verdict};
+
+/// Everything but the tables that a call's outcome may depend on.
+#[derive(Clone, Copy, Debug)]
+pub struct CallContext<'a> {
+    /// One of the module's reducers.
+    pub reducer: ReducerId,
+    /// Packed, and already checked against its parameters.
+    pub arguments: &'a [u8],
+    /// Who is calling.
+    pub caller: Identity,
+    /// The assigned time.
+    pub time: Timestamp,
+    /// The transaction's place in history.
+    pub position: Position,
+    /// The batch's seed. The module sees only a hash of this and the position.
+    pub seed: [u8; 16],
+    /// The work that the call may do, in nominal microseconds.
+    pub budget_us: u32,
+}
+
+/// A row of an event table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// Which table.
+    pub table: TableId,
+    /// Packed and checked.
+    pub row: Bytes,
+}
+
+/// What calls have sent out. Each call appends to it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Emitted {
+    /// From calls that succeeded.
+    pub events: Vec<Event>,
+    /// From all calls.
+    pub logs: Vec<LogLine>,
+}
+
+/// How a call ended. Every copy finds the same.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finished {
+    /// A checked, packed return value, or why the transaction must be rolled back.
+    pub result: Result<Bytes, Failure>,
+    /// The work done, in nominal microseconds, rounded up. It is at most the budget.
+    pub work_us: u32,
+}
+
+/// Runs one world's calls.
+pub struct Instance {
+    module: Arc<Module>,
+    /// In the state of the image. A world that is never called needs none.
+    machine: Option<Machine>,
+}
+
+impl Instance {
+    /// Costs nothing until the first call.
+    pub fn new(module: &Arc<Module>) -> Result<Self, HostFault> {
+        Ok(Self {
+            module: module.clone(),
+            machine: None,
+        })
+    }
+
+    /// Runs a reducer on a store that has the module's schema. The caller commits or rolls back.
+    ///
+    /// The thread must have [`THREAD_STACK_BYTES`](crate::THREAD_STACK_BYTES) of stack free.
+    pub fn call(
+        &mut self,
+        store: &mut Store,
+        context: CallContext<'_>,
+        emitted: &mut Emitted,
+    ) -> Result<Finished, HostFault> {
+        let mut machine = match self.machine.take() {
+            Some(machine) => machine,
+            None => self.module.take_machine()?,
+        };
+        let reducer = self.module.schema().reducer(context.reducer);
+        let budget = i64::from(context.budget_us) * price::MICROSECOND;
+
+        set_input(machine.host(), &context);
+        // The runtime cannot hold a borrow, so the store changes places with an empty one.
+        std::mem::swap(store, &mut machine.host().store);
+        let ran = machine.run_reducer(context.reducer.0.into(), budget);
+        std::mem::swap(store, &mut machine.host().store);
+        let (result, fuel) = ran?;
+
+        // Clearing up is part of the call, or a few instructions could cause a great deal of it.
+        let image = self.module.image();
+        let has_grown = machine.has_grown(image);
+        let clearing_up = if has_grown {
+            probe::reached("sandbox: memory grew in a call");
+            let pages = (image.memory.len() / PAGE_BYTES) as i64;
+            price::NEW_INSTANCE + pages * price::NEW_INSTANCE_PAGE
+        } else {
+            machine.reset(image, result.is_err())? as i64 * price::CARD_RESTORED
+        };
+        let work = budget - fuel + clearing_up;
+
+        let result = result.and_then(|value| match work <= budget {
+            true => check_result(reducer, value),
+            false => Err(verdict::out_of_budget()),
+        });
+        take_output(machine.host(), &context, reducer, result.is_ok(), emitted);
+        self.machine = (!has_grown).then_some(machine);
+
+        let work_us = (work.min(budget) as u64).div_ceil(price::MICROSECOND as u64) as u32;
+        Ok(Finished { result, work_us })
+    }
+}
+
+impl Drop for Instance {
+    fn drop(&mut self) {
+        if let Some(machine) = self.machine.take() {
+            self.module.give_back(machine);
+        }
+    }
+}
+
+fn set_input(host: &mut Host, context: &CallContext<'_>) {
+    let header = abi::Context {
+        caller: context.caller,
+        time: context.time,
+        position: context.position,
+    };
+    host.input.extend_from_slice(&header.to_bytes());
+    host.input.extend_from_slice(context.arguments);
+    host.seed = (context.seed, context.position);
+}
+
+fn check_result(reducer: &Reducer, value: Bytes) -> Result<Bytes, Failure> {
+    let mut reader = Reader::new(&value);
+    let checked = (reducer.returns.take(&mut reader)).and_then(|_| reader.finish());
+    match checked {
+        Ok(()) => Ok(value),
+        Err(problem) => Err(verdict::misuse(format_args!(
+            "returned a value that is not of the type it declared: {problem}"
+        ))),
+    }
+}
+
+/// Leaves the host with nothing of this call.
+fn take_output(
+    host: &mut Host,
+    context: &CallContext<'_>,
+    reducer: &Reducer,
+    has_succeeded: bool,
+    emitted: &mut Emitted,
+) {
+    let lines = host.logs.drain(..).map(|(level, message)| LogLine {
+        position: context.position,
+        time: context.time,
+        level,
+        reducer: reducer.name.clone(),
+        message,
+    });
+    emitted.logs.extend(lines);
+    if has_succeeded {
+        emitted.events.append(&mut host.events);
+    }
+
+    host.events.clear();
+    (host.events).shrink_to(MAX_IDLE_BUFFER_BYTES / size_of::<Event>());
+    host.event_bytes = 0;
+    host.input.clear();
+    host.input.shrink_to(MAX_IDLE_BUFFER_BYTES);
+}

@@ -1,0 +1,29 @@
+//! Runs a world's module so that every copy gets the same outcome, whatever the module does.
+//!
+//! A [`Runtime`] checks a module, rewrites it to meter itself, and compiles it into a [`Module`].
+//! Each world calls it through an [`Instance`], and every call starts from the same memory.
+//!
+//! An outcome depends only on the module, the tables and the [`CallContext`]: never on earlier
+//! calls, the machine, or the version of the compiler underneath. Whatever could differ between
+//! machines is a [`HostFault`] instead. `docs/METERING.md` states the rules.
+
+mod error;
+mod host;
+mod image;
+mod instance;
+mod limits;
+mod machine;
+mod module;
+mod price;
+mod rewrite;
+mod runtime;
+mod verdict;
+
+pub use error::{HostFault, LoadError};
+pub use instance::{CallContext, Emitted, Event, Finished, Instance};
+pub use limits::{DEFAULT_BUDGET_US, DEFAULT_CEILING_US, THREAD_STACK_BYTES};
+pub use module::Module;
+pub use runtime::{Compilation, Runtime};
+
+/// The newest version of the metering rules. A publish records the version that it was made under.
+pub const METERING_VERSION: u32 = 1;

@@ -1,0 +1,52 @@
+//! The bounds on a module and on a call. All but those of the last group decide outcomes, so
+//! changing one makes a new version of the metering rules.
+
+/// The budget of a reducer that declares none, in nominal microseconds.
+pub const DEFAULT_BUDGET_US: u32 = 1_000;
+/// The largest budget that a reducer may declare, unless the world's owner sets another.
+pub const DEFAULT_CEILING_US: u32 = 10_000;
+/// The budget for preparing a module, and again for describing it.
+pub(crate) const LOAD_BUDGET_US: u32 = 200_000;
+
+/// WebAssembly's unit of memory.
+pub(crate) const PAGE_BYTES: usize = 64 << 10;
+/// A module's memory, however it came by it.
+pub(crate) const MAX_MEMORY_PAGES: u64 = 512;
+/// Writes are tracked in cards of `1 << CARD_SHIFT` bytes.
+pub(crate) const CARD_SHIFT: u32 = 9;
+
+/// The frames of all the calls in progress, as the rewriting pass weighs them.
+pub(crate) const MAX_STACK_BYTES: u32 = 768 << 10;
+/// One function's frame.
+pub(crate) const MAX_FRAME_BYTES: u32 = 384 << 10;
+/// One function's code. With this and the next few, a module that we accept is still within the
+/// compiler's own limits once it has been rewritten.
+pub(crate) const MAX_FUNCTION_BYTES: usize = 384 << 10;
+/// Functions in a module, and likewise function types and places in its function table.
+pub(crate) const MAX_FUNCTIONS: u64 = 100_000;
+/// Globals in a module. The mutable ones are put back after every call.
+pub(crate) const MAX_GLOBALS: u64 = 256;
+
+/// What `reprise_describe` may give.
+pub(crate) const MAX_SCHEMA_BYTES: usize = 1 << 20;
+/// Events from one call.
+pub(crate) const MAX_EVENTS: usize = 16_384;
+/// All the events of one call.
+pub(crate) const MAX_EVENT_BYTES: usize = 4 << 20;
+/// Log lines from one call. Any more are dropped.
+pub(crate) const MAX_LOG_LINES: usize = 64;
+/// An error, a panic's message or a log line. Any more is cut off.
+pub(crate) const MAX_TEXT_BYTES: usize = 2048;
+
+/// The stack that a thread needs to have free when it calls a module.
+pub const THREAD_STACK_BYTES: usize = NATIVE_STACK_BYTES + (256 << 10);
+/// The runtime's own limit, which ours keeps a module from reaching. A frame is pushed before it is
+/// counted, so there is room for one more.
+pub(crate) const NATIVE_STACK_BYTES: usize =
+    (MAX_STACK_BYTES + MAX_FRAME_BYTES) as usize + (64 << 10);
+/// Compiled modules that are kept although no world is using them.
+pub(crate) const MAX_UNUSED_MODULES: usize = 128;
+/// Instances of one module that are kept for the next world that wants one.
+pub(crate) const MAX_SPARE_INSTANCES: usize = 256;
+/// What a buffer may keep between calls.
+pub(crate) const MAX_IDLE_BUFFER_BYTES: usize = 4096;

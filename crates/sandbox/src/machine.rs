@@ -1,0 +1,166 @@
+//! One running copy of a rewritten module: its memory, its globals and its way in.
+
+use reprise_types::{Bytes, Failure, abi, probe};
+use wasmtime::{Global, InstancePre, TypedFunc, Val};
+
+use crate::host::{Handles, Host};
+use crate::image::Image;
+use crate::limits::{
+    CARD_SHIFT, LOAD_BUDGET_US, MAX_IDLE_BUFFER_BYTES, MAX_SCHEMA_BYTES, MAX_STACK_BYTES,
+    PAGE_BYTES,
+};
+use crate::rewrite::export;
+use crate::verdict::{self, Gauges};
+use crate::{HostFault, price};
+
+/// How a run ended, and the units of work that it had left, which may be fewer than none.
+pub(crate) type Ran = (Result<Bytes, Failure>, i64);
+
+pub(crate) struct Machine {
+    runtime: wasmtime::Store<Host>,
+    instance: wasmtime::Instance,
+    handles: Handles,
+    call: TypedFunc<(u32, u32), ()>,
+    stack: Global,
+    growth: Global,
+    own_globals: Vec<Global>,
+    /// Scratch space for the reset.
+    marked: Vec<u32>,
+}
+
+impl Machine {
+    /// A machine that has run nothing, not even `reprise_prepare`.
+    pub(crate) fn new(linked: &InstancePre<Host>) -> wasmtime::Result<Self> {
+        const ADDED: &str = "the rewriting pass exports it";
+        let mut runtime = wasmtime::Store::new(linked.module().engine(), Host::new());
+        let instance = linked.instantiate(&mut runtime)?;
+
+        let [memory, cards] = [export::MEMORY, export::CARDS]
+            .map(|name| instance.get_memory(&mut runtime, name).expect(ADDED));
+        let mut global = |name| instance.get_global(&mut runtime, name).expect(ADDED);
+        let [fuel, stack, growth] = [export::FUEL, export::STACK, export::GROWTH].map(&mut global);
+        let names = linked.module().exports().map(|export| export.name());
+        let own_names = names.filter(|name| name.starts_with(export::GLOBAL));
+        let own_globals = own_names.map(global).collect();
+
+        let handles = Handles {
+            memory,
+            cards,
+            fuel,
+        };
+        runtime.data_mut().handles = Some(handles);
+        Ok(Self {
+            call: instance.get_typed_func(&mut runtime, abi::CALL)?,
+            runtime,
+            instance,
+            handles,
+            stack,
+            growth,
+            own_globals,
+            marked: Vec::new(),
+        })
+    }
+
+    pub(crate) fn host(&mut self) -> &mut Host {
+        self.runtime.data_mut()
+    }
+
+    /// Runs `reprise_prepare` or `reprise_describe`, if the module has it.
+    pub(crate) fn run_at_load(&mut self, name: &str) -> Result<Result<Bytes, Failure>, HostFault> {
+        let Some(function) = self.instance.get_func(&mut self.runtime, name) else {
+            return Ok(Ok(Bytes::new()));
+        };
+        self.host().max_result_bytes = MAX_SCHEMA_BYTES;
+        let fuel = i64::from(LOAD_BUDGET_US) * price::MICROSECOND;
+        let enter = |machine: &mut Self| function.call(&mut machine.runtime, &[], &mut []);
+        Ok(self.run(fuel, enter)?.0)
+    }
+
+    /// Runs a reducer on the input that the host holds.
+    pub(crate) fn run_reducer(&mut self, reducer: u32, fuel: i64) -> Result<Ran, HostFault> {
+        let arguments = (reducer, self.host().input.len() as u32);
+        self.run(fuel, |machine| {
+            machine.call.call(&mut machine.runtime, arguments)
+        })
+    }
+
+    fn run(
+        &mut self,
+        fuel: i64,
+        enter: impl FnOnce(&mut Self) -> wasmtime::Result<()>,
+    ) -> Result<Ran, HostFault> {
+        self.handles.fuel.set(&mut self.runtime, Val::I64(fuel))?;
+        (self.stack).set(&mut self.runtime, Val::I32(MAX_STACK_BYTES as i32))?;
+        let ended = enter(self);
+
+        let fuel = self.handles.fuel.get(&mut self.runtime).unwrap_i64();
+        let said = std::mem::replace(&mut self.host().outcome, Ok(Bytes::new()));
+        let result = match ended {
+            Ok(()) if fuel < 0 => Err(verdict::out_of_budget()),
+            Ok(()) => said,
+            Err(error) => {
+                let gauges = Gauges {
+                    fuel,
+                    stack: self.stack.get(&mut self.runtime).unwrap_i32(),
+                    growth: self.growth.get(&mut self.runtime).unwrap_i32(),
+                };
+                self.growth.set(&mut self.runtime, Val::I32(0))?;
+                Err(verdict::explain(error, gauges)?)
+            }
+        };
+        Ok((result, fuel))
+    }
+
+    /// Makes an image of the present state.
+    pub(crate) fn capture(&mut self) -> Image {
+        let value = |global: &Global| global.get(&mut self.runtime);
+        let globals = self.own_globals.iter().map(value).collect();
+        let memory = self.handles.memory.data(&self.runtime);
+        Image {
+            memory: memory.into(),
+            globals,
+            prepared: self.handles.cards.data(&self.runtime)[..memory.len() >> CARD_SHIFT].into(),
+        }
+    }
+
+    /// Brings a new machine to the state of the image, touching only what preparing wrote.
+    pub(crate) fn adopt(&mut self, image: &Image) -> Result<(), HostFault> {
+        let Handles { memory, cards, .. } = self.handles;
+        let missing_bytes = image.memory.len() - memory.data_size(&self.runtime);
+        memory.grow(&mut self.runtime, (missing_bytes / PAGE_BYTES) as u64)?;
+        cards.data_mut(&mut self.runtime)[..image.prepared.len()].copy_from_slice(&image.prepared);
+        self.restore(image).map(drop)
+    }
+
+    /// Whether memory is larger than the image's. Such a machine cannot be reset.
+    pub(crate) fn has_grown(&self, image: &Image) -> bool {
+        self.handles.memory.data_size(&self.runtime) != image.memory.len()
+    }
+
+    /// Goes back to the image after a call, and returns how many cards the call had marked.
+    pub(crate) fn reset(&mut self, image: &Image, has_failed: bool) -> Result<usize, HostFault> {
+        if probe::planted("skip-memory-reset") {
+            return Ok(0);
+        }
+        if has_failed {
+            // On some processors, a store that runs off the end of memory writes the part that fits.
+            let memory = self.handles.memory.data_mut(&mut self.runtime);
+            image.restore(memory, image.last_card().into_iter());
+        }
+        self.restore(image)
+    }
+
+    fn restore(&mut self, image: &Image) -> Result<usize, HostFault> {
+        let map = self.handles.cards.data_mut(&mut self.runtime);
+        image.take_marks(map, &mut self.marked);
+        let count = self.marked.len();
+        let memory = self.handles.memory.data_mut(&mut self.runtime);
+        image.restore(memory, self.marked.drain(..).map(|card| card as usize));
+        (self.marked).shrink_to(MAX_IDLE_BUFFER_BYTES / size_of::<u32>());
+
+        for (global, value) in self.own_globals.iter().zip(&image.globals) {
+            global.set(&mut self.runtime, *value)?;
+        }
+        Ok(count)
+    }
+}

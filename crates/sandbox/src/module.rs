@@ -1,0 +1,107 @@
+//! A module that is ready to run: compiled, prepared and described.
+
+use std::sync::{Arc, Mutex};
+
+use reprise_types::{Bytes, Schema, abi, probe, wire};
+use wasmtime::{InstancePre, Linker, Trap};
+
+use crate::host::Host;
+use crate::image::Image;
+use crate::limits::MAX_SPARE_INSTANCES;
+use crate::machine::Machine;
+use crate::rewrite::rewrite;
+use crate::{HostFault, LoadError};
+
+/// A published module, shared by all the worlds that run it.
+pub struct Module {
+    hash: [u8; 32],
+    schema: Arc<Schema>,
+    linked: InstancePre<Host>,
+    image: Image,
+    /// A machine that has been reset is as good as new, and saves a round of system calls.
+    spares: Mutex<Vec<Machine>>,
+}
+
+impl Module {
+    pub(crate) fn build(
+        linker: &Linker<Host>,
+        wasm: &[u8],
+        hash: [u8; 32],
+    ) -> Result<Self, LoadError> {
+        let compiled = wasmtime::Module::new(linker.engine(), rewrite(wasm)?);
+        let linked = compiled.and_then(|compiled| linker.instantiate_pre(&compiled));
+        let linked = linked.map_err(HostFault::from)?;
+
+        let mut machine = Machine::new(&linked).map_err(explain_instantiation)?;
+        run_once(&mut machine, abi::PREPARE)?;
+        let image = machine.capture();
+        let schema = read_schema(&run_once(&mut machine, abi::DESCRIBE)?)?;
+
+        Ok(Self {
+            hash,
+            schema: Arc::new(schema),
+            linked,
+            image,
+            spares: Mutex::default(),
+        })
+    }
+
+    /// The BLAKE3 hash of the module as it was published.
+    pub fn hash(&self) -> [u8; 32] {
+        self.hash
+    }
+
+    /// What the module declares. It has passed [`Schema::check`].
+    pub fn schema(&self) -> &Arc<Schema> {
+        &self.schema
+    }
+
+    pub(crate) fn image(&self) -> &Image {
+        &self.image
+    }
+
+    /// A machine in the state of the image.
+    pub(crate) fn take_machine(&self) -> Result<Machine, HostFault> {
+        let spare = self.spares.lock().expect("popping does not panic").pop();
+        if let Some(machine) = spare {
+            return Ok(machine);
+        }
+        let mut machine = Machine::new(&self.linked)?;
+        machine.adopt(&self.image)?;
+        Ok(machine)
+    }
+
+    /// Keeps a machine that is in the state of the image.
+    pub(crate) fn give_back(&self, machine: Machine) {
+        // With that bug, a spare would carry one simulation's memory into another.
+        let is_clean = !probe::planted("skip-memory-reset");
+        let mut spares = self.spares.lock().expect("pushing does not panic");
+        if is_clean && spares.len() < MAX_SPARE_INSTANCES {
+            spares.push(machine);
+        }
+    }
+}
+
+fn explain_instantiation(error: wasmtime::Error) -> LoadError {
+    match error.downcast_ref() {
+        Some(Trap::MemoryOutOfBounds | Trap::TableOutOfBounds) => LoadError::Invalid(
+            "the module has a segment that lies outside its memory or its table".into(),
+        ),
+        _ => HostFault::from(error).into(),
+    }
+}
+
+fn run_once(machine: &mut Machine, export: &str) -> Result<Bytes, LoadError> {
+    machine.run_at_load(export)?.map_err(|failure| {
+        LoadError::Invalid(format!("`{export}` failed: {}", failure.message))
+    })
+}
+
+fn read_schema(bytes: &[u8]) -> Result<Schema, LoadError> {
+    let schema: Schema = wire::decode(bytes).map_err(|_| {
+        let advice = "the module's schema is unreadable; build it with this release's module SDK";
+        LoadError::Invalid(advice.into())
+    })?;
+    schema.check().map_err(LoadError::Invalid)?;
+    Ok(schema)
+}

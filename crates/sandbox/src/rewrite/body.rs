@@ -1,0 +1,184 @@
+//! Rewrites one function.
+//!
+//! **Work.** The code is cut into runs that have no way in or out but their ends, and each run pays
+//! for all its instructions as it starts. Only the runs that open a function or a loop look at what
+//! is left: nothing can repeat without passing one.
+//!
+//! **Depth.** A function takes its frame from the stack that is left, remembers the rest, and hands
+//! that to each function it calls. So nothing has to be given back on any of the ways out.
+//!
+//! **Writes.** Each store is followed by a mark on the card where it began. One that traps has
+//! written nothing and marks nothing.
+
+use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
+use wasm_encoder::{Function, InstructionSink, ValType};
+use wasmparser::{FuncToValidate, FunctionBody, MemArg, Operator, ValidatorResources};
+
+use super::helpers::{mark_card, trap_if};
+use super::{Added, frame, helpers};
+use crate::limits::CARD_SHIFT;
+use crate::{LoadError, price};
+
+/// The locals that are added after the function's own, in the order of [`Local`].
+const LOCALS: [(u32, ValType); 4] = [
+    (4, ValType::I32),
+    (1, ValType::I64),
+    (1, ValType::F32),
+    (1, ValType::F64),
+];
+
+/// The locals that the pass adds. The last four hold a value on its way to memory.
+#[derive(Clone, Copy)]
+pub(crate) enum Local {
+    StackLeft,
+    Address,
+    Length,
+    I32,
+    I64,
+    F32,
+    F64,
+}
+
+pub(super) fn rewrite(
+    function: FuncToValidate<ValidatorResources>,
+    body: &FunctionBody<'_>,
+    added: Added,
+) -> Result<Function, LoadError> {
+    let mut validator = function.into_validator(Default::default());
+    let frame_bytes = frame::weigh(&mut validator, body)?;
+
+    let mut locals = Vec::new();
+    for group in body.get_locals_reader()? {
+        let (count, ty) = group?;
+        locals.push((count, RoundtripReencoder.val_type(ty)?));
+    }
+    let mut writer = Writer {
+        function: Function::new(locals.into_iter().chain(LOCALS)),
+        added,
+        first_added_local: validator.len_locals(),
+        run: Vec::new(),
+        run_price: 0,
+        run_is_checked: true,
+    };
+
+    writer.take_frame(frame_bytes);
+    let mut operators = body.get_operators_reader()?;
+    while !operators.eof() {
+        let start = operators.original_position() - body.range().start;
+        let operator = operators.read()?;
+        let end = operators.original_position() - body.range().start;
+        writer.instruction(&operator, &body.as_bytes()[start..end]);
+    }
+    Ok(writer.function)
+}
+
+/// If this is a store: where it writes, and the local that can hold what it writes.
+pub(crate) fn stored(operator: &Operator<'_>) -> Option<(MemArg, Local)> {
+    use Operator::*;
+    match *operator {
+        I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => {
+            Some((memarg, Local::I32))
+        }
+        I64Store { memarg }
+        | I64Store8 { memarg }
+        | I64Store16 { memarg }
+        | I64Store32 { memarg } => Some((memarg, Local::I64)),
+        F32Store { memarg } => Some((memarg, Local::F32)),
+        F64Store { memarg } => Some((memarg, Local::F64)),
+        _ => None,
+    }
+}
+
+fn ends_run(operator: &Operator<'_>) -> bool {
+    use Operator::*;
+    let branches = matches!(operator, Br { .. } | BrIf { .. } | BrTable { .. });
+    branches || matches!(operator, Loop { .. } | If { .. } | Else | End | Return)
+}
+
+struct Writer {
+    function: Function,
+    added: Added,
+    first_added_local: u32,
+    /// The run so far, held back until its price is known.
+    run: Vec<u8>,
+    run_price: i64,
+    run_is_checked: bool,
+}
+
+impl Writer {
+    fn local(&self, local: Local) -> u32 {
+        self.first_added_local + local as u32
+    }
+
+    fn code(&mut self) -> InstructionSink<'_> {
+        InstructionSink::new(&mut self.run)
+    }
+
+    fn take_frame(&mut self, frame_bytes: u32) {
+        let (stack, left) = (self.added.stack, self.local(Local::StackLeft));
+        let mut code = self.function.instructions();
+        code.global_get(stack).i32_const(frame_bytes as i32);
+        code.i32_sub().local_tee(left).global_set(stack);
+        trap_if(code.local_get(left).i32_const(0).i32_lt_s());
+    }
+
+    fn instruction(&mut self, operator: &Operator<'_>, encoded: &[u8]) {
+        let added = self.added;
+        self.run_price += price::instruction(operator);
+        match operator {
+            Operator::Call { .. } | Operator::CallIndirect { .. } => {
+                let left = self.local(Local::StackLeft);
+                self.code().local_get(left).global_set(added.stack);
+                self.run.extend(encoded);
+            }
+            Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } => self.bulk_write(encoded),
+            Operator::MemoryGrow { .. } => _ = self.code().call(added.grow),
+            _ => match stored(operator) {
+                Some((place, value)) => self.store(place, value, encoded),
+                None => self.run.extend(encoded),
+            },
+        }
+
+        if ends_run(operator) {
+            self.end_run();
+            self.run_is_checked = matches!(operator, Operator::Loop { .. });
+        }
+    }
+
+    fn store(&mut self, place: MemArg, value: Local, encoded: &[u8]) {
+        let (address, value) = (self.local(Local::Address), self.local(value));
+        let mut code = self.code();
+        code.local_set(value).local_tee(address).local_get(value);
+        self.run.extend(encoded);
+
+        // The store was in bounds, so this sum cannot have wrapped.
+        let mut code = self.code();
+        code.local_get(address).i32_const(place.offset as i32);
+        mark_card(code.i32_add().i32_const(CARD_SHIFT as i32).i32_shr_u());
+    }
+
+    fn bulk_write(&mut self, encoded: &[u8]) {
+        let [address, source, length] =
+            [Local::Address, Local::I32, Local::Length].map(|local| self.local(local));
+        let mut code = self.code();
+        code.local_set(length).local_set(source);
+        code.local_tee(address).local_get(source).local_get(length);
+        self.run.extend(encoded);
+
+        let wrote = self.added.wrote;
+        self.code().local_get(address).local_get(length).call(wrote);
+    }
+
+    fn end_run(&mut self) {
+        let (fuel, price) = (self.added.fuel, std::mem::take(&mut self.run_price));
+        let mut code = self.function.instructions();
+        if price > 0 {
+            code.global_get(fuel).i64_const(price);
+            code.i64_sub().global_set(fuel);
+        }
+        if self.run_is_checked {
+            helpers::check_fuel(&mut code, self.added);
+        }
+        self.function.raw(self.run.drain(..));
+    }
+}

@@ -1,0 +1,58 @@
+//! Weighs a function's frame, from its WebAssembly alone, at no less than any compiler will make it.
+//!
+//! Counting locals and operands is not enough. An optimiser that sees the same value computed twice
+//! may keep the first, so a function with no locals can still need a slot for every value in it.
+
+use wasmparser::{FuncValidator, FunctionBody, Operator, ValType, ValidatorResources};
+
+use super::stored;
+use crate::LoadError;
+use crate::error::require;
+use crate::limits::{MAX_FRAME_BYTES, MAX_FUNCTION_BYTES};
+
+/// The return address, the saved registers and the pass's own locals.
+const FIXED_BYTES: u64 = 192;
+const INTEGER_BYTES: u64 = 8;
+/// Floats are spilled as whole vector registers.
+const WIDEST_BYTES: u64 = 16;
+
+/// Returns the weight in bytes, and leaves `validator` knowing the function's locals.
+pub(super) fn weigh(
+    validator: &mut FuncValidator<ValidatorResources>,
+    body: &FunctionBody<'_>,
+) -> Result<u32, LoadError> {
+    validator.read_locals(&mut body.get_binary_reader())?;
+    let (mut computed_bytes, mut most_operands) = (0, 0);
+    for item in body.get_operators_reader()?.into_iter_with_offsets() {
+        let (operator, offset) = item?;
+        let pushed = operator.operator_arity(validator).map_or(0, |it| it.1);
+        validator.op(offset, &operator)?;
+        most_operands = most_operands.max(validator.operand_stack_height());
+
+        computed_bytes += match operator {
+            Operator::LocalGet { .. } | Operator::LocalTee { .. } => 0,
+            // The address of the card, and a step on the way to it.
+            _ if stored(&operator).is_some() => 2 * INTEGER_BYTES,
+            _ => (0..pushed as usize)
+                .map(|depth| slot_bytes(validator.get_operand_type(depth).flatten()))
+                .sum(),
+        };
+    }
+
+    let named = u64::from(validator.len_locals()) + u64::from(most_operands);
+    let weight = FIXED_BYTES + named * WIDEST_BYTES + computed_bytes;
+    require!(
+        weight <= MAX_FRAME_BYTES.into() && body.as_bytes().len() <= MAX_FUNCTION_BYTES,
+        "the module's function number {} is too large; split it, or mark what it calls \
+         `#[inline(never)]`",
+        validator.index()
+    );
+    Ok(weight as u32)
+}
+
+fn slot_bytes(ty: Option<ValType>) -> u64 {
+    match ty {
+        Some(ValType::I32 | ValType::I64) => INTEGER_BYTES,
+        _ => WIDEST_BYTES,
+    }
+}

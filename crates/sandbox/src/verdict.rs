@@ -1,0 +1,88 @@
+//! Says why a call was stopped, in words of our own: they are stored in receipts, so they must not
+//! change with the runtime's version or the processor.
+
+use std::fmt;
+
+use reprise_types::{Failure, FailureKind};
+use wasmtime::Trap;
+
+use crate::HostFault;
+use crate::limits::{MAX_MEMORY_PAGES, PAGE_BYTES};
+use crate::rewrite::{GROWTH_FAILED, GROWTH_OVER_LIMIT};
+
+/// The globals that the rewriting pass added, as a stopped call left them.
+pub(crate) struct Gauges {
+    pub(crate) fuel: i64,
+    pub(crate) stack: i32,
+    pub(crate) growth: i32,
+}
+
+/// Carries a failure from a host call out through the module's frames.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", .0.message)]
+pub(crate) struct Stopped(pub(crate) Failure);
+
+pub(crate) fn explain(error: wasmtime::Error, gauges: Gauges) -> Result<Failure, HostFault> {
+    if let Some(Stopped(failure)) = error.downcast_ref() {
+        return Ok(failure.clone());
+    }
+
+    // Traps that runtimes and processors might tell apart differently share a message.
+    let what = match error.downcast_ref() {
+        Some(Trap::UnreachableCodeReached) => return explain_unreachable(gauges),
+        Some(Trap::MemoryOutOfBounds) => {
+            "reached outside its memory, perhaps by overflowing its own stack"
+        }
+        Some(Trap::TableOutOfBounds | Trap::IndirectCallToNull | Trap::BadSignature) => {
+            "called a bad function pointer"
+        }
+        Some(
+            Trap::IntegerDivisionByZero | Trap::IntegerOverflow | Trap::BadConversionToInteger,
+        ) => "divided by zero, or overflowed a division or a conversion",
+        // That includes the native stack running out, which our own count should have prevented.
+        _ => return Err(error.into()),
+    };
+    Ok(misuse(what))
+}
+
+fn explain_unreachable(gauges: Gauges) -> Result<Failure, HostFault> {
+    Ok(match gauges {
+        Gauges {
+            growth: GROWTH_FAILED,
+            ..
+        } => return Err(HostFault("there is no memory to give a module".into())),
+        Gauges {
+            growth: GROWTH_OVER_LIMIT,
+            ..
+        } => Failure {
+            kind: FailureKind::OutOfMemory,
+            message: format!(
+                "the module wanted more memory than its own maximum or the limit of {} MiB",
+                (MAX_MEMORY_PAGES as usize * PAGE_BYTES) >> 20
+            ),
+        },
+        Gauges { stack: ..0, .. } => Failure {
+            kind: FailureKind::TooDeep,
+            message: "the module's calls nested too deeply; use a loop instead of recursion".into(),
+        },
+        Gauges { fuel: ..0, .. } => out_of_budget(),
+        Gauges { .. } => misuse("aborted"),
+    })
+}
+
+pub(crate) fn out_of_budget() -> Failure {
+    let advice = "the reducer used up its budget; \
+                  declare a larger one, or spread the work over several transactions";
+    Failure {
+        kind: FailureKind::OutOfBudget,
+        message: advice.into(),
+    }
+}
+
+/// The module broke a rule. `what` completes "the module ...".
+pub(crate) fn misuse(what: impl fmt::Display) -> Failure {
+    Failure {
+        kind: FailureKind::Trap,
+        message: format!("the module {what}"),
+    }
+}
