@@ -92,9 +92,9 @@ fn explain_instantiation(error: wasmtime::Error) -> LoadError {
 }
 
 fn run_once(machine: &mut Machine, export: &str) -> Result<Bytes, LoadError> {
-    machine.run_at_load(export)?.map_err(|failure| {
-        LoadError::Invalid(format!("`{export}` failed: {}", failure.message))
-    })
+    machine
+        .run_at_load(export)?
+        .map_err(|failure| LoadError::Invalid(format!("`{export}` failed: {}", failure.message)))
 }
 
 fn read_schema(bytes: &[u8]) -> Result<Schema, LoadError> {

@@ -75,7 +75,9 @@ impl<'a> Guest<'a> {
     fn locate(&self, address: usize, length: usize) -> Result<Range<usize>, Failure> {
         match address.checked_add(length) {
             Some(end) if end <= self.memory.len() => Ok(address..end),
-            _ => Err(verdict::misuse("gave the host a pointer outside its memory")),
+            _ => Err(verdict::misuse(
+                "gave the host a pointer outside its memory",
+            )),
         }
     }
 }

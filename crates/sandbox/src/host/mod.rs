@@ -73,9 +73,17 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
 
     import!(input(out) as out);
     import!(seed(out) as out);
-    import!(get(table, index, key, length, out, room) as (table, index), (key, length), (out, room));
+    import!(
+        get(table, index, key, length, out, room) as (table, index),
+        (key, length),
+        (out, room)
+    );
     import!(count(table) as table);
-    import!(insert(table, row, length, number) as table, (row, length), number);
+    import!(
+        insert(table, row, length, number) as table,
+        (row, length),
+        number
+    );
     import!(update(table, row, length) as table, (row, length));
     import!(upsert(table, row, length) as table, (row, length));
     import!(delete(table, key, length) as table, (key, length));

@@ -52,8 +52,9 @@ pub(super) fn rewrite(
         let (count, ty) = group?;
         locals.push((count, RoundtripReencoder.val_type(ty)?));
     }
+    locals.extend(LOCALS);
     let mut writer = Writer {
-        function: Function::new(locals.into_iter().chain(LOCALS)),
+        function: Function::new(locals),
         added,
         first_added_local: validator.len_locals(),
         run: Vec::new(),

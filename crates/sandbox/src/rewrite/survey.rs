@@ -128,7 +128,7 @@ impl<'a> Survey<'a> {
         for (what, count, limit) in [
             ("functions", self.function_count.into(), MAX_FUNCTIONS),
             ("function types", type_count.into(), MAX_FUNCTIONS),
-            ("places in its table", tables.sum(), MAX_FUNCTIONS),
+            ("places in its table", tables.sum::<u64>(), MAX_FUNCTIONS),
             ("globals", self.global_count.into(), MAX_GLOBALS),
         ] {
             require!(

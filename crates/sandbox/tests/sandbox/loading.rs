@@ -1,0 +1,134 @@
+//! Which modules are refused, and what their authors are told.
+
+use std::sync::Arc;
+
+use reprise_sandbox::{LoadError, METERING_VERSION};
+use reprise_types::wire;
+
+use crate::game::*;
+
+#[track_caller]
+fn assert_refused(wasm: &[u8], advice: &str) {
+    match load(wasm) {
+        Err(LoadError::Invalid(message)) => assert!(message.contains(advice), "{message}"),
+        other => panic!("expected `{advice}`, got {:?}", other.map(drop)),
+    }
+}
+
+fn text(items: &str) -> Vec<u8> {
+    wat::parse_str(format!("(module {items})")).unwrap()
+}
+
+#[test]
+fn a_module_gives_its_schema_and_is_compiled_once() {
+    let wasm = module("", "nop");
+    let first = load(&wasm).unwrap();
+    assert_eq!(**first.schema(), schema());
+    assert!(Arc::ptr_eq(&first, &load(&wasm).unwrap()));
+}
+
+#[test]
+fn foreign_imports_are_named() {
+    for (import, advice) in [
+        (
+            r#""wasi" "clock_time_get" (func)"#,
+            "imports `wasi::clock_time_get`",
+        ),
+        (r#""reprise_v1" "now" (func)"#, "imports `reprise_v1::now`"),
+        (r#""reprise_v1" "get" (memory 1)"#, "only the functions"),
+        (
+            r#""reprise_v1" "count" (func)"#,
+            "must be of type (i32) -> (i64)",
+        ),
+    ] {
+        assert_refused(&text(&format!("(import {import})")), advice);
+    }
+}
+
+#[test]
+fn whatever_the_reset_could_not_undo_is_refused_with_advice() {
+    for (items, body, advice) in [
+        ("", "(drop (v128.const i64x2 0 0))", "without `+simd128`"),
+        (
+            "",
+            "(drop (i32.atomic.load (i32.const 0)))",
+            "without `+atomics`",
+        ),
+        ("(func $f)", "(return_call $f)", "tail calls"),
+        ("(memory 1)", "", "several memories"),
+        ("(data $d \"x\")", "(data.drop $d)", "segment drops"),
+        (
+            "(table 1 funcref)",
+            "(table.set (i32.const 0) (ref.null func))",
+            "never changes",
+        ),
+        ("(func $f) (start $f)", "", "export it as `reprise_prepare`"),
+    ] {
+        assert_refused(&module(items, body), advice);
+    }
+}
+
+#[test]
+fn a_module_cannot_name_what_the_pass_adds() {
+    for body in [
+        "(global.set 0 (i64.const 1000000000))",
+        "(i32.store8 1 (i32.const 0) (i32.const 0))",
+        "(call 16 (i32.const 0) (i32.const 0))",
+        "(local.set 4 (i32.const 1000000))",
+    ] {
+        assert_refused(&module("", body), "not valid WebAssembly");
+    }
+}
+
+#[test]
+fn the_shape_of_a_module_is_checked() {
+    let entries =
+        r#"(func (export "reprise_describe")) (func (export "reprise_call") (param i32 i32))"#;
+    assert_refused(b"\0asm but not really", "not valid WebAssembly");
+    assert_refused(&text(""), "does not export `reprise_describe`");
+    assert_refused(
+        &text(r#"(func (export "reprise_call"))"#),
+        "(i32, i32) -> ()",
+    );
+    assert_refused(&text(entries), "has no memory");
+    assert_refused(
+        &text(&format!("{entries} (memory 513)")),
+        "more than 32 MiB",
+    );
+    assert_refused(
+        &module("(table 4000000000 funcref)", ""),
+        "places in its table",
+    );
+    assert_refused(
+        &module("(data (i32.const 131072) \"x\")", ""),
+        "lies outside",
+    );
+    assert_refused(
+        &module("", &"i32.const 1 drop ".repeat(50_000)),
+        "too large",
+    );
+}
+
+#[test]
+fn preparing_is_metered_and_cannot_reach_the_tables() {
+    let preparing = |body| module(&format!(r#"(func (export "reprise_prepare") {body})"#), "");
+    assert_refused(&preparing("(loop br 0)"), "used up its budget");
+    assert_refused(
+        &preparing("(drop (call $count (i32.const 0)))"),
+        "no table 0",
+    );
+}
+
+#[test]
+fn a_bad_schema_is_refused() {
+    assert_refused(&module_for(&[0xff; 9], "", ""), "schema is unreadable");
+    let mut schema = schema();
+    schema.tables[0].indexes[1].columns = vec![9];
+    assert_refused(&module_for(&wire::encode(&schema), "", ""), "table `item`");
+}
+
+#[test]
+fn rules_from_a_later_release_are_the_nodes_fault_and_not_the_modules() {
+    let loaded = RUNTIME.load(&module("", ""), METERING_VERSION + 1);
+    assert!(matches!(loaded, Err(LoadError::Host(_))));
+}

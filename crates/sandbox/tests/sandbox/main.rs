@@ -1,0 +1,7 @@
+//! The sandbox through its public interface, with modules written in the WebAssembly text format.
+
+mod game;
+mod imports;
+mod loading;
+mod reset;
+mod runaways;
