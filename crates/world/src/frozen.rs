@@ -1,0 +1,92 @@
+//! A whole world at one position: what a snapshot writes, and what it reads back.
+
+use std::sync::Arc;
+
+use reprise_sandbox::{HostFault, LoadError, Runtime};
+use reprise_store::Tables;
+use reprise_types::{Bytes, Position, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Clock;
+use crate::game::{FrozenRules, Game};
+use crate::keys::Keys;
+use crate::sessions::{Session, Sessions};
+use crate::{Hashes, World};
+
+/// It shares its memory with the living world, and may be read on another thread.
+#[derive(Clone)]
+pub struct Frozen {
+    /// Everything that is not below.
+    pub header: Header,
+    /// The module as it was published, or nothing. It seldom changes and may be large.
+    pub module: Bytes,
+    /// The game's tables.
+    pub tables: Tables,
+    /// The receipts of keyed requests, under a schema of their own.
+    pub receipts: Tables,
+}
+
+/// The part of a [`Frozen`] world that is serialised whole. It grows with the number of sessions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Header {
+    /// Where the world stood.
+    pub position: Position,
+    /// Its time there.
+    pub time: Timestamp,
+    /// Its hashes there, which [`World::restore`] must arrive at too.
+    pub hashes: Hashes,
+    rules: FrozenRules,
+    sessions: Vec<Arc<Session>>,
+}
+
+/// Why a [`Frozen`] world could not be brought back.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    /// Its parts do not fit together.
+    #[error("the frozen world is inconsistent: {0}")]
+    Inconsistent(String),
+    /// This machine failed.
+    #[error(transparent)]
+    Host(HostFault),
+}
+
+impl World {
+    /// Copies no row or receipt: only a pointer for each table and each session.
+    pub fn freeze(&self) -> Frozen {
+        let (rules, module) = self.game.freeze_rules();
+        Frozen {
+            header: Header {
+                position: self.position(),
+                time: self.time(),
+                hashes: self.hashes(),
+                rules,
+                sessions: self.sessions.freeze(),
+            },
+            module,
+            tables: self.tables().clone(),
+            receipts: self.keys.tables().clone(),
+        }
+    }
+
+    /// Makes a world that is like the frozen one in every way. It may compile the module.
+    pub fn restore(runtime: Arc<Runtime>, frozen: Frozen) -> Result<Self, RestoreError> {
+        let inconsistent = |problem: &str| RestoreError::Inconsistent(problem.into());
+        let header = frozen.header;
+
+        let game = Game::restore(runtime, header.rules, &frozen.module, frozen.tables);
+        let world = Self {
+            clock: Clock::at(header.position, header.time),
+            game: game.map_err(|error| match error {
+                LoadError::Invalid(problem) => RestoreError::Inconsistent(problem),
+                LoadError::Host(fault) => RestoreError::Host(fault),
+            })?,
+            sessions: Sessions::restore(header.sessions),
+            keys: Keys::restore(frozen.receipts)
+                .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
+        };
+        match world.hashes() == header.hashes {
+            true => Ok(world),
+            false => Err(inconsistent("its hashes are not those that it was frozen with")),
+        }
+    }
+}

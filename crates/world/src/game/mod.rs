@@ -1,0 +1,232 @@
+//! The half of a world that the game can see: its tables, and the rules that change them one
+//! transaction at a time.
+
+mod publish;
+mod timers;
+
+use std::sync::Arc;
+
+use reprise_sandbox::{
+    CallContext, DEFAULT_BUDGET_US, DEFAULT_CEILING_US, Emitted, Finished, HostFault, Instance,
+    Runtime,
+};
+use reprise_store::{Store, Tables};
+use reprise_types::input::Invocation;
+use reprise_types::{
+    Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
+    Outcome, ReducerId, Trigger,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Clock;
+use crate::fingerprint::Fingerprint;
+use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
+use crate::{Cost, Output, directory};
+
+pub(crate) struct Game {
+    runtime: Arc<Runtime>,
+    store: Store,
+    rules: Rules,
+    /// Empty between transactions.
+    emitted: Emitted,
+}
+
+enum Rules {
+    Unpublished,
+    Directory,
+    Module(Box<Live>),
+}
+
+/// The module that was last published.
+struct Live {
+    instance: Instance,
+    wasm: Bytes,
+    terms: Terms,
+    /// Covers `wasm`, and so the schema, and `terms`.
+    hash: u128,
+}
+
+/// What a module runs under.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    metering: u32,
+    ceiling_us: u32,
+}
+
+/// The rules, as a snapshot names them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum FrozenRules {
+    Unpublished,
+    Directory,
+    Module(Terms),
+}
+
+impl Game {
+    pub(crate) fn unpublished(runtime: Arc<Runtime>) -> Self {
+        Self::new(runtime, Store::new(Arc::default()), Rules::Unpublished)
+    }
+
+    pub(crate) fn directory(runtime: Arc<Runtime>) -> Self {
+        Self::new(runtime, Store::new(directory::schema()), Rules::Directory)
+    }
+
+    fn new(runtime: Arc<Runtime>, store: Store, rules: Rules) -> Self {
+        Self {
+            runtime,
+            store,
+            rules,
+            emitted: Emitted::default(),
+        }
+    }
+
+    pub(crate) fn tables(&self) -> &Tables {
+        self.store.tables()
+    }
+
+    pub(crate) fn is_published(&self) -> bool {
+        !matches!(self.rules, Rules::Unpublished)
+    }
+
+    pub(crate) fn hash(&self) -> Digest {
+        let rules = match &self.rules {
+            Rules::Unpublished | Rules::Directory => 0,
+            Rules::Module(live) => live.hash,
+        };
+        let tables = self.tables().hash().0;
+        Digest(Fingerprint::new().wide(tables).wide(rules).finish())
+    }
+
+    /// Runs the reducer that a client names, if it is there, is theirs and takes those arguments.
+    #[inline]
+    pub(crate) fn invoke(
+        &mut self,
+        invocation: &Invocation,
+        caller: Identity,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Answer, HostFault> {
+        let reducer = match self.resolve(invocation, caller) {
+            Ok(reducer) => reducer,
+            Err(error) => return Ok(never_runs(error)),
+        };
+        let Finished { result, .. } = self.run(reducer, &invocation.arguments, caller, clock, out)?;
+        let position = clock.position;
+        Ok(Answer::Ran(Outcome { position, result }))
+    }
+
+    /// Runs the module's reducer for `trigger`. Without one, it succeeds and takes no position.
+    pub(crate) fn hook(
+        &mut self,
+        trigger: Trigger,
+        caller: Identity,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Finished, HostFault> {
+        match self.tables().schema().reducer_for(trigger) {
+            Some(reducer) => self.run(reducer, &[], caller, clock, out),
+            None => Ok(without_work(Ok(Bytes::new()))),
+        }
+    }
+
+    /// The node has checked all this too, but a publish may have come in between.
+    #[inline]
+    fn resolve(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
+        if !self.is_published() {
+            return Err(unpublished());
+        }
+        let schema = self.tables().schema();
+        let id = schema.callable(&invocation.reducer, caller)?;
+        schema.reducer(id).check_arguments(&invocation.arguments)?;
+        Ok(id)
+    }
+
+    /// One transaction, at a position of its own.
+    fn run(
+        &mut self,
+        reducer: ReducerId,
+        arguments: &[u8],
+        caller: Identity,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Finished, HostFault> {
+        clock.begin_transaction();
+        let finished = match &mut self.rules {
+            Rules::Module(live) => {
+                let declared = self.store.tables().schema().reducer(reducer).budget_us;
+                let context = CallContext {
+                    reducer,
+                    arguments,
+                    caller,
+                    time: clock.time,
+                    position: clock.position,
+                    seed: clock.seed,
+                    budget_us: declared.unwrap_or(DEFAULT_BUDGET_US.min(live.terms.ceiling_us)),
+                };
+                (live.instance).call(&mut self.store, context, &mut self.emitted)?
+            }
+            Rules::Directory => without_work(directory::run(&mut self.store, arguments)),
+            Rules::Unpublished => unreachable!("an empty schema has no reducer to run"),
+        };
+
+        out.events.append(&mut self.emitted.events);
+        out.logs.append(&mut self.emitted.logs);
+        match &finished.result {
+            Ok(_) => self.store.commit(&mut out.changes),
+            Err(failure) => {
+                self.store.rollback();
+                out.logs.extend(self.obituary(reducer, failure, clock));
+            }
+        }
+        out.costs.extend(cost(reducer, caller, &finished));
+        Ok(finished)
+    }
+
+    /// A line about a failure, unless it was only a rule saying no to someone who will be told.
+    fn obituary(&self, reducer: ReducerId, failure: &Failure, clock: &Clock) -> Option<LogLine> {
+        let reducer = self.tables().schema().reducer(reducer);
+        let level = match (failure.kind, reducer.trigger) {
+            (FailureKind::Error, Trigger::Timer | Trigger::Disconnect) => LogLevel::Warn,
+            (FailureKind::Error, _) => return None,
+            _ => LogLevel::Error,
+        };
+        Some(LogLine {
+            position: clock.position,
+            time: clock.time,
+            level,
+            reducer: reducer.name.clone(),
+            message: failure.message.clone(),
+        })
+    }
+
+    fn ceiling_us(&self) -> u32 {
+        match &self.rules {
+            Rules::Module(live) => live.terms.ceiling_us,
+            Rules::Unpublished | Rules::Directory => DEFAULT_CEILING_US,
+        }
+    }
+}
+
+pub(crate) fn unpublished() -> Error {
+    ErrorCode::UnknownWorld.because("nothing has been published to this world")
+}
+
+/// A refusal that is short enough to keep, though it may quote a type of any size.
+fn never_runs(mut error: Error) -> Answer {
+    let end = error.message.floor_char_boundary(MAX_REFUSAL_BYTES);
+    error.message.truncate(end);
+    Answer::NeverRuns(error)
+}
+
+fn without_work(result: Result<Bytes, Failure>) -> Finished {
+    Finished { result, work_us: 0 }
+}
+
+fn cost(reducer: ReducerId, caller: Identity, finished: &Finished) -> Option<Cost> {
+    let exhausted = matches!(&finished.result, Err(it) if it.kind == FailureKind::OutOfBudget);
+    (exhausted || finished.work_us > NOTABLE_WORK_US).then_some(Cost {
+        reducer,
+        caller,
+        work_us: finished.work_us,
+        exhausted,
+    })
+}

@@ -1,0 +1,179 @@
+//! Players arriving, moving between connections and leaving.
+//!
+//! The game sees a session's `connect` and `disconnect` in strict turns, however its connections
+//! come and go and however often their inputs are repeated.
+
+use reprise_sandbox::HostFault;
+use reprise_types::input::{Attach, Claim};
+use reprise_types::limits::PRESENCE_GRACE;
+use reprise_types::{BootId, Error, ErrorCode, Failure, NodeId, SessionId, Trigger, probe};
+
+use crate::game::unpublished;
+use crate::limits::MAX_SESSIONS;
+use crate::sessions::{Presence, Receipts, Session};
+use crate::{NoticeBody, Output, World};
+
+/// The session that a connection gets, or why it gets none.
+type Verdict = Result<SessionId, Error>;
+
+impl World {
+    pub(super) fn attach(&mut self, attach: &Attach, out: &mut Output) -> Result<(), HostFault> {
+        let verdict = match attach.claim {
+            Claim::Open { nonce } => match self.sessions.opened_with(attach.identity, nonce) {
+                Some(id) => self.resume(id, attach, out)?,
+                None => self.open(SessionId(self.clock.position.0), nonce, attach, out)?,
+            },
+            Claim::Resume(id) => self.resume(id, attach, out)?,
+        };
+
+        let position = self.clock.position;
+        let body = match verdict {
+            Ok(session) => NoticeBody::Attached { session, position },
+            Err(error) => NoticeBody::Rejected(error),
+        };
+        out.tell(attach.origin, body);
+        Ok(())
+    }
+
+    fn open(
+        &mut self,
+        id: SessionId,
+        nonce: u64,
+        attach: &Attach,
+        out: &mut Output,
+    ) -> Result<Verdict, HostFault> {
+        if !self.is_published() {
+            return Ok(Err(unpublished()));
+        }
+        if self.sessions.len() >= MAX_SESSIONS {
+            let problem = format!("the world already has {MAX_SESSIONS} sessions");
+            return Ok(Err(ErrorCode::Overloaded.because(problem)));
+        }
+        if let Err(error) = self.connect(attach, out)? {
+            return Ok(Err(error));
+        }
+
+        self.sessions.insert(Session {
+            id,
+            identity: attach.identity,
+            nonce,
+            attachment: attach.attachment,
+            presence: Presence::Attached(attach.origin),
+            receipts: Receipts::default(),
+        });
+        Ok(Ok(id))
+    }
+
+    fn resume(
+        &mut self,
+        id: SessionId,
+        attach: &Attach,
+        out: &mut Output,
+    ) -> Result<Verdict, HostFault> {
+        let Some(session) = self.sessions.get(id) else {
+            if probe::planted("rerun-expired-session") {
+                return self.open(id, id.0, attach, out);
+            }
+            probe::reached("world: an ended session was claimed");
+            let problem = "the session has ended; open a new one";
+            return Ok(Err(ErrorCode::SessionExpired.because(problem)));
+        };
+        if session.identity != attach.identity {
+            let problem = "the session belongs to someone else";
+            return Ok(Err(ErrorCode::Forbidden.because(problem)));
+        }
+        if attach.attachment <= session.attachment {
+            return Ok(repeated(session, attach));
+        }
+
+        let mut session = self.sessions.take(id);
+        let admitted = match session.presence {
+            Presence::Attached(displaced) => {
+                probe::reached("world: a connection was displaced");
+                out.tell(displaced, NoticeBody::Detached(moved_on()));
+                Ok(())
+            }
+            Presence::Awaited { .. } => Ok(()),
+            Presence::Absent { .. } => {
+                probe::reached("world: a player came back after leaving");
+                self.connect(attach, out)?
+            }
+        };
+        // The attempt is used up even if the game said no, so a repeat of it cannot ask again.
+        session.attachment = attach.attachment;
+        if admitted.is_ok() {
+            session.presence = Presence::Attached(attach.origin);
+        }
+        self.sessions.insert(session);
+        Ok(admitted.map(|()| id))
+    }
+
+    /// Asks the game to let a player in.
+    fn connect(
+        &mut self,
+        attach: &Attach,
+        out: &mut Output,
+    ) -> Result<Result<(), Error>, HostFault> {
+        let ran = (self.game).hook(Trigger::Connect, attach.identity, &mut self.clock, out)?;
+        let forbid = |failure: Failure| ErrorCode::Forbidden.because(failure.message);
+        Ok(ran.result.map(drop).map_err(forbid))
+    }
+
+    pub(super) fn detach(
+        &mut self,
+        id: SessionId,
+        attachment: u32,
+        for_good: bool,
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
+        if (self.sessions.get(id)).is_none_or(|session| session.attachment != attachment) {
+            probe::reached("world: a detach came too late");
+            return Ok(());
+        }
+
+        self.break_connection(id, "the connection has closed", out);
+        if for_good {
+            let session = self.sessions.take(id);
+            if session.presence.is_present() {
+                (self.game).hook(Trigger::Disconnect, session.identity, &mut self.clock, out)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn lose_node(&mut self, node: NodeId, boot: BootId, out: &mut Output) {
+        while let Some(id) = self.sessions.first_attached_to(node, boot) {
+            probe::reached("world: a session lost its node");
+            self.break_connection(id, "this node was taken for dead; connect again", out);
+        }
+    }
+
+    /// Starts the wait for a session's client, if it is attached.
+    fn break_connection(&mut self, id: SessionId, reason: &str, out: &mut Output) {
+        let mut session = self.sessions.take(id);
+        if let Presence::Attached(origin) = session.presence {
+            let until = self.clock.time + PRESENCE_GRACE;
+            session.presence = Presence::Awaited { until };
+            let error = ErrorCode::Unavailable.because(reason);
+            out.tell(origin, NoticeBody::Detached(error));
+        }
+        self.sessions.insert(session);
+    }
+}
+
+/// Answers an attempt that is no newer than one which the session has seen. It changes nothing.
+fn repeated(session: &Session, attach: &Attach) -> Verdict {
+    probe::reached("world: an attach came late or twice");
+    let is_latest = attach.attachment == session.attachment;
+    match session.presence.connection() {
+        Some(origin) if is_latest && origin == attach.origin => Ok(session.id),
+        None if is_latest => {
+            Err(ErrorCode::Unavailable.because("this connection was detached; connect again"))
+        }
+        _ => Err(moved_on()),
+    }
+}
+
+fn moved_on() -> Error {
+    ErrorCode::Superseded.because("the session has moved to a newer connection")
+}

@@ -1,0 +1,70 @@
+//! A session's calls: each runs at most once, and never before an earlier one.
+
+use reprise_sandbox::HostFault;
+use reprise_types::input::Call;
+use reprise_types::{Answer, ErrorCode, Identity, probe};
+
+use crate::clock::Clock;
+use crate::game::Game;
+use crate::sessions::{Receipts, Turn};
+use crate::{NoticeBody, Output, World};
+
+impl World {
+    #[inline]
+    pub(super) fn call(&mut self, call: &Call, out: &mut Output) -> Result<(), HostFault> {
+        let (game, clock) = (&mut self.game, &mut self.clock);
+        let handled = (self.sessions).with_receipts(call.session, |caller, presence, receipts| {
+            let answer = answer(call, caller, receipts, game, clock, out)?;
+            if let (Some(answer), Some(origin)) = (answer, presence.connection()) {
+                let sequence = call.sequence;
+                out.tell(origin, NoticeBody::Reply { sequence, answer });
+            }
+            Ok(())
+        });
+        handled.unwrap_or_else(|| {
+            probe::reached("world: a call came after its player had left");
+            Ok(())
+        })
+    }
+}
+
+#[inline]
+fn answer(
+    call: &Call,
+    caller: Identity,
+    receipts: &mut Receipts,
+    game: &mut Game,
+    clock: &mut Clock,
+    out: &mut Output,
+) -> Result<Option<Answer>, HostFault> {
+    receipts.acknowledge(call.acknowledged);
+
+    Ok(Some(match (receipts.turn(call), &call.invocation) {
+        (Turn::PassOver, _) => return Ok(None),
+        (Turn::Settled(Some(answer)), _) => {
+            probe::reached("world: a retry got its receipt");
+            answer.clone()
+        }
+        (Turn::Settled(None), _) => superseded(),
+        (Turn::Next, None) => {
+            receipts.skip(call.sequence);
+            superseded()
+        }
+        (Turn::Next, Some(_)) if receipts.is_full() => {
+            receipts.skip(call.sequence);
+            let problem = "the session holds too many answers that it has not acknowledged";
+            Answer::NeverRuns(ErrorCode::Overloaded.because(problem))
+        }
+        (Turn::Next, Some(invocation)) => {
+            let answer = game.invoke(invocation, caller, clock, out)?;
+            receipts.keep(call.sequence, answer.clone());
+            answer
+        }
+    }))
+}
+
+fn superseded() -> Answer {
+    probe::reached("world: a call was superseded");
+    let reason = "the call was withdrawn or turned away, or a later one was settled first";
+    Answer::NeverRuns(ErrorCode::Superseded.because(reason))
+}

@@ -1,0 +1,68 @@
+//! Requests outside any session: each runs once for its caller and key.
+
+use reprise_sandbox::HostFault;
+use reprise_types::input::{Action, Keyed};
+use reprise_types::{Answer, ErrorCode, Identity, probe};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+
+use crate::keys::KeyedReceipt;
+use crate::{NoticeBody, Output, World};
+
+impl World {
+    pub(super) fn keyed(&mut self, keyed: &Keyed, out: &mut Output) -> Result<(), HostFault> {
+        let action = hash(&keyed.action);
+        let answer = match self.keys.get(keyed.caller, keyed.key) {
+            Some(receipt) if receipt.action == action => {
+                probe::reached("world: a keyed retry got its receipt");
+                receipt.answer
+            }
+            Some(_) => {
+                let problem = "this key was first used for a different request; choose a new one";
+                Answer::NeverRuns(ErrorCode::KeyReused.because(problem))
+            }
+            // With no room for a receipt nothing can be promised: a repeat may yet find room.
+            None if self.keys.is_full() && keyed.caller != Identity::OWNER => {
+                let problem = "the world has no room for more receipts; retry with the same key";
+                Answer::Refused(ErrorCode::Unknown.because(problem))
+            }
+            None => {
+                let answer = self.act(keyed, out)?;
+                let receipt = KeyedReceipt { action, answer };
+                let expires = self.clock.receipt_expiry();
+                self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
+                receipt.answer
+            }
+        };
+        out.tell(keyed.origin, NoticeBody::Answered(answer));
+        Ok(())
+    }
+
+    fn act(&mut self, keyed: &Keyed, out: &mut Output) -> Result<Answer, HostFault> {
+        let (game, clock) = (&mut self.game, &mut self.clock);
+        match keyed.action {
+            Action::Invoke(ref invocation) => game.invoke(invocation, keyed.caller, clock, out),
+            Action::Publish { .. } if keyed.caller != Identity::OWNER => {
+                let problem = "publishing needs the admin token";
+                Ok(Answer::NeverRuns(ErrorCode::Forbidden.because(problem)))
+            }
+            Action::Publish {
+                ref module,
+                metering,
+                ceiling_us,
+            } => game.publish(module, metering, ceiling_us, clock, out),
+        }
+    }
+}
+
+/// Tells a retry from a different request. The metering version is left out, because it is the
+/// choice of whichever node took the request.
+fn hash(action: &Action) -> u128 {
+    match action {
+        Action::Invoke(call) => {
+            xxh3_128_with_seed(&call.arguments, xxh3_64(call.reducer.as_bytes()))
+        }
+        Action::Publish {
+            module, ceiling_us, ..
+        } => xxh3_128_with_seed(module, ceiling_us.map_or(u64::MAX, u64::from)),
+    }
+}

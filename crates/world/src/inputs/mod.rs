@@ -1,0 +1,33 @@
+//! What each kind of [`Input`] does to a world, a file for each.
+
+mod attach;
+mod call;
+mod keyed;
+mod tick;
+
+use reprise_sandbox::HostFault;
+use reprise_types::input::Input;
+
+use crate::{Output, World};
+
+impl World {
+    #[inline]
+    pub(crate) fn apply_input(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
+        self.clock.begin_input();
+        match *input {
+            Input::Call(ref call) => self.call(call, out),
+            Input::Keyed(ref keyed) => self.keyed(keyed, out),
+            Input::Attach(ref attach) => self.attach(attach, out),
+            Input::Detach {
+                session,
+                attachment,
+                for_good,
+            } => self.detach(session, attachment, for_good, out),
+            Input::NodeLost { node, boot } => {
+                self.lose_node(node, boot, out);
+                Ok(())
+            }
+            Input::Tick => self.tick(out),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! What time does: it fires timers, sees players out and drops old receipts.
+//!
+//! Each of the three has its own allowance, so none can starve the others, and a tick is short, so
+//! together they cannot starve calls. What is left over keeps [`World::next_due`] in the past.
+
+use reprise_sandbox::HostFault;
+use reprise_types::{SessionId, Trigger, probe};
+
+use crate::limits::{MAX_TICK_STEPS, MAX_TICK_WORK_US};
+use crate::sessions::Presence;
+use crate::{Output, World};
+
+/// Does one thing that is due and returns the work that it took, or finds nothing to do.
+type Step = fn(&mut World, &mut Output) -> Result<Option<u32>, HostFault>;
+
+impl World {
+    pub(super) fn tick(&mut self, out: &mut Output) -> Result<(), HostFault> {
+        self.repeat(Self::fire_timer, out)?;
+        self.repeat(Self::expire_session, out)?;
+        self.keys.expire(self.clock.time);
+        Ok(())
+    }
+
+    fn repeat(&mut self, step: Step, out: &mut Output) -> Result<(), HostFault> {
+        let (mut steps, mut work_us) = (0, 0);
+        while steps < MAX_TICK_STEPS && work_us < MAX_TICK_WORK_US {
+            let Some(step_us) = step(self, out)? else {
+                return Ok(());
+            };
+            steps += 1;
+            work_us += step_us;
+        }
+        probe::reached("world: a tick used its whole allowance");
+        Ok(())
+    }
+
+    fn fire_timer(&mut self, out: &mut Output) -> Result<Option<u32>, HostFault> {
+        let ran = self.game.fire_timer(&mut self.clock, out)?;
+        Ok(ran.map(|ran| ran.work_us))
+    }
+
+    fn expire_session(&mut self, out: &mut Output) -> Result<Option<u32>, HostFault> {
+        match self.sessions.next_deadline() {
+            Some((deadline, id)) if deadline <= self.clock.time => self.move_on(id, out).map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    /// Takes a session to its next stage. The player leaves whatever the reducer makes of it.
+    fn move_on(&mut self, id: SessionId, out: &mut Output) -> Result<u32, HostFault> {
+        let mut session = self.sessions.take(id);
+        if !session.presence.is_present() {
+            probe::reached("world: a session expired");
+            return Ok(0);
+        }
+
+        let (identity, until) = (session.identity, self.clock.receipt_expiry());
+        session.presence = Presence::Absent { until };
+        self.sessions.insert(session);
+        let ran = (self.game).hook(Trigger::Disconnect, identity, &mut self.clock, out)?;
+        Ok(ran.work_us)
+    }
+}

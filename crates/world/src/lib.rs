@@ -1,0 +1,26 @@
+//! The state machine that every copy of a world runs: a batch of inputs in, notices and changes out.
+//!
+//! A [`World`] has two halves, each with its own hash. The *state* is what the game can see: rows,
+//! counters, timers and the module. The *receipts* are what makes a retry safe: sessions, and the
+//! answers that their clients may still ask for. A failed transaction leaves the first as it was,
+//! and its answer is stored in the second.
+//!
+//! Everything here follows from the log alone. A world does not know whether it is a primary, or
+//! whether it is replaying.
+
+mod clock;
+pub mod directory;
+mod fingerprint;
+mod frozen;
+mod game;
+mod inputs;
+mod keys;
+pub mod limits;
+mod output;
+mod sessions;
+mod world;
+
+pub use frozen::{Frozen, Header, RestoreError};
+pub use output::{Cost, Notice, NoticeBody, Output};
+pub use reprise_sandbox::{Event, HostFault};
+pub use world::{Hashes, World};

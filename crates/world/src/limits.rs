@@ -1,0 +1,33 @@
+//! The bounds that a world applies as it executes. All but [`NOTABLE_WORK_US`] decide outcomes, so
+//! changing one changes what a replay does.
+
+use std::time::Duration;
+
+/// The highest that the owner may set the ceiling on budgets, in nominal microseconds.
+pub const MAX_CEILING_US: u32 = 10_000_000;
+/// A transaction that does more work than this has its [`Cost`](crate::Cost) reported.
+pub const NOTABLE_WORK_US: u32 = 100;
+
+/// Sessions in a world, including those that linger only for their receipts.
+pub const MAX_SESSIONS: usize = 1 << 20;
+/// The values and messages in one session's receipts. The call that crosses this is the last.
+pub const MAX_SESSION_RECEIPT_BYTES: usize = 4 << 20;
+/// The receipts of all keyed requests together.
+pub const MAX_KEYED_RECEIPT_BYTES: u64 = 2 << 30;
+/// The message of a refusal that is kept in a receipt.
+pub const MAX_REFUSAL_BYTES: usize = 4 << 10;
+/// Receipts expire on a multiple of this, so that a steady stream of them needs few ticks.
+pub const EXPIRY_STEP: Duration = Duration::from_secs(1);
+
+/// Timers that one tick fires, and also sessions that it moves on.
+pub const MAX_TICK_STEPS: u32 = 256;
+/// A tick starts no more timers once they have done this much work, and the same for disconnects.
+pub const MAX_TICK_WORK_US: u32 = 1_000;
+/// Keyed receipts that one tick drops.
+pub const MAX_TICK_EXPIRED_KEYS: usize = 1024;
+
+/// A timer repeats no faster than this, whatever its row says.
+pub const MIN_TIMER_PERIOD: Duration = Duration::from_millis(1);
+/// A repeating timer that is no later than this fires for every period that it missed, so that a
+/// failover loses none. One that is later fires once and skips the rest.
+pub const MAX_TIMER_CATCH_UP: Duration = Duration::from_secs(1);

@@ -1,0 +1,93 @@
+//! What comes out of a world.
+
+use reprise_sandbox::Event;
+use reprise_store::Change;
+use reprise_types::input::Origin;
+use reprise_types::{Answer, Error, Identity, LogLine, Position, ReducerId, Sequence, SessionId};
+
+/// What some batches did, in order. [`World::apply`](crate::World::apply) appends to it.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// The rows that changed.
+    pub changes: Vec<Change>,
+    /// The events of the transactions that committed.
+    pub events: Vec<Event>,
+    /// Lines logged by reducers or about them, whether or not they committed.
+    pub logs: Vec<LogLine>,
+    /// What to tell whom.
+    pub notices: Vec<Notice>,
+    /// The transactions that were costly.
+    pub costs: Vec<Cost>,
+    /// Whether a module was published, so that every view must be rebuilt. The changes, events and
+    /// costs from before it were dropped, since their ids belonged to the old schema.
+    pub published: bool,
+}
+
+/// News for a connection or a request. Every copy makes it, and the one at its origin delivers it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Notice {
+    /// Who awaits it.
+    pub to: Origin,
+    /// What it says.
+    pub body: NoticeBody,
+}
+
+/// What a [`Notice`] can say. An input that is logged twice may be answered twice.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NoticeBody {
+    /// Answers a session's call.
+    Reply {
+        /// Which call.
+        sequence: Sequence,
+        /// What came of it.
+        answer: Answer,
+    },
+    /// Answers a keyed request.
+    Answered(Answer),
+    /// The connection has the session. If the connection is gone, its node must log a `Detach`.
+    Attached {
+        /// Which session.
+        session: SessionId,
+        /// Where the world stood afterwards.
+        position: Position,
+    },
+    /// The connection did not get the session that it claimed.
+    Rejected(Error),
+    /// The connection no longer has its session. Every attachment ends with exactly one of these.
+    Detached(Error),
+}
+
+/// A transaction that did enough work to be worth throttling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cost {
+    /// What ran.
+    pub reducer: ReducerId,
+    /// For whom.
+    pub caller: Identity,
+    /// In nominal microseconds.
+    pub work_us: u32,
+    /// Whether it used its whole budget.
+    pub exhausted: bool,
+}
+
+impl Output {
+    /// Empties this, keeping its memory for the next batches.
+    pub fn clear(&mut self) {
+        self.forget_schema();
+        self.logs.clear();
+        self.notices.clear();
+        self.published = false;
+    }
+
+    /// Drops everything that names a table or a reducer by its id.
+    pub(crate) fn forget_schema(&mut self) {
+        self.changes.clear();
+        self.events.clear();
+        self.costs.clear();
+    }
+
+    #[inline]
+    pub(crate) fn tell(&mut self, to: Origin, body: NoticeBody) {
+        self.notices.push(Notice { to, body });
+    }
+}

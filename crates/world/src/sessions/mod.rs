@@ -1,0 +1,138 @@
+//! All of a world's sessions, with the indexes and the hash that follow from them.
+//!
+//! Every call writes to its session, so sessions are plain structs and not rows. Each is behind its
+//! own `Arc`: a frozen world shares them, and the first write afterwards copies only that one.
+
+mod receipts;
+mod session;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use reprise_types::{BootId, Identity, NodeId, SessionId, Timestamp};
+use rustc_hash::FxHashMap;
+
+pub(crate) use receipts::{Receipts, Turn};
+pub(crate) use session::{Presence, Session};
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    by_id: FxHashMap<SessionId, Slot>,
+    by_opening: BTreeMap<(Identity, u64), SessionId>,
+    by_process: BTreeMap<(NodeId, BootId), BTreeSet<SessionId>>,
+    by_deadline: BTreeSet<(Timestamp, SessionId)>,
+    /// The sum of the sessions' hashes.
+    hash: u128,
+}
+
+struct Slot {
+    session: Arc<Session>,
+    hash: u128,
+}
+
+impl Sessions {
+    pub(crate) fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub(crate) fn hash(&self) -> u128 {
+        self.hash
+    }
+
+    pub(crate) fn get(&self, id: SessionId) -> Option<&Session> {
+        self.by_id.get(&id).map(|slot| &*slot.session)
+    }
+
+    pub(crate) fn opened_with(&self, identity: Identity, nonce: u64) -> Option<SessionId> {
+        self.by_opening.get(&(identity, nonce)).copied()
+    }
+
+    pub(crate) fn processes(&self) -> impl Iterator<Item = (NodeId, BootId)> {
+        self.by_process.keys().copied()
+    }
+
+    pub(crate) fn first_attached_to(&self, node: NodeId, boot: BootId) -> Option<SessionId> {
+        self.by_process.get(&(node, boot))?.first().copied()
+    }
+
+    /// The session that time will next move on, and when.
+    pub(crate) fn next_deadline(&self) -> Option<(Timestamp, SessionId)> {
+        self.by_deadline.first().copied()
+    }
+
+    /// Adds a session whose id is not in use.
+    pub(crate) fn insert(&mut self, session: Session) {
+        let id = session.id;
+        self.by_opening.insert((session.identity, session.nonce), id);
+        match session.presence {
+            Presence::Attached(origin) => {
+                let process = self.by_process.entry((origin.node, origin.boot));
+                process.or_default().insert(id)
+            }
+            Presence::Awaited { until } | Presence::Absent { until } => {
+                self.by_deadline.insert((until, id))
+            }
+        };
+
+        let hash = session.hash();
+        self.hash = self.hash.wrapping_add(hash);
+        let session = Arc::new(session);
+        self.by_id.insert(id, Slot { session, hash });
+    }
+
+    /// Takes a session out: for good, or to change anything but its receipts and put it back.
+    pub(crate) fn take(&mut self, id: SessionId) -> Session {
+        let Slot { session, hash } = self.by_id.remove(&id).expect("the session was looked up");
+        self.hash = self.hash.wrapping_sub(hash);
+
+        self.by_opening.remove(&(session.identity, session.nonce));
+        match session.presence {
+            Presence::Attached(origin) => self.leave_process((origin.node, origin.boot), id),
+            Presence::Awaited { until } | Presence::Absent { until } => {
+                self.by_deadline.remove(&(until, id));
+            }
+        }
+        Arc::unwrap_or_clone(session)
+    }
+
+    /// Lets `work` change the receipts of a session, if it exists and is present.
+    #[inline]
+    pub(crate) fn with_receipts<T>(
+        &mut self,
+        id: SessionId,
+        work: impl FnOnce(Identity, Presence, &mut Receipts) -> T,
+    ) -> Option<T> {
+        let slot = (self.by_id.get_mut(&id)).filter(|it| it.session.presence.is_present())?;
+        let session = Arc::make_mut(&mut slot.session);
+        let result = work(session.identity, session.presence, &mut session.receipts);
+
+        let before = std::mem::replace(&mut slot.hash, session.hash());
+        self.hash = self.hash.wrapping_sub(before).wrapping_add(slot.hash);
+        Some(result)
+    }
+
+    /// Every session as it is now, in no particular order.
+    pub(crate) fn freeze(&self) -> Vec<Arc<Session>> {
+        let slots = self.by_id.values();
+        slots.map(|slot| Arc::clone(&slot.session)).collect()
+    }
+
+    /// The opposite of [`freeze`](Self::freeze).
+    pub(crate) fn restore(frozen: Vec<Arc<Session>>) -> Self {
+        let mut sessions = Self::default();
+        for mut session in frozen.into_iter().map(Arc::unwrap_or_clone) {
+            session.receipts.recount();
+            sessions.insert(session);
+        }
+        sessions
+    }
+
+    fn leave_process(&mut self, process: (NodeId, BootId), id: SessionId) {
+        let attached = self.by_process.get_mut(&process);
+        let attached = attached.expect("every attached session is indexed");
+        attached.remove(&id);
+        if attached.is_empty() {
+            self.by_process.remove(&process);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! One session's memory of its calls: how far they are settled, and the answers that its client may
+//! still ask for.
+
+use std::collections::VecDeque;
+
+use reprise_types::input::Call;
+use reprise_types::limits::MAX_UNSETTLED_CALLS;
+use reprise_types::{Answer, Error, Outcome, Sequence, probe};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::fingerprint::Fingerprint;
+use crate::limits::MAX_SESSION_RECEIPT_BYTES;
+
+/// What one attempt at a call needs.
+pub(crate) enum Turn<'a> {
+    /// Nothing: no one awaits it, or it must wait for an earlier call.
+    PassOver,
+    /// The answer that it got before, if one was kept.
+    Settled(Option<&'a Answer>),
+    /// To be settled now.
+    Next,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Receipts {
+    /// No call up to here will ever run, unless it already has.
+    settled: Sequence,
+    acknowledged: Sequence,
+    /// In order of sequence, all above `acknowledged`.
+    kept: VecDeque<(Sequence, Answer)>,
+    #[serde(skip)]
+    kept_bytes: usize,
+    #[serde(skip)]
+    kept_hash: u128,
+}
+
+impl Receipts {
+    /// Drops the receipts that the client has no more need of.
+    pub(crate) fn acknowledge(&mut self, up_to: Sequence) {
+        self.acknowledged = self.acknowledged.max(up_to);
+        // A client that gave up on a lost call must neither wait for it nor be surprised by it.
+        self.settled = self.settled.max(up_to);
+
+        while let Some((sequence, answer)) = self.kept.pop_front_if(|(it, _)| *it <= up_to) {
+            self.kept_bytes -= payload(&answer).len();
+            self.kept_hash = self.kept_hash.wrapping_sub(hash(sequence, &answer));
+        }
+    }
+
+    /// Applies the rule that [`Call`] states.
+    pub(crate) fn turn(&self, call: &Call) -> Turn<'_> {
+        if call.sequence <= self.acknowledged {
+            probe::reached("world: a call came after its acknowledgement");
+            Turn::PassOver
+        } else if call.sequence <= self.settled {
+            let place = (self.kept).binary_search_by_key(&call.sequence, |(it, _)| *it);
+            Turn::Settled(place.ok().map(|place| &self.kept[place].1))
+        } else if call.after <= self.settled || probe::planted("run-out-of-order") {
+            Turn::Next
+        } else {
+            probe::reached("world: a call overtook a lost one");
+            Turn::PassOver
+        }
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.kept.len() as u64 >= MAX_UNSETTLED_CALLS
+            || self.kept_bytes >= MAX_SESSION_RECEIPT_BYTES
+    }
+
+    /// Settles a call, and with it every earlier one, as never to run.
+    pub(crate) fn skip(&mut self, sequence: Sequence) {
+        self.settled = sequence;
+    }
+
+    /// Settles a call with an answer for its retries.
+    pub(crate) fn keep(&mut self, sequence: Sequence, answer: Answer) {
+        self.settled = sequence;
+        if probe::planted("lose-receipt") && sequence.0.is_multiple_of(4) {
+            return;
+        }
+        self.kept_bytes += payload(&answer).len();
+        self.kept_hash = self.kept_hash.wrapping_add(hash(sequence, &answer));
+        self.kept.push_back((sequence, answer));
+    }
+
+    /// Works out the totals afresh, which a snapshot does not hold.
+    pub(crate) fn recount(&mut self) {
+        let kept = self.kept.iter();
+        self.kept_bytes = kept.clone().map(|(_, it)| payload(it).len()).sum();
+        self.kept_hash = (kept.map(|(at, it)| hash(*at, it))).fold(0, u128::wrapping_add);
+    }
+
+    pub(super) fn describe(&self, print: Fingerprint) -> Fingerprint {
+        (print.word(self.settled.0).word(self.acknowledged.0)).wide(self.kept_hash)
+    }
+}
+
+/// The part of an answer that varies in size.
+fn payload(answer: &Answer) -> &[u8] {
+    match answer {
+        Answer::Ran(Outcome { result, .. }) => match result {
+            Ok(value) => value,
+            Err(failure) => failure.message.as_bytes(),
+        },
+        Answer::NeverRuns(Error { message, .. }) | Answer::Refused(Error { message, .. }) => {
+            message.as_bytes()
+        }
+    }
+}
+
+fn hash(sequence: Sequence, answer: &Answer) -> u128 {
+    let (position, kind) = match answer {
+        Answer::Ran(Outcome { position, result }) => {
+            let failure = result.as_ref().err();
+            (position.0, failure.map_or(0, |it| 1 + it.kind as u64))
+        }
+        Answer::NeverRuns(error) | Answer::Refused(error) => (0, error.code as u64),
+    };
+    (Fingerprint::new().word(sequence.0).word(position))
+        .wide(xxh3_128_with_seed(payload(answer), kind))
+        .finish()
+}

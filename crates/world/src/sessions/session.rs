@@ -1,0 +1,61 @@
+//! One client's session: whose it is, where it is, and what it has been answered.
+
+use reprise_types::input::Origin;
+use reprise_types::{Identity, SessionId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::Receipts;
+use crate::fingerprint::Fingerprint;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Session {
+    pub(crate) id: SessionId,
+    pub(crate) identity: Identity,
+    /// The number that it was opened with.
+    pub(crate) nonce: u64,
+    /// The highest attempt to connect so far.
+    pub(crate) attachment: u32,
+    pub(crate) presence: Presence,
+    pub(crate) receipts: Receipts,
+}
+
+/// The stages of a session. An `Attach` leads from any of them to the first, and time leads on
+/// from each of the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Presence {
+    /// Its answers go to this connection.
+    Attached(Origin),
+    /// Its connection has broken, but to the game the player is still there.
+    Awaited { until: Timestamp },
+    /// The game has seen the player leave. Only the receipts remain.
+    Absent { until: Timestamp },
+}
+
+impl Presence {
+    /// Whether the game has been told of the player's arrival, and not yet of their leaving.
+    pub(crate) fn is_present(self) -> bool {
+        !matches!(self, Self::Absent { .. })
+    }
+
+    pub(crate) fn connection(self) -> Option<Origin> {
+        match self {
+            Self::Attached(origin) => Some(origin),
+            Self::Awaited { .. } | Self::Absent { .. } => None,
+        }
+    }
+}
+
+impl Session {
+    pub(super) fn hash(&self) -> u128 {
+        let (stage, words) = match self.presence {
+            Presence::Attached(origin) => (0, [origin.node.0, origin.boot.0, origin.ticket]),
+            Presence::Awaited { until } => (1, [until.0 as u64, 0, 0]),
+            Presence::Absent { until } => (2, [until.0 as u64, 0, 0]),
+        };
+        let print = (Fingerprint::new().word(self.id.0).wide(self.identity.0))
+            .word(self.nonce)
+            .word(u64::from(self.attachment) << 8 | stage);
+        let print = words.into_iter().fold(print, Fingerprint::word);
+        self.receipts.describe(print).finish()
+    }
+}

@@ -1,0 +1,105 @@
+//! A world as the node sees it.
+
+use std::sync::Arc;
+
+use reprise_sandbox::{HostFault, Runtime};
+use reprise_store::Tables;
+use reprise_types::input::Batch;
+use reprise_types::{BootId, Digest, NodeId, Position, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Output;
+use crate::clock::Clock;
+use crate::game::Game;
+use crate::keys::Keys;
+use crate::sessions::Sessions;
+
+/// One copy of a world. Two that have applied the same batches are alike in every way.
+pub struct World {
+    pub(crate) clock: Clock,
+    pub(crate) game: Game,
+    pub(crate) sessions: Sessions,
+    pub(crate) keys: Keys,
+}
+
+/// What copies at the same position must agree on. Neither covers the position or the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hashes {
+    /// Rows, counters, timers, the schema, the module and the budget ceiling.
+    pub state: Digest,
+    /// Sessions, and the receipts of calls and keyed requests.
+    pub receipts: Digest,
+}
+
+impl World {
+    /// A world to which nothing has been published.
+    pub fn new(runtime: Arc<Runtime>) -> Self {
+        Self::empty(Game::unpublished(runtime))
+    }
+
+    /// An empty [directory](crate::directory).
+    pub fn directory(runtime: Arc<Runtime>) -> Self {
+        Self::empty(Game::directory(runtime))
+    }
+
+    fn empty(game: Game) -> Self {
+        Self {
+            clock: Clock::default(),
+            game,
+            sessions: Sessions::default(),
+            keys: Keys::new(),
+        }
+    }
+
+    /// Executes a committed batch. One with no inputs changes nothing, not even the time.
+    ///
+    /// A fault is this machine's trouble and not an outcome. It leaves the batch half done, so
+    /// this copy, and all that it appended to `out`, must be thrown away.
+    pub fn apply(&mut self, batch: &Batch, out: &mut Output) -> Result<(), HostFault> {
+        if !batch.inputs.is_empty() {
+            self.clock.begin_batch(batch);
+        }
+        (batch.inputs.iter()).try_for_each(|input| self.apply_input(input, out))
+    }
+
+    /// How far the world has come.
+    pub fn position(&self) -> Position {
+        self.clock.position
+    }
+
+    /// The latest time that any batch has carried.
+    pub fn time(&self) -> Timestamp {
+        self.clock.time
+    }
+
+    /// The game's tables. There are none before the first publish.
+    pub fn tables(&self) -> &Tables {
+        self.game.tables()
+    }
+
+    /// Whether the world has rules.
+    pub fn is_published(&self) -> bool {
+        self.game.is_published()
+    }
+
+    /// Both are kept current as the world changes, so this reads no row.
+    pub fn hashes(&self) -> Hashes {
+        let receipts = self.sessions.hash().wrapping_add(self.keys.hash());
+        Hashes {
+            state: self.game.hash(),
+            receipts: Digest(receipts),
+        }
+    }
+
+    /// The earliest time at which a `Tick` would do something.
+    pub fn next_due(&self) -> Option<Timestamp> {
+        let session = self.sessions.next_deadline().map(|(deadline, _)| deadline);
+        let all = [self.game.next_timer(), session, self.keys.next_expiry()];
+        all.into_iter().flatten().min()
+    }
+
+    /// The processes that have sessions attached, and so need a `NodeLost` if they die.
+    pub fn attached_processes(&self) -> impl Iterator<Item = (NodeId, BootId)> {
+        self.sessions.processes()
+    }
+}
