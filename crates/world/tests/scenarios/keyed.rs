@@ -1,0 +1,58 @@
+//! Requests with an idempotency key.
+
+use reprise_types::input::Input;
+use reprise_types::limits::RECEIPT_LIFETIME;
+use reprise_types::{ErrorCode, Identity};
+
+use crate::recorder;
+use crate::stage::*;
+
+fn request(player: u128, key: u128, tag: u8) -> Input {
+    keyed(Identity(player), key, invoke("act", tag))
+}
+
+#[test]
+fn a_request_runs_once_for_each_caller_and_key() {
+    let mut stage = Stage::new();
+    let first = stage.answer(request(2, 1, 7));
+
+    assert_eq!(stage.answer(request(2, 1, 7)), first);
+    stage.apply([request(3, 1, 8), request(2, 2, 9)]);
+
+    assert_eq!(stage.ran(), ["act(7)", "act(8)", "act(9)"]);
+}
+
+#[test]
+fn a_key_cannot_be_used_for_something_else() {
+    let mut stage = Stage::new();
+    let first = stage.answer(request(2, 1, 7));
+
+    assert_eq!(never_runs(stage.answer(request(2, 1, 8))), ErrorCode::KeyReused);
+    assert_eq!(stage.answer(request(2, 1, 7)), first);
+    assert_eq!(stage.ran(), ["act(7)"]);
+}
+
+#[test]
+fn a_receipt_is_kept_for_its_whole_lifetime_and_little_longer() {
+    let mut stage = Stage::new();
+    stage.wait(MILLISECOND);
+    let first = stage.answer(request(2, 1, 7));
+
+    stage.wait(RECEIPT_LIFETIME);
+    assert_eq!(stage.answer(request(2, 1, 7)), first);
+    stage.wait(SECOND);
+    stage.answer(request(2, 1, 8));
+
+    assert_eq!(stage.ran(), ["act(7)", "act(8)"]);
+}
+
+#[test]
+fn a_request_that_was_told_it_never_runs_does_not_run_once_it_could() {
+    let mut stage = Stage::unpublished();
+    let refusal = stage.answer(request(2, 1, 7));
+    stage.ask(publish(recorder::module(), None));
+
+    assert_eq!(stage.answer(request(2, 1, 7)), refusal);
+    assert_eq!(never_runs(refusal), ErrorCode::UnknownWorld);
+    assert_eq!(stage.ran(), ["init(1)"]);
+}

@@ -1,0 +1,11 @@
+//! Stories about one world, told through its inputs.
+
+mod calls;
+mod directory;
+mod history;
+mod keyed;
+mod publishing;
+mod recorder;
+mod sessions;
+mod stage;
+mod timers;

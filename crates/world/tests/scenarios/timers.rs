@@ -1,0 +1,108 @@
+//! Timers fire once, in order and without drift, and leave room for calls.
+
+use std::time::Duration;
+
+use reprise_types::TableId;
+use reprise_types::input::Input;
+use reprise_types::limits::PRESENCE_GRACE;
+use reprise_world::limits::{MAX_TICK_STEPS, MIN_TIMER_PERIOD};
+
+use crate::recorder::{ENDLESS, TimerRow, UNLUCKY};
+use crate::stage::*;
+
+const ALARMS: TableId = TableId(2);
+
+fn set(stage: &mut Stage, reducer: &str, row: TimerRow) {
+    value(stage.ask(invoke(reducer, row)));
+    stage.ran();
+}
+
+#[test]
+fn timers_fire_in_order_of_time_then_table_then_key_each_at_its_own_position() {
+    let mut stage = Stage::new();
+    set(&mut stage, "set_chime", (1, START + SECOND * 2, None, 4));
+    set(&mut stage, "set_alarm", (9, START + SECOND * 2, None, 3));
+    set(&mut stage, "set_alarm", (8, START + SECOND * 2, None, 2));
+    set(&mut stage, "set_chime", (2, START + SECOND, None, 1));
+    set(&mut stage, "set_alarm", (1, START + SECOND * 3, None, 5));
+    assert_eq!(stage.world.next_due(), Some(START + SECOND));
+
+    stage.wait(SECOND * 2);
+
+    assert_eq!(stage.ran(), ["chime(1)", "alarm(2)", "alarm(3)", "chime(4)"]);
+    assert!(stage.trail().iter().map(|mark| mark.3).eq(1..=10));
+    assert_eq!(stage.world.position().0, 10);
+    assert_eq!(stage.world.next_due(), Some(START + SECOND * 3));
+}
+
+#[test]
+fn a_repeating_timer_catches_up_after_a_short_delay_and_skips_after_a_long_one() {
+    let mut stage = Stage::new();
+    let period = MILLISECOND * 100;
+    set(&mut stage, "set_alarm", (1, START + period, Some(period), 7));
+
+    stage.wait(MILLISECOND * 330);
+    assert_eq!(stage.ran().len(), 3);
+    assert_eq!(stage.world.next_due(), Some(START + period * 4));
+
+    stage.wait(SECOND * 60);
+    assert_eq!(stage.ran().len(), 1);
+    assert_eq!(stage.world.next_due(), Some(START + period * 604));
+}
+
+#[test]
+fn extreme_times_and_periods_are_tamed() {
+    let mut stage = Stage::new();
+    let long_ago = reprise_types::Timestamp(i64::MIN);
+    set(&mut stage, "set_alarm", (1, long_ago, Some(Duration::MAX), 1));
+    set(&mut stage, "set_alarm", (2, START, Some(Duration::ZERO), 2));
+
+    stage.wait(MIN_TIMER_PERIOD);
+
+    assert_eq!(stage.ran(), ["alarm(1)", "alarm(2)", "alarm(2)"]);
+}
+
+#[test]
+fn a_timer_that_fails_is_consumed_all_the_same() {
+    let mut stage = Stage::new();
+    set(&mut stage, "set_alarm", (1, START, None, UNLUCKY));
+    set(&mut stage, "set_alarm", (2, START, Some(SECOND), UNLUCKY));
+
+    stage.wait(Duration::ZERO);
+
+    assert!(stage.ran().is_empty() && stage.out.events.is_empty());
+    assert_eq!(stage.out.changes.len(), 2);
+    let advanced = (2, START + SECOND, Some(SECOND), UNLUCKY);
+    assert_eq!(stage.rows::<TimerRow>(ALARMS), [advanced]);
+}
+
+#[test]
+fn one_tick_fires_only_so_many_timers() {
+    let mut stage = Stage::new();
+    set(&mut stage, "set_alarm", (1, START, Some(MILLISECOND), 7));
+    stage.now = START + MILLISECOND * 999;
+
+    stage.apply([Input::Tick]);
+    let in_first_tick = stage.ran().len();
+    stage.wait(Duration::ZERO);
+
+    assert!(in_first_tick <= MAX_TICK_STEPS as usize);
+    assert_eq!(in_first_tick + stage.ran().len(), 1000);
+}
+
+#[test]
+fn costly_timers_starve_neither_calls_nor_disconnects() {
+    let mut stage = Stage::new();
+    let (stays, leaves) = (stage.join(2), stage.join(3));
+    stage.apply([detach(leaves, 1, false)]);
+    for id in 0..5 {
+        set(&mut stage, "set_alarm", (id, START, None, ENDLESS));
+    }
+    stage.now = START + PRESENCE_GRACE;
+
+    stage.apply([Input::Tick, act(stays, 1, 7)]);
+
+    assert_eq!(stage.rows::<TimerRow>(ALARMS).len(), 4);
+    assert_eq!(stage.ran(), ["disconnect(3)", "act(7)"]);
+    assert_eq!(stage.world.next_due(), Some(START));
+}
