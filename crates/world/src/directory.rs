@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use reprise_store::{Direction, KeyRange, Store, Tables};
+use reprise_store::{Store, Tables};
 use reprise_types::input::Invocation;
 use reprise_types::limits::MAX_NAME_BYTES;
 use reprise_types::{
@@ -30,17 +30,14 @@ pub struct WorldRow {
 
 /// Every world in the directory's tables, in order of id.
 pub fn worlds(tables: &Tables) -> impl Iterator<Item = WorldRow> {
-    let rows = tables.scan(WORLDS, IndexId::PRIMARY, &KeyRange::all(), Direction::Forward);
-    rows.map(unpack)
+    tables.rows(WORLDS).map(unpack)
 }
 
 /// The world with this name in the directory's tables.
 pub fn find(tables: &Tables, name: &str) -> Option<WorldRow> {
     let mut key = Vec::new();
     name.pack_key(&mut key);
-    let range = KeyRange::prefix(&key);
-    let mut rows = tables.scan(WORLDS, BY_NAME, &range, Direction::Forward);
-    rows.next().map(unpack)
+    tables.get_by(WORLDS, BY_NAME, &key).map(unpack)
 }
 
 /// The owner's call that adds a world, unless one has that name. Either way its value is the

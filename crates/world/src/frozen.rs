@@ -51,8 +51,9 @@ pub enum RestoreError {
 }
 
 impl World {
-    /// Copies no row or receipt: only a pointer for each table and each session.
-    pub fn freeze(&self) -> Frozen {
+    /// Copies no row or receipt: only a pointer for each table and each session. The tables
+    /// are checkpoints, so a snapshot can tell what was written since an earlier one.
+    pub fn freeze(&mut self) -> Frozen {
         let (rules, module) = self.game.freeze_rules();
         Frozen {
             header: Header {
@@ -63,8 +64,8 @@ impl World {
                 sessions: self.sessions.freeze(),
             },
             module,
-            tables: self.tables().clone(),
-            receipts: self.keys.tables().clone(),
+            tables: self.game.checkpoint(),
+            receipts: self.keys.checkpoint(),
         }
     }
 

@@ -63,9 +63,9 @@ impl Keys {
         Self::over(Store::new(Arc::clone(&SCHEMA)))
     }
 
-    /// It fails if the tables are not ones that [`tables`](Self::tables) gave.
+    /// It fails if the tables are not ones that [`checkpoint`](Self::checkpoint) gave.
     pub(crate) fn restore(tables: Tables) -> Option<Self> {
-        (*tables.schema() == *SCHEMA).then(|| Self::over(Store::from(tables)))
+        (*tables.schema() == *SCHEMA).then(|| Self::over(Store::holding(tables)))
     }
 
     fn over(store: Store) -> Self {
@@ -73,7 +73,11 @@ impl Keys {
         Self { store, changes }
     }
 
-    pub(crate) fn tables(&self) -> &Tables {
+    pub(crate) fn checkpoint(&mut self) -> Tables {
+        self.store.checkpoint()
+    }
+
+    fn tables(&self) -> &Tables {
         self.store.tables()
     }
 

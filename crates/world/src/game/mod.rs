@@ -83,6 +83,10 @@ impl Game {
         self.store.tables()
     }
 
+    pub(crate) fn checkpoint(&mut self) -> Tables {
+        self.store.checkpoint()
+    }
+
     pub(crate) fn is_published(&self) -> bool {
         !matches!(self.rules, Rules::Unpublished)
     }

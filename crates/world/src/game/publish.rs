@@ -94,7 +94,7 @@ impl Game {
         if schema != *tables.schema() {
             return Err(LoadError::Invalid("the tables are not the module's".into()));
         }
-        Ok(Self::new(runtime, Store::from(tables), rules))
+        Ok(Self::new(runtime, Store::holding(tables), rules))
     }
 }
 

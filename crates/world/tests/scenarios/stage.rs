@@ -4,7 +4,6 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
-use reprise_store::{Direction, KeyRange};
 use reprise_types::input::*;
 use reprise_types::*;
 use reprise_world::{NoticeBody, Output, World};
@@ -136,8 +135,7 @@ impl Stage {
     }
 
     pub(crate) fn rows<Row: Data>(&self, table: TableId) -> Vec<Row> {
-        let all = KeyRange::all();
-        let rows = (self.world.tables()).scan(table, IndexId::PRIMARY, &all, Direction::Forward);
+        let rows = self.world.tables().rows(table);
         rows.map(|row| Row::from_packed(row).unwrap()).collect()
     }
 }
