@@ -87,7 +87,9 @@ impl World {
         };
         match world.hashes() == header.hashes {
             true => Ok(world),
-            false => Err(inconsistent("its hashes are not those that it was frozen with")),
+            false => Err(inconsistent(
+                "its hashes are not those that it was frozen with",
+            )),
         }
     }
 }

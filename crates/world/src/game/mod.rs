@@ -113,7 +113,8 @@ impl Game {
             Ok(reducer) => reducer,
             Err(error) => return Ok(never_runs(error)),
         };
-        let Finished { result, .. } = self.run(reducer, &invocation.arguments, caller, clock, out)?;
+        let Finished { result, .. } =
+            self.run(reducer, &invocation.arguments, caller, clock, out)?;
         let position = clock.position;
         Ok(Answer::Ran(Outcome { position, result }))
     }

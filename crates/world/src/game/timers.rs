@@ -55,7 +55,8 @@ impl Game {
         if probe::planted("timer-fires-twice") && clock.position.0.is_multiple_of(4) {
             self.run(reducer, &row, Identity::WORLD, clock, out)?;
         }
-        self.run(reducer, &row, Identity::WORLD, clock, out).map(Some)
+        self.run(reducer, &row, Identity::WORLD, clock, out)
+            .map(Some)
     }
 
     /// The least by due time, then by table, then by primary key.
@@ -63,7 +64,12 @@ impl Game {
         let tables = self.tables();
         let firsts = (0..).map(TableId).zip(&tables.schema().tables);
         let firsts = firsts.filter_map(|(id, table)| {
-            let TableKind::Timers { reducer, due, every } = table.kind else {
+            let TableKind::Timers {
+                reducer,
+                due,
+                every,
+            } = table.kind
+            else {
                 return None;
             };
             let row = (tables.scan(id, due, &KeyRange::all(), Direction::Forward)).next()?;

@@ -63,7 +63,8 @@ impl Sessions {
     /// Adds a session whose id is not in use.
     pub(crate) fn insert(&mut self, session: Session) {
         let id = session.id;
-        self.by_opening.insert((session.identity, session.nonce), id);
+        self.by_opening
+            .insert((session.identity, session.nonce), id);
         match session.presence {
             Presence::Attached(origin) => {
                 let process = self.by_process.entry((origin.node, origin.boot));

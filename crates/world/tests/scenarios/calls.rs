@@ -59,7 +59,11 @@ fn a_failure_does_not_take_its_neighbours_changes_with_it() {
     let mut stage = Stage::new();
     let session = stage.join(2);
 
-    stage.apply([act(session, 1, 1), act(session, 2, UNLUCKY), act(session, 3, 3)]);
+    stage.apply([
+        act(session, 1, 1),
+        act(session, 2, UNLUCKY),
+        act(session, 3, 3),
+    ]);
 
     let events: Vec<u8> = stage.out.events.iter().map(|it| it.row[0]).collect();
     assert_eq!(events, [1, 3]);
@@ -114,8 +118,14 @@ fn a_withdrawal_stops_a_call_unless_it_has_run() {
     let first = stage.answer(act(session, 1, 1));
 
     assert_eq!(stage.answer(withdraw(session, 1)), first);
-    assert_eq!(never_runs(stage.answer(withdraw(session, 2))), ErrorCode::Superseded);
-    assert_eq!(never_runs(stage.answer(act(session, 2, 2))), ErrorCode::Superseded);
+    assert_eq!(
+        never_runs(stage.answer(withdraw(session, 2))),
+        ErrorCode::Superseded
+    );
+    assert_eq!(
+        never_runs(stage.answer(act(session, 2, 2))),
+        ErrorCode::Superseded
+    );
     assert_eq!(stage.ran(), ["act(1)"]);
 }
 

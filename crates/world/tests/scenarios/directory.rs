@@ -22,8 +22,14 @@ fn a_name_is_given_one_id_however_often_it_is_asked_for() {
     let restored = World::restore(runtime(), stage.world.freeze()).unwrap();
     let worlds: Vec<_> = directory::worlds(restored.tables()).collect();
     assert_eq!(worlds.len(), 2);
-    assert_eq!((worlds[0].id, &worlds[0].boots[..]), (WorldId(1), &[BootId(1)][..]));
-    assert_eq!(directory::find(restored.tables(), "val").as_ref(), worlds.get(1));
+    assert_eq!(
+        (worlds[0].id, &worlds[0].boots[..]),
+        (WorldId(1), &[BootId(1)][..])
+    );
+    assert_eq!(
+        directory::find(restored.tables(), "val").as_ref(),
+        worlds.get(1)
+    );
 }
 
 #[test]

@@ -76,7 +76,12 @@ fn any_input() -> impl Strategy<Value = Input> {
         })
     });
     let alarm = (any::<u8>(), any::<bool>(), tag()).prop_map(|(id, repeats, tag)| {
-        let row = (id, START + SECOND * id.into(), repeats.then_some(SECOND), tag);
+        let row = (
+            id,
+            START + SECOND * id.into(),
+            repeats.then_some(SECOND),
+            tag,
+        );
         keyed(Identity::OWNER, id.into(), invoke("set_alarm", row))
     });
     let lost = (1..5u64).prop_map(|node| Input::NodeLost {

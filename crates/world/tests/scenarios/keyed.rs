@@ -27,7 +27,10 @@ fn a_key_cannot_be_used_for_something_else() {
     let mut stage = Stage::new();
     let first = stage.answer(request(2, 1, 7));
 
-    assert_eq!(never_runs(stage.answer(request(2, 1, 8))), ErrorCode::KeyReused);
+    assert_eq!(
+        never_runs(stage.answer(request(2, 1, 8))),
+        ErrorCode::KeyReused
+    );
     assert_eq!(stage.answer(request(2, 1, 7)), first);
     assert_eq!(stage.ran(), ["act(7)"]);
 }

@@ -48,10 +48,17 @@ fn a_refused_publish_changes_nothing() {
     let greedy = altered(|schema| schema.reducers[0].budget_us = Some(10_001));
 
     for module in [Bytes::from_static(b"not wasm"), reshaped, greedy] {
-        assert_eq!(never_runs(stage.ask(publish(module, None))), ErrorCode::BadModule);
+        assert_eq!(
+            never_runs(stage.ask(publish(module, None))),
+            ErrorCode::BadModule
+        );
     }
     let unbounded = stage.ask(publish(recorder::module(), Some(u32::MAX)));
-    let by_player = stage.answer(keyed(Identity(2), 1, publish(recorder::failing("act"), None)));
+    let by_player = stage.answer(keyed(
+        Identity(2),
+        1,
+        publish(recorder::failing("act"), None),
+    ));
 
     assert_eq!(never_runs(unbounded), ErrorCode::BadModule);
     assert_eq!(never_runs(by_player), ErrorCode::Forbidden);

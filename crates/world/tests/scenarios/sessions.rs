@@ -28,7 +28,10 @@ fn a_repeated_opening_finds_the_same_session() {
     assert_eq!(stage.world.hashes(), hashes);
     assert_eq!(stage.ran(), ["connect(2)"]);
     assert_ne!(stage.attached(open(3, 1)), session);
-    assert_ne!(stage.attached(attach(2, Claim::Open { nonce: 6 }, 1)), session);
+    assert_ne!(
+        stage.attached(attach(2, Claim::Open { nonce: 6 }, 1)),
+        session
+    );
 }
 
 #[test]
@@ -39,7 +42,10 @@ fn a_newer_connection_displaces_an_older_and_not_the_other_way_round() {
     let notices = stage.apply([open(2, 3)]);
 
     assert_eq!(detached(&notices), [(1, ErrorCode::Superseded)]);
-    assert_eq!(stage.rejection(resume(2, session, 2)), ErrorCode::Superseded);
+    assert_eq!(
+        stage.rejection(resume(2, session, 2)),
+        ErrorCode::Superseded
+    );
     assert_eq!(stage.apply([detach(session, 1, true)]), []);
     assert_eq!(stage.apply([act(session, 1, 7)])[0].0, 3);
     assert_eq!(stage.ran(), ["act(7)"]);
@@ -52,7 +58,10 @@ fn a_session_cannot_be_stolen_or_made_up() {
     let made_up = SessionId(900);
 
     assert_eq!(stage.rejection(resume(3, session, 2)), ErrorCode::Forbidden);
-    assert_eq!(stage.rejection(resume(2, made_up, 2)), ErrorCode::SessionExpired);
+    assert_eq!(
+        stage.rejection(resume(2, made_up, 2)),
+        ErrorCode::SessionExpired
+    );
     assert_eq!(stage.apply([act(made_up, 1, 7)]), []);
     assert!(stage.ran().is_empty());
 }
@@ -113,7 +122,10 @@ fn an_expired_session_leaves_nothing_and_runs_nothing() {
     stage.wait(PRESENCE_GRACE);
     stage.wait(RECEIPT_LIFETIME);
 
-    assert_eq!(stage.rejection(resume(2, session, 2)), ErrorCode::SessionExpired);
+    assert_eq!(
+        stage.rejection(resume(2, session, 2)),
+        ErrorCode::SessionExpired
+    );
     assert_eq!(stage.apply([act(session, 1, 1)]), []);
     assert_eq!(stage.ran(), ["act(1)", "disconnect(2)"]);
     assert_eq!(stage.world.hashes().receipts, empty);
@@ -131,8 +143,14 @@ fn a_goodbye_ends_the_session_at_once_and_once() {
     stage.wait(PRESENCE_GRACE);
 
     assert_eq!(stage.ran(), ["disconnect(3)", "disconnect(2)"]);
-    assert_eq!(stage.rejection(resume(2, prompt, 2)), ErrorCode::SessionExpired);
-    assert_eq!(stage.rejection(resume(3, late, 2)), ErrorCode::SessionExpired);
+    assert_eq!(
+        stage.rejection(resume(2, prompt, 2)),
+        ErrorCode::SessionExpired
+    );
+    assert_eq!(
+        stage.rejection(resume(3, late, 2)),
+        ErrorCode::SessionExpired
+    );
 }
 
 #[test]
@@ -161,7 +179,10 @@ fn a_player_whom_the_game_turns_away_leaves_no_trace() {
 
     let notice = stage.notice(open(UNLUCKY, 1));
 
-    assert_eq!(notice, NoticeBody::Rejected(ErrorCode::Forbidden.because("unlucky")));
+    assert_eq!(
+        notice,
+        NoticeBody::Rejected(ErrorCode::Forbidden.because("unlucky"))
+    );
     assert_eq!(stage.world.hashes(), hashes);
 }
 
@@ -175,9 +196,15 @@ fn a_player_who_is_turned_away_on_returning_stays_absent() {
 
     assert_eq!(stage.rejection(resume(2, session, 2)), ErrorCode::Forbidden);
     stage.ask(publish(recorder::module(), None));
-    assert_eq!(stage.rejection(resume(2, session, 2)), ErrorCode::Unavailable);
+    assert_eq!(
+        stage.rejection(resume(2, session, 2)),
+        ErrorCode::Unavailable
+    );
 
-    assert_eq!(stage.apply([act(session, 1, 7), detach(session, 2, true)]), []);
+    assert_eq!(
+        stage.apply([act(session, 1, 7), detach(session, 2, true)]),
+        []
+    );
     assert_eq!(stage.ran(), ["disconnect(2)"]);
 }
 

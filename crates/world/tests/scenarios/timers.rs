@@ -29,7 +29,10 @@ fn timers_fire_in_order_of_time_then_table_then_key_each_at_its_own_position() {
 
     stage.wait(SECOND * 2);
 
-    assert_eq!(stage.ran(), ["chime(1)", "alarm(2)", "alarm(3)", "chime(4)"]);
+    assert_eq!(
+        stage.ran(),
+        ["chime(1)", "alarm(2)", "alarm(3)", "chime(4)"]
+    );
     assert!(stage.trail().iter().map(|mark| mark.3).eq(1..=10));
     assert_eq!(stage.world.position().0, 10);
     assert_eq!(stage.world.next_due(), Some(START + SECOND * 3));
@@ -39,7 +42,11 @@ fn timers_fire_in_order_of_time_then_table_then_key_each_at_its_own_position() {
 fn a_repeating_timer_catches_up_after_a_short_delay_and_skips_after_a_long_one() {
     let mut stage = Stage::new();
     let period = MILLISECOND * 100;
-    set(&mut stage, "set_alarm", (1, START + period, Some(period), 7));
+    set(
+        &mut stage,
+        "set_alarm",
+        (1, START + period, Some(period), 7),
+    );
 
     stage.wait(MILLISECOND * 330);
     assert_eq!(stage.ran().len(), 3);
@@ -54,7 +61,11 @@ fn a_repeating_timer_catches_up_after_a_short_delay_and_skips_after_a_long_one()
 fn extreme_times_and_periods_are_tamed() {
     let mut stage = Stage::new();
     let long_ago = reprise_types::Timestamp(i64::MIN);
-    set(&mut stage, "set_alarm", (1, long_ago, Some(Duration::MAX), 1));
+    set(
+        &mut stage,
+        "set_alarm",
+        (1, long_ago, Some(Duration::MAX), 1),
+    );
     set(&mut stage, "set_alarm", (2, START, Some(Duration::ZERO), 2));
 
     stage.wait(MIN_TIMER_PERIOD);
