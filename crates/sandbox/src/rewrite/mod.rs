@@ -10,6 +10,8 @@ mod body;
 mod frame;
 mod helpers;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod validate;
 
 use reprise_types::abi;
