@@ -20,7 +20,7 @@ use crate::package::Package;
 use crate::toolchain::{TARGET, Toolchain};
 
 /// The guest's stack. The default of 1 MiB would be most of an idle world's memory.
-const STACK_BYTES: usize = 128 << 10;
+const STACK_BYTES: usize = 256 << 10;
 
 /// Overflow checks stay on: a purse that wraps around is worse than a call that fails.
 const PROFILE: [(&str, &str); 7] = [

@@ -45,3 +45,10 @@ fn a_folder_that_is_no_module_is_told_what_it_lacks() {
     let error = bundled_module("chess").unwrap_err();
     assert!(error.to_string().contains("no module `chess`"));
 }
+
+#[test]
+fn the_repositorys_own_modules_are_found_by_name() {
+    for name in ["bank", "mischief"] {
+        assert!(bundled_module(name).unwrap().starts_with(b"\0asm"));
+    }
+}

@@ -1,0 +1,88 @@
+//! The attributes and derives of the Rust SDKs. Modules use them through `reprise-module`.
+
+mod data;
+mod reducer;
+mod table;
+
+use proc_macro::TokenStream;
+use syn::{Error, parse_macro_input, parse_quote};
+
+/// Makes a struct a table, and adds a method to `Tx` that is named after it.
+///
+/// | On the struct | Means |
+/// |---|---|
+/// | `#[table]` | Only the owner may read it |
+/// | `#[table(public)]` | Everyone may |
+/// | `#[table(visible = "owner = :caller")]` | Those may for whom the SQL condition holds |
+/// | `#[table(name = "vein")]` | Its name, if not the struct's in snake case |
+/// | `#[table(index(rank(level, points)))]` | An index on several columns, reached by `by_rank()` |
+/// | `#[table(unique(seat(room, number)))]` | The same, refusing ties |
+///
+/// | On a field | Means |
+/// |---|---|
+/// | `#[key]` | The primary key, or with others, in order, a part of it |
+/// | `#[auto]` | Gets the table's next number when it is inserted as 0 |
+/// | `#[index]`, `#[unique]` | An index on this column, reached by `by_` and its name |
+/// | `#[due]` | Rows are timers, and this is when each one runs |
+/// | `#[every]` | How often it repeats: a `Duration`, or an `Option` of one |
+/// | `#[cursor]` | Rows are jobs, and this is how far `Tx::sweep` has come |
+#[proc_macro_attribute]
+pub fn table(options: TokenStream, item: TokenStream) -> TokenStream {
+    table::expand(table::Kind::Rows, options.into(), parse_macro_input!(item)).into()
+}
+
+/// Makes a struct an event, for `Tx::emit`. It takes `public`, `visible` and `name`, as a table does.
+#[proc_macro_attribute]
+pub fn event(options: TokenStream, item: TokenStream) -> TokenStream {
+    table::expand(
+        table::Kind::Events,
+        options.into(),
+        parse_macro_input!(item),
+    )
+    .into()
+}
+
+/// Makes a function a reducer. It takes `&mut Tx` and then its arguments.
+///
+/// | Option | It runs when |
+/// |---|---|
+/// | none | Anyone calls it |
+/// | `owner` | The holder of the admin token calls it |
+/// | `timer` | A row of the timer table that it takes is due |
+/// | `init` | The world is first published |
+/// | `connect`, `disconnect` | A player arrives or leaves |
+/// | `invariant` | A checker asks whether the game's rules still hold |
+///
+/// With `budget_us = 5000` it may do about 5 ms of work, instead of about 1.
+#[proc_macro_attribute]
+pub fn reducer(options: TokenStream, item: TokenStream) -> TokenStream {
+    reducer::expand(options.into(), parse_macro_input!(item)).into()
+}
+
+/// Lets a struct or an enum be a column, an argument or a result, in a crate that depends on
+/// `reprise-types`. Otherwise, `#[data(crate = path)]` says where that crate's items are.
+#[proc_macro_derive(Data, attributes(data))]
+pub fn data(item: TokenStream) -> TokenStream {
+    let derived = data::derive(&parse_macro_input!(item), parse_quote!(::reprise_types));
+    derived.unwrap_or_else(Error::into_compile_error).into()
+}
+
+/// Lets a struct or an enum be a column, an argument or a result.
+///
+/// A struct with one unnamed field is stored as that field, and can be indexed if the field can.
+/// An enum can be indexed if no variant holds anything, and sorts in the order of its variants.
+#[proc_macro_derive(ModuleData, attributes(data))]
+pub fn module_data(item: TokenStream) -> TokenStream {
+    let derived = data::derive(&parse_macro_input!(item), internal());
+    derived.unwrap_or_else(Error::into_compile_error).into()
+}
+
+/// Where the code that we write for a module finds what it needs.
+fn internal() -> syn::Path {
+    parse_quote!(::reprise_module::internal)
+}
+
+/// The name that a schema gives to an identifier: `r#move` is `move`.
+fn plain_name(identifier: &syn::Ident) -> String {
+    syn::ext::IdentExt::unraw(identifier).to_string()
+}

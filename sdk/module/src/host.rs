@@ -1,0 +1,178 @@
+//! Safe forms of the host's calls, in terms of bytes.
+//!
+//! Nothing here is generic, so each is compiled once however many tables a module has.
+
+use std::ops::Bound;
+
+#[cfg(target_arch = "wasm32")]
+use reprise_types::abi::host as imports;
+use reprise_types::abi::{self, Scanned};
+use reprise_types::{Data, Reader};
+
+use crate::WriteError;
+use crate::declarations::{TableDeclaration, unpack};
+
+/// Most rows and keys fit in this. Asking for one size keeps reusing the same few blocks.
+const USUAL_BYTES: usize = 256;
+
+/// A range of one index, as `scan` takes it.
+#[derive(Clone)]
+pub(crate) struct Range {
+    pub(crate) table: &'static TableDeclaration,
+    pub(crate) index: u32,
+    pub(crate) lower: Bound<Vec<u8>>,
+    pub(crate) upper: Bound<Vec<u8>>,
+    pub(crate) is_backward: bool,
+}
+
+#[inline]
+pub(crate) fn buffer() -> Vec<u8> {
+    Vec::with_capacity(USUAL_BYTES)
+}
+
+#[inline]
+pub(crate) fn packed(value: &impl Data) -> Vec<u8> {
+    let mut bytes = buffer();
+    value.pack(&mut bytes);
+    bytes
+}
+
+#[inline]
+pub(crate) fn unpacked<T: Data>(bytes: &[u8]) -> T {
+    unpack(&mut Reader::new(bytes))
+}
+
+pub(crate) fn seed() -> [u8; abi::SEED_BYTES] {
+    let mut seed = [0; abi::SEED_BYTES];
+    // SAFETY: the host writes that many bytes.
+    unsafe { imports::seed(seed.as_mut_ptr()) };
+    seed
+}
+
+pub(crate) fn get(table: &TableDeclaration, index: u32, key: &[u8]) -> Option<Vec<u8>> {
+    let (id, key, key_length) = (table.id(), key.as_ptr(), key.len() as u32);
+    let mut row = buffer();
+    loop {
+        let (out, room) = (row.as_mut_ptr(), row.capacity() as u32);
+        // SAFETY: each pointer is good for its length.
+        let found = unsafe { imports::get(id, index, key, key_length, out, room) };
+        let length = usize::try_from(found).ok()?;
+        if length <= row.capacity() {
+            // SAFETY: the host wrote the row, since it fits.
+            unsafe { row.set_len(length) };
+            return Some(row);
+        }
+        row = Vec::with_capacity(length);
+    }
+}
+
+/// Fills the spare room of `out`, which is empty, with the rows that follow `after`.
+pub(crate) fn scan(range: &Range, after: &[u8], out: &mut Vec<u8>, max_rows: u32) -> Scanned {
+    fn parts(bound: &Bound<Vec<u8>>, excluded: u32) -> (&[u8], u32) {
+        match bound {
+            Bound::Included(key) => (key, 0),
+            Bound::Excluded(key) => (key, excluded),
+            Bound::Unbounded => (&[], 0),
+        }
+    }
+    let (lower, lower_flag) = parts(&range.lower, abi::SCAN_EXCLUDE_LOWER);
+    let (upper, upper_flag) = parts(&range.upper, abi::SCAN_EXCLUDE_UPPER);
+    let direction = u32::from(range.is_backward) * abi::SCAN_BACKWARD;
+
+    // SAFETY: each pointer is good for its length.
+    let scanned = Scanned::from_bits(unsafe {
+        imports::scan(
+            range.table.id(),
+            range.index,
+            lower_flag | upper_flag | direction,
+            lower.as_ptr(),
+            lower.len() as u32,
+            upper.as_ptr(),
+            upper.len() as u32,
+            after.as_ptr(),
+            after.len() as u32,
+            out.as_mut_ptr(),
+            out.capacity() as u32,
+            max_rows,
+        )
+    });
+    // SAFETY: the host wrote that many bytes.
+    unsafe { out.set_len(scanned.written as usize) };
+    scanned
+}
+
+pub(crate) fn count(table: &TableDeclaration) -> u64 {
+    // SAFETY: it takes no pointer.
+    unsafe { imports::count(table.id()) }
+}
+
+/// Returns the number that the table gave to the row, if it gave one.
+pub(crate) fn insert(table: &TableDeclaration, row: &[u8]) -> Result<Option<u64>, WriteError> {
+    let mut number = 0;
+    // SAFETY: each pointer is good for its length.
+    let code = unsafe { imports::insert(table.id(), row.as_ptr(), row.len() as u32, &mut number) };
+    written(table, code).map(|()| (number != 0).then_some(number))
+}
+
+pub(crate) fn update(table: &TableDeclaration, row: &[u8]) -> Result<(), WriteError> {
+    // SAFETY: the pointer is good for its length.
+    let code = unsafe { imports::update(table.id(), row.as_ptr(), row.len() as u32) };
+    written(table, code)
+}
+
+pub(crate) fn upsert(table: &TableDeclaration, row: &[u8]) -> Result<(), WriteError> {
+    // SAFETY: the pointer is good for its length.
+    let code = unsafe { imports::upsert(table.id(), row.as_ptr(), row.len() as u32) };
+    written(table, code)
+}
+
+pub(crate) fn delete(table: &TableDeclaration, key: &[u8]) -> bool {
+    // SAFETY: the pointer is good for its length.
+    unsafe { imports::delete(table.id(), key.as_ptr(), key.len() as u32) == abi::DONE }
+}
+
+pub(crate) fn emit(table: &TableDeclaration, row: &[u8]) {
+    // SAFETY: the pointer is good for its length.
+    unsafe { imports::emit(table.id(), row.as_ptr(), row.len() as u32) }
+}
+
+fn written(declaration: &TableDeclaration, code: i32) -> Result<(), WriteError> {
+    let table = declaration.name;
+    match code {
+        abi::DONE => Ok(()),
+        abi::MISSING => Err(WriteError::Missing { table }),
+        _ => {
+            let index = declaration.indexes[(abi::DUPLICATE - code) as usize].name;
+            Err(WriteError::Duplicate { table, index })
+        }
+    }
+}
+
+/// A module also compiles natively, so that tools can check it and clients can share its types.
+/// There it can get no [`Tx`](crate::Tx), and so none of these is reached.
+#[cfg(not(target_arch = "wasm32"))]
+#[allow(clippy::too_many_arguments)]
+mod imports {
+    macro_rules! absent {
+        ($($name:ident($($parameter:ty),*) -> $result:ty;)*) => {$(
+            pub(super) unsafe fn $name($(_: $parameter),*) -> $result {
+                unreachable!("tables exist only inside a world")
+            }
+        )*};
+    }
+
+    type In = *const u8;
+    type Out = *mut u8;
+
+    absent! {
+        seed(Out) -> ();
+        get(u32, u32, In, u32, Out, u32) -> i32;
+        scan(u32, u32, u32, In, u32, In, u32, In, u32, Out, u32, u32) -> u64;
+        count(u32) -> u64;
+        insert(u32, In, u32, *mut u64) -> i32;
+        update(u32, In, u32) -> i32;
+        upsert(u32, In, u32) -> i32;
+        delete(u32, In, u32) -> i32;
+        emit(u32, In, u32) -> ();
+    }
+}

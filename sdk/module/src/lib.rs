@@ -1,0 +1,66 @@
+//! Write a world's tables and rules in Rust. `docs/MODULES.md` is the guide.
+//!
+//! ```
+//! use reprise_module::prelude::*;
+//!
+//! #[table(public)]
+//! pub struct Vein {
+//!     #[key]
+//!     id: u64,
+//!     #[index]
+//!     chunk: u32,
+//!     ore_left: u32,
+//! }
+//!
+//! #[reducer]
+//! pub fn gather(tx: &mut Tx, vein_id: u64) -> Result<u32> {
+//!     let mut vein = tx.vein().get(vein_id).ok_or("no such vein")?;
+//!     ensure!(vein.ore_left > 0, "the vein is empty");
+//!     vein.ore_left -= 1;
+//!     tx.vein().update(&vein)?;
+//!     Ok(vein.ore_left)
+//! }
+//! ```
+
+mod declarations;
+mod error;
+#[cfg(target_arch = "wasm32")]
+mod guest;
+mod host;
+mod index;
+mod key;
+mod rows;
+mod sweep;
+mod table;
+mod tx;
+
+pub use declarations::{Event, Row, Timer};
+pub use error::{Error, Result, WriteError};
+pub use index::Index;
+pub use key::{Key, Matches};
+pub use log;
+pub use rand;
+pub use reprise_macros::{ModuleData as Data, event, reducer, table};
+pub use reprise_types::{Blob, Data, Identity, Position, Timestamp};
+pub use rows::Rows;
+pub use sweep::{Cursor, Job};
+pub use table::Table;
+pub use tx::Tx;
+
+/// What nearly every file of a module needs.
+pub mod prelude {
+    pub use std::time::Duration;
+
+    pub use crate::rand::Rng as _;
+    pub use crate::{Blob, Cursor, Data, Identity, Result, Timestamp, Tx};
+    pub use crate::{bail, ensure, event, log, reducer, table};
+}
+
+/// What the macros expand to. Nothing here is stable.
+#[doc(hidden)]
+pub mod internal {
+    pub use inventory;
+    pub use reprise_types::{Data, Field, KeyPart, Malformed, Reader, Trigger, Type};
+
+    pub use crate::declarations::*;
+}

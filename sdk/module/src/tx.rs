@@ -1,0 +1,53 @@
+//! The transaction that a reducer runs in.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+use reprise_types::abi::Context;
+use reprise_types::{Identity, Position, Timestamp};
+
+use crate::{Event, Row, Table, host};
+
+/// A reducer's way to the world. Each `#[table]` adds a method to it, such as `tx.vein()`.
+pub struct Tx {
+    context: Context,
+    /// Most calls draw no random numbers, and should not pay to start a generator.
+    rng: Option<Box<ChaCha12Rng>>,
+}
+
+impl Tx {
+    #[cfg(target_arch = "wasm32")]
+    pub(crate) fn new(context: Context) -> Self {
+        Self { context, rng: None }
+    }
+
+    /// Who is calling. For a timer, that is [`Identity::WORLD`].
+    pub fn caller(&self) -> Identity {
+        self.context.caller
+    }
+
+    /// The time that this transaction was given. It never goes back.
+    pub fn time(&self) -> Timestamp {
+        self.context.time
+    }
+
+    /// This transaction's place in the world's history, which no other has.
+    pub fn position(&self) -> Position {
+        self.context.position
+    }
+
+    /// Random numbers that are the same on every copy, and that no player can predict.
+    pub fn rng(&mut self) -> &mut (impl rand::CryptoRng + use<>) {
+        let start = || Box::new(ChaCha12Rng::from_seed(host::seed()));
+        &mut **self.rng.get_or_insert_with(start)
+    }
+
+    /// Sends an event to those watching, if the transaction commits.
+    pub fn emit<E: Event>(&self, event: &E) {
+        host::emit(E::declaration(), &host::packed(event));
+    }
+
+    /// A table by the type of its rows, for code that works with any table.
+    pub fn table<R: Row>(&self) -> Table<R> {
+        Table::HANDLE
+    }
+}
