@@ -48,7 +48,7 @@ fn a_folder_that_is_no_module_is_told_what_it_lacks() {
 
 #[test]
 fn the_repositorys_own_modules_are_found_by_name() {
-    for name in ["bank", "mischief"] {
+    for name in ["bank", "lanternfall", "mischief"] {
         assert!(bundled_module(name).unwrap().starts_with(b"\0asm"));
     }
 }
