@@ -17,8 +17,9 @@ use super::Generation;
 use super::layout::{Layout, compare, tag};
 use crate::limits::{LEAF_BYTES, LEAF_ENTRIES};
 
-/// The reference count and the header.
-const FIXED_BYTES: usize = size_of::<usize>() + size_of::<Header>();
+/// The reference count, the header, and a word that is left to the allocator: mimalloc adds the
+/// alignment to a request, which would push an exact fit into its next size.
+const FIXED_BYTES: usize = 2 * size_of::<usize>() + size_of::<Header>();
 /// An entry's tag and slot.
 const BYTES_PER_ENTRY: usize = 3;
 const MARK: u16 = 1 << 15;
