@@ -1,0 +1,42 @@
+//! What a read may cost, and the counting of it.
+
+use reprise_types::{Error, ErrorCode};
+
+use crate::limits::BYTES_PER_ROW_CHARGE;
+
+/// The most that one read may cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    /// Rows looked at, whether or not they are returned. Large rows count for more.
+    pub rows: usize,
+    /// Bytes returned.
+    pub bytes: usize,
+}
+
+impl Budget {
+    /// For callers who trust the query.
+    pub const UNLIMITED: Self = Self {
+        rows: usize::MAX,
+        bytes: usize::MAX,
+    };
+
+    pub(crate) fn spend_rows(&mut self, rows: usize) -> Result<(), Error> {
+        let problem = "the query reads too many rows; filter on an indexed column";
+        spend(&mut self.rows, rows, problem)
+    }
+
+    pub(crate) fn spend_on_reading(&mut self, row: &[u8]) -> Result<(), Error> {
+        self.spend_rows(1 + row.len() / BYTES_PER_ROW_CHARGE)
+    }
+
+    pub(crate) fn spend_bytes(&mut self, bytes: usize) -> Result<(), Error> {
+        let problem = "the query returns too much; ask for fewer rows";
+        spend(&mut self.bytes, bytes, problem)
+    }
+}
+
+fn spend(left: &mut usize, cost: usize, problem: &str) -> Result<(), Error> {
+    let rest = left.checked_sub(cost);
+    *left = rest.ok_or_else(|| ErrorCode::QueryTooCostly.because(problem))?;
+    Ok(())
+}

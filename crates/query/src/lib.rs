@@ -1,0 +1,26 @@
+//! Reading a world: a subset of SQL, run once or kept up to date. `docs/SQL.md` is the user's side
+//! of this.
+//!
+//! Text becomes a syntax tree in `sql`. `plan` binds that to a schema and a viewer, which gives a
+//! filter with the visibility rules folded in, and picks indexes for it. `once` runs it, and `live`
+//! follows it as the tables change. Only a [`Catalog`] makes queries, so nothing reads a row
+//! without those rules.
+
+mod budget;
+mod catalog;
+pub mod limits;
+mod live;
+mod once;
+mod plan;
+mod sql;
+
+pub use budget::Budget;
+pub use catalog::Catalog;
+pub use live::{FeedChanges, FeedId, Feeds, History, LiveQuery, merge_delta};
+pub use once::Query;
+
+use reprise_types::{Error, ErrorCode};
+
+fn bad_query(message: impl Into<String>) -> Error {
+    ErrorCode::BadQuery.because(message)
+}

@@ -1,0 +1,41 @@
+//! The bounds on what a query may say and cost. None of them decides an outcome in the log.
+
+/// Brackets and `NOT`s nest no deeper than this.
+pub const MAX_NESTING: usize = 32;
+/// Comparisons in a query. An `IN` list counts as one.
+pub const MAX_COMPARISONS: usize = 256;
+/// Values in all of a query's `IN` lists.
+pub const MAX_LISTED_VALUES: usize = 1024;
+/// Tables in a one-off query.
+pub const MAX_JOINED_TABLES: usize = 4;
+
+/// Alternatives that the planner keeps apart. Past this it blurs them, and reads more rows.
+pub(crate) const MAX_REGIONS: usize = 32;
+/// Index ranges that the lists on several columns may multiply to.
+pub(crate) const MAX_INDEX_RANGES: usize = 1024;
+/// A row counts against a budget once more for each this many bytes.
+pub(crate) const BYTES_PER_ROW_CHARGE: usize = 1024;
+
+/// Comparisons, in all, in one table's live queries that have to be tried on every change.
+pub const MAX_UNINDEXED_COMPARISONS: usize = 128;
+/// Entries that the lists on several columns may multiply to, in the index of live queries.
+pub(crate) const MAX_COMBINED_ANCHORS: usize = 128;
+/// Combinations of columns that one table's live queries are indexed by. Past this, a new query
+/// is indexed by a single column.
+pub(crate) const MAX_COMBINED_SHAPES: usize = 16;
+
+/// Rows that a live join earns the right to read with each change to one of its tables.
+pub const JOIN_ROWS_PER_CHANGE: usize = 64;
+/// The most rows that a live join can save up.
+pub const MAX_JOIN_CREDIT_ROWS: usize = 250_000;
+/// What one batch may yield for all live queries together.
+pub const MAX_ADVANCE_BYTES: usize = 512 << 20;
+
+/// Log entries that a client can resume across.
+pub(crate) const MAX_HISTORY_ENTRIES: usize = 16 << 10;
+/// Changes in a segment of history, which is indexed and forgotten as a whole.
+pub(crate) const MAX_SEGMENT_CHANGES: usize = 16 << 10;
+/// A segment holds about this fraction of a history's bytes at most.
+pub(crate) const SEGMENTS_PER_HISTORY: usize = 16;
+/// Indexes on a segment. A query that needs another reads all of it.
+pub(crate) const MAX_SEGMENT_INDEXES: usize = 8;

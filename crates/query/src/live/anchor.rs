@@ -1,0 +1,177 @@
+//! How a row finds the queries that might want it, and a query the rows that it might want.
+//!
+//! A [`Shape`] names some columns, and reduces any row to a [`Mark`]. An [`Anchor`] is a run of
+//! marks under one shape. Every row that passes a filter has its mark in one of the filter's
+//! anchors. Others may too, so whatever is found this way is then tested.
+
+use std::cmp::Reverse;
+use std::hash::{Hash, Hasher};
+
+use reprise_types::Table;
+use rustc_hash::FxHasher;
+
+use crate::limits::MAX_COMBINED_ANCHORS;
+use crate::plan::{ColumnSet, Datum, Filter, Region, RowRef, ValueSet, narrowness};
+
+/// Columns that are matched exactly, and perhaps one that is matched by range.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Shape {
+    exact: ColumnSet,
+    pub(super) ranged: Option<u16>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Mark {
+    /// Of the shape, and of its exact columns' values.
+    pub(super) hash: u64,
+    /// Of its ranged column's value, or zero.
+    pub(super) rank: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Anchor {
+    pub(super) shape: Shape,
+    pub(super) first: Mark,
+    pub(super) last: Mark,
+}
+
+/// The anchors of one side's filter.
+#[derive(Debug)]
+pub(super) struct Anchors {
+    pub(super) side: usize,
+    /// Sorted, with no repeats.
+    pub(super) list: Vec<Anchor>,
+    /// That of the least narrow alternative.
+    pub(super) narrowness: u32,
+}
+
+/// How many columns a shape may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Detail {
+    Combined,
+    Single,
+}
+
+impl Shape {
+    #[inline]
+    pub(super) fn mark(self, row: RowRef<'_>) -> Mark {
+        let mut hasher = self.hasher();
+        self.exact
+            .places()
+            .for_each(|place| row.datum(place).hash(&mut hasher));
+        let rank = self.ranged.map_or(0, |place| row.datum(place).rank());
+        Mark {
+            hash: hasher.finish(),
+            rank,
+        }
+    }
+
+    pub(super) fn is_combined(self) -> bool {
+        self.exact.places().chain(self.ranged).count() > 1
+    }
+
+    fn hasher(self) -> FxHasher {
+        let mut hasher = FxHasher::default();
+        self.hash(&mut hasher);
+        hasher
+    }
+}
+
+impl Anchor {
+    /// For the rows whose column holds `value`.
+    pub(super) fn exact(place: u16, value: &Datum<'_>) -> Self {
+        let shape = Shape {
+            exact: ColumnSet::default().with(place),
+            ranged: None,
+        };
+        let hash = followed_by(shape.hasher(), value).finish();
+        Self::new(shape, hash, [0, 0])
+    }
+
+    fn new(shape: Shape, hash: u64, ranks: [u64; 2]) -> Self {
+        let [first, last] = ranks.map(|rank| Mark { hash, rank });
+        Self { shape, first, last }
+    }
+}
+
+impl Anchors {
+    /// There are none if some alternative of the filter gives nothing to go by.
+    pub(super) fn of(filter: &Filter, side: usize, table: &Table, detail: Detail) -> Option<Self> {
+        let mut anchors = Self {
+            side,
+            list: Vec::new(),
+            narrowness: u32::MAX,
+        };
+        for region in Region::covering(filter, side) {
+            let (shape, narrowness) = choose_shape(&region, table, detail)?;
+            anchors.narrowness = anchors.narrowness.min(narrowness);
+            anchors.add(shape, &region);
+        }
+        anchors.list.sort_unstable();
+        anchors.list.dedup();
+        Some(anchors)
+    }
+
+    fn add(&mut self, shape: Shape, region: &Region) {
+        let values = |place| {
+            region
+                .values(place)
+                .expect("the shape came from the region")
+        };
+        let hashers = shape
+            .exact
+            .places()
+            .fold(vec![shape.hasher()], |hashers, place| {
+                let extend = |it: FxHasher| {
+                    values(place)
+                        .listed()
+                        .map(move |value| followed_by(it.clone(), value))
+                };
+                hashers.into_iter().flat_map(extend).collect()
+            });
+
+        for hash in hashers.iter().map(Hasher::finish) {
+            match shape.ranged.map(values) {
+                None => self.list.push(Anchor::new(shape, hash, [0, 0])),
+                Some(ranges) => self.list.extend(ranges.spans().iter().map(|[start, end]| {
+                    Anchor::new(shape, hash, [start.datum.rank(), end.datum.rank()])
+                })),
+            }
+        }
+    }
+}
+
+fn followed_by(mut hasher: FxHasher, value: &Datum<'_>) -> FxHasher {
+    value.hash(&mut hasher);
+    hasher
+}
+
+/// Takes a region's narrowest column, and then as many others as are worth their anchors.
+fn choose_shape(region: &Region, table: &Table, detail: Detail) -> Option<(Shape, u32)> {
+    let rate = |(place, values)| {
+        (
+            narrowness(&table.columns[usize::from(place)].ty, values),
+            place,
+            values,
+        )
+    };
+    let mut columns: Vec<(u32, u16, &ValueSet)> = region.columns().map(rate).collect();
+    columns.sort_by_key(|&(narrowness, _, values)| (Reverse(narrowness), values.spans().len()));
+
+    let (mut shape, mut total, mut anchors) = (Shape::default(), 0, 1);
+    for (narrowness, place, values) in columns {
+        let is_affordable = detail == Detail::Combined
+            && anchors * values.spans().len() <= MAX_COMBINED_ANCHORS
+            && (values.is_list() || (shape.ranged.is_none() && values.closed_ends() == 2));
+        if narrowness == 0 || (total > 0 && !is_affordable) {
+            continue;
+        }
+        match values.is_list() {
+            true => shape.exact = shape.exact.with(place),
+            false => shape.ranged = Some(place),
+        }
+        total += narrowness;
+        anchors *= values.spans().len();
+    }
+    (total > 0).then_some((shape, total))
+}

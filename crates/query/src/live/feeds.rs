@@ -1,0 +1,340 @@
+//! The live queries that someone is watching, and what each batch of changes does to them.
+//!
+//! A feed keeps no rows. Whether a row was in it and whether it is now are both worked out from
+//! the changes and the tables after them, so a feed costs the same however large its view is.
+
+use std::collections::{BTreeMap, HashMap};
+
+use foldhash::fast::FixedState;
+use reprise_store::{Change, Tables};
+use reprise_types::protocol::delta::Operation;
+use reprise_types::{Error, ErrorCode, Table, TableId};
+
+use super::anchor::{Anchors, Detail};
+use super::join::Join;
+use super::matcher::Matcher;
+use super::outbox::Outbox;
+use super::query::{Link, OUTPUT, PARTNER};
+use super::step::{NetSteps, Step};
+use super::{FeedChanges, LiveQuery};
+use crate::Budget;
+use crate::limits::{MAX_ADVANCE_BYTES, MAX_JOIN_CREDIT_ROWS, MAX_UNINDEXED_COMPARISONS};
+use crate::plan::{ColumnCounts, Filter, RowRef};
+
+/// One distinct live query that is open. Ids are small, and are used again once closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FeedId(pub u32);
+
+/// The open live queries of one world, all planned by the same [`Catalog`](crate::Catalog).
+pub struct Feeds {
+    open: OpenFeeds,
+    by_query: HashMap<LiveQuery, FeedId, FixedState>,
+    tables: BTreeMap<TableId, Watched>,
+    joins: BTreeMap<Link, Join>,
+    /// The most that a join may read, and that all feeds may yield, in one batch.
+    ceiling: Budget,
+    outbox: Outbox,
+}
+
+#[derive(Default)]
+pub(super) struct OpenFeeds {
+    /// By id.
+    feeds: Vec<Option<Feed>>,
+    free: Vec<FeedId>,
+}
+
+struct Feed {
+    query: LiveQuery,
+    anchors: Option<Anchors>,
+    holders: usize,
+}
+
+/// A table that some feed reads.
+struct Watched {
+    /// The feeds on it that have no join.
+    plain: Matcher,
+    /// The columns that their filters read.
+    tested: ColumnCounts,
+    /// Feeds of any kind that read it.
+    readers: usize,
+    unindexed_comparisons: usize,
+}
+
+impl FeedId {
+    pub(super) fn place(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl Default for Feeds {
+    fn default() -> Self {
+        Self::with_seed(0)
+    }
+}
+
+impl Feeds {
+    /// A seed that players do not know stops them choosing values that collide in the hash tables.
+    /// It has no effect on any result.
+    pub fn with_seed(seed: u64) -> Self {
+        Self::with_ceiling(
+            seed,
+            Budget {
+                rows: MAX_JOIN_CREDIT_ROWS,
+                bytes: MAX_ADVANCE_BYTES,
+            },
+        )
+    }
+
+    pub(super) fn with_ceiling(seed: u64, ceiling: Budget) -> Self {
+        Self {
+            open: OpenFeeds::default(),
+            by_query: HashMap::with_hasher(FixedState::with_seed(seed)),
+            tables: BTreeMap::new(),
+            joins: BTreeMap::new(),
+            ceiling,
+            outbox: Outbox::default(),
+        }
+    }
+
+    /// How many distinct queries are open.
+    pub fn len(&self) -> usize {
+        self.by_query.len()
+    }
+
+    /// Whether none is open.
+    pub fn is_empty(&self) -> bool {
+        self.by_query.is_empty()
+    }
+
+    /// Starts following a query, or takes another hold on the feed of an equal one.
+    pub fn open(&mut self, query: LiveQuery) -> Result<FeedId, Error> {
+        if let Some(&id) = self.by_query.get(&query) {
+            self.open.get_mut(id).holders += 1;
+            return Ok(id);
+        }
+        let feed = Feed {
+            anchors: self.choose_anchors(&query),
+            query,
+            holders: 1,
+        };
+        self.check_room_for(&feed)?;
+
+        let id = self.open.next_id();
+        self.register(id, &feed);
+        self.by_query.insert(feed.query.clone(), id);
+        self.open.feeds[id.place()] = Some(feed);
+        Ok(id)
+    }
+
+    /// Lets go of a feed, once for each time that it was opened.
+    pub fn close(&mut self, id: FeedId) {
+        self.open.get_mut(id).holders -= 1;
+        if let Some(feed) = self.open.feeds[id.place()].take_if(|feed| feed.holders == 0) {
+            self.unregister(id, &feed);
+            self.by_query.remove(&feed.query);
+            self.open.free.push(id);
+        }
+    }
+
+    /// Works out every feed's operations for a run of whole transactions, given the tables after
+    /// them. A row gets at most one operation in a feed; events come one by one, in order.
+    pub fn advance<'a>(
+        &mut self,
+        tables: &Tables,
+        changes: &[Change],
+        events: impl IntoIterator<Item = (TableId, &'a [u8])>,
+    ) -> FeedChanges {
+        self.follow(tables, changes.iter().map(Step::from), events.into_iter())
+    }
+
+    pub(super) fn follow<'a, 'b>(
+        &mut self,
+        tables: &Tables,
+        steps: impl Iterator<Item = Step<'a>>,
+        events: impl Iterator<Item = (TableId, &'b [u8])>,
+    ) -> FeedChanges {
+        let net = NetSteps::merge(steps.filter(|step| self.tables.contains_key(&step.table)));
+        for (id, steps) in net.by_table() {
+            self.tables[&id].follow(
+                tables.schema().table(id),
+                steps,
+                &self.open,
+                &mut self.outbox,
+            );
+        }
+        for join in self.joins.values_mut() {
+            join.follow(tables, &net, &self.open, &mut self.outbox);
+        }
+
+        let mut listeners = Vec::new();
+        for (id, event) in events {
+            if let Some(watched) = self.tables.get(&id) {
+                watched.find(
+                    tables.schema().table(id),
+                    Some(event),
+                    &self.open,
+                    &mut listeners,
+                );
+                self.outbox.send(Operation::Event(event), listeners.iter());
+            }
+        }
+        self.outbox.deal(self.open.feeds.len(), self.ceiling.bytes)
+    }
+
+    fn choose_anchors(&self, query: &LiveQuery) -> Option<Anchors> {
+        let anchors = query.anchors(Detail::Combined)?;
+        let matcher = match query.link() {
+            Some(link) => self.joins.get(link).map(|join| join.matcher(anchors.side)),
+            None => self
+                .tables
+                .get(&query.table())
+                .map(|watched| &watched.plain),
+        };
+        match matcher.is_none_or(|matcher| matcher.has_room_for(&anchors)) {
+            true => Some(anchors),
+            false => query.anchors(Detail::Single),
+        }
+    }
+
+    fn check_room_for(&self, feed: &Feed) -> Result<(), Error> {
+        let taken = self
+            .tables
+            .get(&feed.query.table())
+            .map_or(0, |it| it.unindexed_comparisons);
+        if taken + feed.unindexed_comparisons() <= MAX_UNINDEXED_COMPARISONS {
+            return Ok(());
+        }
+        Err(ErrorCode::QueryTooCostly.because(
+            "this table has too many live queries that must be tried on every change; narrow each \
+             alternative of this one with =, IN or a range",
+        ))
+    }
+
+    fn register(&mut self, id: FeedId, feed: &Feed) {
+        let hasher = self.by_query.hasher();
+        for side in feed.query.sides() {
+            let watched = self
+                .tables
+                .entry(side.table)
+                .or_insert_with(|| Watched::new(hasher));
+            watched.readers += 1;
+        }
+        let watched = self
+            .tables
+            .get_mut(&feed.query.table())
+            .expect("it was just entered");
+        watched.unindexed_comparisons += feed.unindexed_comparisons();
+
+        if let Some(link) = feed.query.link() {
+            let new_join = || Join::new(*link, hasher, self.ceiling.rows);
+            let join = self.joins.entry(*link).or_insert_with(new_join);
+            join.insert(id, &feed.query.side(PARTNER).filter, feed.anchors.as_ref());
+        } else {
+            watched.plain.insert(id, feed.anchors.as_ref());
+            watched
+                .tested
+                .add(feed.query.side(OUTPUT).filter.columns(OUTPUT));
+        }
+    }
+
+    fn unregister(&mut self, id: FeedId, feed: &Feed) {
+        let watched = self
+            .tables
+            .get_mut(&feed.query.table())
+            .expect("it was registered");
+        watched.unindexed_comparisons -= feed.unindexed_comparisons();
+
+        if let Some(link) = feed.query.link() {
+            let join = self.joins.get_mut(link).expect("it was registered");
+            join.remove(id, &feed.query.side(PARTNER).filter, feed.anchors.as_ref());
+            if join.is_empty() {
+                self.joins.remove(link);
+            }
+        } else {
+            watched.plain.remove(id, feed.anchors.as_ref());
+            watched
+                .tested
+                .remove(feed.query.side(OUTPUT).filter.columns(OUTPUT));
+        }
+
+        for side in feed.query.sides() {
+            let watched = self.tables.get_mut(&side.table).expect("it was registered");
+            watched.readers -= 1;
+            if watched.readers == 0 {
+                self.tables.remove(&side.table);
+            }
+        }
+    }
+}
+
+impl OpenFeeds {
+    #[inline]
+    pub(super) fn filter(&self, id: FeedId, side: usize) -> &Filter {
+        let feed = self.feeds[id.place()].as_ref().expect("the feed is open");
+        &feed.query.side(side).filter
+    }
+
+    fn get_mut(&mut self, id: FeedId) -> &mut Feed {
+        self.feeds[id.place()].as_mut().expect("the feed is open")
+    }
+
+    fn next_id(&mut self) -> FeedId {
+        self.free.pop().unwrap_or_else(|| {
+            self.feeds.push(None);
+            FeedId(self.feeds.len() as u32 - 1)
+        })
+    }
+}
+
+impl Feed {
+    /// A whole table has none, so it can always be watched.
+    fn unindexed_comparisons(&self) -> usize {
+        match self.anchors {
+            Some(_) => 0,
+            None => self
+                .query
+                .sides()
+                .map(|side| side.filter.comparisons())
+                .sum(),
+        }
+    }
+}
+
+impl Watched {
+    fn new(hasher: &FixedState) -> Self {
+        Self {
+            plain: Matcher::new(hasher.clone()),
+            tested: ColumnCounts::default(),
+            readers: 0,
+            unindexed_comparisons: 0,
+        }
+    }
+
+    fn follow(&self, table: &Table, steps: &[Step<'_>], open: &OpenFeeds, outbox: &mut Outbox) {
+        if self.plain.is_empty() {
+            return;
+        }
+        let (mut had, mut have) = (Vec::new(), Vec::new());
+        for step in steps {
+            self.find(table, step.after, open, &mut have);
+            // Most updates, such as a move within a chunk, alter nothing that a filter reads.
+            if step.touches(table, self.tested.columns()) {
+                self.find(table, step.before, open, &mut had);
+                outbox.send_step(table, step, &had, &have);
+            } else {
+                outbox.send_step(table, step, &have, &have);
+            }
+        }
+    }
+
+    /// Leaves in `feeds`, sorted, the plain feeds that want `row`.
+    fn find(&self, table: &Table, row: Option<&[u8]>, open: &OpenFeeds, feeds: &mut Vec<FeedId>) {
+        feeds.clear();
+        if let Some(row) = row.map(|bytes| RowRef::new(table, bytes)) {
+            self.plain.candidates(row, |feed| feeds.push(feed));
+            feeds.sort_unstable();
+            feeds.dedup();
+            feeds.retain(|&feed| open.filter(feed, OUTPUT).accepts(row));
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! Following the feeds that share a join.
+//!
+//! A row is in such a feed if it passes the feed's filter and some partner, a row of the other
+//! table with the same join value, passes the other filter. Both tables may have changed, so for
+//! each join value that comes up we rebuild its partners as they were before the batch, beside how
+//! they are now. That is done once, for all the feeds. A row's feeds are then found for each of
+//! the two moments, and the difference is what to send. Nothing assumes one partner to a row.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use foldhash::fast::FixedState;
+use reprise_store::Tables;
+use reprise_types::{Error, IndexId, Table, probe};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::FeedId;
+use super::anchor::Anchors;
+use super::feeds::OpenFeeds;
+use super::matcher::Matcher;
+use super::outbox::Outbox;
+use super::query::{Link, OUTPUT, PARTNER};
+use super::step::{NetSteps, Step};
+use crate::Budget;
+use crate::limits::JOIN_ROWS_PER_CHANGE;
+use crate::plan::{ColumnCounts, Datum, Filter, RowRef};
+
+/// The feeds that join the same two columns, the same way round.
+pub(super) struct Join {
+    link: Link,
+    feeds: BTreeSet<FeedId>,
+    /// By side. Each feed is in one; those with no anchors are in the partner's.
+    matchers: [Matcher; 2],
+    /// The partner's columns that the filters read.
+    tested: ColumnCounts,
+    /// Rows that it may still read. Anyone can ask for a join on a column that a million rows
+    /// share, so what it reads has to be paid for by changes.
+    credit: usize,
+    max_credit: usize,
+}
+
+/// A join value's partners at one moment, as places in the lists of a [`Pass`].
+#[derive(Clone, Default)]
+struct Partners {
+    rows: Range<usize>,
+    /// The feeds, among those anchored on the partner, that one of the rows satisfies. Sorted.
+    feeds: Range<usize>,
+}
+
+/// One join's work on one batch.
+struct Pass<'a> {
+    join: &'a Join,
+    open: &'a OpenFeeds,
+    tables: &'a Tables,
+    budget: Budget,
+    /// The earlier forms of the partners whose change matters, sorted by join value.
+    departed: Vec<(Datum<'a>, RowRef<'a>)>,
+    /// Their present forms.
+    arrived: FxHashSet<&'a [u8]>,
+    /// The join values of both.
+    disturbed: BTreeSet<Datum<'a>>,
+    /// Before the batch, and after it.
+    known: FxHashMap<Datum<'a>, [Partners; 2]>,
+    rows: Vec<RowRef<'a>>,
+    feeds: Vec<FeedId>,
+}
+
+impl Join {
+    pub(super) fn new(link: Link, hasher: &FixedState, max_credit: usize) -> Self {
+        Self {
+            link,
+            feeds: BTreeSet::new(),
+            matchers: [OUTPUT, PARTNER].map(|_| Matcher::new(hasher.clone())),
+            tested: ColumnCounts::default(),
+            credit: max_credit,
+            max_credit,
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.feeds.is_empty()
+    }
+
+    pub(super) fn matcher(&self, side: usize) -> &Matcher {
+        &self.matchers[side]
+    }
+
+    pub(super) fn insert(&mut self, feed: FeedId, on_partner: &Filter, anchors: Option<&Anchors>) {
+        self.feeds.insert(feed);
+        self.matchers[anchors.map_or(PARTNER, |it| it.side)].insert(feed, anchors);
+        self.tested.add(on_partner.columns(PARTNER));
+    }
+
+    pub(super) fn remove(&mut self, feed: FeedId, on_partner: &Filter, anchors: Option<&Anchors>) {
+        self.feeds.remove(&feed);
+        self.matchers[anchors.map_or(PARTNER, |it| it.side)].remove(feed, anchors);
+        self.tested.remove(on_partner.columns(PARTNER));
+    }
+
+    pub(super) fn follow(
+        &mut self,
+        tables: &Tables,
+        net: &NetSteps<'_>,
+        open: &OpenFeeds,
+        outbox: &mut Outbox,
+    ) {
+        let [outputs, partners] = self.link.map(|end| net.of(end.table));
+        let earned = (outputs.len() + partners.len()) * JOIN_ROWS_PER_CHANGE;
+        if earned == 0 {
+            return;
+        }
+
+        let mut pass = Pass::new(self, open, tables, self.credit.saturating_add(earned));
+        pass.note_partners(partners);
+        let followed = pass.follow_changed_rows(outputs, outbox);
+        let followed = followed.and_then(|()| pass.follow_unchanged_rows(outputs, outbox));
+
+        self.credit = pass.budget.rows.min(self.max_credit);
+        if followed.is_err() {
+            outbox.give_up_on(self.feeds.iter().copied());
+        }
+    }
+}
+
+impl<'a> Pass<'a> {
+    fn new(join: &'a Join, open: &'a OpenFeeds, tables: &'a Tables, rows: usize) -> Self {
+        Self {
+            join,
+            open,
+            tables,
+            budget: Budget {
+                rows,
+                ..Budget::UNLIMITED
+            },
+            departed: Vec::new(),
+            arrived: FxHashSet::default(),
+            disturbed: BTreeSet::new(),
+            known: FxHashMap::default(),
+            rows: Vec::new(),
+            feeds: Vec::new(),
+        }
+    }
+
+    fn table(&self, side: usize) -> &'a Table {
+        self.tables.schema().table(self.join.link[side].table)
+    }
+
+    /// A partner that changed only where no filter looks can stand in for its earlier self.
+    fn note_partners(&mut self, steps: &[Step<'a>]) {
+        let (table, column) = (self.table(PARTNER), self.join.link[PARTNER].column);
+        let watched = self.join.tested.columns().with(column);
+        for step in steps.iter().filter(|step| step.touches(table, watched)) {
+            let versions = [step.before, step.after].into_iter().flatten();
+            self.disturbed
+                .extend(versions.map(|row| RowRef::new(table, row).datum(column)));
+            self.arrived.extend(step.after);
+            let before = step.before.map(|row| RowRef::new(table, row));
+            self.departed
+                .extend(before.map(|row| (row.datum(column), row)));
+        }
+        self.departed
+            .sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    }
+
+    fn follow_changed_rows(
+        &mut self,
+        steps: &[Step<'a>],
+        outbox: &mut Outbox,
+    ) -> Result<(), Error> {
+        let (table, column) = (self.table(OUTPUT), self.join.link[OUTPUT].column);
+        let mut members = [Vec::new(), Vec::new()];
+        for step in steps {
+            for (moment, row) in [step.before, step.after].into_iter().enumerate() {
+                members[moment].clear();
+                if let Some(row) = row.map(|row| RowRef::new(table, row)) {
+                    let partners = self.partners(row.datum(column))?;
+                    self.find(row, &partners[moment], &mut members[moment])?;
+                }
+            }
+            outbox.send_step(table, step, &members[0], &members[1]);
+        }
+        Ok(())
+    }
+
+    /// Moves the rows that did not change themselves, but whose partners did.
+    fn follow_unchanged_rows(
+        &mut self,
+        steps: &[Step<'a>],
+        outbox: &mut Outbox,
+    ) -> Result<(), Error> {
+        if self.disturbed.is_empty() || probe::planted("join-misses-other-side") {
+            return Ok(());
+        }
+        let table = self.table(OUTPUT);
+        let changed: FxHashSet<_> = steps.iter().filter_map(|step| step.after).collect();
+        let (mut rows, mut key, mut had, mut have) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+
+        for value in self.disturbed.clone() {
+            let [before, after] = self.partners(value.clone())?;
+            let is_settled = self.feeds[before.feeds.clone()] == self.feeds[after.feeds.clone()];
+            if is_settled && self.join.matchers[OUTPUT].is_empty() {
+                continue;
+            }
+            self.join.link[OUTPUT].collect(self.tables, &value, &mut self.budget, &mut rows)?;
+
+            for row in rows.drain(..).filter(|row| !changed.contains(row.bytes)) {
+                self.find(row, &before, &mut had)?;
+                self.find(row, &after, &mut have)?;
+                key.clear();
+                table.write_key(&mut key, IndexId::PRIMARY, row.bytes);
+                outbox.send_moves(&key, Some(row.bytes), &had, &have);
+            }
+        }
+        Ok(())
+    }
+
+    /// The partners with a join value, before the batch and after it.
+    fn partners(&mut self, value: Datum<'a>) -> Result<[Partners; 2], Error> {
+        if let Some(known) = self.known.get(&value) {
+            return Ok(known.clone());
+        }
+        let start = self.rows.len();
+        self.join.link[PARTNER].collect(self.tables, &value, &mut self.budget, &mut self.rows)?;
+        let after = self.match_rows_from(start);
+
+        let before = if value != Datum::Null && self.disturbed.contains(&value) {
+            let start = self.rows.len();
+            self.restore(&value, after.rows.clone());
+            self.match_rows_from(start)
+        } else {
+            after.clone()
+        };
+        Ok(self.known.entry(value).or_insert([before, after]).clone())
+    }
+
+    /// Appends a join value's partners as they were, given where to find them as they are.
+    fn restore(&mut self, value: &Datum<'a>, present: Range<usize>) {
+        for place in present {
+            if !self.arrived.contains(self.rows[place].bytes) {
+                self.rows.push(self.rows[place]);
+            }
+        }
+        let first = self.departed.partition_point(|(other, _)| other < value);
+        let departed = self.departed[first..]
+            .iter()
+            .take_while(|(other, _)| other == value);
+        self.rows.extend(departed.map(|(_, row)| *row));
+    }
+
+    fn match_rows_from(&mut self, start: usize) -> Partners {
+        let first = self.feeds.len();
+        for &row in &self.rows[start..] {
+            self.join.matchers[PARTNER].candidates(row, |feed| {
+                if self.open.filter(feed, PARTNER).accepts(row) {
+                    self.feeds.push(feed);
+                }
+            });
+        }
+        self.feeds[first..].sort_unstable();
+        let mut previous = None;
+        let is_repeat = |feed: &mut FeedId| previous.replace(*feed) == Some(*feed);
+        self.feeds.extract_if(first.., is_repeat).for_each(drop);
+        Partners {
+            rows: start..self.rows.len(),
+            feeds: first..self.feeds.len(),
+        }
+    }
+
+    /// Leaves in `members`, sorted, the feeds that have `row` when it has these partners.
+    fn find(
+        &mut self,
+        row: RowRef<'_>,
+        partners: &Partners,
+        members: &mut Vec<FeedId>,
+    ) -> Result<(), Error> {
+        members.clear();
+        let rows = &self.rows[partners.rows.clone()];
+        if rows.is_empty() {
+            return Ok(());
+        }
+
+        self.join.matchers[OUTPUT].candidates(row, |feed| members.push(feed));
+        self.budget.spend_rows(members.len() * (rows.len() - 1))?;
+        members.retain(|&feed| {
+            rows.iter()
+                .any(|&row| self.open.filter(feed, PARTNER).accepts(row))
+        });
+
+        members.extend_from_slice(&self.feeds[partners.feeds.clone()]);
+        members.sort_unstable();
+        members.dedup();
+        members.retain(|&feed| self.open.filter(feed, OUTPUT).accepts(row));
+        Ok(())
+    }
+}

@@ -1,0 +1,22 @@
+//! Queries that are kept up to date.
+//!
+//! A [`LiveQuery`] loads its rows once. After that [`Feeds`] turns each batch of changes into
+//! operations for the queries that they touch, and [`History`] does the same for a client that
+//! has been away.
+
+mod anchor;
+mod feeds;
+mod history;
+mod join;
+mod matcher;
+mod merge;
+mod outbox;
+mod query;
+mod segment;
+mod step;
+
+pub use feeds::{FeedId, Feeds};
+pub use history::History;
+pub use merge::merge_delta;
+pub use outbox::FeedChanges;
+pub use query::LiveQuery;

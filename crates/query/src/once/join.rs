@@ -1,0 +1,234 @@
+//! Finding the rows of a one-off query: read one table, and look each of the others up by index.
+
+use std::cmp::Reverse;
+
+use reprise_store::Tables;
+use reprise_types::{Error, IndexId, TableId, Type};
+
+use crate::limits::MAX_JOINED_TABLES;
+use crate::plan::{Access, Column, Datum, Filter, Merit, RowRef, Scope, SortKey, lookup};
+use crate::{Budget, bad_query};
+
+/// A row of each table, in the order of the scope.
+pub(super) type Joined<'a> = [RowRef<'a>; MAX_JOINED_TABLES];
+
+type Visit<'v, 'a> = dyn FnMut(&Joined<'a>) -> Result<(), Halt> + 'v;
+
+/// Why a search ends early.
+pub(super) enum Halt {
+    Enough,
+    Failed(Error),
+}
+
+#[derive(Debug)]
+pub(super) struct JoinPlan {
+    access: Access,
+    first: Stage,
+    probes: Vec<Probe>,
+}
+
+/// A table's turn.
+#[derive(Debug)]
+struct Stage {
+    side: usize,
+    table: TableId,
+    /// The conditions that can be tested once it has a row, and no sooner.
+    filter: Filter,
+}
+
+#[derive(Debug)]
+struct Probe {
+    stage: Stage,
+    index: IndexId,
+    key: Vec<(Type, KeyPart)>,
+}
+
+#[derive(Debug)]
+enum KeyPart {
+    Constant(Datum<'static>),
+    /// Equal to a column of a table that has had its turn.
+    Linked(Column),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl JoinPlan {
+    /// Starts from the most promising table that the others can all be reached from.
+    pub(super) fn new(scope: &Scope<'_>, filter: Filter, order: &[SortKey]) -> Result<Self, Error> {
+        let sides = 0..scope.sources.len();
+        let plans = sides.filter_map(|side| Self::starting_at(side, scope, &filter, order));
+        plans.min_by_key(|plan| Reverse(plan.merit())).ok_or_else(|| {
+            bad_query(
+                "each JOIN needs an equality with an indexed column, as in `ON b.key = a.column`, \
+                 where an index of `b` starts with `key`",
+            )
+        })
+    }
+
+    fn starting_at(
+        side: usize,
+        scope: &Scope<'_>,
+        filter: &Filter,
+        order: &[SortKey],
+    ) -> Option<Self> {
+        let mut untested = filter.clone().into_conjuncts();
+        let mut waiting: Vec<_> = (0..scope.sources.len()).collect();
+        let first = Stage::take(side, scope, &mut waiting, &mut untested);
+
+        let mut probes = Vec::new();
+        // A filter that never holds has lost its links, and has no rows to need them for.
+        while !waiting.is_empty() && *filter != Filter::NEVER {
+            let (side, (index, key)) = waiting
+                .iter()
+                .find_map(|&side| Some((side, best_key(side, scope, &waiting, &untested)?)))?;
+            let stage = Stage::take(side, scope, &mut waiting, &mut untested);
+            probes.push(Probe { stage, index, key });
+        }
+        let access = Access::plan(&scope.sources[side], side, filter, order);
+        Some(Self {
+            access,
+            first,
+            probes,
+        })
+    }
+
+    fn merit(&self) -> Merit {
+        self.access.merit
+    }
+
+    pub(super) fn is_ordered(&self) -> bool {
+        self.access.is_ordered()
+    }
+
+    /// The table, if the plan finds all of its rows and nothing else.
+    pub(super) fn whole_table(&self) -> Option<TableId> {
+        (self.probes.is_empty() && self.first.filter == Filter::ALWAYS).then_some(self.first.table)
+    }
+
+    pub(super) fn run<'a>(
+        &self,
+        tables: &'a Tables,
+        budget: &mut Budget,
+        visit: &mut Visit<'_, 'a>,
+    ) -> Result<(), Error> {
+        let mut search = Search {
+            tables,
+            rows: Joined::default(),
+            visit,
+        };
+        let ended = (self.access).read(tables, budget, |row, budget| {
+            search.enter(&self.first, row, &self.probes, budget)
+        });
+        match ended {
+            Ok(()) | Err(Halt::Enough) => Ok(()),
+            Err(Halt::Failed(error)) => Err(error),
+        }
+    }
+}
+
+impl Stage {
+    fn take(
+        side: usize,
+        scope: &Scope<'_>,
+        waiting: &mut Vec<usize>,
+        untested: &mut Vec<Filter>,
+    ) -> Self {
+        waiting.retain(|&other| other != side);
+        let is_ready = |filter: &mut Filter| !waiting.iter().any(|&other| filter.reads(other));
+        let filter = Filter::all(untested.extract_if(.., is_ready).collect());
+        Self {
+            side,
+            table: scope.sources[side].id,
+            filter,
+        }
+    }
+}
+
+/// The index of a waiting table that the rows found so far narrow down the most, and its key.
+fn best_key(
+    side: usize,
+    scope: &Scope<'_>,
+    waiting: &[usize],
+    untested: &[Filter],
+) -> Option<(IndexId, Vec<(Type, KeyPart)>)> {
+    let part = |&place: &u16| {
+        let column = Column { side, place };
+        let part = key_part(column, waiting, untested)?;
+        Some((scope.field(column).ty.clone(), part))
+    };
+    let keys = (0..)
+        .zip(&scope.sources[side].table.indexes)
+        .filter_map(|(id, index)| {
+            let key: Vec<_> = index.columns.iter().map_while(part).collect();
+            let is_linked = key
+                .iter()
+                .any(|(_, part)| matches!(part, KeyPart::Linked(_)));
+            let merit = (index.unique && key.len() == index.columns.len(), key.len());
+            is_linked.then_some((merit, IndexId(id), key))
+        });
+    keys.min_by_key(|(merit, ..)| Reverse(*merit))
+        .map(|(_, index, key)| (index, key))
+}
+
+fn key_part(column: Column, waiting: &[usize], untested: &[Filter]) -> Option<KeyPart> {
+    let mut links = (untested.iter().filter_map(Filter::as_link))
+        .flat_map(|[left, right]| [(left, right), (right, left)]);
+    if let Some((_, other)) =
+        links.find(|(ours, other)| *ours == column && !waiting.contains(&other.side))
+    {
+        return Some(KeyPart::Linked(other));
+    }
+    untested.iter().find_map(|filter| match filter {
+        Filter::In(ours, values) if *ours == column => {
+            values.only_value().cloned().map(KeyPart::Constant)
+        }
+        _ => None,
+    })
+}
+
+struct Search<'v, 'a> {
+    tables: &'a Tables,
+    rows: Joined<'a>,
+    visit: &'v mut Visit<'v, 'a>,
+}
+
+impl<'a> Search<'_, 'a> {
+    /// Tries `row` for one table, with every way of going on to the rest.
+    fn enter(
+        &mut self,
+        stage: &Stage,
+        row: RowRef<'a>,
+        rest: &[Probe],
+        budget: &mut Budget,
+    ) -> Result<(), Halt> {
+        self.rows[stage.side] = row;
+        if !stage.filter.holds(&self.rows) {
+            return Ok(());
+        }
+        let Some((probe, rest)) = rest.split_first() else {
+            return (self.visit)(&self.rows);
+        };
+
+        let mut prefix = Vec::new();
+        for (ty, part) in &probe.key {
+            match part {
+                KeyPart::Constant(datum) => datum.write_key(ty, &mut prefix),
+                KeyPart::Linked(column) => match self.rows[column.side].datum(column.place) {
+                    Datum::Null => return Ok(()),
+                    datum => datum.write_key(ty, &mut prefix),
+                },
+            }
+        }
+        lookup(
+            self.tables,
+            (probe.stage.table, probe.index),
+            &prefix,
+            budget,
+            |row, budget| self.enter(&probe.stage, row, rest, budget),
+        )
+    }
+}

@@ -1,0 +1,336 @@
+//! Choosing the index ranges that hold a table's matching rows, and reading them.
+
+use std::cmp::Reverse;
+use std::ops::Bound;
+
+use reprise_store::{Direction, KeyRange, Tables};
+use reprise_types::{Error, Index, IndexId, Table, TableId, Type};
+
+use super::{Column, Cut, Datum, Filter, Region, RowRef, Source, ValueSet, without_option};
+use crate::Budget;
+use crate::limits::MAX_INDEX_RANGES;
+
+/// One column of an `ORDER BY`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SortKey {
+    pub(crate) column: Column,
+    pub(crate) is_descending: bool,
+}
+
+/// How good a way of reading looks, the weightiest reason first. There are no statistics, so a
+/// plan depends on nothing but the query and the schema.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Merit {
+    /// Each range holds at most one row.
+    is_unique: bool,
+    /// It keeps to the viewer's own rows, so even its cost says nothing about hidden ones.
+    is_guarded: bool,
+    narrowness: u32,
+    is_ordered: bool,
+}
+
+/// A way to read each row that could pass a filter, once.
+#[derive(Debug)]
+pub(crate) struct Access {
+    table: TableId,
+    scans: Vec<Scan>,
+    /// Set if reading this way round gives the order that was asked for.
+    order: Option<Direction>,
+    pub(crate) merit: Merit,
+}
+
+#[derive(Debug)]
+struct Scan {
+    region: Region,
+    index: IndexId,
+    /// In order, and apart.
+    ranges: Vec<KeyRange>,
+}
+
+/// What one index can make of one region.
+struct Fit<'a> {
+    index: IndexId,
+    /// The sets on its leading columns. All but the last are lists.
+    sets: Vec<(&'a Type, &'a ValueSet)>,
+    order: Option<Direction>,
+    merit: Merit,
+}
+
+impl Access {
+    pub(crate) fn plan(
+        source: &Source<'_>,
+        side: usize,
+        filter: &Filter,
+        order: &[SortKey],
+    ) -> Self {
+        let regions = Region::covering(filter, side);
+        let is_ours = order.iter().all(|key| key.column.side == side);
+        let order = Some(order).filter(|_| is_ours);
+
+        let plan = Self::over(source, &regions, order.filter(|_| regions.len() == 1));
+        // If one alternative needs the whole table, a single pass does for them all.
+        match regions.len() > 1 && plan.merit.narrowness == 0 {
+            true => Self::over(source, &[Region::default()], order),
+            false => plan,
+        }
+    }
+
+    fn over(source: &Source<'_>, regions: &[Region], order: Option<&[SortKey]>) -> Self {
+        let fits: Vec<_> = regions
+            .iter()
+            .map(|it| Fit::best(source, it, order))
+            .collect();
+        let scan = |(fit, region): (&Fit<'_>, &Region)| Scan {
+            region: region.clone(),
+            index: fit.index,
+            ranges: fit.ranges(),
+        };
+        let nothing_to_read = Merit {
+            is_unique: true,
+            ..Merit::default()
+        };
+        Self {
+            table: source.id,
+            scans: fits.iter().zip(regions).map(scan).collect(),
+            order: fits.first().and_then(|fit| fit.order),
+            merit: fits
+                .iter()
+                .map(|fit| fit.merit)
+                .min()
+                .unwrap_or(nothing_to_read),
+        }
+    }
+
+    pub(crate) fn is_ordered(&self) -> bool {
+        self.order.is_some()
+    }
+
+    /// Shows `visit` every row that could pass the filter, and perhaps others.
+    pub(crate) fn read<'a, E: From<Error>>(
+        &self,
+        tables: &'a Tables,
+        budget: &mut Budget,
+        mut visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let direction = self.order.unwrap_or(Direction::Forward);
+        for (place, scan) in self.scans.iter().enumerate() {
+            // Regions may overlap, and so may their ranges. A row belongs to the first that has it.
+            let is_ours = |row| {
+                self.scans.len() == 1
+                    || self.scans.iter().position(|it| it.region.contains(row)) == Some(place)
+            };
+            for step in 0..scan.ranges.len() {
+                let range = match direction {
+                    Direction::Forward => &scan.ranges[step],
+                    Direction::Backward => &scan.ranges[scan.ranges.len() - 1 - step],
+                };
+                let rows = tables.scan(self.table, scan.index, range, direction);
+                pay_for(
+                    rows,
+                    tables.schema().table(self.table),
+                    budget,
+                    |row, budget| {
+                        if is_ours(row) {
+                            visit(row, budget)
+                        } else {
+                            Ok(())
+                        }
+                    },
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Shows `visit` the rows whose key in an index starts with `prefix`, a whole number of columns.
+pub(crate) fn lookup<'a, E: From<Error>>(
+    tables: &'a Tables,
+    (table, index): (TableId, IndexId),
+    prefix: &[u8],
+    budget: &mut Budget,
+    visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), E>,
+) -> Result<(), E> {
+    let definition = tables.schema().table(table);
+    if index == IndexId::PRIMARY && definition.indexes[0].columns.len() == 1 {
+        return pay_for(
+            tables.get(table, prefix).into_iter(),
+            definition,
+            budget,
+            visit,
+        );
+    }
+    let range = KeyRange::prefix(prefix);
+    let rows = tables.scan(table, index, &range, Direction::Forward);
+    pay_for(rows, definition, budget, visit)
+}
+
+/// The seek pays for the first row, so looking for a hidden row costs the same whether or not it
+/// is there.
+fn pay_for<'a, E: From<Error>>(
+    rows: impl Iterator<Item = &'a [u8]>,
+    table: &'a Table,
+    budget: &mut Budget,
+    mut visit: impl FnMut(RowRef<'a>, &mut Budget) -> Result<(), E>,
+) -> Result<(), E> {
+    budget.spend_rows(1)?;
+    for (place, row) in rows.enumerate() {
+        if place > 0 {
+            budget.spend_on_reading(row)?;
+        }
+        visit(RowRef::new(table, row), budget)?;
+    }
+    Ok(())
+}
+
+impl<'a> Fit<'a> {
+    fn best(source: &Source<'a>, region: &'a Region, order: Option<&[SortKey]>) -> Self {
+        let indexes = 0..source.table.indexes.len() as u16;
+        let fits = indexes.map(|index| Self::new(source, IndexId(index), region, order));
+        let best = fits.min_by_key(|fit| Reverse(fit.merit));
+        best.expect("a stored table has a primary key")
+    }
+
+    fn new(
+        source: &Source<'a>,
+        id: IndexId,
+        region: &'a Region,
+        order: Option<&[SortKey]>,
+    ) -> Self {
+        let (table, index) = (source.table, &source.table.indexes[usize::from(id.0)]);
+        let (mut sets, mut merit, mut ranges) = (Vec::new(), Merit::default(), 1);
+
+        for &place in &index.columns {
+            let Some(values) = region.values(place) else {
+                break;
+            };
+            ranges *= values.spans().len();
+            if ranges > MAX_INDEX_RANGES && !sets.is_empty() {
+                break;
+            }
+            let ty = &table.columns[usize::from(place)].ty;
+            sets.push((ty, values));
+            merit.narrowness += narrowness(ty, values);
+            if !values.is_list() {
+                break;
+            }
+            merit.is_guarded |= source.guarded.contains(place);
+            merit.is_unique = index.unique && sets.len() == index.columns.len();
+        }
+
+        let order = order.and_then(|order| direction_for(table, index, region, order));
+        merit.is_ordered = order.is_some();
+        Self {
+            index: id,
+            sets,
+            order,
+            merit,
+        }
+    }
+
+    fn ranges(&self) -> Vec<KeyRange> {
+        let Some(((ty, last), lists)) = self.sets.split_last() else {
+            return vec![KeyRange::all()];
+        };
+        let prefixes = lists
+            .iter()
+            .fold(vec![Vec::new()], |prefixes, (ty, values)| {
+                let extend = |prefix| {
+                    values
+                        .listed()
+                        .map(move |datum| extended(prefix, ty, datum))
+                };
+                prefixes
+                    .iter()
+                    .map(Vec::as_slice)
+                    .flat_map(extend)
+                    .collect()
+            });
+        let ranges = |prefix| {
+            last.spans()
+                .iter()
+                .map(move |span| key_range(prefix, ty, span))
+        };
+        prefixes
+            .iter()
+            .map(Vec::as_slice)
+            .flat_map(ranges)
+            .collect()
+    }
+}
+
+/// A guess at how much of a table a set rules out.
+pub(crate) fn narrowness(ty: &Type, values: &ValueSet) -> u32 {
+    let has_few_values = matches!(without_option(ty), Type::Bool | Type::Enum(_));
+    match values.is_list() {
+        true if has_few_values || values.contains(&Datum::Null) => 1,
+        true => 4,
+        false => values.closed_ends(),
+    }
+}
+
+/// The way to read an index that gives `order`, if there is one.
+fn direction_for(
+    table: &Table,
+    index: &Index,
+    region: &Region,
+    order: &[SortKey],
+) -> Option<Direction> {
+    let varies = |place: u16| {
+        region
+            .values(place)
+            .and_then(ValueSet::only_value)
+            .is_none()
+    };
+    let tie_break = table.indexes[0]
+        .columns
+        .iter()
+        .filter(|it| !index.columns.contains(it));
+    let mut sorted_by = index
+        .columns
+        .iter()
+        .chain(tie_break)
+        .filter(|&&place| varies(place));
+
+    let mut keys = order
+        .iter()
+        .filter(|key| varies(key.column.place))
+        .peekable();
+    let is_descending = keys.peek().is_some_and(|key| key.is_descending);
+    let is_served = keys.all(|key| {
+        // Past the whole primary key there are no ties left to break.
+        let next = sorted_by.next();
+        next.is_none_or(|&place| place == key.column.place && key.is_descending == is_descending)
+    });
+    is_served.then_some(if is_descending {
+        Direction::Backward
+    } else {
+        Direction::Forward
+    })
+}
+
+fn extended(prefix: &[u8], ty: &Type, datum: &Datum<'_>) -> Vec<u8> {
+    let mut key = prefix.to_vec();
+    datum.write_key(ty, &mut key);
+    key
+}
+
+fn key_range(prefix: &[u8], ty: &Type, [start, end]: &[Cut; 2]) -> KeyRange {
+    let (low, high) = (
+        extended(prefix, ty, &start.datum),
+        extended(prefix, ty, &end.datum),
+    );
+    let lower = match start.is_after {
+        _ if start.datum == Datum::Null && !matches!(ty, Type::Option(_)) => {
+            Bound::Included(prefix)
+        }
+        true => Bound::Excluded(&low[..]),
+        false => Bound::Included(&low[..]),
+    };
+    let upper = match end.is_after {
+        _ if end.datum == Datum::Top => Bound::Included(prefix),
+        true => Bound::Included(&high[..]),
+        false => Bound::Excluded(&high[..]),
+    };
+    KeyRange::new(lower, upper)
+}

@@ -1,0 +1,83 @@
+//! What a constant means once it meets a column's type.
+
+use std::str::FromStr;
+
+use reprise_types::{Error, Field, Identity, Type};
+
+use super::{Cut, Datum, without_option};
+use crate::bad_query;
+use crate::sql::Literal;
+
+/// The cuts just before and just after `literal`, among the values of `field`. They are the same
+/// cut for a number that the column cannot hold, so `level < 300` is true of every `u8`.
+pub(super) fn locate(
+    literal: &Literal,
+    field: &Field,
+    viewer: Identity,
+) -> Result<[Cut; 2], Error> {
+    let ty = without_option(&field.ty);
+    let span = match (integer_range(ty), literal) {
+        (Some(range), Literal::Number(digits)) => digits
+            .parse()
+            .ok()
+            .map(|number| locate_integer(number, range)),
+        _ => datum(literal, ty, viewer).map(Cut::around),
+    };
+    span.ok_or_else(|| {
+        let (Field { name, ty }, advice) = (field, advice(ty));
+        bad_query(format!(
+            "`{name}` is of type {ty}, and {literal} is not; {advice}"
+        ))
+    })
+}
+
+fn integer_range(ty: &Type) -> Option<(i128, i128)> {
+    let values = || ty.number_bytes().map(|bytes| 1 << (8 * bytes));
+    match ty {
+        Type::U8 | Type::U16 | Type::U32 | Type::U64 | Type::Duration => Some((0, values()? - 1)),
+        Type::I8 | Type::I16 | Type::I32 | Type::I64 | Type::Timestamp => {
+            Some((-values()? / 2, values()? / 2 - 1))
+        }
+        _ => None,
+    }
+}
+
+fn locate_integer(number: i128, (least, most): (i128, i128)) -> [Cut; 2] {
+    match number {
+        _ if number < least => [Cut::FIRST; 2],
+        _ if number > most => [Cut::LAST; 2],
+        // Flipping the sign bit, as packing does, counts from the least value.
+        _ => Cut::around(Datum::Number(number.abs_diff(least))),
+    }
+}
+
+fn datum(literal: &Literal, ty: &Type, viewer: Identity) -> Option<Datum<'static>> {
+    use Literal::{Bool, Caller, Hex, Number, Text};
+    Some(match (ty, literal) {
+        (Type::Bool, Bool(flag)) => Datum::Number((*flag).into()),
+        (Type::F32, Number(text) | Text(text)) => Datum::float(f32::from_str(text).ok()?.into()),
+        (Type::F64, Number(text) | Text(text)) => Datum::float(text.parse().ok()?),
+        (Type::String, Text(text)) => Datum::Bytes(text.clone().into_bytes().into()),
+        (Type::Bytes, Hex(digits) | Text(digits)) => Datum::Bytes(hex::decode(digits).ok()?.into()),
+        (Type::Identity, Hex(digits) | Text(digits)) => Datum::Number(Identity::parse(digits)?.0),
+        (Type::Identity, Caller) => Datum::Number(viewer.0),
+        (Type::Enum(variants), Text(name)) => {
+            Datum::Number(variants.iter().position(|variant| variant.name == *name)? as u128)
+        }
+        _ => return None,
+    })
+}
+
+fn advice(ty: &Type) -> &'static str {
+    match ty {
+        Type::Bool => "write TRUE or FALSE",
+        Type::F32 | Type::F64 => "write a number",
+        Type::String => "write text in single quotes",
+        Type::Bytes => "write pairs of hexadecimal digits, as in 0x01ff",
+        Type::Identity => "write :caller, or 0x and 32 hexadecimal digits",
+        Type::Timestamp | Type::Duration => "write a whole number of microseconds",
+        Type::Enum(_) => "write a variant's name in single quotes",
+        Type::List(_) | Type::Struct(_) => "lists and structs cannot be compared",
+        _ => "write a whole number",
+    }
+}

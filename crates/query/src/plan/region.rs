@@ -1,0 +1,87 @@
+//! A filter's outline: a few alternatives, each a set of values for some columns.
+//!
+//! This is disjunctive normal form with a ceiling. Where multiplying out would pass it, some
+//! alternatives are blurred into one that covers them all.
+
+use std::collections::BTreeMap;
+
+use super::{Filter, RowRef, ValueSet};
+use crate::limits::MAX_REGIONS;
+
+/// The rows whose columns are each in their set. With no columns, it is every row.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Region(BTreeMap<u16, ValueSet>);
+
+impl Region {
+    /// Regions that between them hold every row of one table that could pass the filter.
+    pub(crate) fn covering(filter: &Filter, side: usize) -> Vec<Self> {
+        match filter {
+            Filter::In(column, values) if column.side == side => {
+                vec![Self([(column.place, values.clone())].into())]
+            }
+            Filter::In(..) | Filter::Compare(..) => vec![Self::default()],
+            Filter::Any(parts) => {
+                let regions = parts.iter().flat_map(|part| Self::covering(part, side));
+                let regions: Vec<_> = regions.collect();
+                match regions.len() > MAX_REGIONS || regions.iter().any(|it| it.0.is_empty()) {
+                    true => vec![Self::blur(&regions)],
+                    false => regions,
+                }
+            }
+            Filter::All(parts) => parts.iter().fold(vec![Self::default()], |so_far, part| {
+                Self::multiply(&so_far, Self::covering(part, side))
+            }),
+        }
+    }
+
+    fn multiply(left: &[Self], mut right: Vec<Self>) -> Vec<Self> {
+        if left.len() * right.len() > MAX_REGIONS {
+            right = vec![Self::blur(&right)];
+        }
+        let overlaps = |one| {
+            right
+                .iter()
+                .filter_map(move |other| Self::overlap(one, other))
+        };
+        left.iter().flat_map(overlaps).collect()
+    }
+
+    fn overlap(&self, other: &Self) -> Option<Self> {
+        let mut columns = self.0.clone();
+        for (&place, values) in &other.0 {
+            let common = match columns.remove(&place) {
+                Some(ours) if ours != *values => ValueSet::intersection(&[ours, values.clone()]),
+                _ => values.clone(),
+            };
+            if common.is_empty() {
+                return None;
+            }
+            columns.insert(place, common);
+        }
+        Some(Self(columns))
+    }
+
+    /// The smallest region that holds all of these, of which there is at least one.
+    fn blur(regions: &[Self]) -> Self {
+        let union = |&place: &u16| {
+            let sets = regions.iter().map(|region| region.values(place).cloned());
+            let mut sets = sets.collect::<Option<Vec<_>>>()?;
+            sets.dedup();
+            Some((place, ValueSet::union(&sets)))
+        };
+        Self(regions[0].0.keys().filter_map(union).collect())
+    }
+
+    pub(crate) fn values(&self, place: u16) -> Option<&ValueSet> {
+        self.0.get(&place)
+    }
+
+    pub(crate) fn columns(&self) -> impl Iterator<Item = (u16, &ValueSet)> {
+        self.0.iter().map(|(&place, values)| (place, values))
+    }
+
+    pub(crate) fn contains(&self, row: RowRef<'_>) -> bool {
+        self.columns()
+            .all(|(place, values)| values.contains(&row.datum(place)))
+    }
+}

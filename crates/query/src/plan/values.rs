@@ -1,0 +1,127 @@
+//! Sets of one column's values. Every test of a column against constants comes down to one, so
+//! `a IN (1, 2)` and `a = 2 OR a = 1` are the same thing to everything that follows.
+
+use std::sync::Arc;
+
+use super::Datum;
+
+/// A place between values: just before one, or just after it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Cut {
+    pub(crate) datum: Datum<'static>,
+    pub(crate) is_after: bool,
+}
+
+impl Cut {
+    /// Before every value, but after null.
+    pub(crate) const FIRST: Self = Self::after(Datum::Null);
+    pub(crate) const LAST: Self = Self::before(Datum::Top);
+
+    pub(crate) const fn before(datum: Datum<'static>) -> Self {
+        let is_after = false;
+        Self { datum, is_after }
+    }
+
+    pub(crate) const fn after(datum: Datum<'static>) -> Self {
+        let is_after = true;
+        Self { datum, is_after }
+    }
+
+    pub(crate) fn around(datum: Datum<'static>) -> [Self; 2] {
+        [Self::before(datum.clone()), Self::after(datum)]
+    }
+}
+
+/// Spans of values, each between two cuts. They are in order and do not touch.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct ValueSet(Arc<[[Cut; 2]]>);
+
+impl ValueSet {
+    /// The values in any of the spans.
+    pub(crate) fn of(spans: impl IntoIterator<Item = [Cut; 2]>) -> Self {
+        Self::covered(spans, 1)
+    }
+
+    pub(crate) fn union(sets: &[Self]) -> Self {
+        Self::covered(sets.iter().flat_map(Self::spans).cloned(), 1)
+    }
+
+    pub(crate) fn intersection(sets: &[Self]) -> Self {
+        Self::covered(sets.iter().flat_map(Self::spans).cloned(), sets.len())
+    }
+
+    /// The values that are in at least `times` of the spans.
+    fn covered(spans: impl IntoIterator<Item = [Cut; 2]>, times: usize) -> Self {
+        let spans = spans.into_iter().filter(|[start, end]| start < end);
+        let mut edges: Vec<_> = spans
+            .flat_map(|[start, end]| [(start, 1), (end, -1)])
+            .collect();
+        edges.sort_unstable();
+
+        let (mut result, mut start, mut depth) = (Vec::new(), None, 0);
+        for together in edges.chunk_by(|left, right| left.0 == right.0) {
+            depth += together.iter().map(|(_, step)| step).sum::<isize>();
+            let cut = || together[0].0.clone();
+            if depth.unsigned_abs() >= times {
+                start.get_or_insert_with(cut);
+            } else if let Some(start) = start.take() {
+                result.push([start, cut()]);
+            }
+        }
+        Self(result.into())
+    }
+
+    /// The values, other than null, that are not in this set. It must not hold null itself.
+    pub(crate) fn complement(&self) -> Self {
+        let starts = [Cut::FIRST]
+            .into_iter()
+            .chain(self.0.iter().map(|[_, end]| end.clone()));
+        let ends = self
+            .0
+            .iter()
+            .map(|[start, _]| start.clone())
+            .chain([Cut::LAST]);
+        Self::of(starts.zip(ends).map(<[Cut; 2]>::from))
+    }
+
+    #[inline]
+    pub(crate) fn contains(&self, datum: &Datum<'_>) -> bool {
+        let is_passed = |cut: &Cut| (&cut.datum, cut.is_after) < (datum, true);
+        let place = self.0.partition_point(|[_, end]| is_passed(end));
+        self.0.get(place).is_some_and(|[start, _]| is_passed(start))
+    }
+
+    pub(crate) fn spans(&self) -> &[[Cut; 2]] {
+        &self.0
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether each span is a single value.
+    pub(crate) fn is_list(&self) -> bool {
+        self.0.iter().all(|[start, end]| start.datum == end.datum)
+    }
+
+    /// The values of a set that [is a list](Self::is_list).
+    pub(crate) fn listed(&self) -> impl Iterator<Item = &Datum<'static>> {
+        self.0.iter().map(|[start, _]| &start.datum)
+    }
+
+    pub(crate) fn only_value(&self) -> Option<&Datum<'static>> {
+        self.listed()
+            .next()
+            .filter(|_| self.0.len() == 1 && self.is_list())
+    }
+
+    /// How many of its two outer ends stop somewhere. With none, it rules out next to nothing.
+    pub(crate) fn closed_ends(&self) -> u32 {
+        let has_floor = self
+            .0
+            .first()
+            .is_some_and(|[start, _]| start.datum != Datum::Null);
+        let has_ceiling = self.0.last().is_some_and(|[_, end]| *end != Cut::LAST);
+        u32::from(has_floor) + u32::from(has_ceiling)
+    }
+}

@@ -1,0 +1,165 @@
+//! The grammar of a condition. A chain of `AND`s or `OR`s is one flat node, so only brackets and
+//! `NOT` make a tree deeper, and they are counted.
+
+use reprise_types::Error;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::Token;
+
+use super::{Comparison, Condition, Cursor, Literal, Operand};
+use crate::bad_query;
+use crate::limits::{MAX_COMPARISONS, MAX_LISTED_VALUES, MAX_NESTING};
+
+impl Cursor {
+    pub(super) fn condition(&mut self) -> Result<Condition, Error> {
+        self.alternatives(0)
+    }
+
+    fn alternatives(&mut self, depth: usize) -> Result<Condition, Error> {
+        let conjunction =
+            |cursor: &mut Self| cursor.chain(Keyword::AND, Condition::And, |it| it.factor(depth));
+        self.chain(Keyword::OR, Condition::Or, conjunction)
+    }
+
+    fn chain(
+        &mut self,
+        operator: Keyword,
+        node: fn(Vec<Condition>) -> Condition,
+        part: impl Fn(&mut Self) -> Result<Condition, Error>,
+    ) -> Result<Condition, Error> {
+        let first = part(self)?;
+        if !self.parser.peek_keyword(operator) {
+            return Ok(first);
+        }
+        let mut parts = vec![first];
+        while self.take_keyword(operator) {
+            parts.push(part(self)?);
+        }
+        Ok(node(parts))
+    }
+
+    fn factor(&mut self, depth: usize) -> Result<Condition, Error> {
+        if depth > MAX_NESTING {
+            return Err(bad_query(format!(
+                "conditions nest at most {MAX_NESTING} deep"
+            )));
+        }
+        if self.take_keyword(Keyword::NOT) {
+            return Ok(negate_if(true, self.factor(depth + 1)?));
+        }
+        if self.take(&Token::LParen) {
+            let inner = self.alternatives(depth + 1)?;
+            self.require(&Token::RParen)?;
+            return Ok(inner);
+        }
+
+        self.comparisons += 1;
+        if self.comparisons > MAX_COMPARISONS {
+            return Err(bad_query(format!(
+                "a query has at most {MAX_COMPARISONS} comparisons; an IN list counts as one"
+            )));
+        }
+        self.test()
+    }
+
+    fn test(&mut self) -> Result<Condition, Error> {
+        let subject = self.operand()?;
+        if let Some(comparison) = self.take_comparison() {
+            return Ok(Condition::Compare(subject, comparison, self.operand()?));
+        }
+        if self.take_keyword(Keyword::IS) {
+            let is_negated = self.take_keyword(Keyword::NOT);
+            self.require_keyword(Keyword::NULL)?;
+            return Ok(negate_if(is_negated, Condition::IsNull(subject)));
+        }
+
+        let is_negated = self.take_keyword(Keyword::NOT);
+        let test = if self.take_keyword(Keyword::IN) {
+            Condition::In(subject, self.values()?)
+        } else if self.take_keyword(Keyword::BETWEEN) {
+            self.between(subject)?
+        } else if is_negated {
+            return Err(self.expected("IN or BETWEEN"));
+        } else {
+            Condition::Compare(
+                subject,
+                Comparison::Equal,
+                Operand::Literal(Literal::Bool(true)),
+            )
+        };
+        Ok(negate_if(is_negated, test))
+    }
+
+    fn between(&mut self, subject: Operand) -> Result<Condition, Error> {
+        let low = Condition::Compare(subject.clone(), Comparison::AtLeast, self.operand()?);
+        self.require_keyword(Keyword::AND)?;
+        let high = Condition::Compare(subject, Comparison::AtMost, self.operand()?);
+        Ok(Condition::And(vec![low, high]))
+    }
+
+    fn values(&mut self) -> Result<Vec<Literal>, Error> {
+        self.require(&Token::LParen)?;
+        let values = self.list(|it| it.take_literal()?.ok_or_else(|| it.expected("a value")))?;
+        self.require(&Token::RParen)?;
+
+        self.listed_values += values.len();
+        if self.listed_values > MAX_LISTED_VALUES {
+            return Err(bad_query(format!(
+                "a query's IN lists hold at most {MAX_LISTED_VALUES} values; split it up"
+            )));
+        }
+        Ok(values)
+    }
+
+    fn take_comparison(&mut self) -> Option<Comparison> {
+        let comparison = match self.peek() {
+            Token::Eq => Comparison::Equal,
+            Token::Neq => Comparison::NotEqual,
+            Token::Lt => Comparison::Less,
+            Token::LtEq => Comparison::AtMost,
+            Token::Gt => Comparison::Greater,
+            Token::GtEq => Comparison::AtLeast,
+            _ => return None,
+        };
+        self.parser.advance_token();
+        Some(comparison)
+    }
+
+    fn operand(&mut self) -> Result<Operand, Error> {
+        match self.take_literal()? {
+            Some(literal) => Ok(Operand::Literal(literal)),
+            None if matches!(self.peek(), Token::Word(_)) => {
+                self.column_name().map(Operand::Column)
+            }
+            None => Err(self.expected("a column or a value")),
+        }
+    }
+
+    fn take_literal(&mut self) -> Result<Option<Literal>, Error> {
+        let (literal, tokens) = match (self.peek(), self.peek_second()) {
+            (Token::Number(digits, false), _) => (Literal::Number(digits.clone()), 1),
+            (Token::Minus, Token::Number(digits, false)) => {
+                (Literal::Number(format!("-{digits}")), 2)
+            }
+            (Token::SingleQuotedString(text), _) => (Literal::Text(text.clone()), 1),
+            (Token::HexStringLiteral(digits), _) => (Literal::Hex(digits.clone()), 1),
+            (Token::Word(word), _) if word.keyword == Keyword::TRUE => (Literal::Bool(true), 1),
+            (Token::Word(word), _) if word.keyword == Keyword::FALSE => (Literal::Bool(false), 1),
+            (Token::Colon, Token::Word(word)) if word.value == "caller" => (Literal::Caller, 2),
+            (Token::Colon | Token::Placeholder(_), _) => {
+                return Err(bad_query(
+                    "the only parameter is `:caller`; write other values out",
+                ));
+            }
+            _ => return Ok(None),
+        };
+        (0..tokens).for_each(|_| self.parser.advance_token());
+        Ok(Some(literal))
+    }
+}
+
+fn negate_if(is_negated: bool, condition: Condition) -> Condition {
+    match is_negated {
+        true => Condition::Not(Box::new(condition)),
+        false => condition,
+    }
+}

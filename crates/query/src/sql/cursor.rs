@@ -1,0 +1,181 @@
+//! A place in the tokens of a query, and the errors that point at it.
+
+use reprise_types::limits::MAX_SQL_BYTES;
+use reprise_types::{Error, ErrorCode};
+use sqlparser::dialect::Dialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, Tokenizer};
+
+use super::ColumnName;
+use crate::bad_query;
+
+/// Names are those that a schema allows, and no other database's extensions are on.
+#[derive(Debug)]
+struct Plain;
+
+impl Dialect for Plain {
+    fn is_identifier_start(&self, character: char) -> bool {
+        character.is_ascii_alphabetic() || character == '_'
+    }
+
+    fn is_identifier_part(&self, character: char) -> bool {
+        character.is_ascii_alphanumeric() || character == '_'
+    }
+
+    fn is_delimited_identifier_start(&self, character: char) -> bool {
+        character == '"'
+    }
+}
+
+pub(super) struct Cursor {
+    pub(super) parser: Parser<'static>,
+    pub(super) comparisons: usize,
+    pub(super) listed_values: usize,
+}
+
+impl Cursor {
+    /// Reads the whole of `sql` by one rule of the grammar.
+    pub(super) fn parse_all<T>(
+        sql: &str,
+        rule: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        if sql.len() > MAX_SQL_BYTES {
+            let message = format!("a query may be at most {MAX_SQL_BYTES} bytes");
+            return Err(ErrorCode::TooLarge.because(message));
+        }
+        let tokens = Tokenizer::new(&Plain, sql).tokenize_with_location();
+        let tokens =
+            tokens.map_err(|problem| bad_query(format!("{:.200}", problem.to_string())))?;
+        let mut cursor = Self {
+            parser: Parser::new(&Plain).with_tokens_with_locations(tokens),
+            comparisons: 0,
+            listed_values: 0,
+        };
+
+        let parsed = rule(&mut cursor)?;
+        cursor.take(&Token::SemiColon);
+        match cursor.peek() {
+            Token::EOF => Ok(parsed),
+            _ => Err(cursor.expected("the end of the query")),
+        }
+    }
+
+    pub(super) fn peek(&self) -> &Token {
+        &self.parser.peek_token_ref().token
+    }
+
+    pub(super) fn peek_second(&self) -> &Token {
+        &self.parser.peek_nth_token_ref(1).token
+    }
+
+    pub(super) fn take(&mut self, token: &Token) -> bool {
+        self.parser.consume_token(token)
+    }
+
+    pub(super) fn take_keyword(&mut self, keyword: Keyword) -> bool {
+        self.parser.parse_keyword(keyword)
+    }
+
+    pub(super) fn require(&mut self, token: &Token) -> Result<(), Error> {
+        match self.take(token) {
+            true => Ok(()),
+            false => Err(self.expected(&format!("`{token}`"))),
+        }
+    }
+
+    pub(super) fn require_keyword(&mut self, keyword: Keyword) -> Result<(), Error> {
+        match self.take_keyword(keyword) {
+            true => Ok(()),
+            false => Err(self.expected(&format!("{keyword:?}"))),
+        }
+    }
+
+    /// Takes one or more of something, with commas between.
+    pub(super) fn list<T>(
+        &mut self,
+        item: impl Fn(&mut Self) -> Result<T, Error>,
+    ) -> Result<Vec<T>, Error> {
+        let mut items = vec![item(self)?];
+        while self.take(&Token::Comma) {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    /// Takes a name, if one is next. Few words are reserved, since games call their columns such
+    /// things as `position`, `level` and `user`.
+    pub(super) fn take_name(&mut self) -> Option<String> {
+        let name = match self.peek() {
+            Token::Word(word) if !is_reserved(word.keyword) => word.value.clone(),
+            _ => return None,
+        };
+        self.parser.advance_token();
+        Some(name)
+    }
+
+    pub(super) fn name(&mut self, what: &str) -> Result<String, Error> {
+        self.take_name().ok_or_else(|| self.expected(what))
+    }
+
+    pub(super) fn column_name(&mut self) -> Result<ColumnName, Error> {
+        let first = self.name("a column")?;
+        let (table, column) = match self.take(&Token::Period) {
+            true => (Some(first), self.name("a column")?),
+            false => (None, first),
+        };
+        if self.peek() == &Token::LParen {
+            return Err(bad_query(format!(
+                "`{column:.64}(…)` is not supported here; the only functions are COUNT and SUM, \
+                 directly after SELECT"
+            )));
+        }
+        Ok(ColumnName { table, column })
+    }
+
+    /// Says that the next token is not `what`, and what to do about it.
+    pub(super) fn expected(&self, what: &str) -> Error {
+        let next = self.parser.peek_token_ref();
+        if next.token == Token::EOF {
+            return bad_query(format!("expected {what}, but the query ends"));
+        }
+        let (found, start) = (next.token.to_string(), next.span.start);
+        let advice = advice(&next.token).map_or(String::new(), |advice| format!("; {advice}"));
+        bad_query(format!(
+            "expected {what}, but found `{found:.40}` at line {}, column {}{advice}",
+            start.line, start.column
+        ))
+    }
+}
+
+fn is_reserved(keyword: Keyword) -> bool {
+    use Keyword::*;
+    matches!(
+        keyword,
+        SELECT | DISTINCT | FROM | WHERE | AND | OR | NOT | NULL | TRUE | FALSE
+    )
+}
+
+/// What to tell someone who has written SQL that is outside the subset.
+fn advice(found: &Token) -> Option<&'static str> {
+    use Keyword::*;
+    let keyword = match found {
+        Token::Word(word) => word.keyword,
+        Token::Plus | Token::Minus | Token::Mul | Token::Div | Token::Mod => {
+            return Some("there is no arithmetic, so compare a column with a constant");
+        }
+        Token::Comma => return Some("to read two tables, write JOIN … ON"),
+        _ => return None,
+    };
+    Some(match keyword {
+        INSERT | UPDATE | DELETE | CREATE | DROP | ALTER => "SQL only reads, so call a reducer",
+        LEFT | RIGHT | FULL | CROSS | NATURAL | USING => "the only join is [INNER] JOIN … ON",
+        GROUP | HAVING | DISTINCT => "rows cannot be grouped, so ask once for each group",
+        UNION | INTERSECT | EXCEPT => "queries cannot be combined, so use OR and AND",
+        SELECT | WITH | EXISTS => "there are no subqueries, so use a JOIN",
+        LIKE | ILIKE => "there are no patterns, but a range finds a prefix: >= 'ab' AND < 'ac'",
+        NULL => "to test for an empty option, write IS NULL or IS NOT NULL",
+        FROM | WHERE | AND | OR => "if that is a name, put it in double quotes",
+        _ => return None,
+    })
+}

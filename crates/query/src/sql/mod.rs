@@ -1,0 +1,163 @@
+//! The syntax of the SQL that we accept.
+//!
+//! `sqlparser` reads the tokens, and its `Parser` is driven through our own short grammar instead
+//! of its whole one. So whatever is outside the subset is refused by construction, and the parse
+//! never backtracks. `journal/parsing-sql.md` has the reasons.
+
+mod condition;
+mod cursor;
+mod select;
+
+use std::cmp::Ordering;
+use std::fmt;
+
+use reprise_types::Error;
+
+use cursor::Cursor;
+
+pub(crate) fn parse_select(sql: &str) -> Result<Select, Error> {
+    Cursor::parse_all(sql, Cursor::select)
+}
+
+pub(crate) fn parse_condition(sql: &str) -> Result<Condition, Error> {
+    Cursor::parse_all(sql, Cursor::condition)
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Select {
+    pub(crate) items: Vec<Item>,
+    pub(crate) tables: Vec<FromTable>,
+    /// Every `ON` and the `WHERE`. All joins are inner, so they mean the same.
+    pub(crate) conditions: Vec<Condition>,
+    pub(crate) order: Vec<OrderBy>,
+    pub(crate) limit: Option<usize>,
+    pub(crate) offset: Option<usize>,
+}
+
+/// One entry of the list after `SELECT`.
+#[derive(Debug)]
+pub(crate) enum Item {
+    /// `*` or `table.*`.
+    Everything {
+        table: Option<String>,
+    },
+    One {
+        term: Term,
+        alias: Option<String>,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) enum Term {
+    Column(ColumnName),
+    Count(Option<ColumnName>),
+    Sum(ColumnName),
+}
+
+#[derive(Debug)]
+pub(crate) struct FromTable {
+    pub(crate) table: String,
+    pub(crate) alias: Option<String>,
+}
+
+#[derive(Debug)]
+pub(crate) struct OrderBy {
+    pub(crate) column: ColumnName,
+    pub(crate) is_descending: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ColumnName {
+    pub(crate) table: Option<String>,
+    pub(crate) column: String,
+}
+
+#[derive(Debug)]
+pub(crate) enum Condition {
+    And(Vec<Condition>),
+    Or(Vec<Condition>),
+    Not(Box<Condition>),
+    Compare(Operand, Comparison, Operand),
+    In(Operand, Vec<Literal>),
+    IsNull(Operand),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Operand {
+    Column(ColumnName),
+    Literal(Literal),
+}
+
+/// A constant, which has no type until it meets a column.
+#[derive(Clone, Debug)]
+pub(crate) enum Literal {
+    Bool(bool),
+    Number(String),
+    Text(String),
+    Hex(String),
+    Caller,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    AtMost,
+    Greater,
+    AtLeast,
+}
+
+impl FromTable {
+    /// What the rest of the query calls it.
+    pub(crate) fn name(&self) -> &str {
+        self.alias.as_ref().unwrap_or(&self.table)
+    }
+}
+
+impl Comparison {
+    pub(crate) fn accepts(self, ordering: Ordering) -> bool {
+        match self {
+            Self::Equal => ordering.is_eq(),
+            Self::NotEqual => ordering.is_ne(),
+            Self::Less => ordering.is_lt(),
+            Self::AtMost => ordering.is_le(),
+            Self::Greater => ordering.is_gt(),
+            Self::AtLeast => ordering.is_ge(),
+        }
+    }
+
+    /// The same test with its operands exchanged.
+    pub(crate) fn mirrored(self) -> Self {
+        match self {
+            Self::Equal | Self::NotEqual => self,
+            Self::Less => Self::Greater,
+            Self::AtMost => Self::AtLeast,
+            Self::Greater => Self::Less,
+            Self::AtLeast => Self::AtMost,
+        }
+    }
+
+    pub(crate) fn negated(self) -> Self {
+        match self {
+            Self::Equal => Self::NotEqual,
+            Self::NotEqual => Self::Equal,
+            Self::Less => Self::AtLeast,
+            Self::AtMost => Self::Greater,
+            Self::Greater => Self::AtMost,
+            Self::AtLeast => Self::Less,
+        }
+    }
+}
+
+impl fmt::Display for Literal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Bool(flag) => write!(formatter, "{flag}"),
+            Self::Number(digits) => write!(formatter, "{digits:.64}"),
+            Self::Text(text) => write!(formatter, "'{text:.64}'"),
+            Self::Hex(digits) => write!(formatter, "0x{digits:.64}"),
+            Self::Caller => formatter.write_str(":caller"),
+        }
+    }
+}

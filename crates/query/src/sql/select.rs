@@ -1,0 +1,129 @@
+//! The grammar of a `SELECT`, down to its conditions.
+
+use reprise_types::Error;
+use reprise_types::limits::MAX_COLUMNS;
+use sqlparser::keywords::{Keyword, RESERVED_FOR_TABLE_ALIAS};
+use sqlparser::tokenizer::Token;
+
+use super::{Cursor, FromTable, Item, OrderBy, Select, Term};
+use crate::bad_query;
+use crate::limits::MAX_JOINED_TABLES;
+
+impl Cursor {
+    pub(super) fn select(&mut self) -> Result<Select, Error> {
+        let mut select = Select::default();
+        self.require_keyword(Keyword::SELECT)?;
+        select.items = self.list(Self::item)?;
+
+        self.require_keyword(Keyword::FROM)?;
+        select.tables.push(self.table()?);
+        while self.take_keyword(Keyword::JOIN)
+            || self.parser.parse_keywords(&[Keyword::INNER, Keyword::JOIN])
+        {
+            select.tables.push(self.table()?);
+            self.require_keyword(Keyword::ON)?;
+            select.conditions.push(self.condition()?);
+        }
+
+        if self.take_keyword(Keyword::WHERE) {
+            select.conditions.push(self.condition()?);
+        }
+        if self.take_keyword(Keyword::ORDER) {
+            self.require_keyword(Keyword::BY)?;
+            select.order = self.list(Self::order_by)?;
+        }
+        select.limit = self.row_count(Keyword::LIMIT)?;
+        select.offset = self.row_count(Keyword::OFFSET)?;
+
+        if select.tables.len() > MAX_JOINED_TABLES {
+            return Err(bad_query(format!(
+                "a query joins at most {MAX_JOINED_TABLES} tables"
+            )));
+        }
+        if select.items.len().max(select.order.len()) > MAX_COLUMNS {
+            return Err(bad_query(format!(
+                "a query lists at most {MAX_COLUMNS} columns"
+            )));
+        }
+        Ok(select)
+    }
+
+    fn item(&mut self) -> Result<Item, Error> {
+        if self.take(&Token::Mul) {
+            return Ok(Item::Everything { table: None });
+        }
+        let [_, second, third] = self.parser.peek_tokens_ref();
+        if (&second.token, &third.token) == (&Token::Period, &Token::Mul) {
+            let table = Some(self.name("a table")?);
+            self.require(&Token::Period)?;
+            self.require(&Token::Mul)?;
+            return Ok(Item::Everything { table });
+        }
+        let (term, alias) = (self.term()?, self.alias()?);
+        Ok(Item::One { term, alias })
+    }
+
+    fn term(&mut self) -> Result<Term, Error> {
+        let term = if self.take_function(Keyword::COUNT) {
+            match self.take(&Token::Mul) {
+                true => Term::Count(None),
+                false => Term::Count(Some(self.column_name()?)),
+            }
+        } else if self.take_function(Keyword::SUM) {
+            Term::Sum(self.column_name()?)
+        } else {
+            return self.column_name().map(Term::Column);
+        };
+        self.require(&Token::RParen)?;
+        Ok(term)
+    }
+
+    fn take_function(&mut self, name: Keyword) -> bool {
+        self.peek_second() == &Token::LParen && self.take_keyword(name) && self.take(&Token::LParen)
+    }
+
+    fn table(&mut self) -> Result<FromTable, Error> {
+        let (table, alias) = (self.name("a table")?, self.alias()?);
+        Ok(FromTable { table, alias })
+    }
+
+    fn alias(&mut self) -> Result<Option<String>, Error> {
+        if self.take_keyword(Keyword::AS) {
+            return self.name("a name").map(Some);
+        }
+        // Otherwise `a LEFT JOIN b` would be an inner join of a table called `LEFT`.
+        let starts_clause =
+            |keyword| RESERVED_FOR_TABLE_ALIAS.contains(&keyword) || is_join_kind(keyword);
+        match self.peek() {
+            Token::Word(word) if starts_clause(word.keyword) => Ok(None),
+            _ => Ok(self.take_name()),
+        }
+    }
+
+    fn order_by(&mut self) -> Result<OrderBy, Error> {
+        let column = self.column_name()?;
+        let is_descending = !self.take_keyword(Keyword::ASC) && self.take_keyword(Keyword::DESC);
+        Ok(OrderBy {
+            column,
+            is_descending,
+        })
+    }
+
+    fn row_count(&mut self, clause: Keyword) -> Result<Option<usize>, Error> {
+        if !self.take_keyword(clause) {
+            return Ok(None);
+        }
+        let count = match self.peek() {
+            Token::Number(digits, false) => digits.parse().ok(),
+            _ => None,
+        };
+        let count = count.ok_or_else(|| self.expected("a number of rows"))?;
+        self.parser.advance_token();
+        Ok(Some(count))
+    }
+}
+
+fn is_join_kind(keyword: Keyword) -> bool {
+    use Keyword::*;
+    matches!(keyword, ASOF | SEMI | ANTI | ANY | ARRAY)
+}
