@@ -48,6 +48,8 @@ pub enum NoticeBody {
     Attached {
         /// Which session.
         session: SessionId,
+        /// Which of the client's attempts it was.
+        attachment: u32,
         /// Where the world stood afterwards.
         position: Position,
     },

@@ -106,10 +106,10 @@ impl LiveQuery {
     }
 
     /// Its rows as they stand, as `Put` operations. A stream of events starts empty.
-    pub fn load(&self, tables: &Tables, mut budget: Budget) -> Result<Bytes, Error> {
+    pub fn load(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
         let mut operations = Vec::new();
         if self.schema.table(self.table()).kind != TableKind::Events {
-            self.read_result(tables, &mut budget, |row, budget| {
+            self.read_result(tables, budget, |row, budget| {
                 let start = operations.len();
                 Operation::Put(row.bytes).write(&mut operations);
                 budget.spend_bytes(operations.len() - start)

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::data::pack_bytes;
 use crate::input::{Claim, Invocation};
 use crate::{
-    Answer, Error, Field, Identity, Position, QueryId, RequestId, Schema, Sequence, SessionId,
-    TableId,
+    Answer, Error, ErrorCode, Field, Identity, Position, QueryId, RequestId, Schema, Sequence,
+    SessionId, TableId, wire, write_length,
 };
 
 /// The version that this build speaks.
@@ -62,6 +63,23 @@ pub enum ClientMessage {
     Ping,
     /// Ends the session.
     Goodbye,
+}
+
+impl ClientMessage {
+    /// Takes one message from the front of a frame.
+    pub fn take(frame: &mut &[u8]) -> Result<Self, Error> {
+        // Another version's hello may be unreadable, but it starts as ours does.
+        if let [0, rest @ ..] = *frame
+            && let Ok(version) = wire::take::<u32>(&mut { rest })
+            && version != VERSION
+        {
+            let message = format!("this node speaks protocol {VERSION}, not {version}");
+            return Err(ErrorCode::UnsupportedVersion.because(message));
+        }
+        let advice = "see docs/PROTOCOL.md for what a frame holds";
+        wire::take(frame)
+            .map_err(|error| ErrorCode::Malformed.because(format!("{error}; {advice}")))
+    }
 }
 
 /// A change of view.
@@ -126,6 +144,15 @@ pub enum ServerMessage {
     Closing(Error),
 }
 
+impl ServerMessage {
+    /// Appends an `Update` without first making one, which would copy the delta.
+    pub fn write_update(out: &mut Vec<u8>, position: Position, delta: &[u8]) {
+        out.push(1);
+        write_length(out, position.0);
+        pack_bytes(out, delta);
+    }
+}
+
 /// What a client needs to know to take part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
@@ -166,4 +193,27 @@ pub struct Rows {
     pub columns: Vec<Field>,
     /// Packed.
     pub rows: Vec<Bytes>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_update_written_directly_reads_back_as_one() {
+        let mut frame = Vec::new();
+        ServerMessage::write_update(&mut frame, Position(300), &[7; 200]);
+
+        let (position, delta) = (Position(300), Bytes::from(vec![7; 200]));
+        assert_eq!(
+            wire::decode(&frame),
+            Ok(ServerMessage::Update { position, delta })
+        );
+    }
+
+    #[test]
+    fn a_hello_of_another_version_is_named_as_such_even_if_it_is_unreadable() {
+        let error = ClientMessage::take(&mut &[0, 99, 0xff, 0xff][..]).unwrap_err();
+        assert_eq!(error.code, ErrorCode::UnsupportedVersion);
+    }
 }

@@ -28,7 +28,11 @@ impl World {
 
         let position = self.clock.position;
         let body = match verdict {
-            Ok(session) => NoticeBody::Attached { session, position },
+            Ok(session) => NoticeBody::Attached {
+                session,
+                attachment: attach.attachment,
+                position,
+            },
             Err(error) => NoticeBody::Rejected(error),
         };
         out.tell(attach.origin, body);

@@ -1,0 +1,45 @@
+//! At most one moment for each of many keys, earliest first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reprise_types::Moment;
+
+pub(crate) struct Alarms<Key> {
+    by_key: BTreeMap<Key, Moment>,
+    by_moment: BTreeSet<(Moment, Key)>,
+}
+
+impl<Key> Default for Alarms<Key> {
+    fn default() -> Self {
+        Self {
+            by_key: BTreeMap::new(),
+            by_moment: BTreeSet::new(),
+        }
+    }
+}
+
+impl<Key: Copy + Ord> Alarms<Key> {
+    /// Replaces the key's alarm, or cancels it.
+    pub(crate) fn set(&mut self, key: Key, moment: Option<Moment>) {
+        if let Some(old) = self.by_key.remove(&key) {
+            self.by_moment.remove(&(old, key));
+        }
+        if let Some(moment) = moment {
+            self.by_key.insert(key, moment);
+            self.by_moment.insert((moment, key));
+        }
+    }
+
+    pub(crate) fn next(&self) -> Option<Moment> {
+        self.by_moment.first().map(|&(moment, _)| moment)
+    }
+
+    pub(crate) fn take_due(&mut self, now: Moment) -> Option<Key> {
+        let &(_, key) = self
+            .by_moment
+            .first()
+            .filter(|(moment, _)| *moment <= now)?;
+        self.set(key, None);
+        Some(key)
+    }
+}

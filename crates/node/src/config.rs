@@ -1,0 +1,126 @@
+//! What a node is told when it starts.
+
+use std::time::Duration;
+
+use reprise_types::{ClusterId, NodeId};
+
+use crate::GatewayId;
+
+/// How many copies of a world vote.
+const VOTERS: usize = 3;
+
+/// Who a node is, and who its peers are.
+#[derive(Clone)]
+pub struct Config {
+    /// The cluster that it belongs to.
+    pub cluster: ClusterId,
+    /// Which of the members it is.
+    pub node: NodeId,
+    /// The same list on every node. The first three vote, and the others only replay and serve.
+    pub members: Vec<Member>,
+    /// Signs players' tokens. The same on every node.
+    pub secret: [u8; 32],
+    /// Whoever presents this is the owner of every world.
+    pub admin_token: String,
+    /// How many gateways share the clients; at least one.
+    pub gateways: u8,
+    /// An operator swears that this disk has forgotten nothing, so no copy starts as a suspect.
+    pub vouched: bool,
+    /// Intervals and sizes. None of them bears on safety.
+    pub tuning: Tuning,
+}
+
+/// A node of the cluster.
+#[derive(Clone, Debug)]
+pub struct Member {
+    /// From 1.
+    pub id: NodeId,
+    /// For people.
+    pub name: String,
+    /// Where clients reach it.
+    pub url: String,
+}
+
+/// The settings that trade one cost for another.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How often a node tells each peer that it is alive.
+    pub ping_interval: Duration,
+    /// The silence after which a peer is taken for dead.
+    pub peer_timeout: Duration,
+    /// How long to wait for a peer's answer before asking again.
+    pub peer_retry: Duration,
+    /// How long a disk may be far behind a peer's before the node gives up its work.
+    pub disk_stall: Duration,
+    /// How long a node may be out of reach before its players are taken to have left.
+    pub node_lost: Duration,
+    /// The least time between two log entries of a world, which saves messages when it is busy.
+    pub entry_gap: Duration,
+    /// The most inputs in one log entry.
+    pub entry_inputs: usize,
+    /// About the most bytes of entries in one message to a peer.
+    pub message_bytes: usize,
+    /// How many messages of entries a replica may owe an answer for.
+    pub messages_in_flight: usize,
+    /// How long a gateway waits for an input's result before proposing it again.
+    pub input_retry: Duration,
+    /// How long an HTTP request, a query or a sign-in may wait for the world.
+    pub request_timeout: Duration,
+    /// The least time between two writes to a client, unless a reply is due.
+    pub write_interval: Duration,
+    /// The rows that a query may read on the world's thread before it moves to another.
+    pub inline_rows: usize,
+    /// How much is kept for a client that is not reading before its updates are merged.
+    pub merge_bytes: usize,
+    /// How much is kept for it before it is disconnected.
+    pub client_backlog_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            ping_interval: Duration::from_millis(20),
+            peer_timeout: Duration::from_millis(160),
+            peer_retry: Duration::from_millis(40),
+            disk_stall: Duration::from_millis(120),
+            node_lost: Duration::from_secs(2),
+            entry_gap: Duration::from_micros(200),
+            entry_inputs: 1024,
+            message_bytes: 512 << 10,
+            messages_in_flight: 2048,
+            input_retry: Duration::from_millis(250),
+            request_timeout: Duration::from_secs(5),
+            write_interval: Duration::from_millis(14),
+            inline_rows: 2000,
+            merge_bytes: 32 << 10,
+            client_backlog_bytes: 4 << 20,
+        }
+    }
+}
+
+impl Config {
+    pub(crate) fn voters(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().take(VOTERS).map(|member| member.id)
+    }
+
+    pub(crate) fn learners(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().skip(VOTERS).map(|member| member.id)
+    }
+
+    pub(crate) fn other_voters(&self) -> impl Iterator<Item = NodeId> {
+        self.voters().filter(|&voter| voter != self.node)
+    }
+
+    pub(crate) fn is_voter(&self, node: NodeId) -> bool {
+        self.voters().any(|voter| voter == node)
+    }
+
+    pub(crate) fn name(&self, node: NodeId) -> &str {
+        let member = self.members.iter().find(|member| member.id == node);
+        member.map_or("?", |member| &member.name)
+    }
+
+    pub(crate) fn gateway_ids(&self) -> impl Iterator<Item = GatewayId> + use<> {
+        (0..self.gateways).map(GatewayId)
+    }
+}

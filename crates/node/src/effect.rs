@@ -1,0 +1,92 @@
+//! The seam between the actors and their shell.
+
+use reprise_disk::Record;
+use reprise_types::{Error, Moment, NodeId, RequestId, Timestamp, WorldId};
+
+use crate::{Executor, ExecutorEvent, GatewayEvent, ReplicatorEvent, Report};
+
+/// Both clocks, read at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Never goes back.
+    pub steady: Moment,
+    /// May be wrong, and may jump.
+    pub wall: Timestamp,
+}
+
+/// A state machine that a shell drives, on one thread at a time.
+pub trait Actor {
+    /// What can happen to it.
+    type Event;
+
+    /// Takes one event. Work that gains from batching waits for `poll`.
+    fn handle(&mut self, event: Self::Event, now: Now, effects: &mut Vec<Effect>);
+
+    /// Must follow each run of events, and be called once the deadline has come.
+    fn poll(&mut self, now: Now, effects: &mut Vec<Effect>);
+
+    /// When it next needs polling, if nothing happens before then.
+    fn deadline(&self) -> Option<Moment>;
+}
+
+/// One of a node's gateways, from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GatewayId(pub u8);
+
+/// The shell's name for a client's socket. It is never used again by the same gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Something for the shell to do. Effects on the same target are carried out in order.
+pub enum Effect {
+    /// Delivers an event to the replicator.
+    Replicator(ReplicatorEvent),
+    /// Delivers an event to a world's executor, or drops it if there is none.
+    Executor(WorldId, ExecutorEvent),
+    /// Delivers an event to a gateway.
+    Gateway(GatewayId, GatewayEvent),
+    /// Gives a world its executor, which needs polling once. Only the replicator does this.
+    StartExecutor(WorldId, Box<Executor>),
+    /// Sends a message, which may be lost, to a peer's replicator. Only the replicator does this.
+    SendPeer(NodeId, Vec<u8>),
+    /// Appends to the log and flushes it, then reports [`ReplicatorEvent::Flushed`]. Several writes
+    /// may share one flush and one report. Only the replicator does this.
+    WriteLog {
+        /// Counts up from 1.
+        write: u64,
+        /// What to append.
+        records: Vec<Record>,
+    },
+    /// Runs slow work on another thread, and carries out the effects that it returns.
+    Run(Job),
+    /// Sends one binary frame on a socket of the gateway that asks.
+    SendClient(ConnectionId, Vec<u8>),
+    /// Closes such a socket, after a brief attempt to send what is queued. No
+    /// [`GatewayEvent::Closed`] need follow.
+    CloseClient(ConnectionId),
+    /// Answers a [`GatewayEvent::Request`]. Only the gateway that took it does this.
+    Respond(RequestId, Result<serde_json::Value, Error>),
+    /// Tells the operator.
+    Report(Report),
+}
+
+/// Work that is too slow for an actor's thread.
+pub struct Job {
+    /// What kind of work it is.
+    pub name: &'static str,
+    work: Box<dyn FnOnce() -> Effect + Send>,
+}
+
+impl Job {
+    /// Does the work.
+    pub fn run(self) -> Vec<Effect> {
+        vec![(self.work)()]
+    }
+}
+
+impl Effect {
+    pub(crate) fn job(name: &'static str, work: impl FnOnce() -> Effect + Send + 'static) -> Self {
+        let work = Box::new(work);
+        Self::Run(Job { name, work })
+    }
+}

@@ -1,0 +1,196 @@
+//! The feeds that this node's clients watch, and bringing a new watcher up to date.
+//!
+//! A gateway gets a feed's first rows in the same stream as its later changes, so nothing is missed
+//! or seen twice. If the rows are read on another thread, the changes made meanwhile wait here.
+
+use std::collections::BTreeMap;
+
+use reprise_query::{Budget, FeedChanges, FeedId, Feeds, History, LiveQuery};
+use reprise_store::{Change, Tables};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Bytes, Error, ErrorCode, Position, TableId};
+use reprise_world::{Event, Output};
+
+use super::reader::{Reader, is_too_costly};
+use super::{ExecutorEvent, ToExecutor, Watch};
+use crate::gateway::{Done, Ticket, Watching};
+use crate::limits::{MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES};
+use crate::{Config, Effect, GatewayId};
+
+pub(super) struct Views {
+    feeds: Feeds,
+    history: History,
+    /// How many feeds each gateway holds.
+    held: Vec<usize>,
+    loading: BTreeMap<Ticket, Loading>,
+}
+
+/// Feeds whose first rows a job is reading.
+struct Loading {
+    feeds: Vec<FeedId>,
+    /// Each feed's operations since the job's view was frozen. `None` if there were too many.
+    backlog: Option<Vec<Vec<u8>>>,
+}
+
+impl Views {
+    pub(super) fn new(position: Position, config: &Config, seed: u64) -> Self {
+        let mut views = Self {
+            feeds: Feeds::with_seed(seed),
+            history: History::new(MAX_HISTORY_BYTES),
+            held: vec![0; config.gateways.into()],
+            loading: BTreeMap::new(),
+        };
+        views.remember(position, position, &[], &[]);
+        views
+    }
+
+    pub(super) fn is_watched_by(&self, gateway: GatewayId) -> bool {
+        self.held[usize::from(gateway.0)] > 0
+    }
+
+    pub(super) fn remember(
+        &mut self,
+        from: Position,
+        to: Position,
+        changes: &[Change],
+        events: &[Event],
+    ) {
+        self.history.record(from, to, changes, rows_of(events));
+    }
+
+    pub(super) fn advance(&mut self, tables: &Tables, output: &Output) -> FeedChanges {
+        let changes = self
+            .feeds
+            .advance(tables, &output.changes, rows_of(&output.events));
+        if !planted("load-misses-changes") {
+            self.loading
+                .values_mut()
+                .for_each(|loading| loading.keep(&changes));
+        }
+        changes
+    }
+
+    pub(super) fn watch(&mut self, watch: Watch, reader: &Reader<'_>) -> Effect {
+        let Watch {
+            ticket,
+            viewer,
+            queries,
+            resume_from,
+            ..
+        } = watch;
+        let feeds = match self.open(ticket.gateway(), &queries) {
+            Ok(feeds) => feeds,
+            Err(error) => return ticket.done(reader.world, Done::Watching(Err(error))),
+        };
+
+        let resume = |from| {
+            self.history
+                .resume(reader.tables, from, &queries, reader.inline)
+        };
+        if let Some(missed) = resume_from.and_then(resume) {
+            reached("node: a view is resumed");
+            return self.finish(ticket, feeds, Ok(missed), true, reader);
+        }
+
+        let rows = load(&queries, reader.tables, reader.inline);
+        if !rows.as_ref().is_err_and(is_too_costly) {
+            return self.finish(ticket, feeds, rows, false, reader);
+        }
+        let world = reader.world;
+        let job = reader.elsewhere(viewer, move |tables, budget| {
+            let rows = load(&queries, tables, budget);
+            Effect::Executor(
+                world,
+                ExecutorEvent::Local(ToExecutor::Loaded { ticket, rows }),
+            )
+        });
+        match job {
+            Ok(job) => {
+                let backlog = Some(vec![Vec::new(); feeds.len()]);
+                self.loading.insert(ticket, Loading { feeds, backlog });
+                job
+            }
+            Err(error) => self.finish(ticket, feeds, Err(error), false, reader),
+        }
+    }
+
+    pub(super) fn on_loaded(
+        &mut self,
+        ticket: Ticket,
+        rows: Result<Vec<Bytes>, Error>,
+        reader: &Reader<'_>,
+    ) -> Option<Effect> {
+        let Loading { feeds, backlog } = self.loading.remove(&ticket)?;
+        let operations = rows.and_then(|rows| {
+            let too_busy = "the view changes faster than it can be loaded; watch less";
+            let backlog = backlog.ok_or_else(|| ErrorCode::QueryTooCostly.because(too_busy))?;
+            let join = |(rows, later): (Bytes, Vec<u8>)| [&rows[..], &later].concat().into();
+            Ok(rows.into_iter().zip(backlog).map(join).collect())
+        });
+        Some(self.finish(ticket, feeds, operations, false, reader))
+    }
+
+    pub(super) fn release(&mut self, gateway: GatewayId, feeds: &[FeedId]) {
+        self.held[usize::from(gateway.0)] -= feeds.len();
+        feeds.iter().for_each(|&feed| self.feeds.close(feed));
+    }
+
+    fn open(&mut self, gateway: GatewayId, queries: &[LiveQuery]) -> Result<Vec<FeedId>, Error> {
+        let mut feeds = Vec::with_capacity(queries.len());
+        for query in queries {
+            let feed = self.feeds.open(query.clone());
+            feeds.push(feed.inspect_err(|_| self.release(gateway, &feeds))?);
+            self.held[usize::from(gateway.0)] += 1;
+        }
+        Ok(feeds)
+    }
+
+    fn finish(
+        &mut self,
+        ticket: Ticket,
+        feeds: Vec<FeedId>,
+        operations: Result<Vec<Bytes>, Error>,
+        resumed: bool,
+        reader: &Reader<'_>,
+    ) -> Effect {
+        if operations.is_err() {
+            self.release(ticket.gateway(), &feeds);
+        }
+        let watching = operations.map(|operations| Watching {
+            position: reader.position,
+            edition: reader.edition,
+            resumed,
+            feeds: feeds.into_iter().zip(operations).collect(),
+        });
+        ticket.done(reader.world, Done::Watching(watching))
+    }
+}
+
+impl Loading {
+    fn keep(&mut self, changes: &FeedChanges) {
+        let Some(backlog) = &mut self.backlog else {
+            return;
+        };
+        for (&feed, operations) in self.feeds.iter().zip(backlog.iter_mut()) {
+            operations.extend_from_slice(changes.get(feed).unwrap_or_default());
+        }
+        let is_overrun = changes
+            .overrun()
+            .iter()
+            .any(|feed| self.feeds.contains(feed));
+        if is_overrun || backlog.iter().map(Vec::len).sum::<usize>() > MAX_LOAD_BACKLOG_BYTES {
+            self.backlog = None;
+        }
+    }
+}
+
+fn load(queries: &[LiveQuery], tables: &Tables, mut budget: Budget) -> Result<Vec<Bytes>, Error> {
+    queries
+        .iter()
+        .map(|query| query.load(tables, &mut budget))
+        .collect()
+}
+
+fn rows_of(events: &[Event]) -> impl Iterator<Item = (TableId, &[u8])> {
+    events.iter().map(|event| (event.table, &event.row[..]))
+}

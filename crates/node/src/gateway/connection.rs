@@ -1,0 +1,285 @@
+//! One client's socket: the messages that come in, the frames that go out, and its end.
+
+use reprise_query::merge_delta;
+use reprise_types::input::{Input, Invocation};
+use reprise_types::probe::reached;
+use reprise_types::protocol::{ClientMessage, ServerMessage};
+use reprise_types::{Answer, Error, ErrorCode, Identity, Moment, Sequence, SessionId, WorldId};
+
+use super::calls::Calls;
+use super::greeting::Greeting;
+use super::outbox::Outbox;
+use super::ticket::MAX_SLOTS;
+use super::venue::Parting;
+use super::view::View;
+use super::{Gateway, Ticket};
+use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
+use crate::{ConnectionId, Effect};
+
+pub(super) struct Connection {
+    pub outbox: Outbox,
+    pub id: ConnectionId,
+    pub ticket: Ticket,
+    pub stage: Stage,
+}
+
+pub(super) enum Stage {
+    Greeting(Box<Greeting>),
+    Playing(Box<Player>),
+}
+
+/// A connection that has its session.
+pub(super) struct Player {
+    pub world: WorldId,
+    pub identity: Identity,
+    pub session: SessionId,
+    pub attachment: u32,
+    pub calls: Calls,
+    pub view: View,
+    pub queries_in_flight: usize,
+}
+
+impl Connection {
+    pub(super) fn world(&self) -> Option<WorldId> {
+        match &self.stage {
+            Stage::Greeting(greeting) => greeting.world(),
+            Stage::Playing(player) => Some(player.world),
+        }
+    }
+
+    pub(super) fn is_playing(&self) -> bool {
+        matches!(self.stage, Stage::Playing(_))
+    }
+
+    pub(super) fn player(&mut self) -> &mut Player {
+        match &mut self.stage {
+            Stage::Playing(player) => player,
+            Stage::Greeting(_) => unreachable!("only a player's messages get this far"),
+        }
+    }
+
+    pub(super) fn is_stuck(&self, now: Moment) -> bool {
+        self.outbox
+            .backlogged_since
+            .is_some_and(|since| now >= since + MAX_BACKLOG_TIME)
+    }
+}
+
+impl Gateway {
+    pub(super) fn open(&mut self, id: ConnectionId, world: String) {
+        let slot = self.connections.vacant_key();
+        if slot >= MAX_SLOTS {
+            return self.effects.push(Effect::CloseClient(id));
+        }
+        let ticket = self.issue_ticket(slot);
+        let stage = Stage::Greeting(Box::new(Greeting::new(world, self.now)));
+        self.connections.insert(Connection {
+            outbox: Outbox::default(),
+            id,
+            ticket,
+            stage,
+        });
+        self.slots.insert(id, slot);
+        self.keep_sweeping();
+    }
+
+    pub(super) fn on_frame(&mut self, slot: usize, mut frame: &[u8]) {
+        while !frame.is_empty() && self.connections.contains(slot) {
+            let message = ClientMessage::take(&mut frame);
+            if let Err(error) = message.and_then(|message| self.on_message(slot, message)) {
+                self.close(slot, error);
+            }
+        }
+    }
+
+    /// An error ends the connection.
+    fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<(), Error> {
+        match (message, self.connections[slot].is_playing()) {
+            (ClientMessage::Ping, _) => self.say(slot, &ServerMessage::Pong),
+            (ClientMessage::Goodbye, _) => {
+                self.hang_up(slot);
+                self.remove(slot, true);
+            }
+            (
+                ClientMessage::Hello {
+                    token,
+                    claim,
+                    attachment,
+                    ..
+                },
+                _,
+            ) => {
+                self.on_hello(slot, token, claim, attachment)?;
+            }
+            (_, false) => {
+                return Err(ErrorCode::Malformed.because("say hello, then wait to be welcomed"));
+            }
+            (
+                ClientMessage::Call {
+                    sequence,
+                    acknowledged,
+                    invocation,
+                },
+                true,
+            ) => {
+                self.on_call(slot, sequence, acknowledged, Some(invocation));
+            }
+            (ClientMessage::Withdraw { sequence }, true) => {
+                self.on_call(slot, sequence, Sequence(0), None);
+            }
+            (ClientMessage::Subscribe(subscribe), true) => self.on_subscribe(slot, subscribe)?,
+            (
+                ClientMessage::Query {
+                    request,
+                    sql,
+                    freshness,
+                },
+                true,
+            ) => {
+                self.on_query(slot, request, sql, freshness);
+            }
+        }
+        Ok(())
+    }
+
+    fn on_call(
+        &mut self,
+        slot: usize,
+        sequence: Sequence,
+        acknowledged: Sequence,
+        invocation: Option<Invocation>,
+    ) {
+        let Player { world, calls, .. } = self.connections[slot].player();
+        let venue = self.venues.get(*world);
+        calls.acknowledge(acknowledged, venue);
+
+        let tuning = &self.process.config.tuning;
+        if let Err(error) = calls.admit(sequence, invocation, venue, tuning, self.now) {
+            self.say(
+                slot,
+                &ServerMessage::Reply {
+                    sequence,
+                    answer: Answer::Refused(error),
+                },
+            );
+        }
+    }
+
+    /// Sends a message at the next poll.
+    pub(super) fn say(&mut self, slot: usize, message: &ServerMessage) {
+        self.connections[slot].outbox.say(message);
+        self.hurry(slot);
+    }
+
+    pub(super) fn hurry(&mut self, slot: usize) {
+        self.schedule
+            .now(slot, &mut self.connections[slot].outbox, self.now);
+    }
+
+    pub(super) fn on_backlogged(&mut self, slot: usize, is_backlogged: bool) {
+        let since = &mut self.connections[slot].outbox.backlogged_since;
+        *since = is_backlogged.then(|| since.unwrap_or(self.now));
+        self.hurry(slot);
+        self.keep_sweeping();
+    }
+
+    pub(super) fn write(&mut self, slot: usize) {
+        let Some(Connection { outbox, id, .. }) = self.connections.get_mut(slot) else {
+            return;
+        };
+        if !outbox.claim(self.now) {
+            return;
+        }
+        match outbox.backlogged_since {
+            None => {
+                let frame = outbox.take_frame(self.now);
+                self.effects
+                    .extend(frame.map(|frame| Effect::SendClient(*id, frame)));
+            }
+            Some(_) => self.hold(slot),
+        }
+    }
+
+    /// Keeps what a slow reader cannot take yet, in as few bytes as will do.
+    fn hold(&mut self, slot: usize) {
+        let tuning = &self.process.config.tuning;
+        let Connection { outbox, stage, .. } = &mut self.connections[slot];
+        if let Stage::Playing(player) = stage
+            && let Some(catalog) = &self.venues.get(player.world).catalog
+        {
+            outbox.merge(tuning.merge_bytes, |delta| {
+                reached("node: a slow reader's updates are merged");
+                merge_delta(catalog.schema(), |query| player.view.table_of(query), delta)
+            });
+        }
+        if outbox.len() > tuning.client_backlog_bytes {
+            self.close(slot, too_slow());
+        }
+    }
+
+    /// Tells the client why, and closes its socket.
+    pub(super) fn close(&mut self, slot: usize, error: Error) {
+        let connection = &mut self.connections[slot];
+        if connection.outbox.backlogged_since.is_some() {
+            connection.outbox = Outbox::default();
+        }
+        connection.outbox.say(&ServerMessage::Closing(error));
+        self.hang_up(slot);
+        self.remove(slot, false);
+    }
+
+    fn hang_up(&mut self, slot: usize) {
+        let Connection { outbox, id, .. } = &mut self.connections[slot];
+        let frame = outbox.take_frame(self.now);
+        self.effects
+            .extend(frame.map(|frame| Effect::SendClient(*id, frame)));
+        self.effects.push(Effect::CloseClient(*id));
+    }
+
+    /// Forgets a connection whose socket has closed, and tells its world.
+    pub(super) fn remove(&mut self, slot: usize, for_good: bool) {
+        let Connection {
+            id, ticket, stage, ..
+        } = self.connections.remove(slot);
+        self.slots.remove(&id);
+
+        if let Stage::Playing(player) = stage {
+            let Player {
+                world,
+                session,
+                attachment,
+                mut calls,
+                view,
+                ..
+            } = *player;
+            calls.acknowledge(Sequence(u64::MAX), self.venues.get(world));
+            self.end_view(world, ticket, view);
+            self.detach(
+                world,
+                ticket,
+                Input::Detach {
+                    session,
+                    attachment,
+                    for_good,
+                },
+            );
+        }
+    }
+
+    pub(super) fn detach(&mut self, world: WorldId, ticket: Ticket, detach: Input) {
+        let venue = self.venues.get(world);
+        venue.proposals.push(detach.clone());
+        venue.partings.insert(
+            ticket,
+            Parting {
+                detach,
+                tries_left: MAX_DETACH_TRIES,
+            },
+        );
+    }
+}
+
+pub(super) fn too_slow() -> Error {
+    reached("node: a slow reader is disconnected");
+    ErrorCode::TooSlow.because("the client is not reading its updates as fast as they come")
+}

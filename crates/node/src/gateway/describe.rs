@@ -1,0 +1,77 @@
+//! The JSON of the HTTP API's answers.
+
+use reprise_types::protocol::Rows;
+use reprise_types::{
+    Answer, Error, ErrorCode, Field, LogLine, Position, Reducer, Schema, Table, Type, WorldId, json,
+};
+use reprise_world::Hashes;
+use serde_json::{Value as Json, json};
+
+use super::Gateway;
+
+pub(super) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
+    let outcome = match answer {
+        Answer::Ran(outcome) => outcome,
+        Answer::NeverRuns(error) | Answer::Refused(error) => return Err(error.clone()),
+    };
+    let value = outcome.result.as_ref();
+    let value = value.map_err(|failure| ErrorCode::ReducerFailed.because(&failure.message))?;
+
+    // It ran under another module if it does not fit. That it ran matters more than its value.
+    let value = json::from_packed(returns, value).unwrap_or_default();
+    Ok(json!({"position": outcome.position, "value": value}))
+}
+
+pub(super) fn rows(rows: &Rows) -> Json {
+    json::from_rows(rows).expect("a query's rows fit its columns")
+}
+
+pub(super) fn logs(position: Position, lines: &[LogLine]) -> Json {
+    json!({"position": position, "lines": lines})
+}
+
+pub(super) fn schema(schema: &Schema) -> Json {
+    let fields = |fields: &[Field]| -> Json {
+        fields
+            .iter()
+            .map(|field| (field.name.clone(), field.ty.to_string()))
+            .collect()
+    };
+    let table = |table: &Table| json!({"name": table.name, "columns": fields(&table.columns)});
+    let reducer = |reducer: &Reducer| {
+        json!({
+            "name": reducer.name,
+            "trigger": format!("{:?}", reducer.trigger).to_lowercase(),
+            "parameters": fields(&reducer.parameters),
+            "returns": reducer.returns.to_string(),
+        })
+    };
+    json!({
+        "tables": schema.tables.iter().map(table).collect::<Json>(),
+        "reducers": schema.reducers.iter().map(reducer).collect::<Json>(),
+    })
+}
+
+impl Gateway {
+    /// A copy that has stopped has no position or hashes to show.
+    pub(super) fn describe_copy(
+        &mut self,
+        world: Option<WorldId>,
+        state: Option<(Position, Hashes)>,
+    ) -> Json {
+        let status = world.and_then(|world| self.venues.get(world).status.as_ref());
+        let status = status.expect("only a copy with a status is described");
+        let config = &self.process.config;
+        json!({
+            "role": status.role.name(),
+            "epoch": status.epoch,
+            "position": state.map(|(position, _)| position),
+            "hash": state.map(|(_, hashes)| hashes.state.to_string()),
+            "receipts_hash": state.map(|(_, hashes)| hashes.receipts.to_string()),
+            "node": config.name(config.node),
+            "primary": status.primary.map(|primary| config.name(primary)),
+            "serving": status.refusal.is_none(),
+            "refusal": status.refusal.as_ref().map(|error| &error.message),
+        })
+    }
+}

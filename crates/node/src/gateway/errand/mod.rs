@@ -1,0 +1,287 @@
+//! Requests that stand alone: everything over HTTP, and one-off queries on a WebSocket.
+//!
+//! An errand does what it can, and waits for whatever it lacks. When that comes it starts again from
+//! the top; see [`steps`].
+
+mod steps;
+
+use reprise_types::input::Input;
+use reprise_types::protocol::{Freshness, Rows, ServerMessage};
+use reprise_types::{Answer, Epoch, Error, ErrorCode, Identity, Moment, RequestId, Type, WorldId};
+use serde_json::Value as Json;
+
+use super::{Done, Gateway, Request, RequestKind, Ticket, describe};
+use crate::limits::{MAX_ERRANDS, MAX_QUERIES_IN_FLIGHT, PUBLISH_TIMEOUT};
+use crate::{Effect, token};
+
+/// An errand that has changed nothing gives up this many times sooner on a copy that is not serving.
+const IMPATIENCE: u32 = 5;
+
+pub(super) struct Errand {
+    asker: Asker,
+    caller: Identity,
+    name: String,
+    /// `None` until the name has been looked up.
+    world: Option<WorldId>,
+    kind: RequestKind,
+    began_at: Moment,
+    /// The last world that this node was brought up to date with for the errand's sake.
+    synced: Option<WorldId>,
+    is_compiled: bool,
+    wait: Wait,
+}
+
+#[derive(Clone, Copy)]
+enum Asker {
+    Http(RequestId),
+    Client(Ticket, RequestId),
+}
+
+enum Wait {
+    /// For the executor or a job.
+    Result,
+    Sync(WorldId),
+    Answer {
+        world: WorldId,
+        input: Input,
+        returns: Type,
+        proposed_at: Moment,
+    },
+    /// For an epoch after this one to have a primary.
+    Failover(Epoch),
+}
+
+enum Step {
+    Wait(Wait),
+    Respond(Json),
+}
+
+impl Gateway {
+    pub(super) fn on_request(&mut self, id: RequestId, request: Request) {
+        let Request { world, token, kind } = request;
+        let caller = match (&kind, token) {
+            (RequestKind::Guest | RequestKind::Health, _) => Ok(Identity::WORLD),
+            (_, Some(token)) => token::identify(&self.process.config, &token),
+            (_, None) => {
+                Err(ErrorCode::Unauthenticated.because("send `Authorization: Bearer TOKEN`"))
+            }
+        };
+        match caller {
+            Ok(caller) => self.begin(Asker::Http(id), caller, world, None, kind),
+            Err(error) => self.fail(Asker::Http(id), error),
+        }
+    }
+
+    pub(super) fn on_query(
+        &mut self,
+        slot: usize,
+        id: RequestId,
+        sql: String,
+        freshness: Freshness,
+    ) {
+        let asker = Asker::Client(self.connections[slot].ticket, id);
+        let player = self.connections[slot].player();
+        player.queries_in_flight += 1;
+        if player.queries_in_flight > MAX_QUERIES_IN_FLIGHT {
+            return self.fail(
+                asker,
+                ErrorCode::Overloaded.because("too many queries are waiting"),
+            );
+        }
+        let (caller, world) = (player.identity, Some(player.world));
+        self.begin(
+            asker,
+            caller,
+            String::new(),
+            world,
+            RequestKind::Sql { sql, freshness },
+        );
+    }
+
+    fn begin(
+        &mut self,
+        asker: Asker,
+        caller: Identity,
+        name: String,
+        world: Option<WorldId>,
+        kind: RequestKind,
+    ) {
+        if self.errands.len() >= MAX_ERRANDS {
+            let error = ErrorCode::Overloaded.because("too many requests are waiting");
+            return self.fail(
+                asker,
+                error.retry_after(self.process.config.tuning.input_retry),
+            );
+        }
+        let errand = Errand {
+            asker,
+            caller,
+            name,
+            world,
+            kind,
+            began_at: self.now,
+            synced: None,
+            is_compiled: false,
+            wait: Wait::Result,
+        };
+        let ticket = self.issue_ticket(0);
+        self.proceed(ticket, errand);
+    }
+
+    fn proceed(&mut self, ticket: Ticket, mut errand: Errand) {
+        match self.step(ticket, &mut errand) {
+            Ok(Step::Wait(wait)) => {
+                self.errands.insert(ticket, Errand { wait, ..errand });
+                self.keep_sweeping();
+            }
+            Ok(Step::Respond(json)) => self.respond(errand.asker, Ok(json)),
+            Err(error) => self.fail(errand.asker, error),
+        }
+    }
+
+    pub(super) fn on_errand_done(&mut self, ticket: Ticket, done: Done) {
+        let Some(mut errand) = self.errands.remove(&ticket) else {
+            return;
+        };
+        match (done, &errand.wait) {
+            (Done::Synced, &Wait::Sync(world)) => {
+                errand.synced = Some(world);
+                self.proceed(ticket, errand);
+            }
+            (Done::Compiled(Ok(())), _) => {
+                errand.is_compiled = true;
+                self.proceed(ticket, errand);
+            }
+            (Done::Compiled(Err(error)), _) => self.fail(errand.asker, error),
+            (Done::Queried(rows), _) => self.respond_with_rows(errand.asker, rows),
+            (Done::Inspected(position, hashes), _) => {
+                let status = self.describe_copy(errand.world, Some((position, hashes)));
+                self.respond(errand.asker, Ok(status));
+            }
+            (Done::Logs(position, lines), _) => {
+                self.respond(errand.asker, Ok(describe::logs(position, &lines)));
+            }
+            (Done::Synced | Done::Watching(_), _) => unreachable!("no errand waits for that"),
+        }
+    }
+
+    pub(super) fn on_errand_answered(&mut self, from: WorldId, ticket: Ticket, answer: &Answer) {
+        // An input that was logged twice is answered twice, perhaps after the errand has moved on.
+        let is_awaited =
+            |it: &Errand| matches!(it.wait, Wait::Answer { world, .. } if world == from);
+        if !self.errands.get(&ticket).is_some_and(is_awaited) {
+            return;
+        }
+        let errand = self.errands.remove(&ticket).expect("it was just seen");
+        let Wait::Answer { returns, .. } = &errand.wait else {
+            return;
+        };
+        match (describe::answer(answer, returns), from) {
+            (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, errand),
+            (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {
+                self.fail(errand.asker, ErrorCode::Malformed.because(error.message));
+            }
+            (result, _) => self.respond(errand.asker, result),
+        }
+    }
+
+    /// The world has a new primary.
+    pub(super) fn resume_errands(&mut self, world: WorldId) {
+        let venue = self.venues.get(world);
+        let mut failovers = Vec::new();
+        for (&ticket, errand) in &mut self.errands {
+            match &errand.wait {
+                Wait::Answer {
+                    world: to, input, ..
+                } if *to == world => venue.proposals.push(input.clone()),
+                Wait::Failover(_) if errand.world == Some(world) => failovers.push(ticket),
+                _ => {}
+            }
+        }
+        failovers
+            .into_iter()
+            .for_each(|ticket| self.proceed_with(ticket));
+    }
+
+    fn proceed_with(&mut self, ticket: Ticket) {
+        if let Some(errand) = self.errands.remove(&ticket) {
+            self.proceed(ticket, errand);
+        }
+    }
+
+    pub(super) fn sweep_errands(&mut self) -> bool {
+        for ticket in self.errands.keys().copied().collect::<Vec<_>>() {
+            if let Err(error) = self.prod(ticket) {
+                let errand = self.errands.remove(&ticket).expect("it was just prodded");
+                self.fail(errand.asker, error);
+            }
+        }
+        !self.errands.is_empty()
+    }
+
+    /// Repeats what an errand asked for, or says why it has waited long enough.
+    fn prod(&mut self, ticket: Ticket) -> Result<(), Error> {
+        let (tuning, now) = (&self.process.config.tuning, self.now);
+        let errand = self
+            .errands
+            .get_mut(&ticket)
+            .expect("only errands are prodded");
+        let timeout = match errand.kind {
+            RequestKind::Publish { .. } => PUBLISH_TIMEOUT,
+            _ => tuning.request_timeout,
+        };
+        let waited = now.since(errand.began_at);
+
+        match &mut errand.wait {
+            Wait::Answer { .. } if waited >= timeout => Err(ErrorCode::Unknown
+                .because("no outcome came in time; repeat the call with the same idempotency key")),
+            Wait::Result if waited < PUBLISH_TIMEOUT => Ok(()),
+            _ if waited >= timeout => {
+                Err(ErrorCode::Unavailable.because("the world did not answer in time"))
+            }
+            Wait::Sync(world) if waited >= timeout / IMPATIENCE => {
+                self.venues.get(*world).refusal().map_or(Ok(()), Err)
+            }
+            Wait::Answer {
+                world,
+                input,
+                proposed_at,
+                ..
+            } => {
+                // Waiting as long again as it has so far keeps a slow publish from being logged often.
+                let wait = tuning.input_retry.max(proposed_at.since(errand.began_at));
+                if now >= *proposed_at + wait {
+                    *proposed_at = now;
+                    self.venues.get(*world).proposals.push(input.clone());
+                }
+                Ok(())
+            }
+            Wait::Failover(_) => {
+                self.proceed_with(ticket);
+                Ok(())
+            }
+            Wait::Sync(_) | Wait::Result => Ok(()),
+        }
+    }
+
+    fn fail(&mut self, asker: Asker, error: Error) {
+        self.respond_with_rows(asker, Err(error));
+    }
+
+    fn respond_with_rows(&mut self, asker: Asker, result: Result<Rows, Error>) {
+        let Asker::Client(ticket, request) = asker else {
+            return self.respond(asker, result.map(|rows| describe::rows(&rows)));
+        };
+        if let Some(slot) = self.slot_of(ticket) {
+            self.connections[slot].player().queries_in_flight -= 1;
+            self.say(slot, &ServerMessage::Rows { request, result });
+        }
+    }
+
+    fn respond(&mut self, asker: Asker, result: Result<Json, Error>) {
+        match asker {
+            Asker::Http(id) => self.effects.push(Effect::Respond(id, result)),
+            Asker::Client(..) => unreachable!("a WebSocket's errands are all queries"),
+        }
+    }
+}

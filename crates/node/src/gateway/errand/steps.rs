@@ -1,0 +1,255 @@
+//! The next step of each kind of errand.
+//!
+//! This node may not yet have executed a publish that another has acknowledged. So before it tells
+//! anyone that a world, a reducer or a table does not exist, it brings itself up to date.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use reprise_query::Catalog;
+use reprise_sandbox::{LoadError, METERING_VERSION};
+use reprise_types::input::{Action, Input, Invocation, Keyed};
+use reprise_types::limits::MAX_MODULE_BYTES;
+use reprise_types::protocol::Freshness;
+use reprise_types::{Bytes, Error, ErrorCode, Identity, Type, WorldId, json};
+use reprise_world::directory;
+use serde_json::{Value as Json, json};
+
+use super::{Errand, Step, Wait};
+use crate::executor::ToExecutor;
+use crate::gateway::{Done, Gateway, RequestKind, Ticket, describe, unknown_world};
+use crate::replicator::ToReplicator;
+use crate::{Effect, Process, Role, token};
+
+type Stepped = Result<Step, Error>;
+
+impl Gateway {
+    pub(super) fn step(&mut self, ticket: Ticket, errand: &mut Errand) -> Stepped {
+        match &errand.kind {
+            RequestKind::Guest => {
+                let (identity, token) = token::issue(&self.process.config, self.random.random());
+                return Ok(Step::Respond(
+                    json!({"identity": identity.to_string(), "token": token}),
+                ));
+            }
+            RequestKind::Health => {
+                let config = &self.process.config;
+                let health = Step::Respond(json!({"node": config.name(config.node)}));
+                return self
+                    .venues
+                    .get(WorldId::DIRECTORY)
+                    .refusal()
+                    .map_or(Ok(health), Err);
+            }
+            RequestKind::Publish { .. } | RequestKind::Logs { .. } | RequestKind::Failover
+                if errand.caller != Identity::OWNER =>
+            {
+                return Err(ErrorCode::Forbidden.because("that needs the admin token"));
+            }
+            RequestKind::Publish { module, .. } if !errand.is_compiled => {
+                return Ok(self.compile(ticket, module.clone()));
+            }
+            _ => {}
+        }
+
+        errand.world = errand
+            .world
+            .or_else(|| self.names.get(&errand.name).copied());
+        match (errand.world, &errand.kind) {
+            (Some(world), _) => self.step_in(world, ticket, errand),
+            (None, _) if errand.synced.is_none() => Ok(self.sync(WorldId::DIRECTORY, ticket)),
+            (None, RequestKind::Publish { .. }) => {
+                let create = Action::Invoke(directory::create_world(&errand.name, &self.boots));
+                self.propose(WorldId::DIRECTORY, ticket, errand, create, Type::U64)
+            }
+            (None, _) => Err(unknown_world(&errand.name)),
+        }
+    }
+
+    fn step_in(&mut self, world: WorldId, ticket: Ticket, errand: &Errand) -> Stepped {
+        let status = self.venues.get(world).status.as_ref();
+        let is_running = status.is_some_and(|status| status.role != Role::Stopped);
+        let is_serving = status.is_some_and(|status| status.refusal.is_none());
+        let is_synced = errand.synced == Some(world);
+
+        let step = match &errand.kind {
+            RequestKind::Status if is_running => Ok(self.ask(world, ToExecutor::Inspect(ticket))),
+            RequestKind::Status if status.is_some() => {
+                Ok(Step::Respond(self.describe_copy(Some(world), None)))
+            }
+            RequestKind::Sql {
+                freshness: Freshness::Latest,
+                ..
+            }
+            | RequestKind::Schema
+                if !is_synced =>
+            {
+                Ok(self.sync(world, ticket))
+            }
+            _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
+            RequestKind::Call {
+                reducer, arguments, ..
+            } => self.call(world, ticket, errand, reducer, arguments),
+            RequestKind::Sql { sql, .. } => self.query(world, ticket, errand, sql),
+            RequestKind::Schema => Ok(Step::Respond(describe::schema(
+                self.catalog(world, errand)?.schema(),
+            ))),
+            &RequestKind::Logs { after } => Ok(self.ask(world, ToExecutor::Logs { ticket, after })),
+            &RequestKind::Publish {
+                ref module,
+                ceiling_us,
+            } => {
+                let (module, metering) = (module.clone(), METERING_VERSION);
+                let publish = Action::Publish {
+                    module,
+                    metering,
+                    ceiling_us,
+                };
+                self.propose(world, ticket, errand, publish, Type::UNIT)
+            }
+            RequestKind::Failover => Ok(self.fail_over(world, errand)),
+            RequestKind::Status | RequestKind::Guest | RequestKind::Health => {
+                unreachable!("a copy that has synced has a status, and the others need no world")
+            }
+        };
+        match step {
+            Err(error) if !is_synced && !error.code.is_transient() => Ok(self.sync(world, ticket)),
+            step => step,
+        }
+    }
+
+    fn call(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+        name: &str,
+        arguments: &Json,
+    ) -> Stepped {
+        let catalog = self.catalog(world, errand)?;
+        let schema = catalog.schema();
+        let reducer = schema.reducer(schema.callable(name, errand.caller)?);
+        let arguments = json::pack_arguments(reducer, arguments)?;
+
+        let invoke = Action::Invoke(Invocation {
+            reducer: name.to_owned(),
+            arguments,
+        });
+        self.propose(world, ticket, errand, invoke, reducer.returns.clone())
+    }
+
+    fn query(&mut self, world: WorldId, ticket: Ticket, errand: &Errand, sql: &str) -> Stepped {
+        let viewer = errand.caller;
+        let query = Box::new(self.catalog(world, errand)?.query(sql, viewer)?);
+        let edition = self.venues.get(world).edition;
+        Ok(self.ask(
+            world,
+            ToExecutor::Query {
+                ticket,
+                edition,
+                viewer,
+                query,
+            },
+        ))
+    }
+
+    fn fail_over(&mut self, world: WorldId, errand: &Errand) -> Step {
+        let status = self.venues.get(world).status.as_ref();
+        let status = status.expect("a copy that serves has a status");
+        let from = match errand.wait {
+            Wait::Failover(epoch) => epoch,
+            _ => status.epoch,
+        };
+        match status.primary {
+            Some(primary) if status.epoch > from => {
+                let primary = self.process.config.name(primary);
+                Step::Respond(json!({"epoch": status.epoch, "primary": primary}))
+            }
+            _ => {
+                self.tell_replicator(world, ToReplicator::Failover);
+                Step::Wait(Wait::Failover(from))
+            }
+        }
+    }
+
+    /// Finds what is wrong with a module before a world is created for it or it reaches a log.
+    fn compile(&mut self, ticket: Ticket, module: Bytes) -> Step {
+        let process = self.process.clone();
+        let check = move || Done::Compiled(check_module(&process, &module));
+        self.effects.push(Effect::job("compile", move || {
+            ticket.done(WorldId::DIRECTORY, check())
+        }));
+        Step::Wait(Wait::Result)
+    }
+
+    fn propose(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+        action: Action,
+        returns: Type,
+    ) -> Stepped {
+        self.venues.get(world).admit(&self.process.config.tuning)?;
+
+        // Without the client's key, one of our own still makes our own retries safe.
+        let key = match &errand.kind {
+            RequestKind::Call { key: Some(key), .. } => {
+                let hash = blake3::hash(key.as_bytes());
+                u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
+            }
+            _ => self.random.random(),
+        };
+        let (origin, caller) = (self.origin(ticket), errand.caller);
+        let input = Input::Keyed(Box::new(Keyed {
+            origin,
+            caller,
+            key,
+            action,
+        }));
+        self.venues.get(world).proposals.push(input.clone());
+        Ok(Step::Wait(Wait::Answer {
+            world,
+            input,
+            returns,
+            proposed_at: self.now,
+        }))
+    }
+
+    fn sync(&mut self, world: WorldId, ticket: Ticket) -> Step {
+        self.tell_replicator(world, ToReplicator::Sync(ticket));
+        Step::Wait(Wait::Sync(world))
+    }
+
+    fn ask(&mut self, world: WorldId, request: ToExecutor) -> Step {
+        self.tell_executor(world, request);
+        Step::Wait(Wait::Result)
+    }
+
+    fn catalog(&mut self, world: WorldId, errand: &Errand) -> Result<Arc<Catalog>, Error> {
+        self.venues
+            .get(world)
+            .catalog
+            .clone()
+            .ok_or_else(|| unknown_world(&errand.name))
+    }
+}
+
+fn check_module(process: &Process, module: &[u8]) -> Result<(), Error> {
+    if module.len() > MAX_MODULE_BYTES {
+        return Err(
+            ErrorCode::TooLarge.because(format!("a module is at most {MAX_MODULE_BYTES} bytes"))
+        );
+    }
+    let module = process
+        .runtime
+        .load(module, METERING_VERSION)
+        .map_err(|error| match error {
+            LoadError::Invalid(problem) => ErrorCode::BadModule.because(problem),
+            LoadError::Host(fault) => ErrorCode::Unavailable.because(fault.to_string()),
+        })?;
+    let catalog = Catalog::new(module.schema().clone());
+    catalog
+        .map(drop)
+        .map_err(|error| ErrorCode::BadModule.because(error.message))
+}

@@ -1,0 +1,132 @@
+//! What can happen to a gateway.
+
+use std::sync::Arc;
+
+use reprise_query::{Catalog, FeedChanges, FeedId};
+use reprise_types::protocol::{Freshness, Rows};
+use reprise_types::{BootId, Bytes, Error, LogLine, Position, RequestId, WorldId};
+use reprise_world::{Hashes, Notice};
+
+use super::Ticket;
+use crate::ConnectionId;
+use crate::executor::Edition;
+use crate::status::Status;
+
+/// An event for a [`Gateway`](super::Gateway).
+#[allow(missing_docs)]
+pub enum GatewayEvent {
+    /// A client opened a WebSocket to the named world.
+    Opened {
+        connection: ConnectionId,
+        world: String,
+    },
+    /// It sent a binary frame.
+    Frame {
+        connection: ConnectionId,
+        bytes: Bytes,
+    },
+    /// It broke the WebSocket rules, say with a frame that is too large, and should be told.
+    Violation {
+        connection: ConnectionId,
+        error: Error,
+    },
+    /// Its socket stopped taking bytes, or has taken all that was queued.
+    Backlogged {
+        connection: ConnectionId,
+        backlogged: bool,
+    },
+    /// Its socket closed.
+    Closed { connection: ConnectionId },
+    /// An HTTP request arrived. It gets exactly one [`Effect::Respond`](crate::Effect::Respond).
+    Request {
+        id: RequestId,
+        request: Box<Request>,
+    },
+    /// Another actor of this node has something to say about one world.
+    Local(WorldId, ToGateway),
+}
+
+/// An HTTP request.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// The world's name. `Guest` and `Health` ignore it.
+    pub world: String,
+    /// The bearer token.
+    pub token: Option<String>,
+    /// What is wanted.
+    pub kind: RequestKind,
+}
+
+/// What an HTTP request can ask for, with the JSON that answers it.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum RequestKind {
+    /// `{"position", "value"}`, or `ReducerFailed` with the reducer's message.
+    Call {
+        reducer: String,
+        arguments: serde_json::Value,
+        key: Option<String>,
+    },
+    /// `{"position", "rows"}`.
+    Sql { sql: String, freshness: Freshness },
+    /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "serving",
+    /// "refusal"}`, for this node's copy.
+    Status,
+    /// `{"tables": [{"name", "columns"}], "reducers": [{"name", "parameters", "returns"}]}`.
+    Schema,
+    /// Creates the world if it is new. `{"position", "value": null}`.
+    Publish {
+        module: Bytes,
+        ceiling_us: Option<u32>,
+    },
+    /// `{"position", "lines": [{"position", "time", "level", "reducer", "message"}]}`.
+    Logs { after: Position },
+    /// Makes another copy the primary. `{"epoch", "primary"}` once one is.
+    Failover,
+    /// `{"identity", "token"}` for a new player. Needs no token.
+    Guest,
+    /// `{"node"}` if this node serves the directory. Needs no token.
+    Health,
+}
+
+/// From the replicator, an executor or a job.
+pub enum ToGateway {
+    /// The directory gives this world a name.
+    Named(String),
+    /// The cluster's processes, as far as this node knows them.
+    Boots(Vec<BootId>),
+    /// The copy's standing has changed.
+    Status(Status),
+    /// The world has a new schema, and every feed has ended.
+    Catalog(Edition, Arc<Catalog>),
+    /// The world has moved on.
+    Advanced(Arc<Advance>),
+    /// The result of something that the gateway asked for.
+    Done(Ticket, Done),
+}
+
+/// What a run of transactions did, for every gateway to share.
+pub struct Advance {
+    pub(crate) position: Position,
+    pub(crate) changes: FeedChanges,
+    /// Only those for this process.
+    pub(crate) notices: Vec<Notice>,
+}
+
+/// The result of something that a gateway asked for.
+pub enum Done {
+    Synced,
+    Compiled(Result<(), Error>),
+    Queried(Result<Rows, Error>),
+    Watching(Result<Watching, Error>),
+    Inspected(Position, Hashes),
+    Logs(Position, Vec<LogLine>),
+}
+
+/// Feeds that are open, with the operations that bring each to `position`.
+pub struct Watching {
+    pub(crate) position: Position,
+    pub(crate) edition: Edition,
+    pub(crate) resumed: bool,
+    pub(crate) feeds: Vec<(FeedId, Bytes)>,
+}

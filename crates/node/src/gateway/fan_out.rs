@@ -1,0 +1,98 @@
+//! Handing out what a run of transactions did: first the changes, then the replies.
+
+use reprise_types::input::Input;
+use reprise_types::probe::reached;
+use reprise_types::protocol::ServerMessage;
+use reprise_types::{ErrorCode, Position, WorldId};
+use reprise_world::NoticeBody;
+
+use super::{Advance, Gateway, Ticket};
+
+impl Gateway {
+    pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
+        self.drop_overrun_watchers(world, advance);
+        self.share_changes(world, advance);
+
+        for notice in &advance.notices {
+            let ticket = Ticket(notice.to.ticket);
+            if ticket.gateway() == self.id {
+                self.on_notice(world, ticket, &notice.body, advance.position);
+            }
+        }
+    }
+
+    /// The hottest loop of a busy node: it copies bytes that were encoded once for everyone.
+    fn share_changes(&mut self, world: WorldId, advance: &Advance) {
+        let watchers = &self.venues.get(world).watchers;
+        let tuning = &self.process.config.tuning;
+
+        for (feed, operations) in advance.changes.iter() {
+            for watcher in watchers.of(feed) {
+                let slot = watcher.slot as usize;
+                let outbox = &mut self.connections[slot].outbox;
+                if outbox.add(advance.position, watcher.query, operations) {
+                    self.schedule.soon(slot, outbox, tuning, self.now);
+                }
+            }
+        }
+    }
+
+    /// A feed that has missed changes can no longer be shown to anyone.
+    fn drop_overrun_watchers(&mut self, world: WorldId, advance: &Advance) {
+        for &feed in advance.changes.overrun() {
+            while let Some(&watcher) = self.venues.get(world).watchers.of(feed).first() {
+                let message = format!("live query {} is too costly to follow", watcher.query);
+                self.close(
+                    watcher.slot as usize,
+                    ErrorCode::QueryTooCostly.because(message),
+                );
+            }
+        }
+    }
+
+    fn on_notice(&mut self, world: WorldId, ticket: Ticket, body: &NoticeBody, position: Position) {
+        match (body, self.slot_of(ticket)) {
+            (NoticeBody::Reply { sequence, answer }, Some(slot)) => {
+                let connection = &mut self.connections[slot];
+                let venue = self.venues.get(world);
+                if connection.player().calls.settle(*sequence, venue, self.now) {
+                    connection.outbox.reach(position);
+                    let (sequence, answer) = (*sequence, answer.clone());
+                    self.say(slot, &ServerMessage::Reply { sequence, answer });
+                }
+            }
+            (NoticeBody::Answered(answer), _) => self.on_errand_answered(world, ticket, answer),
+            (NoticeBody::Attached { session, .. }, Some(slot)) => {
+                self.welcome(slot, world, *session, position);
+            }
+            (
+                &NoticeBody::Attached {
+                    session,
+                    attachment,
+                    ..
+                },
+                None,
+            ) => {
+                reached("node: a session is attached to a connection that has gone");
+                if !self.venues.get(world).partings.contains_key(&ticket) {
+                    self.detach(
+                        world,
+                        ticket,
+                        Input::Detach {
+                            session,
+                            attachment,
+                            for_good: false,
+                        },
+                    );
+                }
+            }
+            (NoticeBody::Rejected(error), Some(slot)) => self.close(slot, error.clone()),
+            (NoticeBody::Detached(error), slot) => {
+                slot.into_iter()
+                    .for_each(|slot| self.close(slot, error.clone()));
+                self.venues.get(world).partings.remove(&ticket);
+            }
+            (NoticeBody::Reply { .. } | NoticeBody::Rejected(_), None) => {}
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! From a client's hello to its welcome.
+//!
+//! The claim to a session goes through the log. So by the time that it is welcomed, this copy has
+//! executed everything that the client can have seen elsewhere (promise 5).
+
+use rand::Rng;
+use reprise_types::input::{Attach, Claim, Input};
+use reprise_types::protocol::{ServerMessage, Welcome};
+use reprise_types::{Error, ErrorCode, Moment, Position, SessionId, WorldId};
+
+use super::calls::Calls;
+use super::connection::{Player, Stage};
+use super::view::View;
+use super::{Gateway, unknown_world};
+use crate::replicator::ToReplicator;
+use crate::token;
+
+pub(super) struct Greeting {
+    name: String,
+    pub opened_at: Moment,
+    /// `None` until the client has said hello.
+    attach: Option<Attach>,
+    /// A new guest's.
+    token: Option<String>,
+    /// Set once the claim is on its way.
+    world: Option<WorldId>,
+    pub proposed_at: Moment,
+}
+
+impl Greeting {
+    pub(super) fn new(name: String, now: Moment) -> Self {
+        Self {
+            name,
+            opened_at: now,
+            attach: None,
+            token: None,
+            world: None,
+            proposed_at: now,
+        }
+    }
+
+    pub(super) fn world(&self) -> Option<WorldId> {
+        self.world
+    }
+
+    pub(super) fn input(&self) -> Option<Input> {
+        self.attach
+            .clone()
+            .map(|attach| Input::Attach(Box::new(attach)))
+    }
+}
+
+impl Gateway {
+    pub(super) fn on_hello(
+        &mut self,
+        slot: usize,
+        token: Option<String>,
+        claim: Claim,
+        attachment: u32,
+    ) -> Result<(), Error> {
+        let ticket = self.connections[slot].ticket;
+        let origin = self.origin(ticket);
+        let greeting = match &mut self.connections[slot].stage {
+            Stage::Greeting(greeting) if greeting.attach.is_none() => greeting,
+            _ => return Err(ErrorCode::Malformed.because("say hello only once")),
+        };
+
+        let config = &self.process.config;
+        let identity = match token {
+            Some(token) => token::identify(config, &token)?,
+            None => {
+                let (identity, token) = token::issue(config, self.random.random());
+                greeting.token = Some(token);
+                identity
+            }
+        };
+        greeting.attach = Some(Attach {
+            origin,
+            identity,
+            claim,
+            attachment,
+        });
+
+        if self.names.contains_key(&greeting.name) {
+            self.on_located(slot);
+        } else if let Some(refusal) = self.venues.get(WorldId::DIRECTORY).refusal() {
+            return Err(refusal);
+        } else {
+            // The world may be so new that this node has not heard of it.
+            self.tell_replicator(WorldId::DIRECTORY, ToReplicator::Sync(ticket));
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_located(&mut self, slot: usize) {
+        let Stage::Greeting(greeting) = &mut self.connections[slot].stage else {
+            return;
+        };
+        let Some(&world) = self.names.get(&greeting.name) else {
+            let error = unknown_world(&greeting.name);
+            return self.close(slot, error);
+        };
+        let venue = self.venues.get(world);
+        if let Some(refusal) = venue.refusal() {
+            return self.close(slot, refusal);
+        }
+        (greeting.world, greeting.proposed_at) = (Some(world), self.now);
+        venue.proposals.extend(greeting.input());
+    }
+
+    pub(super) fn welcome(
+        &mut self,
+        slot: usize,
+        world: WorldId,
+        session: SessionId,
+        position: Position,
+    ) {
+        let connection = &mut self.connections[slot];
+        let Stage::Greeting(greeting) = &mut connection.stage else {
+            return;
+        };
+        let Attach {
+            identity,
+            attachment,
+            ..
+        } = greeting.attach.take().expect("it said hello");
+        let catalog = self.venues.get(world).catalog.as_ref();
+
+        let members = self.process.config.members.iter();
+        let welcome = ServerMessage::Welcome(Box::new(Welcome {
+            identity,
+            token: greeting.token.take(),
+            session,
+            position,
+            schema: catalog
+                .expect("a world without a module has no sessions")
+                .schema()
+                .clone(),
+            nodes: members.map(|member| member.url.clone()).collect(),
+        }));
+        connection.outbox.say_at(position, &welcome);
+        connection.stage = Stage::Playing(Box::new(Player {
+            world,
+            identity,
+            session,
+            attachment,
+            calls: Calls::new(session, identity),
+            view: View::default(),
+            queries_in_flight: 0,
+        }));
+        self.hurry(slot);
+    }
+}

@@ -1,0 +1,244 @@
+//! The actor that talks to clients: it signs them in, admits their calls, and sends them replies
+//! and the changes to their views. A node has several, each with its share of the sockets.
+
+mod calls;
+mod connection;
+mod describe;
+mod errand;
+mod event;
+mod fan_out;
+mod greeting;
+mod outbox;
+mod retry;
+mod ticket;
+mod venue;
+mod view;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand_chacha::ChaCha12Rng;
+use reprise_types::input::Origin;
+use reprise_types::{BootId, Error, ErrorCode, Moment, WorldId};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use self::connection::Connection;
+use self::errand::Errand;
+pub(crate) use self::event::{Advance, Done, ToGateway, Watching};
+pub use self::event::{GatewayEvent, Request, RequestKind};
+use self::outbox::Schedule;
+pub(crate) use self::ticket::Ticket;
+use self::venue::Venue;
+use crate::executor::ToExecutor;
+use crate::replicator::ToReplicator;
+use crate::status::Status;
+use crate::{Actor, ConnectionId, Effect, ExecutorEvent, GatewayId, Now, Process, ReplicatorEvent};
+
+/// Serves some of a node's clients, whichever worlds they want.
+pub struct Gateway {
+    id: GatewayId,
+    process: Arc<Process>,
+    random: ChaCha12Rng,
+    /// The time of the present event, and its effects so far.
+    now: Moment,
+    effects: Vec<Effect>,
+
+    names: BTreeMap<String, WorldId>,
+    venues: Venues,
+    boots: Vec<BootId>,
+
+    connections: Slab<Connection>,
+    slots: FxHashMap<ConnectionId, usize>,
+    errands: BTreeMap<Ticket, Errand>,
+    tickets_issued: u64,
+    schedule: Schedule,
+    /// When to look for things that have waited too long. `None` while nothing waits.
+    sweep_at: Option<Moment>,
+}
+
+#[derive(Default)]
+struct Venues {
+    by_world: BTreeMap<WorldId, Venue>,
+    /// Those that may have proposals.
+    visited: Vec<WorldId>,
+}
+
+impl Actor for Gateway {
+    type Event = GatewayEvent;
+
+    fn handle(&mut self, event: GatewayEvent, now: Now, effects: &mut Vec<Effect>) {
+        self.now = now.steady;
+        match event {
+            GatewayEvent::Opened { connection, world } => self.open(connection, world),
+            GatewayEvent::Frame { connection, bytes } => {
+                self.with_slot(connection, |this, slot| this.on_frame(slot, &bytes));
+            }
+            GatewayEvent::Violation { connection, error } => {
+                self.with_slot(connection, |this, slot| this.close(slot, error));
+            }
+            GatewayEvent::Backlogged {
+                connection,
+                backlogged,
+            } => {
+                self.with_slot(connection, |this, slot| {
+                    this.on_backlogged(slot, backlogged)
+                });
+            }
+            GatewayEvent::Closed { connection } => {
+                self.with_slot(connection, |this, slot| this.remove(slot, false));
+            }
+            GatewayEvent::Request { id, request } => self.on_request(id, *request),
+            GatewayEvent::Local(world, news) => self.on_news(world, news),
+        }
+        effects.append(&mut self.effects);
+    }
+
+    fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        self.now = now.steady;
+        if self.sweep_at.take_if(|at| *at <= now.steady).is_some() {
+            self.sweep();
+        }
+        self.submit_proposals();
+        while let Some(slot) = self.schedule.take_due(self.now) {
+            self.write(slot);
+        }
+        // Writing can close a connection, which the world has to be told.
+        self.submit_proposals();
+        effects.append(&mut self.effects);
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        [self.sweep_at, self.schedule.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}
+
+impl Gateway {
+    pub(crate) fn new(id: GatewayId, process: Arc<Process>, random: ChaCha12Rng) -> Self {
+        Self {
+            id,
+            process,
+            random,
+            now: Moment::default(),
+            effects: Vec::new(),
+            names: BTreeMap::new(),
+            venues: Venues::default(),
+            boots: Vec::new(),
+            connections: Slab::new(),
+            slots: FxHashMap::default(),
+            errands: BTreeMap::new(),
+            tickets_issued: 0,
+            schedule: Schedule::default(),
+            sweep_at: None,
+        }
+    }
+
+    fn on_news(&mut self, world: WorldId, news: ToGateway) {
+        match news {
+            ToGateway::Named(name) => drop(self.names.insert(name, world)),
+            ToGateway::Boots(boots) => self.boots = boots,
+            ToGateway::Status(status) => self.on_status(world, status),
+            ToGateway::Catalog(edition, catalog) => {
+                let error = ErrorCode::Unavailable.because("the world has a new module; reconnect");
+                self.close_all(world, &error, Connection::is_playing);
+                let venue = self.venues.get(world);
+                (venue.edition, venue.catalog) = (edition, Some(catalog));
+            }
+            ToGateway::Advanced(advance) => self.on_advance(world, &advance),
+            ToGateway::Done(ticket, Done::Watching(result)) => {
+                self.on_watching(world, ticket, result);
+            }
+            ToGateway::Done(ticket, done) => match self.slot_of(ticket) {
+                Some(slot) => self.on_located(slot),
+                None => self.on_errand_done(ticket, done),
+            },
+        }
+    }
+
+    fn on_status(&mut self, world: WorldId, status: Status) {
+        let reign = |status: &Status| status.primary.map(|primary| (status.epoch, primary));
+        let old = self.venues.get(world).status.replace(status.clone());
+
+        if let Some(refusal) = &status.refusal {
+            self.close_all(world, refusal, |_| true);
+        }
+        if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
+            self.on_new_primary(world);
+        }
+    }
+
+    fn submit_proposals(&mut self) {
+        while let Some(world) = self.venues.visited.pop() {
+            let venue = self
+                .venues
+                .by_world
+                .get_mut(&world)
+                .expect("it was visited");
+            let inputs = std::mem::take(&mut venue.proposals);
+            if !inputs.is_empty() {
+                self.tell_replicator(world, ToReplicator::Propose(inputs));
+                self.keep_sweeping();
+            }
+        }
+    }
+
+    fn with_slot(&mut self, connection: ConnectionId, act: impl FnOnce(&mut Self, usize)) {
+        if let Some(&slot) = self.slots.get(&connection) {
+            act(self, slot);
+        }
+    }
+
+    fn slot_of(&self, ticket: Ticket) -> Option<usize> {
+        let connection = self.connections.get(ticket.slot())?;
+        (connection.ticket == ticket).then_some(ticket.slot())
+    }
+
+    fn close_all(&mut self, world: WorldId, error: &Error, which: impl Fn(&Connection) -> bool) {
+        let connections = self.connections.iter();
+        let chosen = connections.filter(|(_, it)| it.world() == Some(world) && which(it));
+        for slot in chosen.map(|(slot, _)| slot).collect::<Vec<_>>() {
+            self.close(slot, error.clone());
+        }
+    }
+
+    fn issue_ticket(&mut self, slot: usize) -> Ticket {
+        self.tickets_issued += 1;
+        Ticket::new(self.id, slot, self.tickets_issued)
+    }
+
+    fn origin(&self, ticket: Ticket) -> Origin {
+        Origin {
+            node: self.process.config.node,
+            boot: self.process.boot,
+            ticket: ticket.0,
+        }
+    }
+
+    fn tell_replicator(&mut self, world: WorldId, message: ToReplicator) {
+        self.effects
+            .push(Effect::Replicator(ReplicatorEvent::Local(world, message)));
+    }
+
+    fn tell_executor(&mut self, world: WorldId, message: ToExecutor) {
+        self.effects
+            .push(Effect::Executor(world, ExecutorEvent::Local(message)));
+    }
+}
+
+impl Venues {
+    fn get(&mut self, world: WorldId) -> &mut Venue {
+        if self.visited.last() != Some(&world) {
+            self.visited.push(world);
+        }
+        self.by_world.entry(world).or_default()
+    }
+}
+
+fn unknown_world(name: &str) -> Error {
+    ErrorCode::UnknownWorld.because(format!(
+        "there is no world `{name:.64}`; create it with `reprise publish PATH --world {name:.64}`"
+    ))
+}

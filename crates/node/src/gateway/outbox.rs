@@ -1,0 +1,136 @@
+//! What is waiting to be written to each client, and when it will be.
+//!
+//! A write to a socket costs far more than the bytes in it. So changes gather, and go out at most
+//! once a write interval, unless a reply is due: that goes at once, and takes them along. They are
+//! always written ahead of it, which is half of promise 9.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use reprise_types::protocol::{ServerMessage, delta};
+use reprise_types::{Moment, Position, QueryId, wire};
+
+use crate::Tuning;
+
+/// Writes are due on multiples of this, so that many share one wake-up.
+const GRAIN_US: i64 = 1000;
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    /// Changes that bring the view from `told` to `position`.
+    delta: Vec<u8>,
+    position: Position,
+    told: Position,
+    /// Messages that must follow those changes.
+    after: Vec<u8>,
+    /// Messages that come before them.
+    before: Vec<u8>,
+    /// When it is in the schedule for.
+    due: Option<Moment>,
+    last_write: Moment,
+    /// Since when the socket has been full.
+    pub backlogged_since: Option<Moment>,
+    /// The size that the changes were last merged down to.
+    merged_bytes: usize,
+}
+
+/// The slots whose outboxes have something to write.
+#[derive(Default)]
+pub(super) struct Schedule {
+    urgent: Vec<usize>,
+    later: BinaryHeap<Reverse<(Moment, usize)>>,
+}
+
+impl Outbox {
+    /// Adds one query's operations. Returns whether the outbox needs scheduling.
+    #[inline]
+    pub(super) fn add(&mut self, position: Position, query: QueryId, operations: &[u8]) -> bool {
+        self.position = position;
+        delta::write_section(&mut self.delta, query, operations);
+        self.due.is_none()
+    }
+
+    /// Notes that the view has had every change up to `position`.
+    pub(super) fn reach(&mut self, position: Position) {
+        self.position = position;
+    }
+
+    /// Adds a message that may be overtaken by later changes.
+    pub(super) fn say(&mut self, message: &ServerMessage) {
+        wire::write(&mut self.after, message);
+    }
+
+    /// Adds a message that itself brings the view to `position`, so that no change may overtake it.
+    pub(super) fn say_at(&mut self, position: Position, message: &ServerMessage) {
+        self.seal();
+        wire::write(&mut self.before, message);
+        (self.position, self.told) = (position, position);
+    }
+
+    fn seal(&mut self) {
+        if self.position > self.told {
+            ServerMessage::write_update(&mut self.before, self.position, &self.delta);
+            self.told = self.position;
+            self.delta.clear();
+            self.merged_bytes = 0;
+        }
+        self.before.append(&mut self.after);
+    }
+
+    /// Takes everything as one frame, if there is anything.
+    pub(super) fn take_frame(&mut self, now: Moment) -> Option<Vec<u8>> {
+        self.before
+            .reserve(self.delta.len() + self.after.len() + 16);
+        self.seal();
+        self.delta.shrink_to(4096);
+        self.after.shrink_to(4096);
+        self.due = None;
+        self.last_write = now;
+        Some(std::mem::take(&mut self.before)).filter(|frame| !frame.is_empty())
+    }
+
+    /// Merges the changes if they have doubled since that was last done.
+    pub(super) fn merge(&mut self, at_least: usize, merge: impl FnOnce(&[u8]) -> Vec<u8>) {
+        if self.delta.len() > at_least.max(self.merged_bytes * 2) {
+            self.delta = merge(&self.delta);
+            self.merged_bytes = self.delta.len();
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.before.len() + self.delta.len() + self.after.len()
+    }
+
+    /// Whether this is the write that was last scheduled. If so, it is scheduled no more.
+    pub(super) fn claim(&mut self, now: Moment) -> bool {
+        self.due.take_if(|due| *due <= now).is_some()
+    }
+}
+
+impl Schedule {
+    pub(super) fn now(&mut self, slot: usize, outbox: &mut Outbox, now: Moment) {
+        if outbox.due.replace(now) != Some(now) {
+            self.urgent.push(slot);
+        }
+    }
+
+    pub(super) fn soon(&mut self, slot: usize, outbox: &mut Outbox, tuning: &Tuning, now: Moment) {
+        let Moment(earliest) = outbox.last_write + tuning.write_interval;
+        let due = Moment(earliest - earliest.rem_euclid(GRAIN_US)).max(now);
+        outbox.due = Some(due);
+        self.later.push(Reverse((due, slot)));
+    }
+
+    /// The next slot to write to, those with a reply first. It may have been written to since.
+    pub(super) fn take_due(&mut self, now: Moment) -> Option<usize> {
+        self.urgent.pop().or_else(|| {
+            let &Reverse((_, slot)) = self.later.peek().filter(|next| next.0.0 <= now)?;
+            self.later.pop();
+            Some(slot)
+        })
+    }
+
+    pub(super) fn deadline(&self) -> Option<Moment> {
+        self.later.peek().map(|next| next.0.0)
+    }
+}

@@ -1,0 +1,109 @@
+//! Proposing inputs again, and giving up on what has waited too long.
+
+use reprise_types::{ErrorCode, WorldId};
+
+use super::Gateway;
+use super::connection::{Stage, too_slow};
+
+/// How many sweeps there are in one retry interval.
+const SWEEPS_PER_RETRY: u32 = 2;
+
+impl Gateway {
+    pub(super) fn keep_sweeping(&mut self) {
+        let interval = self.process.config.tuning.input_retry / SWEEPS_PER_RETRY;
+        self.sweep_at.get_or_insert(self.now + interval);
+    }
+
+    /// The old primary may have lost any input that has not been answered.
+    pub(super) fn on_new_primary(&mut self, world: WorldId) {
+        let venue = self.venues.get(world);
+        for (_, connection) in self
+            .connections
+            .iter_mut()
+            .filter(|(_, it)| it.world() == Some(world))
+        {
+            match &mut connection.stage {
+                Stage::Greeting(greeting) => venue.proposals.extend(greeting.input()),
+                Stage::Playing(player) => player.calls.propose_again(venue, self.now),
+            }
+        }
+        venue.proposals.extend(
+            venue
+                .partings
+                .values()
+                .map(|parting| parting.detach.clone()),
+        );
+        self.resume_errands(world);
+    }
+
+    pub(super) fn sweep(&mut self) {
+        let is_waiting = self.sweep_connections() | self.sweep_partings() | self.sweep_errands();
+        if is_waiting {
+            self.keep_sweeping();
+        }
+    }
+
+    /// Each sweep returns whether anything still waits.
+    fn sweep_connections(&mut self) -> bool {
+        let (tuning, now) = (&self.process.config.tuning, self.now);
+        let mut is_waiting = false;
+        let mut expired = Vec::new();
+
+        for (slot, connection) in &mut self.connections {
+            is_waiting |= connection.outbox.backlogged_since.is_some();
+            if connection.is_stuck(now) {
+                expired.push((slot, too_slow()));
+                continue;
+            }
+            match &mut connection.stage {
+                Stage::Greeting(greeting) if now >= greeting.opened_at + tuning.request_timeout => {
+                    expired.push((
+                        slot,
+                        ErrorCode::Unavailable.because("signing in took too long"),
+                    ));
+                }
+                Stage::Greeting(greeting) => {
+                    is_waiting = true;
+                    if let Some(world) = greeting.world()
+                        && now >= greeting.proposed_at + tuning.input_retry
+                    {
+                        greeting.proposed_at = now;
+                        self.venues.get(world).proposals.extend(greeting.input());
+                    }
+                }
+                Stage::Playing(player) if !player.calls.is_empty() => {
+                    is_waiting = true;
+                    if player.calls.is_overdue(tuning.input_retry, now) {
+                        player
+                            .calls
+                            .propose_again(self.venues.get(player.world), now);
+                    }
+                }
+                Stage::Playing(_) => {}
+            }
+        }
+
+        expired
+            .into_iter()
+            .for_each(|(slot, error)| self.close(slot, error));
+        is_waiting
+    }
+
+    fn sweep_partings(&mut self) -> bool {
+        let venues = self.venues.by_world.iter();
+        let parting = venues.filter(|(_, it)| !it.partings.is_empty() && it.has_primary());
+        let worlds: Vec<_> = parting.map(|(&world, _)| world).collect();
+
+        for &world in &worlds {
+            let venue = self.venues.get(world);
+            venue.partings.retain(|_, parting| {
+                parting.tries_left -= 1;
+                if u32::from(parting.tries_left) % (SWEEPS_PER_RETRY * 2) == 0 {
+                    venue.proposals.push(parting.detach.clone());
+                }
+                parting.tries_left > 0
+            });
+        }
+        !worlds.is_empty()
+    }
+}

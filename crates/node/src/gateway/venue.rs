@@ -1,0 +1,113 @@
+//! What a gateway knows of one world, and what it has on its way there.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use reprise_query::{Catalog, FeedId};
+use reprise_types::input::Input;
+use reprise_types::{Error, ErrorCode, QueryId};
+
+use super::Ticket;
+use crate::Tuning;
+use crate::executor::Edition;
+use crate::limits::{MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT};
+use crate::status::Status;
+
+#[derive(Default)]
+pub(super) struct Venue {
+    pub status: Option<Status>,
+    /// `None` until the world has a module.
+    pub catalog: Option<Arc<Catalog>>,
+    pub edition: Edition,
+    pub watchers: Watchers,
+    /// For the replicator, at the next poll.
+    pub proposals: Vec<Input>,
+    pub in_flight: InFlight,
+    /// Closed connections whose sessions the world still takes for attached.
+    pub partings: BTreeMap<Ticket, Parting>,
+}
+
+pub(super) struct Parting {
+    pub detach: Input,
+    pub tries_left: u8,
+}
+
+/// Calls that have been admitted and not answered.
+#[derive(Default)]
+pub(super) struct InFlight {
+    calls: usize,
+    bytes: usize,
+}
+
+/// Who watches each feed.
+#[derive(Default)]
+pub(super) struct Watchers(Vec<Vec<Watcher>>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Watcher {
+    pub slot: u32,
+    pub query: QueryId,
+}
+
+impl Venue {
+    /// Why clients should go elsewhere, if they should.
+    pub(super) fn refusal(&self) -> Option<Error> {
+        match &self.status {
+            Some(status) => status.refusal.clone(),
+            None => Some(ErrorCode::Unavailable.because("this copy is starting")),
+        }
+    }
+
+    pub(super) fn has_primary(&self) -> bool {
+        self.status
+            .as_ref()
+            .is_some_and(|status| status.primary.is_some())
+    }
+
+    /// Whether the world can take one more call.
+    pub(super) fn admit(&self, tuning: &Tuning) -> Result<(), Error> {
+        let InFlight { calls, bytes } = self.in_flight;
+        let error = if self
+            .status
+            .as_ref()
+            .is_some_and(|status| status.is_disk_full)
+        {
+            ErrorCode::DiskFull.because("this node's disk is full; writes resume when it has room")
+        } else if calls >= MAX_CALLS_IN_FLIGHT || bytes >= MAX_CALL_BYTES_IN_FLIGHT {
+            ErrorCode::Overloaded.because("the world has more calls waiting than it can take")
+        } else {
+            return Ok(());
+        };
+        Err(error.retry_after(tuning.input_retry))
+    }
+}
+
+impl InFlight {
+    pub(super) fn add(&mut self, bytes: usize) {
+        self.calls += 1;
+        self.bytes += bytes;
+    }
+
+    pub(super) fn remove(&mut self, bytes: usize) {
+        self.calls -= 1;
+        self.bytes -= bytes;
+    }
+}
+
+impl Watchers {
+    pub(super) fn of(&self, feed: FeedId) -> &[Watcher] {
+        self.0.get(feed.0 as usize).map_or(&[], Vec::as_slice)
+    }
+
+    pub(super) fn add(&mut self, feed: FeedId, watcher: Watcher) {
+        let place = feed.0 as usize;
+        self.0.resize_with(self.0.len().max(place + 1), Vec::new);
+        self.0[place].push(watcher);
+    }
+
+    pub(super) fn remove(&mut self, feed: FeedId, watcher: Watcher) {
+        let watchers = &mut self.0[feed.0 as usize];
+        let place = watchers.iter().position(|&it| it == watcher);
+        watchers.swap_remove(place.expect("only a watcher is removed"));
+    }
+}

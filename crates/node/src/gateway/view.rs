@@ -1,0 +1,198 @@
+//! A connection's live queries, and swapping some of them for others in one step.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use reprise_query::{Catalog, FeedId, LiveQuery};
+use reprise_types::limits::MAX_LIVE_QUERIES;
+use reprise_types::protocol::{ServerMessage, Subscribe, Swap, delta};
+use reprise_types::{Error, ErrorCode, Identity, QueryId, TableId, WorldId};
+
+use super::venue::Watcher;
+use super::{Gateway, Ticket, Watching};
+use crate::executor::{Edition, ToExecutor, Watch};
+use crate::limits::MAX_WAITING_VIEW_CHANGES;
+
+#[derive(Default)]
+pub(super) struct View {
+    queries: BTreeMap<QueryId, (FeedId, TableId)>,
+    /// The first is with the executor. The others wait, since each depends on the one before.
+    changes: VecDeque<Subscribe>,
+    /// What each query that the first adds reads.
+    adding: Vec<TableId>,
+}
+
+impl View {
+    pub(super) fn table_of(&self, query: QueryId) -> TableId {
+        self.queries[&query].1
+    }
+
+    fn plan(
+        &self,
+        change: &Subscribe,
+        catalog: &Catalog,
+        viewer: Identity,
+    ) -> Result<Vec<LiveQuery>, Error> {
+        let mut ids: BTreeSet<_> = self.queries.keys().collect();
+        change.remove.iter().for_each(|id| _ = ids.remove(id));
+        if ids.len() + change.add.len() > MAX_LIVE_QUERIES {
+            let message = format!("a view has at most {MAX_LIVE_QUERIES} queries");
+            return Err(ErrorCode::TooLarge.because(message));
+        }
+        if let Some((id, _)) = change.add.iter().find(|(id, _)| !ids.insert(id)) {
+            return Err(ErrorCode::Malformed.because(format!("query id {id} is in use")));
+        }
+        change
+            .add
+            .iter()
+            .map(|(_, sql)| catalog.live(sql, viewer))
+            .collect()
+    }
+}
+
+impl Gateway {
+    pub(super) fn on_subscribe(&mut self, slot: usize, change: Subscribe) -> Result<(), Error> {
+        let changes = &mut self.connections[slot].player().view.changes;
+        if changes.len() >= MAX_WAITING_VIEW_CHANGES {
+            let message = "too many changes of view are waiting; wait for each to be answered";
+            return Err(ErrorCode::Overloaded.because(message));
+        }
+        changes.push_back(change);
+        if changes.len() == 1 {
+            self.begin_view_change(slot);
+        }
+        Ok(())
+    }
+
+    fn begin_view_change(&mut self, slot: usize) {
+        let ticket = self.connections[slot].ticket;
+        let player = self.connections[slot].player();
+        let Some(change) = player.view.changes.front() else {
+            return;
+        };
+        let (world, viewer, resume_from) = (player.world, player.identity, change.resume_from);
+        let venue = self.venues.get(world);
+        let catalog = venue
+            .catalog
+            .as_ref()
+            .expect("a world with players has a module");
+
+        match player.view.plan(change, catalog, viewer) {
+            Ok(queries) => {
+                player.view.adding = queries.iter().map(LiveQuery::table).collect();
+                let (edition, queries) = (venue.edition, queries.into());
+                let watch = Watch {
+                    ticket,
+                    edition,
+                    viewer,
+                    queries,
+                    resume_from,
+                };
+                self.tell_executor(world, ToExecutor::Watch(watch));
+            }
+            Err(error) => self.on_watching(world, ticket, Err(error)),
+        }
+    }
+
+    pub(super) fn on_watching(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        result: Result<Watching, Error>,
+    ) {
+        let Some(slot) = self.slot_of(ticket) else {
+            if let Ok(Watching { edition, feeds, .. }) = result {
+                let feeds = feeds.into_iter().map(|(feed, _)| feed).collect();
+                self.release(world, ticket, edition, feeds);
+            }
+            return;
+        };
+        let change = self.connections[slot].player().view.changes.pop_front();
+        let change = change.expect("the executor answers each change once");
+        let request = change.request;
+
+        match result.map(|watching| self.swap(world, ticket, change, watching)) {
+            Ok(swap) => {
+                let position = swap.position;
+                let message = ServerMessage::Subscribed {
+                    request,
+                    result: Ok(swap),
+                };
+                self.connections[slot].outbox.say_at(position, &message);
+                self.hurry(slot);
+            }
+            result => self.say(slot, &ServerMessage::Subscribed { request, result }),
+        }
+        self.begin_view_change(slot);
+    }
+
+    fn swap(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        change: Subscribe,
+        watching: Watching,
+    ) -> Swap {
+        let Watching {
+            position,
+            edition,
+            resumed,
+            feeds,
+        } = watching;
+        let slot = ticket.slot() as u32;
+        let view = &mut self.connections[ticket.slot()].player().view;
+        let watchers = &mut self.venues.get(world).watchers;
+
+        let mut released = Vec::new();
+        for query in change.remove {
+            if let Some((feed, _)) = view.queries.remove(&query) {
+                watchers.remove(feed, Watcher { slot, query });
+                released.push(feed);
+            }
+        }
+
+        let tables = std::mem::take(&mut view.adding);
+        let mut rows = Vec::new();
+        for (((query, _), (feed, operations)), &table) in
+            change.add.into_iter().zip(feeds).zip(&tables)
+        {
+            view.queries.insert(query, (feed, table));
+            watchers.add(feed, Watcher { slot, query });
+            if !operations.is_empty() {
+                delta::write_section(&mut rows, query, &operations);
+            }
+        }
+
+        self.release(world, ticket, edition, released);
+        Swap {
+            position,
+            tables,
+            resumed,
+            delta: rows.into(),
+        }
+    }
+
+    pub(super) fn end_view(&mut self, world: WorldId, ticket: Ticket, view: View) {
+        let venue = self.venues.get(world);
+        let slot = ticket.slot() as u32;
+        let stop_watching = |(query, (feed, _))| {
+            venue.watchers.remove(feed, Watcher { slot, query });
+            feed
+        };
+        let feeds = view.queries.into_iter().map(stop_watching).collect();
+        let edition = venue.edition;
+        self.release(world, ticket, edition, feeds);
+    }
+
+    fn release(&mut self, world: WorldId, ticket: Ticket, edition: Edition, feeds: Vec<FeedId>) {
+        if !feeds.is_empty() {
+            self.tell_executor(
+                world,
+                ToExecutor::Release {
+                    ticket,
+                    edition,
+                    feeds,
+                },
+            );
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! A node, without its I/O: three kinds of actor that take events and return effects.
+//!
+//! ```text
+//! client ─▶ Gateway ─▶ Replicator ─▶ Executor ─▶ Gateway ─▶ client
+//!           admits     logs on       runs, and   sends
+//!                      three disks   matches views
+//! ```
+//!
+//! The real server and the simulator are both shells around these. A shell hands each [`Actor`] its
+//! events, keeps the order of those from any one sender, and carries out the [`Effect`]s.
+
+mod alarms;
+mod config;
+mod effect;
+mod executor;
+mod gateway;
+mod limits;
+mod replicator;
+mod report;
+mod status;
+mod token;
+
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use reprise_disk::{Folder, Recovered};
+use reprise_sandbox::Runtime;
+use reprise_types::{BootId, WorldId};
+
+pub use config::{Config, Member, Tuning};
+pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
+pub use executor::{Executor, ExecutorEvent};
+pub use gateway::{Gateway, GatewayEvent, Request, RequestKind};
+pub use replicator::{Replicator, ReplicatorEvent};
+pub use report::{Report, Severity};
+pub use status::Role;
+
+/// The actors that a node starts with. Executors follow as [`Effect::StartExecutor`].
+pub struct Node {
+    /// The only one.
+    pub replicator: Replicator,
+    /// Numbered by [`GatewayId`].
+    pub gateways: Vec<Gateway>,
+}
+
+/// What all the actors of one process share. None of it changes.
+pub(crate) struct Process {
+    config: Config,
+    boot: BootId,
+    runtime: Arc<Runtime>,
+}
+
+impl Process {
+    fn tell_gateways(
+        &self,
+        world: WorldId,
+        effects: &mut Vec<Effect>,
+        news: impl Fn() -> gateway::ToGateway,
+    ) {
+        let tell = |id| Effect::Gateway(id, GatewayEvent::Local(world, news()));
+        effects.extend(self.config.gateway_ids().map(tell));
+    }
+}
+
+impl Node {
+    /// Starts from what the log held. `seed` must be secret, and new each time. The shell should
+    /// poll every actor once straight away.
+    pub fn start(
+        config: Config,
+        recovered: Recovered,
+        runtime: Arc<Runtime>,
+        _folder: Arc<dyn Folder>,
+        seed: [u8; 32],
+        now: Now,
+    ) -> Self {
+        let mut random = ChaCha12Rng::from_seed(seed);
+        let boot = BootId(random.random_range(1..=u64::MAX));
+        let process = Arc::new(Process {
+            config,
+            boot,
+            runtime,
+        });
+
+        let gateway = |id| Gateway::new(id, process.clone(), ChaCha12Rng::from_rng(&mut random));
+        let gateways = process.config.gateway_ids().map(gateway).collect();
+        let replicator = Replicator::new(process, recovered, random, now);
+        Self {
+            replicator,
+            gateways,
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The bounds on a node's own queues. Those that are worth changing are in `Tuning`.
+
+use std::time::Duration;
+
+/// Inputs that wait for their log entry. More are dropped, and their gateways repeat them.
+pub(crate) const MAX_WAITING_INPUTS: usize = 1 << 16;
+/// A primary logs nothing more while this much is uncommitted.
+pub(crate) const MAX_UNCOMMITTED_BYTES: usize = 32 << 20;
+/// A replica takes no more entries while its disk owes this much.
+pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
+/// Entries that an executor has been given and has not yet run.
+pub(crate) const MAX_UNEXECUTED_ENTRIES: u64 = 4096;
+/// Entries in one event for an executor, so that it speaks up now and then during a long replay.
+pub(crate) const MAX_DELIVERY_BYTES: usize = 256 << 10;
+/// Reads that wait for a primary. More are dropped, and time out.
+pub(crate) const MAX_WAITING_READS: usize = 1 << 16;
+/// No retry waits longer than this, however many have gone before.
+pub(crate) const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
+
+/// A gateway's unanswered calls to one world.
+pub(crate) const MAX_CALLS_IN_FLIGHT: usize = 1 << 15;
+/// The bytes of their arguments.
+pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
+/// A gateway's unanswered HTTP requests and queries.
+pub(crate) const MAX_ERRANDS: usize = 1 << 13;
+/// One connection's unanswered queries.
+pub(crate) const MAX_QUERIES_IN_FLIGHT: usize = 32;
+/// One connection's unanswered changes of view.
+pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
+/// How long a publish may take, compiling included.
+pub(crate) const PUBLISH_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a client may leave its socket full.
+pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
+
+/// The rows that one query, or one change of view, may read.
+pub(crate) const MAX_QUERY_ROWS: usize = 2_000_000;
+/// The bytes that it may return.
+pub(crate) const MAX_QUERY_BYTES: usize = 64 << 20;
+/// What the owner's queries may read, since checking a whole world is the owner's job.
+pub(crate) const MAX_OWNER_QUERY_ROWS: usize = 1 << 32;
+/// The bytes that a query may return on the world's own thread.
+pub(crate) const MAX_INLINE_BYTES: usize = 1 << 20;
+/// A world's queries that run on other threads at once. Each pins a frozen view.
+pub(crate) const MAX_QUERY_JOBS: usize = 256;
+/// The changes that may pile up for one change of view while its rows are read.
+pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
+/// The module's log lines that a copy remembers.
+pub(crate) const MAX_LOG_LINES: usize = 4096;
+/// The changes and notices that an executor gathers before it tells the gateways, even if it has
+/// more entries waiting.
+pub(crate) const MAX_UNANNOUNCED: usize = 1024;
+/// The recent changes that a copy keeps, so that clients can resume their views.
+pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
+/// How often a gateway tells a world of a closed connection without hearing that it was heard.
+pub(crate) const MAX_DETACH_TRIES: u8 = 100;

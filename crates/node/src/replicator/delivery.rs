@@ -1,0 +1,73 @@
+//! Committed entries on their way to the executor, and how far behind it is.
+
+use std::collections::VecDeque;
+
+use reprise_types::{LogIndex, Moment};
+
+use super::Progress;
+use super::entries::Entries;
+use super::turn::Turn;
+use crate::limits::{MAX_DELIVERY_BYTES, MAX_UNEXECUTED_ENTRIES};
+use crate::{Effect, ExecutorEvent};
+
+#[derive(Default)]
+pub(super) struct Delivery {
+    delivered: LogIndex,
+    progress: Progress,
+    /// The last entry of each delivery that has not been run, and when it was made.
+    unexecuted: VecDeque<(LogIndex, Moment)>,
+    /// Why there is no executor any more.
+    stopped: Option<String>,
+}
+
+impl Delivery {
+    /// Hands over what is committed, whether or not this node's own disk has it yet: it is durable
+    /// on the primary and a replica, which is all that promise 1 asks.
+    pub(super) fn deliver(&mut self, log: &Entries, commit: LogIndex, turn: &mut Turn<'_>) {
+        let through = commit.min(LogIndex(self.progress.index.0 + MAX_UNEXECUTED_ENTRIES));
+        while self.is_running() && self.delivered < through {
+            let first = LogIndex(self.delivered.0 + 1);
+            let entries = log.between(self.delivered, through, MAX_DELIVERY_BYTES);
+            let entries: Vec<_> = entries.cloned().collect();
+
+            self.delivered.0 += entries.len() as u64;
+            self.unexecuted.push_back((self.delivered, turn.now()));
+            let event = ExecutorEvent::Committed { first, entries };
+            turn.effects.push(Effect::Executor(turn.world, event));
+        }
+    }
+
+    pub(super) fn on_executed(&mut self, progress: Progress) {
+        while self
+            .unexecuted
+            .pop_front_if(|(index, _)| *index <= progress.index)
+            .is_some()
+        {}
+        self.progress = progress;
+    }
+
+    pub(super) fn stop(&mut self, reason: String) {
+        self.stopped = Some(reason);
+    }
+
+    pub(super) fn stopped(&self) -> Option<&str> {
+        self.stopped.as_deref()
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        self.stopped.is_none()
+    }
+
+    pub(super) fn delivered(&self) -> LogIndex {
+        self.delivered
+    }
+
+    pub(super) fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    /// When the oldest work that the executor has not done was given to it.
+    pub(super) fn behind_since(&self) -> Option<Moment> {
+        self.unexecuted.front().map(|&(_, at)| at)
+    }
+}

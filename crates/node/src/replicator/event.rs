@@ -1,0 +1,56 @@
+//! What can happen to the replicator.
+
+use reprise_types::input::Input;
+use reprise_types::{BootId, LogIndex, NodeId, Timestamp, WorldId};
+
+use crate::gateway::Ticket;
+
+/// An event for the [`Replicator`](super::Replicator).
+pub enum ReplicatorEvent {
+    /// A peer sent this with [`Effect::SendPeer`](crate::Effect::SendPeer).
+    Peer(Vec<u8>),
+    /// A peer's connection was reset or refused, so there is no need to wait for its silence.
+    PeerClosed(NodeId),
+    /// The log is durable through this write.
+    Flushed {
+        /// As in [`Effect::WriteLog`](crate::Effect::WriteLog).
+        write: u64,
+    },
+    /// The log has no room. The shell keeps trying, and reports `Flushed` when it succeeds.
+    DiskFull,
+    /// The process is about to exit: pass every world and client on, then report
+    /// [`Drained`](crate::Report::Drained).
+    HandOver,
+    /// A world's executor panicked, and the shell has dropped it.
+    ExecutorFailed {
+        /// Whose.
+        world: WorldId,
+        /// The panic's message.
+        reason: String,
+    },
+    /// Another actor of this node has something to say about one world.
+    Local(WorldId, ToReplicator),
+}
+
+/// From a gateway or an executor.
+pub enum ToReplicator {
+    /// Logs these, or loses them.
+    Propose(Vec<Input>),
+    /// Tells the ticket's gateway when this copy has executed all that was committed before now.
+    Sync(Ticket),
+    /// Makes another copy the primary, if this one is.
+    Failover,
+    /// The executor has caught up with some of what it was given.
+    Executed(Progress),
+    /// The directory lists this world. The boots are those of the processes that saw it created.
+    Listed(Vec<BootId>),
+}
+
+/// How far an executor has come, and what the primary should log on the world's behalf.
+#[derive(Clone, Debug, Default)]
+pub struct Progress {
+    pub(crate) index: LogIndex,
+    pub(crate) next_due: Option<Timestamp>,
+    /// The processes that have sessions attached.
+    pub(crate) processes: Vec<(NodeId, BootId)>,
+}

@@ -1,0 +1,96 @@
+//! What replicators say to each other.
+
+use std::time::Duration;
+
+use reprise_disk::Entry;
+use reprise_types::input::Input;
+use reprise_types::{BootId, Bytes, Epoch, LogIndex, NodeId, Timestamp, WorldId};
+use serde::{Deserialize, Serialize};
+
+use super::entries::Tip;
+
+/// Every message, with what the receiver needs to tell whether it is current.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Envelope {
+    pub from: NodeId,
+    pub boot: BootId,
+    /// The receiver's process, as far as the sender knows.
+    pub to_boot: Option<BootId>,
+    /// Counts up, so that a message that was overtaken or repeated can be dropped.
+    pub sequence: u64,
+    pub hears_you: bool,
+    pub body: Body,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    Ping(Ping),
+    World(WorldId, Message),
+}
+
+/// The one sign of life that all of a node's worlds share.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Ping {
+    /// A process that the sender does not know yet must echo this to be believed.
+    pub challenge: u64,
+    pub echo: u64,
+    pub clock: Timestamp,
+    pub health: Health,
+}
+
+/// Whether a node is fit to take on more.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Health {
+    /// Its latest flush, or the present one if that has already taken longer.
+    pub flush_time: Duration,
+    pub willing_to_lead: bool,
+}
+
+/// From one copy of a world to another.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Message {
+    Raft(RaftMessage),
+    /// Inputs for the primary to log.
+    Forward(Vec<Input>),
+    /// The sender knows of no primary, so it is not one either.
+    Leaderless,
+    /// Asks the primary to hand over.
+    Failover,
+    /// A suspect asks how far the receiver has come.
+    Inquire {
+        nonce: u64,
+    },
+    /// The answer.
+    Testify {
+        nonce: u64,
+        epoch: Epoch,
+        tip: Tip,
+    },
+    /// A suspect asks for the entries after one that it has.
+    Fetch {
+        nonce: u64,
+        after: Tip,
+    },
+    /// Those entries; none if the sender's log does not go on from there.
+    Fetched {
+        nonce: u64,
+        epoch: Epoch,
+        after: Tip,
+        entries: Vec<Entry>,
+        commit: LogIndex,
+    },
+}
+
+/// The parts of the `raft` crate's message that we use, so that its protobuf parser never sees
+/// bytes from outside.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct RaftMessage {
+    pub kind: u8,
+    pub term: u64,
+    pub log_term: u64,
+    pub index: u64,
+    pub commit: u64,
+    pub reject_hint: Option<u64>,
+    pub context: Bytes,
+    pub entries: Vec<Entry>,
+}

@@ -1,0 +1,308 @@
+//! The actor that gets inputs onto three disks, for all of a node's worlds.
+//!
+//! Each world has a [`WorldCopy`] here. Copies share one log, one link to each peer and one sign of
+//! life, and a copy gets a turn only when something has happened to it or it has set an alarm. So
+//! an idle world costs no time and no messages.
+
+mod chores;
+mod copy;
+mod delivery;
+mod entries;
+mod event;
+mod group;
+mod intake;
+mod message;
+mod peers;
+mod reads;
+mod service;
+mod suspect;
+mod turn;
+mod writes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rand_chacha::ChaCha12Rng;
+use reprise_disk::{RecordBody, Recovered, WorldLog};
+use reprise_types::{BootId, Moment, WorldId};
+
+use self::copy::WorldCopy;
+pub use self::event::ReplicatorEvent;
+pub(crate) use self::event::{Progress, ToReplicator};
+use self::message::Health;
+use self::peers::Peers;
+use self::turn::{Host, Turn};
+use self::writes::Writes;
+use crate::alarms::Alarms;
+use crate::gateway::ToGateway;
+use crate::{Actor, Effect, Now, Process, Report};
+
+/// Replicates every world of one node.
+pub struct Replicator {
+    host: Host,
+    /// The logs that the node started with, until its first turn.
+    recovered: Option<Recovered>,
+    copies: BTreeMap<WorldId, WorldCopy>,
+    /// Copies that get a turn at the next poll.
+    stirred: BTreeSet<WorldId>,
+    /// Copies that get a turn at the next flush.
+    writing: BTreeSet<WorldId>,
+    alarms: Alarms<WorldId>,
+    is_drained: bool,
+}
+
+impl Actor for Replicator {
+    type Event = ReplicatorEvent;
+
+    fn handle(&mut self, event: ReplicatorEvent, now: Now, effects: &mut Vec<Effect>) {
+        self.start(now, effects);
+        match event {
+            ReplicatorEvent::Peer(bytes) => self.receive(&bytes, now, effects),
+            ReplicatorEvent::PeerClosed(peer) => self.host.peers.on_closed(peer),
+            ReplicatorEvent::Flushed { write } => {
+                if self.host.writes.is_full() {
+                    self.stir_all();
+                }
+                self.host.writes.on_flushed(write, now.steady);
+                self.stirred.append(&mut self.writing);
+            }
+            ReplicatorEvent::DiskFull => {
+                self.host.writes.on_full();
+                self.stir_all();
+            }
+            ReplicatorEvent::HandOver => {
+                self.host.is_leaving = true;
+                self.stir_all();
+            }
+            ReplicatorEvent::ExecutorFailed { world, reason } => {
+                self.with_copy(world, now, effects, |copy, turn| copy.stop(reason, turn));
+            }
+            ReplicatorEvent::Local(world, ToReplicator::Listed(boots)) => {
+                self.on_listed(world, &boots, now, effects);
+            }
+            ReplicatorEvent::Local(world, message) => {
+                self.with_copy(world, now, effects, |copy, turn| {
+                    copy.on_local(message, turn)
+                });
+            }
+        }
+    }
+
+    fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        self.start(now, effects);
+        self.review_links(now, effects);
+        self.review_disk(now);
+
+        while let Some(world) = self.alarms.take_due(now.steady) {
+            self.stirred.insert(world);
+        }
+        while let Some(world) = self.stirred.pop_first() {
+            self.advance(world, now, effects);
+        }
+        self.host.writes.issue(now.steady, effects);
+
+        let health = Health {
+            flush_time: self.host.writes.flush_time(now.steady),
+            willing_to_lead: self.host.is_willing_to_lead(),
+        };
+        self.host.peers.ping(health, now, effects);
+        self.review_leaving(effects);
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        [self.alarms.next(), self.host.peers.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}
+
+impl Replicator {
+    pub(crate) fn new(
+        process: Arc<Process>,
+        mut recovered: Recovered,
+        mut random: ChaCha12Rng,
+        now: Now,
+    ) -> Self {
+        // An empty folder cannot tell a new cluster from a wiped disk.
+        recovered
+            .worlds
+            .entry(WorldId::DIRECTORY)
+            .or_insert_with(|| unborn(true));
+
+        let peers = Peers::new(process.clone(), &mut random, now.steady);
+        Self {
+            host: Host {
+                process,
+                peers,
+                writes: Writes::default(),
+                random,
+                is_leaving: false,
+            },
+            recovered: Some(recovered),
+            copies: BTreeMap::new(),
+            stirred: BTreeSet::new(),
+            writing: BTreeSet::new(),
+            alarms: Alarms::default(),
+            is_drained: false,
+        }
+    }
+
+    fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let Some(recovered) = self.recovered.take() else {
+            return;
+        };
+        if let Some(doubt) = recovered.doubt {
+            effects.push(Effect::Report(Report::Doubt(doubt.to_string())));
+        }
+        for (world, mut log) in recovered.worlds {
+            if self.host.process.config.vouched {
+                log.standing.suspect = false;
+                self.host
+                    .writes
+                    .push(world, RecordBody::Standing(log.standing));
+            }
+            self.add_copy(world, log, now, effects);
+        }
+        self.announce_boots(effects);
+    }
+
+    fn on_listed(&mut self, world: WorldId, boots: &[BootId], now: Now, effects: &mut Vec<Effect>) {
+        if !self.copies.contains_key(&world) {
+            // A process that is older than the world cannot have forgotten anything about it.
+            let log = unborn(!boots.contains(&self.host.process.boot));
+            self.host
+                .writes
+                .push(world, RecordBody::Standing(log.standing));
+            self.add_copy(world, log, now, effects);
+        }
+    }
+
+    fn add_copy(&mut self, world: WorldId, log: WorldLog, now: Now, effects: &mut Vec<Effect>) {
+        let mut turn = Turn {
+            world,
+            host: &mut self.host,
+            effects,
+            clocks: now,
+            alarm: None,
+        };
+        self.copies.insert(world, WorldCopy::new(log, &mut turn));
+        self.stirred.insert(world);
+    }
+
+    fn receive(&mut self, bytes: &[u8], now: Now, effects: &mut Vec<Effect>) {
+        let Some(arrival) = self.host.peers.receive(bytes, now.steady) else {
+            return;
+        };
+        if arrival.is_new_process {
+            self.copies
+                .values_mut()
+                .for_each(|copy| copy.on_peer_restarted(arrival.from));
+            self.stir_all();
+            self.announce_boots(effects);
+        }
+        self.review_links(now, effects);
+
+        if let Some((world, message)) = arrival.message {
+            self.with_copy(world, now, effects, |copy, turn| {
+                copy.on_message(arrival.from, message, turn);
+            });
+        }
+    }
+
+    fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        for (peer, up) in self.host.peers.review(now.steady) {
+            let peer = self.host.process.config.name(peer).to_owned();
+            effects.push(Effect::Report(Report::Link { peer, up }));
+            self.stir_all();
+        }
+    }
+
+    fn review_disk(&mut self, now: Now) {
+        let Host {
+            process,
+            peers,
+            writes,
+            ..
+        } = &mut self.host;
+        let was_stalled = writes.is_stalled();
+        writes.compare(
+            peers.best_flush_time(),
+            process.config.tuning.disk_stall,
+            now.steady,
+        );
+        if writes.is_stalled() != was_stalled {
+            self.stir_all();
+        }
+    }
+
+    fn review_leaving(&mut self, effects: &mut Vec<Effect>) {
+        if self.host.is_leaving && !self.is_drained {
+            let is_alone = self.host.peers.best_flush_time().is_none();
+            self.is_drained = is_alone || self.copies.values().all(WorldCopy::follows_another);
+            effects.extend(self.is_drained.then_some(Effect::Report(Report::Drained)));
+        }
+    }
+
+    fn announce_boots(&self, effects: &mut Vec<Effect>) {
+        let Host { process, peers, .. } = &self.host;
+        let members = process.config.members.iter();
+        let boots: Vec<_> = members.filter_map(|member| peers.boot(member.id)).collect();
+        process.tell_gateways(WorldId::DIRECTORY, effects, || {
+            ToGateway::Boots(boots.clone())
+        });
+    }
+
+    fn stir_all(&mut self) {
+        self.stirred.extend(self.copies.keys());
+    }
+
+    /// Tells a copy of an event. What follows from it happens in its turn at the next poll.
+    fn with_copy(
+        &mut self,
+        world: WorldId,
+        now: Now,
+        effects: &mut Vec<Effect>,
+        tell: impl FnOnce(&mut WorldCopy, &mut Turn<'_>),
+    ) {
+        if let Some(copy) = self.copies.get_mut(&world) {
+            tell(
+                copy,
+                &mut Turn {
+                    world,
+                    host: &mut self.host,
+                    effects,
+                    clocks: now,
+                    alarm: None,
+                },
+            );
+            self.stirred.insert(world);
+        }
+    }
+
+    fn advance(&mut self, world: WorldId, now: Now, effects: &mut Vec<Effect>) {
+        let copy = self
+            .copies
+            .get_mut(&world)
+            .expect("only copies are stirred");
+        let mut turn = Turn {
+            world,
+            host: &mut self.host,
+            effects,
+            clocks: now,
+            alarm: None,
+        };
+        copy.advance(&mut turn);
+
+        self.alarms.set(world, turn.alarm);
+        if copy.awaits_flush() {
+            self.writing.insert(world);
+        }
+    }
+}
+
+fn unborn(suspect: bool) -> WorldLog {
+    let mut log = WorldLog::default();
+    log.standing.suspect = suspect;
+    log
+}

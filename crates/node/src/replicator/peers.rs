@@ -1,0 +1,257 @@
+//! Which peers are within reach, and which run of each process is the current one.
+//!
+//! A link is up while each end hears the other, so a cut in one direction takes it down at both.
+//! Messages cross it in order and at most once, and only between the two processes that shook
+//! hands. That matters for safety: once a peer has met a restarted node, nothing that the node said
+//! before it lost its memory can reach that peer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use reprise_types::probe::reached;
+use reprise_types::{BootId, Moment, NodeId, Timestamp, WorldId, wire};
+
+use super::message::{Body, Envelope, Health, Message, Ping};
+use crate::{Effect, Now, Process};
+
+pub(super) struct Peers {
+    process: Arc<Process>,
+    links: BTreeMap<NodeId, Link>,
+    sent: u64,
+    next_ping: Moment,
+    last_awake: Moment,
+}
+
+#[derive(Default)]
+struct Link {
+    boot: Option<BootId>,
+    received: u64,
+    /// Ours changes whenever we meet a new process, so that an older one can never echo it.
+    challenge: u64,
+    echo: u64,
+    heard_at: Option<Moment>,
+    hears_us: bool,
+    /// `None` while it is up.
+    down_since: Option<Moment>,
+    owes_ping: bool,
+    clock: Option<(Timestamp, Moment)>,
+    health: Health,
+}
+
+/// What a message from a peer amounts to.
+pub(super) struct Arrival {
+    pub from: NodeId,
+    /// It is from a process that has taken the place of the one we knew, if any.
+    pub is_new_process: bool,
+    pub message: Option<(WorldId, Message)>,
+}
+
+impl Peers {
+    pub(super) fn new(process: Arc<Process>, random: &mut impl Rng, now: Moment) -> Self {
+        let config = &process.config;
+        let others = config
+            .members
+            .iter()
+            .filter(|member| member.id != config.node);
+        let mut link = || Link {
+            challenge: random.random(),
+            down_since: Some(now),
+            ..Link::default()
+        };
+        let links = others.map(|member| (member.id, link())).collect();
+        Self {
+            process,
+            links,
+            sent: 0,
+            next_ping: now,
+            last_awake: now,
+        }
+    }
+
+    pub(super) fn receive(&mut self, bytes: &[u8], now: Moment) -> Option<Arrival> {
+        let envelope: Envelope = wire::decode(bytes).ok()?;
+        let link = self.links.get_mut(&envelope.from)?;
+
+        let is_new_process = link.boot != Some(envelope.boot);
+        if is_new_process && !link.meet(&envelope, now) {
+            return None;
+        }
+        if envelope.sequence <= link.received {
+            reached("node: a peer's message is late or repeated");
+            return None;
+        }
+        link.received = envelope.sequence;
+        link.owes_ping |= link.heard_at.is_none();
+        link.heard_at = Some(now);
+        link.hears_us = envelope.hears_you && envelope.to_boot == Some(self.process.boot);
+
+        let message = match envelope.body {
+            Body::World(world, message) => link.hears_us.then_some((world, message)),
+            Body::Ping(ping) => {
+                link.echo = ping.challenge;
+                link.clock = Some((ping.clock, now));
+                link.health = ping.health;
+                None
+            }
+        };
+        Some(Arrival {
+            from: envelope.from,
+            is_new_process,
+            message,
+        })
+    }
+
+    pub(super) fn on_closed(&mut self, peer: NodeId) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.heard_at = None;
+        }
+    }
+
+    /// Brings the links up to date, and returns those that went up or down.
+    pub(super) fn review(&mut self, now: Moment) -> Vec<(NodeId, bool)> {
+        let tuning = &self.process.config.tuning;
+        // Silence proves nothing about a peer for as long as we were not listening.
+        let asleep = now.since(self.last_awake + tuning.ping_interval * 2);
+        self.last_awake = now;
+
+        let mut changed = Vec::new();
+        for (&peer, link) in &mut self.links {
+            let heard_at = link.heard_at.map(|heard_at| now.min(heard_at + asleep));
+            link.heard_at = heard_at.filter(|&heard_at| now < heard_at + tuning.peer_timeout);
+
+            let is_up = link.heard_at.is_some() && link.hears_us;
+            if is_up != link.down_since.is_none() {
+                link.down_since = (!is_up).then_some(now);
+                link.owes_ping = true;
+                changed.push((peer, is_up));
+            }
+        }
+        changed
+    }
+
+    pub(super) fn ping(&mut self, health: Health, now: Now, effects: &mut Vec<Effect>) {
+        let is_due = now.steady >= self.next_ping;
+        if is_due {
+            self.next_ping = now.steady + self.process.config.tuning.ping_interval;
+        }
+        for (&peer, link) in &mut self.links {
+            if std::mem::take(&mut link.owes_ping) || is_due {
+                let Link {
+                    challenge, echo, ..
+                } = *link;
+                let ping = Body::Ping(Ping {
+                    challenge,
+                    echo,
+                    clock: now.wall,
+                    health,
+                });
+                self.sent += 1;
+                effects.push(Effect::SendPeer(
+                    peer,
+                    link.seal(&self.process, self.sent, ping),
+                ));
+            }
+        }
+    }
+
+    /// Sends a message, or drops it if the peer is out of reach.
+    pub(super) fn send(&mut self, peer: NodeId, body: Body, effects: &mut Vec<Effect>) {
+        if let Some(link) = self
+            .links
+            .get(&peer)
+            .filter(|link| link.down_since.is_none())
+        {
+            self.sent += 1;
+            effects.push(Effect::SendPeer(
+                peer,
+                link.seal(&self.process, self.sent, body),
+            ));
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Option<Moment> {
+        (!self.links.is_empty()).then_some(self.next_ping)
+    }
+
+    pub(super) fn is_up(&self, node: NodeId) -> bool {
+        self.down_since(node).is_none()
+    }
+
+    pub(super) fn down_since(&self, node: NodeId) -> Option<Moment> {
+        self.links.get(&node)?.down_since
+    }
+
+    pub(super) fn boot(&self, node: NodeId) -> Option<BootId> {
+        self.links
+            .get(&node)
+            .map_or(Some(self.process.boot), |link| link.boot)
+    }
+
+    /// Whether a majority of the voters is within reach, this node included.
+    pub(super) fn reaches_majority(&self) -> bool {
+        let config = &self.process.config;
+        config.voters().filter(|&voter| self.is_up(voter)).count() > config.voters().count() / 2
+    }
+
+    pub(super) fn is_willing_to_lead(&self, peer: NodeId) -> bool {
+        self.is_up(peer) && self.links[&peer].health.willing_to_lead
+    }
+
+    pub(super) fn best_flush_time(&self) -> Option<Duration> {
+        let voters = self
+            .process
+            .config
+            .other_voters()
+            .filter(|&voter| self.is_up(voter));
+        voters
+            .map(|voter| self.links[&voter].health.flush_time)
+            .min()
+    }
+
+    /// The middle of the voters' clocks, or the earlier of two, so that one wrong clock cannot throw
+    /// a world's time ahead.
+    pub(super) fn agreed_time(&self, now: Now) -> Timestamp {
+        let voters = self.process.config.other_voters();
+        let readings = voters.filter_map(|voter| self.links[&voter].clock);
+        let mut clocks: Vec<_> = readings
+            .map(|(clock, at)| clock + now.steady.since(at))
+            .collect();
+        clocks.push(now.wall);
+        clocks.sort_unstable();
+        clocks[(clocks.len() - 1) / 2]
+    }
+}
+
+impl Link {
+    /// Takes an unknown process for the peer's current one, if it has echoed our challenge.
+    fn meet(&mut self, envelope: &Envelope, now: Moment) -> bool {
+        let Body::Ping(ping) = &envelope.body else {
+            return false;
+        };
+        if ping.echo != self.challenge {
+            self.owes_ping |= self.echo != ping.challenge;
+            self.echo = ping.challenge;
+            return false;
+        }
+        *self = Self {
+            boot: Some(envelope.boot),
+            challenge: self.challenge.wrapping_add(1),
+            down_since: self.down_since.or(Some(now)),
+            ..Self::default()
+        };
+        true
+    }
+
+    fn seal(&self, process: &Process, sequence: u64, body: Body) -> Vec<u8> {
+        wire::encode(&Envelope {
+            from: process.config.node,
+            boot: process.boot,
+            to_boot: self.boot,
+            sequence,
+            hears_you: self.heard_at.is_some(),
+            body,
+        })
+    }
+}

@@ -1,0 +1,107 @@
+//! Reads that must see every write acknowledged before they began.
+//!
+//! The primary proves to a majority that it still is one, and names its commit index. Once this
+//! copy has executed that far, it may answer. One such round serves all who were waiting for it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_types::probe::planted;
+use reprise_types::{BootId, LogIndex, Moment, wire};
+
+use super::delivery::Delivery;
+use super::group::Group;
+use super::turn::Turn;
+use crate::executor::ToExecutor;
+use crate::gateway::Ticket;
+use crate::limits::MAX_WAITING_READS;
+
+enum Reader {
+    Gateway(Ticket),
+    /// The copy itself, to learn whether it is current enough to serve.
+    Service,
+}
+
+#[derive(Default)]
+pub(super) struct Reads {
+    /// Each reader, with the first round that was begun after it came.
+    waiting: VecDeque<(u64, Reader)>,
+    /// Each reader, with the entry that it must see.
+    granted: VecDeque<(LogIndex, Reader)>,
+    round: u64,
+    ask_at: Moment,
+    /// The entry that [`Reader::Service`] was last told to reach.
+    current_at: Option<LogIndex>,
+    is_service_waiting: bool,
+}
+
+impl Reads {
+    pub(super) fn add(&mut self, ticket: Ticket) {
+        if self.waiting.len() + self.granted.len() < MAX_WAITING_READS {
+            self.waiting
+                .push_back((self.round + 1, Reader::Gateway(ticket)));
+        }
+    }
+
+    /// Whether the executor has reached a commit index that was learned since the last `doubt`.
+    pub(super) fn is_current(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
+        if self.current_at.is_none() && !std::mem::replace(&mut self.is_service_waiting, true) {
+            self.waiting.push_back((self.round + 1, Reader::Service));
+            turn.wake_after(Duration::ZERO);
+        }
+        self.current_at
+            .is_some_and(|index| delivery.progress().index >= index)
+    }
+
+    pub(super) fn doubt(&mut self) {
+        self.current_at = None;
+    }
+
+    pub(super) fn ask(&mut self, group: &mut Group, turn: &mut Turn<'_>) {
+        if self.waiting.is_empty() || group.primary().is_none() || !turn.has_come(self.ask_at) {
+            return;
+        }
+        // Every round has a name of its own: Raft takes an answer to one for an answer to all
+        // before it, which a late answer to a name that was used twice would not be.
+        self.round += 1;
+        self.ask_at = turn.wake_after(turn.tuning().peer_retry);
+        group.read_index(wire::encode(&(turn.host.process.boot, self.round)));
+
+        if planted("read-from-deposed-primary") && group.is_primary() {
+            self.grant(self.round, group.commit(), turn);
+        }
+    }
+
+    pub(super) fn on_answers(&mut self, group: &mut Group, turn: &mut Turn<'_>) {
+        for (name, index) in group.take_read_answers() {
+            if let Ok((boot, round)) = wire::decode::<(BootId, u64)>(&name)
+                && boot == turn.host.process.boot
+            {
+                self.grant(round, index, turn);
+            }
+        }
+    }
+
+    fn grant(&mut self, round: u64, index: LogIndex, turn: &mut Turn<'_>) {
+        while let Some((_, reader)) = self.waiting.pop_front_if(|(first, _)| *first <= round) {
+            self.granted.push_back((index, reader));
+        }
+        self.ask_at = turn.now();
+        if !self.waiting.is_empty() {
+            turn.wake_after(Duration::ZERO);
+        }
+    }
+
+    pub(super) fn release(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) {
+        let delivered = delivery.delivered();
+        while let Some((index, reader)) = self.granted.pop_front_if(|(it, _)| *it <= delivered) {
+            match reader {
+                Reader::Gateway(ticket) => turn.tell_executor(ToExecutor::Sync(ticket)),
+                Reader::Service => {
+                    self.current_at = Some(index);
+                    self.is_service_waiting = false;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! How a copy that may have forgotten something earns its vote back (promise 10).
+//!
+//! An old disk passes every checksum, so a copy without proof asks *both* other voters how far they
+//! have come. Whatever it once acknowledged is in the log of the primary that counted it, and any
+//! vote that it cast is in a candidate's epoch. So it takes the highest epoch, with its vote there
+//! spent, fetches the best of the three logs, and only then joins Raft. Suspects answer each other,
+//! which is how three of them recover from a power cut.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use reprise_disk::{Entry, RecordBody, Standing};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Epoch, LogIndex, Moment, NodeId};
+
+use super::copy::Ledger;
+use super::entries::Tip;
+use super::message::Message;
+use super::turn::Turn;
+use crate::limits::{MAX_RETRY_WAIT, MAX_UNFLUSHED_BYTES};
+use crate::{Config, Report};
+
+pub(super) struct Suspect {
+    ledger: Ledger,
+    /// Ties answers to the present round of questions.
+    nonce: u64,
+    step: Step,
+    ask_at: Moment,
+    patience: Duration,
+}
+
+enum Step {
+    /// The last entry of each voter that has answered.
+    Inquiring(BTreeMap<NodeId, Tip>),
+    /// Our log is the source's as far as `matched`, and must become as good as `goal`.
+    Fetching {
+        source: NodeId,
+        matched: Tip,
+        goal: Tip,
+    },
+    /// This write makes it all durable.
+    Clearing { write: u64 },
+}
+
+impl Suspect {
+    pub(super) fn new(ledger: Ledger, turn: &mut Turn<'_>) -> Self {
+        Self {
+            ledger,
+            nonce: turn.host.random.random(),
+            step: Step::Inquiring(BTreeMap::new()),
+            ask_at: turn.now(),
+            patience: turn.tuning().peer_retry,
+        }
+    }
+
+    pub(super) fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// What it is waiting for, in words for an operator.
+    pub(super) fn explain(&self, config: &Config) -> String {
+        let Step::Inquiring(tips) = &self.step else {
+            return "this copy is catching up with its peers".to_owned();
+        };
+        let silent = config
+            .other_voters()
+            .filter(|voter| !tips.contains_key(voter));
+        let names: Vec<_> = silent.map(|voter| config.name(voter)).collect();
+        format!(
+            "this copy cannot prove that its disk is up to date, and waits to hear from node {}; \
+             if that node is gone for good and this disk is intact, restart with --vouch",
+            names.join(" and ")
+        )
+    }
+
+    pub(super) fn on_message(&mut self, from: NodeId, message: Message, turn: &mut Turn<'_>) {
+        match (message, &mut self.step) {
+            (Message::Testify { nonce, epoch, tip }, Step::Inquiring(tips))
+                if nonce == self.nonce =>
+            {
+                tips.insert(from, tip);
+                self.adopt(epoch, turn);
+            }
+            (
+                Message::Fetched {
+                    nonce,
+                    epoch,
+                    after,
+                    entries,
+                    commit,
+                },
+                Step::Fetching { matched, .. },
+            ) if nonce == self.nonce && after == *matched => {
+                let Some(last) = entries.last() else {
+                    reached("node: a suspect's source changed its log");
+                    *self = Self::new(std::mem::take(&mut self.ledger), turn);
+                    return;
+                };
+                let index = LogIndex(after.index.0 + entries.len() as u64);
+                *matched = Tip {
+                    epoch: last.epoch,
+                    index,
+                };
+
+                self.adopt(epoch, turn);
+                self.merge(after.index, entries, turn);
+                self.ledger.commit = self.ledger.commit.max(commit.min(index));
+                self.ask_now(turn);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the ledger once it can be trusted.
+    pub(super) fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Ledger> {
+        if let Step::Inquiring(tips) = &self.step
+            && (tips.len() == turn.config().other_voters().count()
+                || planted("suspect-asks-one-peer") && !tips.is_empty())
+        {
+            let best = tips.iter().max_by_key(|(_, tip)| **tip);
+            let (&source, &goal) = best.unwrap_or((&turn.config().node, &Tip::default()));
+            let matched = self.ledger.entries.at(self.ledger.commit);
+            let matched = matched.expect("what is committed is in the log");
+            self.step = Step::Fetching {
+                source,
+                matched,
+                goal,
+            };
+            self.ask_now(turn);
+        }
+
+        if let Step::Fetching { goal, .. } = self.step
+            && (self.ledger.entries.tip() >= goal || planted("suspect-skips-fetch"))
+        {
+            self.ledger.standing.vote = Some(turn.config().node);
+            self.ledger.standing.suspect = false;
+            turn.write(RecordBody::Commit(self.ledger.commit));
+            let write = turn.write(RecordBody::Standing(self.ledger.standing));
+            self.step = Step::Clearing { write };
+        }
+
+        match self.step {
+            Step::Clearing { write } if turn.is_flushed(write) => {
+                let through = self.ledger.entries.tip().index;
+                turn.report(Report::Cleared {
+                    world: turn.world,
+                    through,
+                });
+                return Some(std::mem::take(&mut self.ledger));
+            }
+            Step::Clearing { .. } => {}
+            _ => self.ask(turn),
+        }
+        None
+    }
+
+    fn ask_now(&mut self, turn: &Turn<'_>) {
+        self.ask_at = turn.now();
+        self.patience = turn.tuning().peer_retry;
+    }
+
+    fn ask(&mut self, turn: &mut Turn<'_>) {
+        if !turn.has_come(self.ask_at) || turn.host.writes.unflushed_bytes() > MAX_UNFLUSHED_BYTES {
+            return;
+        }
+        let nonce = self.nonce;
+        match &self.step {
+            Step::Inquiring(tips) => {
+                let voters = turn.config().other_voters();
+                for voter in voters
+                    .filter(|it| !tips.contains_key(it))
+                    .collect::<Vec<_>>()
+                {
+                    turn.send(voter, Message::Inquire { nonce });
+                }
+            }
+            &Step::Fetching {
+                source, matched, ..
+            } => {
+                turn.send(
+                    source,
+                    Message::Fetch {
+                        nonce,
+                        after: matched,
+                    },
+                );
+                self.patience = MAX_RETRY_WAIT.min(self.patience * 2);
+            }
+            Step::Clearing { .. } => return,
+        }
+        self.ask_at = turn.wake_after(self.patience);
+    }
+
+    fn adopt(&mut self, epoch: Epoch, turn: &mut Turn<'_>) {
+        if epoch > self.ledger.standing.epoch {
+            self.ledger.standing = Standing {
+                epoch,
+                vote: None,
+                suspect: true,
+            };
+            turn.write(RecordBody::Standing(self.ledger.standing));
+        }
+    }
+
+    /// Appends the source's entries, dropping ours only from the first that disagrees.
+    fn merge(&mut self, after: LogIndex, mut entries: Vec<Entry>, turn: &mut Turn<'_>) {
+        let log = &mut self.ledger.entries;
+        let tips = (after.0 + 1..).zip(&entries);
+        let tips = tips.map(|(index, entry)| Tip {
+            epoch: entry.epoch,
+            index: LogIndex(index),
+        });
+        let known = tips.take_while(|&tip| log.contains(tip)).count();
+
+        let (first, entries) = (
+            LogIndex(after.0 + 1 + known as u64),
+            entries.split_off(known),
+        );
+        if !entries.is_empty() {
+            reached("node: a suspect fetched entries that it lacked");
+            log.replace(first, &entries);
+            turn.write(RecordBody::Entries { first, entries });
+        }
+    }
+}

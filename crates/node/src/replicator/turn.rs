@@ -1,0 +1,107 @@
+//! What a copy can see and do when the replicator gives it a turn.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand_chacha::ChaCha12Rng;
+use reprise_disk::RecordBody;
+use reprise_types::{Moment, NodeId, Timestamp, WorldId};
+
+use super::message::{Body, Message};
+use super::peers::Peers;
+use super::writes::Writes;
+use crate::executor::ToExecutor;
+use crate::{Config, Effect, ExecutorEvent, Now, Process, Report, Tuning};
+
+/// What a node's copies share.
+pub(super) struct Host {
+    pub process: Arc<Process>,
+    pub peers: Peers,
+    pub writes: Writes,
+    pub random: ChaCha12Rng,
+    /// The process is about to exit.
+    pub is_leaving: bool,
+}
+
+impl Host {
+    pub(super) fn is_willing_to_lead(&self) -> bool {
+        !self.is_leaving && !self.writes.is_stalled()
+    }
+}
+
+pub(super) struct Turn<'a> {
+    pub world: WorldId,
+    pub host: &'a mut Host,
+    pub effects: &'a mut Vec<Effect>,
+    pub clocks: Now,
+    /// The earliest that any part of the copy has asked to be woken.
+    pub alarm: Option<Moment>,
+}
+
+impl Turn<'_> {
+    pub(super) fn now(&self) -> Moment {
+        self.clocks.steady
+    }
+
+    pub(super) fn agreed_time(&self) -> Timestamp {
+        self.host.peers.agreed_time(self.clocks)
+    }
+
+    pub(super) fn config(&self) -> &Config {
+        &self.host.process.config
+    }
+
+    pub(super) fn tuning(&self) -> &Tuning {
+        &self.config().tuning
+    }
+
+    /// Whether `moment` has come. If it has not, the copy gets another turn when it does.
+    pub(super) fn has_come(&mut self, moment: Moment) -> bool {
+        let has_come = moment <= self.now();
+        if !has_come {
+            self.wake_at(moment);
+        }
+        has_come
+    }
+
+    /// Asks for a turn after `wait`, and returns when that is.
+    pub(super) fn wake_after(&mut self, wait: Duration) -> Moment {
+        let moment = self.now() + wait;
+        self.wake_at(moment);
+        moment
+    }
+
+    fn wake_at(&mut self, moment: Moment) {
+        self.alarm = Some(self.alarm.map_or(moment, |alarm| alarm.min(moment)));
+    }
+
+    /// Between `wait` and half as much again.
+    pub(super) fn jitter(&mut self, wait: Duration) -> Duration {
+        wait + wait * self.host.random.random_range(0..512) / 1024
+    }
+
+    pub(super) fn send(&mut self, peer: NodeId, message: Message) {
+        self.host
+            .peers
+            .send(peer, Body::World(self.world, message), self.effects);
+    }
+
+    /// Logs a record, and returns the number of the write that will hold it.
+    pub(super) fn write(&mut self, body: RecordBody) -> u64 {
+        self.host.writes.push(self.world, body)
+    }
+
+    pub(super) fn is_flushed(&self, write: u64) -> bool {
+        write <= self.host.writes.flushed()
+    }
+
+    pub(super) fn tell_executor(&mut self, message: ToExecutor) {
+        self.effects
+            .push(Effect::Executor(self.world, ExecutorEvent::Local(message)));
+    }
+
+    pub(super) fn report(&mut self, report: Report) {
+        self.effects.push(Effect::Report(report));
+    }
+}

@@ -1,0 +1,108 @@
+//! The writes that all of a node's worlds share, and how well the disk keeps up with them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_disk::{Record, RecordBody};
+use reprise_types::{Moment, WorldId};
+
+use crate::Effect;
+
+/// A disk is far behind another when it takes this many times as long.
+const FAR_BEHIND: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Writes {
+    /// For the next write.
+    records: Vec<Record>,
+    record_bytes: usize,
+    issued: u64,
+    /// When each unflushed write was issued, and its size.
+    unflushed: VecDeque<(Moment, usize)>,
+    unflushed_bytes: usize,
+    last_flush_time: Duration,
+    outpaced_since: Option<Moment>,
+    is_stalled: bool,
+    is_full: bool,
+}
+
+impl Writes {
+    /// Adds a record to the next write, and returns that write's number.
+    pub(super) fn push(&mut self, world: WorldId, body: RecordBody) -> u64 {
+        if let RecordBody::Entries { entries, .. } = &body {
+            self.record_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        }
+        self.records.push(Record { world, body });
+        self.issued + 1
+    }
+
+    pub(super) fn issue(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        if self.records.is_empty() {
+            return;
+        }
+        let bytes = std::mem::take(&mut self.record_bytes);
+        self.issued += 1;
+        self.unflushed.push_back((now, bytes));
+        self.unflushed_bytes += bytes;
+
+        let records = std::mem::take(&mut self.records);
+        effects.push(Effect::WriteLog {
+            write: self.issued,
+            records,
+        });
+    }
+
+    pub(super) fn on_flushed(&mut self, write: u64, now: Moment) {
+        self.last_flush_time = self.wait(now);
+        self.is_full = false;
+        while self.flushed() < write {
+            let (_, bytes) = self
+                .unflushed
+                .pop_front()
+                .expect("only issued writes are flushed");
+            self.unflushed_bytes -= bytes;
+        }
+    }
+
+    pub(super) fn on_full(&mut self) {
+        self.is_full = true;
+    }
+
+    /// The last write that is durable.
+    pub(super) fn flushed(&self) -> u64 {
+        self.issued - self.unflushed.len() as u64
+    }
+
+    pub(super) fn unflushed_bytes(&self) -> usize {
+        self.unflushed_bytes + self.record_bytes
+    }
+
+    pub(super) fn flush_time(&self, now: Moment) -> Duration {
+        self.last_flush_time.max(self.wait(now))
+    }
+
+    /// Decides whether this disk has stalled: whether it has been far behind a peer's for `limit`.
+    /// Slowness alone is not enough, or a stall that every node shares would cause elections.
+    pub(super) fn compare(&mut self, best_peer: Option<Duration>, limit: Duration, now: Moment) {
+        let wait = self.wait(now);
+        let is_outpaced =
+            best_peer.is_some_and(|peer| wait > (peer * FAR_BEHIND).max(limit / FAR_BEHIND));
+        self.outpaced_since = is_outpaced.then(|| self.outpaced_since.unwrap_or(now));
+        self.is_stalled = self
+            .outpaced_since
+            .is_some_and(|since| now >= since + limit);
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    fn wait(&self, now: Moment) -> Duration {
+        let oldest = self.unflushed.front();
+        oldest.map_or(Duration::ZERO, |&(issued, _)| now.since(issued))
+    }
+}

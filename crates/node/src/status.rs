@@ -1,0 +1,39 @@
+//! Where a copy stands among its peers, as the replicator tells the gateways.
+
+use reprise_types::{Epoch, Error, NodeId};
+
+/// A copy's part in its world.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It orders the inputs.
+    Primary,
+    /// It follows the primary, or is waiting for there to be one.
+    Replica,
+    /// Its disk may have forgotten something, so it takes no part until it has caught up.
+    Suspect,
+    /// It met a fault that it cannot get past.
+    Stopped,
+}
+
+impl Role {
+    /// How the status page spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Primary => "primary",
+            Self::Replica => "replica",
+            Self::Suspect => "suspect",
+            Self::Stopped => "stopped",
+        }
+    }
+}
+
+/// What gateways need to know of a copy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    pub(crate) role: Role,
+    pub(crate) epoch: Epoch,
+    pub(crate) primary: Option<NodeId>,
+    /// Why clients should go elsewhere, if they should.
+    pub(crate) refusal: Option<Error>,
+    pub(crate) is_disk_full: bool,
+}
