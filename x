@@ -1,0 +1,105 @@
+#!/usr/bin/env bash
+# Builds, tests and shows Reprise, first installing whatever this machine lacks.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+usage() {
+    cat <<'END'
+Usage: ./x COMMAND
+
+  build         Build the one binary, target/release/reprise
+  test          Check formatting and lints, and run every test
+  demo          Run Lanternfall on three nodes, with simulated players (--seconds N ends it)
+  bench NAME    Run a benchmark scenario (./x bench --help lists them)
+END
+}
+
+have() { command -v "$1" >/dev/null; }
+
+fail() {
+    echo "x: $*" >&2
+    exit 1
+}
+
+as_root() {
+    if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi
+}
+
+install_packages() {
+    have apt-get || fail "install these, or what your system calls them, and try again: $*"
+    as_root apt-get update -qq
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-remove --no-install-recommends "$@"
+}
+
+# The oldest Rust that can build this workspace.
+needed_rust=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+
+rust_is_recent() {
+    local version
+    version=$(rustc --version 2>/dev/null) && have cargo || return 1
+    printf '%s\n' "$needed_rust" "$(cut -d' ' -f2 <<<"$version")" | sort --version-sort --check=quiet
+}
+
+install_rust() {
+    if have rustup; then
+        rustup toolchain install stable
+        export RUSTUP_TOOLCHAIN=stable
+    elif grep -qsx ID=debian /etc/os-release && debian_has_recent_rust; then
+        install_packages ca-certificates rustc-web cargo-web
+    else
+        have curl || install_packages ca-certificates curl
+        curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --no-modify-path
+    fi
+    hash -r
+    rust_is_recent || fail "Reprise needs Rust $needed_rust or later: see https://rustup.rs"
+}
+
+debian_has_recent_rust() {
+    as_root apt-get update -qq
+    local version
+    version=$(apt-cache show --no-all-versions rustc-web 2>/dev/null | sed -n 's/^Version: //p')
+    dpkg --compare-versions "${version:-0}" ge "$needed_rust"
+}
+
+# The WebAssembly target is not here: the first build of a module sees to it (crates/builder).
+prepare() {
+    PATH="${CARGO_HOME:-$HOME/.cargo}/bin:$PATH"
+    have cc || install_packages build-essential
+    rust_is_recent || install_rust
+}
+
+prepare_lints() {
+    cargo fmt --version &>/dev/null && cargo clippy --version &>/dev/null && return
+    if have rustup; then
+        rustup component add rustfmt clippy
+    else
+        install_packages rustfmt-web rust-web-clippy
+    fi
+}
+
+check() {
+    prepare_lints
+    cargo fmt --all --check
+    cargo clippy --locked --workspace --all-targets -- -D warnings
+    cargo test --locked --workspace --no-fail-fast "$@"
+}
+
+build() {
+    cargo build --locked --release --bin reprise "$@"
+}
+
+bench() {
+    build --bin reprise-bench
+    exec "${CARGO_TARGET_DIR:-target}/release/reprise-bench" "$@"
+}
+
+command=${1:-help}
+shift || true
+case $command in
+    build) prepare; build "$@" ;;
+    test) prepare; check "$@" ;;
+    demo) prepare; bench demo "$@" ;;
+    bench) prepare; bench "$@" ;;
+    help | -h | --help) usage ;;
+    *) usage >&2; exit 2 ;;
+esac
