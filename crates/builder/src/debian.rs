@@ -78,7 +78,7 @@ fn install_missing(needs: &[(&Path, &str)]) -> Result<()> {
         command.env("DEBIAN_FRONTEND", "noninteractive");
         command
     };
-    let install = ["install", "--yes", "--no-install-recommends"];
+    let install = ["install", "--yes", "--no-remove", "--no-install-recommends"];
     system::run(apt().arg("update"))
         .and_then(|_| system::run(apt().args(install).args(&packages)))
         .map(drop)

@@ -1,0 +1,221 @@
+//! Tests a module with plain `cargo test`.
+//!
+//! A [`TestWorld`] is the state machine and the sandbox that a node runs, with no node around them,
+//! so budgets, rollback and timers behave as they will in production. The test chooses the caller
+//! and the seed, and time passes only when it says so. A mistake in the test itself, such as an
+//! unknown reducer, panics.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use reprise_module::{Event, Row};
+use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
+use reprise_types::input::{Action, Attach, Batch, Claim, Input, Invocation, Keyed, Origin};
+use reprise_types::{
+    Answer, BootId, Bytes, Data, Error, LogLine, NodeId, SessionId, TableId, Timestamp, Trigger,
+};
+pub use reprise_types::{Failure, FailureKind, Identity, LogLevel};
+use reprise_world::{NoticeBody, Output, World};
+
+/// When every test world begins.
+pub const START: Timestamp = Timestamp(1_800_000_000_000_000);
+
+const ORIGIN: Origin = Origin {
+    node: NodeId(1),
+    boot: BootId(1),
+    ticket: 0,
+};
+
+/// Shared, so that a module is compiled once however many tests use it.
+static RUNTIME: LazyLock<Arc<Runtime>> =
+    LazyLock::new(|| Runtime::new(Compilation::Parallel).expect("the runtime starts"));
+
+/// One world, running one module.
+pub struct TestWorld {
+    world: World,
+    now: Timestamp,
+    seed: u128,
+    /// What the last call, connection or wait did.
+    output: Output,
+    sessions: BTreeMap<Identity, SessionId>,
+}
+
+impl TestWorld {
+    /// Builds the module in a folder, usually `env!("CARGO_MANIFEST_DIR")`, and publishes it.
+    pub fn new(folder: impl AsRef<Path>) -> Self {
+        let module = reprise_builder::build_module(folder);
+        let module = module.unwrap_or_else(|error| panic!("{error:#}"));
+        let mut world = Self {
+            world: World::new(Arc::clone(&RUNTIME)),
+            now: START,
+            seed: 0,
+            output: Output::default(),
+            sessions: BTreeMap::new(),
+        };
+        let publish = Action::Publish {
+            module: module.into(),
+            metering: METERING_VERSION,
+            ceiling_us: None,
+        };
+        let published = world.ask(Identity::OWNER, publish);
+        published.unwrap_or_else(|failure| panic!("cannot publish: {}", failure.message));
+        world
+    }
+
+    /// Calls a reducer that should succeed, with a tuple of its arguments or with its only one.
+    #[track_caller]
+    pub fn call<Value: Data>(
+        &mut self,
+        caller: Identity,
+        reducer: &str,
+        arguments: impl Data,
+    ) -> Value {
+        match self.attempt(caller, reducer, arguments) {
+            Ok(value) => unpacked(&value),
+            Err(failure) => panic!("`{reducer}` failed: {failure:?}"),
+        }
+    }
+
+    /// Calls a reducer that should fail, and returns how it did.
+    #[track_caller]
+    pub fn fail(&mut self, caller: Identity, reducer: &str, arguments: impl Data) -> Failure {
+        match self.attempt(caller, reducer, arguments) {
+            Ok(_) => panic!("`{reducer}` succeeded"),
+            Err(failure) => failure,
+        }
+    }
+
+    /// Calls a reducer that may do either, and returns its value still packed.
+    #[track_caller]
+    pub fn attempt(
+        &mut self,
+        caller: Identity,
+        reducer: &str,
+        arguments: impl Data,
+    ) -> Result<Bytes, Failure> {
+        let invocation = Invocation {
+            reducer: reducer.to_owned(),
+            arguments: arguments.to_packed().into(),
+        };
+        self.ask(caller, Action::Invoke(invocation))
+    }
+
+    /// Connects a player, unless the module turns them away. Calls do not need this.
+    pub fn connect(&mut self, identity: Identity) -> Result<(), Error> {
+        let nonce = self.world.position().0;
+        let attach = Attach {
+            origin: ORIGIN,
+            identity,
+            claim: Claim::Open { nonce },
+            attachment: 1,
+        };
+        match self.request(Input::Attach(Box::new(attach))) {
+            NoticeBody::Attached { session, .. } => self.sessions.insert(identity, session),
+            NoticeBody::Rejected(error) => return Err(error),
+            notice => unreachable!("{notice:?} answers a connection"),
+        };
+        Ok(())
+    }
+
+    /// Disconnects a connected player for good.
+    pub fn disconnect(&mut self, identity: Identity) {
+        let session = self.sessions.remove(&identity);
+        self.request(Input::Detach {
+            session: session.expect("the player is connected"),
+            attachment: 1,
+            for_good: true,
+        });
+    }
+
+    /// Lets time pass, running each timer at the moment that it is due.
+    pub fn wait(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        self.output.clear();
+        while let Some(due) = self.world.next_due().filter(|&due| due <= end) {
+            self.now = self.now.max(due);
+            self.apply(Input::Tick);
+        }
+        self.now = end;
+    }
+
+    /// Decides the random numbers of the calls that follow.
+    pub fn set_seed(&mut self, seed: u128) {
+        self.seed = seed;
+    }
+
+    /// Runs every `invariant` reducer, and panics if one fails.
+    #[track_caller]
+    pub fn check_invariants(&mut self) {
+        let schema = Arc::clone(self.world.tables().schema());
+        for reducer in &schema.reducers {
+            if reducer.trigger == Trigger::Invariant {
+                self.call::<()>(Identity::OWNER, &reducer.name, ());
+            }
+        }
+    }
+
+    /// A table's rows, in the order of its primary key.
+    pub fn rows<R: Row>(&self) -> Vec<R> {
+        let rows = self.world.tables().rows(self.table(R::declaration().name));
+        rows.map(unpacked).collect()
+    }
+
+    /// The events of one kind from the last call, connection or wait.
+    pub fn events<E: Event>(&self) -> Vec<E> {
+        let table = self.table(E::declaration().name);
+        let events = self.output.events.iter().filter(|it| it.table == table);
+        events.map(|event| unpacked(&event.row)).collect()
+    }
+
+    /// What the last call, connection or wait logged.
+    pub fn logs(&self) -> &[LogLine] {
+        &self.output.logs
+    }
+
+    /// The world itself, for its schema, position and hashes.
+    pub fn state(&self) -> &World {
+        &self.world
+    }
+
+    fn table(&self, name: &str) -> TableId {
+        let table = self.world.tables().schema().table_id(name);
+        table.expect("the table belongs to this module")
+    }
+
+    #[track_caller]
+    fn ask(&mut self, caller: Identity, action: Action) -> Result<Bytes, Failure> {
+        let keyed = Keyed {
+            origin: ORIGIN,
+            caller,
+            key: self.world.position().0.into(),
+            action,
+        };
+        match self.request(Input::Keyed(Box::new(keyed))) {
+            NoticeBody::Answered(Answer::Ran(outcome)) => outcome.result,
+            notice => panic!("the call did not run: {notice:?}"),
+        }
+    }
+
+    fn request(&mut self, input: Input) -> NoticeBody {
+        self.output.clear();
+        self.apply(input);
+        let notice = self.output.notices.pop();
+        notice.expect("every request is answered").body
+    }
+
+    fn apply(&mut self, input: Input) {
+        let batch = Batch {
+            time: self.now,
+            seed: self.seed.to_le_bytes(),
+            inputs: vec![input],
+        };
+        let applied = self.world.apply(&batch, &mut self.output);
+        applied.expect("this machine can run the module");
+    }
+}
+
+fn unpacked<T: Data>(bytes: &[u8]) -> T {
+    T::from_packed(bytes).expect("the test expects the type that the module gives")
+}
