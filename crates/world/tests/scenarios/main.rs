@@ -4,6 +4,7 @@ mod calls;
 mod directory;
 mod history;
 mod keyed;
+mod mischief;
 mod publishing;
 mod recorder;
 mod sessions;
