@@ -3,12 +3,16 @@
 //! A workload says only what is particular to its game. Sessions, receipts, timers coming due,
 //! rollback and positions are the same for every game, and belong to [`crate::model`].
 
+mod random;
+
 use std::rc::Rc;
 
 use reprise_types::{Bytes, FailureKind, Identity, Reducer, Value};
 
 use crate::dice::Dice;
 use crate::model::{Row, State, Transaction};
+
+pub use random::Random;
 
 /// A kind of game. One is shared by all the seeds of a process, so it holds what is slow to make.
 pub trait Workload: Send + Sync {

@@ -1,0 +1,249 @@
+//! Random SQL conditions, each made together with its meaning.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use reprise_types::{Field, Identity, Table, Type, Value};
+
+use super::values::{any_value, without_option};
+use crate::dice::Dice;
+
+/// SQL's three truth values, in the order that makes `AND` a minimum and `OR` a maximum.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Truth {
+    False,
+    Unknown,
+    True,
+}
+
+/// A row of each of a query's tables.
+pub(super) type Rows<'a> = &'a [&'a [Value]];
+
+type Meaning = dyn Fn(Rows<'_>, Identity) -> Truth + Send + Sync;
+type Accepts = fn(Ordering) -> bool;
+
+const EQUAL: (&str, Accepts) = ("=", Ordering::is_eq);
+const COMPARISONS: [(&str, Accepts); 6] = [
+    EQUAL,
+    ("<>", Ordering::is_ne),
+    ("<", Ordering::is_lt),
+    ("<=", Ordering::is_le),
+    (">", Ordering::is_gt),
+    (">=", Ordering::is_ge),
+];
+
+#[derive(Clone)]
+pub(super) struct Condition {
+    pub(super) sql: String,
+    meaning: Arc<Meaning>,
+}
+
+/// A column of one of a query's tables.
+#[derive(Clone)]
+pub(super) struct Column {
+    pub(super) sql: String,
+    pub(super) ty: Type,
+    side: usize,
+    place: usize,
+}
+
+#[derive(Clone)]
+pub(super) enum Operand {
+    Column(Column),
+    Constant(Type, Value),
+    Caller,
+}
+
+impl Column {
+    /// The columns of the query's table number `side`, with `qualifier` in front of each name.
+    pub(super) fn all(table: &Table, side: usize, qualifier: &str) -> Vec<Self> {
+        let column = |(place, field): (usize, &Field)| Self {
+            sql: format!("{qualifier}{}", field.name),
+            ty: field.ty.clone(),
+            side,
+            place,
+        };
+        table.columns.iter().enumerate().map(column).collect()
+    }
+
+    pub(super) fn is_comparable(&self) -> bool {
+        self.ty.is_indexable() || matches!(without_option(&self.ty), Type::F32 | Type::F64)
+    }
+
+    pub(super) fn read<'a>(&self, rows: Rows<'a>) -> &'a Value {
+        &rows[self.side][self.place]
+    }
+
+    /// The value, unless it is null.
+    pub(super) fn present<'a>(&self, rows: Rows<'a>) -> Option<&'a Value> {
+        match self.read(rows) {
+            Value::Option(value) => value.as_deref(),
+            value => Some(value),
+        }
+    }
+}
+
+impl Operand {
+    fn sql(&self) -> String {
+        match self {
+            Self::Column(column) => column.sql.clone(),
+            Self::Constant(ty, value) => literal(ty, value),
+            Self::Caller => ":caller".into(),
+        }
+    }
+
+    fn value(&self, rows: Rows<'_>, viewer: Identity) -> Option<Value> {
+        match self {
+            Self::Column(column) => column.present(rows).cloned(),
+            Self::Constant(_, value) => Some(value.clone()),
+            Self::Caller => Some(Value::Identity(viewer)),
+        }
+    }
+}
+
+impl Condition {
+    pub(super) fn holds(&self, rows: Rows<'_>, viewer: Identity) -> bool {
+        (self.meaning)(rows, viewer) == Truth::True
+    }
+
+    /// Up to `tests` tests of `columns`, combined in any way.
+    pub(super) fn any(
+        columns: &[Column],
+        tests: u32,
+        people: &[Identity],
+        dice: &mut Dice,
+    ) -> Self {
+        let condition = if tests <= 1 {
+            Self::any_test(columns, people, dice)
+        } else {
+            let first = dice.within(1..tests);
+            let [a, b] = [first, tests - first].map(|it| Self::any(columns, it, people, dice));
+            if dice.one_in(2) { a.and(b) } else { a.or(b) }
+        };
+        match dice.one_in(8) {
+            true => condition.not(),
+            false => condition,
+        }
+    }
+
+    fn any_test(columns: &[Column], people: &[Identity], dice: &mut Dice) -> Self {
+        let comparable: Vec<_> = columns.iter().filter(|it| it.is_comparable()).collect();
+        let column = *dice.pick(&comparable);
+        let (subject, ty) = (Operand::Column(column.clone()), without_option(&column.ty));
+        let constant = |dice: &mut Dice| match ty {
+            Type::Identity if dice.one_in(2) => Operand::Caller,
+            _ => Operand::Constant(ty.clone(), any_value(ty, people, dice)),
+        };
+
+        match dice.within(0..10) {
+            0 | 1 => Self::equal(subject, constant(dice)),
+            2 | 3 => Self::compare(subject, *dice.pick(&COMPARISONS), constant(dice)),
+            4 => Self::compare(constant(dice), *dice.pick(&COMPARISONS), subject),
+            5 => Self::between(subject, constant(dice), constant(dice)),
+            6 => {
+                let mut peers = comparable;
+                peers.retain(|it| without_option(&it.ty) == ty);
+                let peer = Operand::Column((*dice.pick(&peers)).clone());
+                Self::compare(subject, *dice.pick(&COMPARISONS), peer)
+            }
+            7 if column.ty != *ty => Self::is_null(column.clone()),
+            _ => Self::among(
+                subject,
+                (0..dice.within(1..5)).map(|_| constant(dice)).collect(),
+            ),
+        }
+    }
+
+    pub(super) fn equal(left: Operand, right: Operand) -> Self {
+        Self::compare(left, EQUAL, right)
+    }
+
+    fn compare(left: Operand, (sign, accepts): (&str, Accepts), right: Operand) -> Self {
+        let sql = format!("{} {sign} {}", left.sql(), right.sql());
+        Self::new(sql, move |rows, viewer| {
+            let both = left.value(rows, viewer).zip(right.value(rows, viewer));
+            let order = both.and_then(|(left, right)| left.partial_cmp(&right));
+            order.map_or(Truth::Unknown, |order| accepts(order).into())
+        })
+    }
+
+    fn between(subject: Operand, low: Operand, high: Operand) -> Self {
+        let sql = format!("{} BETWEEN {} AND {}", subject.sql(), low.sql(), high.sql());
+        let at_most = ("<=", Ordering::is_le as Accepts);
+        let above = Self::compare(low, at_most, subject.clone());
+        let meaning = above.and(Self::compare(subject, at_most, high)).meaning;
+        Self { sql, meaning }
+    }
+
+    fn among(subject: Operand, list: Vec<Operand>) -> Self {
+        let listed: Vec<_> = list.iter().map(Operand::sql).collect();
+        let sql = format!("{} IN ({})", subject.sql(), listed.join(", "));
+        let tests = list.into_iter().map(|it| Self::equal(subject.clone(), it));
+        let meaning = tests.reduce(Self::or).expect("a list is not empty").meaning;
+        Self { sql, meaning }
+    }
+
+    fn is_null(column: Column) -> Self {
+        let sql = format!("{} IS NULL", column.sql);
+        Self::new(sql, move |rows, _| column.present(rows).is_none().into())
+    }
+
+    pub(super) fn and(self, other: Self) -> Self {
+        self.combine("AND", Truth::min, other)
+    }
+
+    pub(super) fn or(self, other: Self) -> Self {
+        self.combine("OR", Truth::max, other)
+    }
+
+    fn combine(self, word: &str, combine: fn(Truth, Truth) -> Truth, other: Self) -> Self {
+        let sql = format!("({} {word} {})", self.sql, other.sql);
+        Self::new(sql, move |rows, viewer| {
+            combine((self.meaning)(rows, viewer), (other.meaning)(rows, viewer))
+        })
+    }
+
+    fn not(self) -> Self {
+        let sql = format!("NOT {}", self.sql);
+        Self::new(sql, move |rows, viewer| {
+            match (self.meaning)(rows, viewer) {
+                Truth::Unknown => Truth::Unknown,
+                truth => (truth == Truth::False).into(),
+            }
+        })
+    }
+
+    fn new(
+        sql: String,
+        meaning: impl Fn(Rows<'_>, Identity) -> Truth + Send + Sync + 'static,
+    ) -> Self {
+        let meaning = Arc::new(meaning);
+        Self { sql, meaning }
+    }
+}
+
+impl From<bool> for Truth {
+    fn from(holds: bool) -> Self {
+        if holds { Self::True } else { Self::False }
+    }
+}
+
+fn literal(ty: &Type, value: &Value) -> String {
+    match (value, ty) {
+        (Value::Bool(flag), _) => flag.to_string(),
+        (Value::Integer(integer), _) => integer.to_string(),
+        (Value::Float(float), _) => float.to_string(),
+        (Value::String(text), _) => format!("'{}'", text.replace('\'', "''")),
+        (Value::Bytes(bytes), _) => {
+            let digits: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+            format!("X'{digits}'")
+        }
+        (Value::Identity(identity), _) => format!("0x{identity}"),
+        (Value::Timestamp(time), _) => time.0.to_string(),
+        (Value::Duration(span), _) => span.as_micros().to_string(),
+        (Value::Enum(tag, _), Type::Enum(variants)) => {
+            format!("'{}'", variants[usize::from(*tag)].name)
+        }
+        _ => panic!("SQL has no way to write {value:?}"),
+    }
+}

@@ -1,0 +1,325 @@
+//! Random queries, live and one-off, each with a meaning that simply tries every row.
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+
+use reprise_types::{Identity, Table, TableId, Type, Value, Visibility};
+
+use super::condition::{Column, Condition, Operand, Rows};
+use super::design::{ALARMS, Design, FIRST_RANDOM_TABLE, SIGNALS};
+use super::moves::people;
+use super::values::without_option;
+use crate::dice::Dice;
+use crate::model::{Row, State};
+use crate::workloads::{Question, Watch};
+
+const ALIASES: [&str; 3] = ["x", "y", "z"];
+
+/// Chooses queries for one viewer.
+pub(super) struct Asker<'a> {
+    pub(super) design: &'a Design,
+    pub(super) state: &'a State,
+    pub(super) viewer: Identity,
+    pub(super) dice: &'a mut Dice,
+}
+
+/// One of a query's tables.
+struct Source {
+    id: TableId,
+    columns: Vec<Column>,
+    /// What the viewer may see of it, if not everything.
+    rule: Option<Condition>,
+    /// Joins it to the one before.
+    on: Option<Condition>,
+}
+
+/// A query from its `FROM` to its `WHERE`.
+struct Selection {
+    sql: String,
+    sources: Vec<Source>,
+    filter: Option<Condition>,
+    viewer: Identity,
+}
+
+/// One entry of the list after `SELECT`, in a query that gives a single row.
+type Total = (String, Box<dyn Fn(&[Vec<&[Value]>]) -> Value>);
+
+impl Asker<'_> {
+    pub(super) fn watch(&mut self) -> Option<Watch> {
+        let first = self.table(|id| id != ALARMS)?;
+        let mut selection = self.from(first, 2);
+
+        // A live join's conditions may not span its two tables.
+        for side in 0..selection.sources.len() {
+            let columns = selection.sources[side].columns.clone();
+            self.narrow(&mut selection, &columns, 2);
+        }
+        Some(Watch {
+            sql: format!("SELECT x.* {}", selection.sql()),
+            table: self.state.schema().table(first).name.clone(),
+            wants: Rc::new(move |state, row| !selection.matches(state, [row]).is_empty()),
+        })
+    }
+
+    pub(super) fn question(&mut self) -> Option<Question> {
+        let first = self.table(|id| id != SIGNALS)?;
+        let mut selection = self.from(first, ALIASES.len());
+        let columns = selection.columns();
+        self.narrow(&mut selection, &columns, 4);
+
+        Some(match self.dice.one_in(4) {
+            true => self.totals(selection, &columns),
+            false => self.listing(selection, &columns),
+        })
+    }
+
+    /// A table that the viewer may read.
+    fn table(&mut self, is_suitable: impl Fn(TableId) -> bool) -> Option<TableId> {
+        let is_open = |table: &Table| {
+            self.viewer == Identity::OWNER || table.visibility != Visibility::Private
+        };
+        let tables = (0..).map(TableId).zip(&self.state.schema().tables);
+        let open = tables.filter(|&(id, table)| is_suitable(id) && is_open(table));
+        let open: Vec<_> = open.map(|(id, _)| id).collect();
+        self.dice.pick_any(&open).copied()
+    }
+
+    /// Starts from a table, and sometimes joins more, or the same one again.
+    fn from(&mut self, first: TableId, max_tables: usize) -> Selection {
+        let mut selection = Selection {
+            sql: "FROM".into(),
+            sources: Vec::new(),
+            filter: None,
+            viewer: self.viewer,
+        };
+        self.join(&mut selection, first);
+
+        let has_link = |id: TableId| id.0 >= FIRST_RANDOM_TABLE;
+        while has_link(first) && selection.sources.len() < max_tables && self.dice.one_in(3) {
+            let next = self.table(has_link).unwrap_or(first);
+            self.join(&mut selection, next);
+        }
+        selection
+    }
+
+    fn join(&self, selection: &mut Selection, id: TableId) {
+        let (table, side) = (self.state.schema().table(id), selection.sources.len());
+        let alias = ALIASES[side];
+        let columns = Column::all(table, side, &format!("{alias}."));
+
+        let on = (selection.sources.last())
+            .map(|it| Condition::equal(link(&it.columns), link(&columns)));
+        selection.sql += &match &on {
+            Some(on) => format!(" JOIN {} {alias} ON {}", table.name, on.sql),
+            None => format!(" {} {alias}", table.name),
+        };
+        let rule = self.design.rules[usize::from(id.0)].clone();
+        let rule = rule.filter(|_| self.viewer != Identity::OWNER);
+        selection.sources.push(Source {
+            id,
+            columns,
+            rule,
+            on,
+        });
+    }
+
+    /// Adds up to `max_tests` tests of `columns` to the `WHERE`.
+    fn narrow(&mut self, selection: &mut Selection, columns: &[Column], max_tests: u32) {
+        let tests = self.dice.within(0..=max_tests);
+        if tests > 0 {
+            let people = people(self.state, self.viewer);
+            let added = Condition::any(columns, tests, &people, self.dice);
+            let both = selection.filter.take().into_iter().chain([added]);
+            selection.filter = both.reduce(Condition::and);
+        }
+    }
+
+    fn listing(&mut self, selection: Selection, columns: &[Column]) -> Question {
+        let (list, shown) = if self.dice.one_in(3) {
+            ("x.*".into(), selection.sources[0].columns.clone())
+        } else {
+            let count = self.dice.within(1..=3);
+            let shown: Vec<_> = (0..count)
+                .map(|_| self.dice.pick(columns).clone())
+                .collect();
+            (named(shown.iter().map(|it| &it.sql)), shown)
+        };
+        let mut sql = format!("SELECT {list} {}", selection.sql());
+
+        let is_ordered = self.dice.one_in(2);
+        let (mut order, mut offset, mut limit) = (Vec::new(), 0, usize::MAX);
+        if is_ordered {
+            order = self.order(&selection, columns);
+            let keys = order.iter().map(|(column, is_descending)| {
+                format!(
+                    "{} {}",
+                    column.sql,
+                    if *is_descending { "DESC" } else { "ASC" }
+                )
+            });
+            sql += &format!(" ORDER BY {}", Vec::from_iter(keys).join(", "));
+        }
+        if is_ordered && self.dice.one_in(2) {
+            (limit, offset) = (self.dice.within(0..8), self.dice.within(0..3));
+            sql += &format!(" LIMIT {limit} OFFSET {offset}");
+        }
+
+        let answer = Rc::new(move |state: &State| {
+            let mut matches = selection.all_matches(state);
+            matches.sort_by(|a, b| compare(&order, a, b));
+            let project = |rows: &Vec<_>| shown.iter().map(|it| it.read(rows).clone()).collect();
+            matches
+                .iter()
+                .skip(offset)
+                .take(limit)
+                .map(project)
+                .collect()
+        });
+        Question {
+            sql,
+            is_ordered,
+            answer,
+        }
+    }
+
+    /// An order with no ties: an index or some column, then every table's primary key.
+    fn order(&mut self, selection: &Selection, columns: &[Column]) -> Vec<(Column, bool)> {
+        let indexed = |source: &Source, index: usize| {
+            let places = &self.state.schema().table(source.id).indexes[index].columns;
+            Vec::from_iter(
+                places
+                    .iter()
+                    .map(|&it| source.columns[usize::from(it)].clone()),
+            )
+        };
+        let first = &selection.sources[0];
+        let indexes = self.state.schema().table(first.id).indexes.len();
+
+        let mut order = match self.dice.pick(columns) {
+            column if column.is_comparable() && self.dice.one_in(2) => vec![column.clone()],
+            _ => indexed(first, self.dice.within(0..indexes)),
+        };
+        order.extend(selection.sources.iter().flat_map(|it| indexed(it, 0)));
+
+        let is_descending = self.dice.one_in(2);
+        let direct = |column| (column, is_descending != self.dice.one_in(8));
+        order.into_iter().map(direct).collect()
+    }
+
+    fn totals(&mut self, selection: Selection, columns: &[Column]) -> Question {
+        let mut totals: Vec<Total> = vec![(
+            "COUNT(*)".into(),
+            Box::new(|matches| Value::Integer(matches.len() as i128)),
+        )];
+        totals.extend((0..self.dice.within(0..3)).map(|_| total(self.dice.pick(columns).clone())));
+
+        let list = named(totals.iter().map(|(sql, _)| sql));
+        Question {
+            sql: format!("SELECT {list} {}", selection.sql()),
+            is_ordered: true,
+            answer: Rc::new(move |state| {
+                let matches = selection.all_matches(state);
+                vec![Row::from_iter(
+                    totals.iter().map(|(_, total)| total(&matches)),
+                )]
+            }),
+        }
+    }
+}
+
+impl Selection {
+    fn sql(&self) -> String {
+        match &self.filter {
+            Some(filter) => format!("{} WHERE {}", self.sql, filter.sql),
+            None => self.sql.clone(),
+        }
+    }
+
+    fn columns(&self) -> Vec<Column> {
+        let sources = self.sources.iter();
+        sources.flat_map(|source| source.columns.clone()).collect()
+    }
+
+    fn all_matches<'a>(&self, state: &'a State) -> Vec<Vec<&'a [Value]>> {
+        self.matches(
+            state,
+            state.rows(self.sources[0].id).iter().map(|row| &**row),
+        )
+    }
+
+    /// Every choice of a row from each table that passes, with the first among `firsts`.
+    fn matches<'a>(
+        &self,
+        state: &'a State,
+        firsts: impl IntoIterator<Item = &'a [Value]>,
+    ) -> Vec<Vec<&'a [Value]>> {
+        let passes = |condition: &Option<Condition>, rows: Rows<'_>| {
+            (condition.iter()).all(|it| it.holds(rows, self.viewer))
+        };
+        let visible = (firsts.into_iter()).filter(|row| passes(&self.sources[0].rule, &[row]));
+        let mut matches: Vec<_> = visible.map(|row| vec![row]).collect();
+
+        for source in &self.sources[1..] {
+            for mut rows in std::mem::take(&mut matches) {
+                for row in state.rows(source.id) {
+                    rows.push(row);
+                    if passes(&source.on, &rows) && passes(&source.rule, &[row]) {
+                        matches.push(rows.clone());
+                    }
+                    rows.pop();
+                }
+            }
+        }
+        matches.retain(|rows| passes(&self.filter, rows));
+        matches
+    }
+}
+
+fn link(columns: &[Column]) -> Operand {
+    let link = columns.iter().find(|column| column.sql.ends_with(".link"));
+    Operand::Column(link.expect("every random table has a link").clone())
+}
+
+/// A list for after `SELECT`, where no two names may be the same.
+fn named<'a>(terms: impl Iterator<Item = &'a String>) -> String {
+    let named = terms
+        .enumerate()
+        .map(|(place, term)| format!("{term} AS r{place}"));
+    Vec::from_iter(named).join(", ")
+}
+
+/// Nulls are the least of values.
+fn compare(order: &[(Column, bool)], a: Rows<'_>, b: Rows<'_>) -> Ordering {
+    let by_column = order.iter().map(|(column, is_descending)| {
+        let (a, b) = if *is_descending { (b, a) } else { (a, b) };
+        (column.read(a).partial_cmp(column.read(b))).expect("no value is NaN")
+    });
+    by_column.fold(Ordering::Equal, Ordering::then)
+}
+
+/// The sum of a column if that is sure to be exact and in range, or else its count.
+fn total(column: Column) -> Total {
+    use Type::*;
+    if !matches!(
+        without_option(&column.ty),
+        U8 | U16 | U32 | I8 | I16 | I32 | F32 | F64
+    ) {
+        let sql = format!("COUNT({})", column.sql);
+        let count = move |matches: &[Vec<&[Value]>]| {
+            Value::Integer(matches.iter().filter_map(|it| column.present(it)).count() as i128)
+        };
+        return (sql, Box::new(count));
+    }
+
+    let sql = format!("SUM({})", column.sql);
+    let sum = move |matches: &[Vec<&[Value]>]| {
+        let values = matches.iter().filter_map(|it| column.present(it).cloned());
+        let sum = values.reduce(|a, b| match (a, b) {
+            (Value::Integer(a), Value::Integer(b)) => Value::Integer(a + b),
+            (Value::Float(a), Value::Float(b)) => Value::Float(a + b),
+            _ => unreachable!("the column holds numbers"),
+        });
+        Value::Option(sum.map(Box::new))
+    };
+    (sql, Box::new(sum))
+}
