@@ -6,7 +6,7 @@ use wasmparser::Operator;
 
 /// Units in a nominal microsecond.
 pub(crate) const MICROSECOND: i64 = 1_000 * NANOSECOND;
-const NANOSECOND: i64 = 16;
+const NANOSECOND: i64 = 24;
 
 /// A byte that is copied or filled, by the module or by the host.
 pub(crate) const BYTE_MOVED: i64 = 1;
@@ -14,9 +14,9 @@ pub(crate) const BYTE_MOVED: i64 = 1;
 pub(crate) const BYTE_KEPT: i64 = NANOSECOND;
 
 /// A page added by `memory.grow`, which the system must map, clear and later take back.
-pub(crate) const PAGE_GROWN: i64 = 30 * MICROSECOND;
+pub(crate) const PAGE_GROWN: i64 = 20 * MICROSECOND;
 /// Replacing an instance whose memory grew, since memory cannot shrink.
-pub(crate) const NEW_INSTANCE: i64 = 100 * MICROSECOND;
+pub(crate) const NEW_INSTANCE: i64 = 40 * MICROSECOND;
 /// The same, for each page that the new instance starts with.
 pub(crate) const NEW_INSTANCE_PAGE: i64 = 2 * MICROSECOND;
 /// Putting back a card that was written.
@@ -31,11 +31,11 @@ pub(crate) const SEEK: i64 = 200 * NANOSECOND;
 /// Starting or resuming a scan.
 pub(crate) const SCAN: i64 = 300 * NANOSECOND;
 /// Moving on to a scan's next row.
-pub(crate) const STEP: i64 = 20 * NANOSECOND;
+pub(crate) const STEP: i64 = 10 * NANOSECOND;
 /// Writing a row, for each index of its table.
-pub(crate) const INDEX_WRITE: i64 = 500 * NANOSECOND;
+pub(crate) const INDEX_WRITE: i64 = 400 * NANOSECOND;
 /// An event or a log line.
-pub(crate) const MESSAGE: i64 = 100 * NANOSECOND;
+pub(crate) const MESSAGE: i64 = 50 * NANOSECOND;
 
 /// One instruction, apart from any charge for its size.
 pub(crate) fn instruction(operator: &Operator<'_>) -> i64 {

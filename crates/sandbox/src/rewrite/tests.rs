@@ -75,7 +75,9 @@ fn check(wasm: &[u8], argument: u32) -> bool {
     let mut machine = Machine::new(&linker.instantiate_pre(&compiled).unwrap()).unwrap();
     let image = machine.capture();
 
-    let ran = machine.run_reducer(argument, 100 * price::MICROSECOND).unwrap();
+    let ran = machine
+        .run_reducer(argument, 100 * price::MICROSECOND)
+        .unwrap();
     let after = machine.capture();
     let kind = ran.0.as_ref().err().map(|failure| failure.kind);
     if matches!(kind, None | Some(FailureKind::Trap)) {
@@ -85,7 +87,10 @@ fn check(wasm: &[u8], argument: u32) -> bool {
     if !machine.has_grown(&image) {
         machine.reset(&image, false).unwrap();
         assert!(machine.capture().memory == image.memory);
-        assert_eq!(machine.run_reducer(argument, 100 * price::MICROSECOND), Ok(ran));
+        assert_eq!(
+            machine.run_reducer(argument, 100 * price::MICROSECOND),
+            Ok(ran)
+        );
         assert!(machine.capture().memory == after.memory);
     }
     after.memory != image.memory
@@ -96,10 +101,15 @@ fn generated_modules_do_what_they_did_and_are_reset_exactly() {
     let mut writers = 0;
     for seed in 0..600_u32 {
         let mut entropy = [0; 8_000];
-        let mut stream = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
+        let mut stream = blake3::Hasher::new()
+            .update(&seed.to_le_bytes())
+            .finalize_xof();
         stream.fill(&mut entropy);
         println!("seed {seed}");
-        writers += u32::from(check(&generate(&entropy, seed % 2 == 0, seed % 3 == 0), seed));
+        writers += u32::from(check(
+            &generate(&entropy, seed % 2 == 0, seed % 3 == 0),
+            seed,
+        ));
     }
     assert!(writers > 60, "only {writers} modules wrote anything");
 }
