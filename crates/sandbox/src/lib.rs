@@ -17,6 +17,7 @@ mod module;
 mod price;
 mod rewrite;
 mod runtime;
+mod trial;
 mod verdict;
 
 pub use error::{HostFault, LoadError};
