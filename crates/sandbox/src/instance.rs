@@ -100,7 +100,7 @@ impl Instance {
 
         // Clearing up is part of the call, or a few instructions could cause a great deal of it.
         let image = self.module.image();
-        let has_grown = machine.has_grown(image) || crate::trial::is_on("fresh-instance");
+        let has_grown = machine.has_grown(image);
         let clearing_up = if has_grown {
             probe::reached("sandbox: memory grew in a call");
             let pages = (image.memory.len() / PAGE_BYTES) as i64;

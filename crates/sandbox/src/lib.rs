@@ -17,7 +17,6 @@ mod module;
 mod price;
 mod rewrite;
 mod runtime;
-mod trial;
 mod verdict;
 
 pub use error::{HostFault, LoadError};

@@ -129,11 +129,6 @@ impl Machine {
         let missing_bytes = image.memory.len() - memory.data_size(&self.runtime);
         memory.grow(&mut self.runtime, (missing_bytes / PAGE_BYTES) as u64)?;
         cards.data_mut(&mut self.runtime)[..image.prepared.len()].copy_from_slice(&image.prepared);
-        if crate::trial::is_on("no-marks") {
-            memory
-                .data_mut(&mut self.runtime)
-                .copy_from_slice(&image.memory);
-        }
         self.restore(image).map(drop)
     }
 
@@ -146,11 +141,6 @@ impl Machine {
     pub(crate) fn reset(&mut self, image: &Image, has_failed: bool) -> Result<usize, HostFault> {
         if probe::planted("skip-memory-reset") {
             return Ok(0);
-        }
-        if crate::trial::is_on("whole-copy") {
-            let memory = self.handles.memory.data_mut(&mut self.runtime);
-            memory.copy_from_slice(&image.memory);
-            return self.restore(image);
         }
         if has_failed {
             // On some processors, a store that runs off the end of memory writes the part that fits.

@@ -17,15 +17,14 @@ use wasmparser::{FuncToValidate, FunctionBody, MemArg, Operator, ValidatorResour
 use super::helpers::{mark_card, trap_if};
 use super::{Added, frame, helpers};
 use crate::limits::CARD_SHIFT;
-use crate::{LoadError, price, trial};
+use crate::{LoadError, price};
 
 /// The locals that are added after the function's own, in the order of [`Local`].
-const LOCALS: [(u32, ValType); 5] = [
+const LOCALS: [(u32, ValType); 4] = [
     (4, ValType::I32),
     (1, ValType::I64),
     (1, ValType::F32),
     (1, ValType::F64),
-    (1, ValType::I64),
 ];
 
 /// The locals that the pass adds. The last four hold a value on its way to memory.
@@ -38,7 +37,6 @@ pub(crate) enum Local {
     I64,
     F32,
     F64,
-    Fuel,
 }
 
 pub(super) fn rewrite(
@@ -119,14 +117,7 @@ impl Writer {
 
     fn take_frame(&mut self, frame_bytes: u32) {
         let (stack, left) = (self.added.stack, self.local(Local::StackLeft));
-        let fuel = self.local(Local::Fuel);
         let mut code = self.function.instructions();
-        if trial::is_on("fuel-in-local") {
-            code.global_get(self.added.fuel).local_set(fuel);
-        }
-        if trial::is_on("no-depth") {
-            return;
-        }
         code.global_get(stack).i32_const(frame_bytes as i32);
         code.i32_sub().local_tee(left).global_set(stack);
         trap_if(code.local_get(left).i32_const(0).i32_lt_s());
@@ -138,9 +129,7 @@ impl Writer {
         match operator {
             Operator::Call { .. } | Operator::CallIndirect { .. } => {
                 let left = self.local(Local::StackLeft);
-                if !trial::is_on("no-depth") {
-                    self.code().local_get(left).global_set(added.stack);
-                }
+                self.code().local_get(left).global_set(added.stack);
                 self.run.extend(encoded);
             }
             Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } => self.bulk_write(encoded),
@@ -149,18 +138,6 @@ impl Writer {
                 Some((place, value)) => self.store(place, value, encoded),
                 None => self.run.extend(encoded),
             },
-        }
-
-        use Operator::{Call, CallIndirect, MemoryCopy, MemoryFill, MemoryGrow};
-        if let Call { .. }
-        | CallIndirect { .. }
-        | MemoryCopy { .. }
-        | MemoryFill { .. }
-        | MemoryGrow { .. } = operator
-            && trial::is_on("fuel-in-local")
-        {
-            let fuel = self.local(Local::Fuel);
-            self.code().global_get(added.fuel).local_set(fuel);
         }
 
         if ends_run(operator) {
@@ -175,9 +152,6 @@ impl Writer {
         code.local_set(value).local_tee(address).local_get(value);
         self.run.extend(encoded);
 
-        if trial::is_on("no-marks") {
-            return;
-        }
         // The store was in bounds, so this sum cannot have wrapped.
         let mut code = self.code();
         code.local_get(address).i32_const(place.offset as i32);
@@ -198,24 +172,13 @@ impl Writer {
 
     fn end_run(&mut self) {
         let (fuel, price) = (self.added.fuel, std::mem::take(&mut self.run_price));
-        let local = self.local(Local::Fuel);
         let mut code = self.function.instructions();
-        if trial::is_on("fuel-in-local") {
-            if price > 0 {
-                code.local_get(local).i64_const(price);
-                code.i64_sub().local_tee(local).global_set(fuel);
-            }
-            if self.run_is_checked {
-                trap_if(code.local_get(local).i64_const(0).i64_lt_s());
-            }
-        } else if !trial::is_on("no-fuel") {
-            if price > 0 {
-                code.global_get(fuel).i64_const(price);
-                code.i64_sub().global_set(fuel);
-            }
-            if self.run_is_checked {
-                helpers::check_fuel(&mut code, self.added);
-            }
+        if price > 0 {
+            code.global_get(fuel).i64_const(price);
+            code.i64_sub().global_set(fuel);
+        }
+        if self.run_is_checked {
+            helpers::check_fuel(&mut code, self.added);
         }
         self.function.raw(self.run.drain(..));
     }
