@@ -24,6 +24,8 @@ pub(crate) const MAX_FRAME_BYTES: u32 = 384 << 10;
 pub(crate) const MAX_FUNCTION_BYTES: usize = 384 << 10;
 /// Functions in a module, and likewise function types and places in its function table.
 pub(crate) const MAX_FUNCTIONS: u64 = 100_000;
+/// Imports of a module, which may name a function more than once.
+pub(crate) const MAX_IMPORTS: usize = 64;
 /// Globals in a module. The mutable ones are put back after every call.
 pub(crate) const MAX_GLOBALS: u64 = 256;
 

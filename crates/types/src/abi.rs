@@ -13,7 +13,7 @@
 //! | [`DESCRIBE`] | `()` | Passes the [`wire`](crate::wire) form of a [`Schema`](crate::Schema) to `finish`. |
 //! | [`CALL`] | `(reducer, input_length)` | Runs a reducer. Unless it calls `finish`, it succeeds with an empty value. |
 //!
-//! The first two may import only `finish`, `panic` and `log`.
+//! The first two have no tables, and so have use only for `finish`, `panic` and `log`.
 //!
 //! # Imports
 //!
@@ -176,7 +176,8 @@ pub mod host {
         /// Replaces the row that has the same primary key.
         pub fn update(table: u32, row: *const u8, length: u32) -> i32;
 
-        /// Replaces the row that has the same primary key, or else adds it.
+        /// Replaces the row that has the same primary key, or else adds it. It may be given a
+        /// number, as by `insert`, but that is not reported.
         pub fn upsert(table: u32, row: *const u8, length: u32) -> i32;
 
         /// Removes the row that has this primary key.

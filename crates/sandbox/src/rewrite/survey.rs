@@ -13,7 +13,7 @@ use wasmparser::{
 use super::validate::ALLOWED;
 use crate::LoadError;
 use crate::error::require;
-use crate::limits::{MAX_FUNCTIONS, MAX_GLOBALS, MAX_MEMORY_PAGES, PAGE_BYTES};
+use crate::limits::{MAX_FUNCTIONS, MAX_GLOBALS, MAX_IMPORTS, MAX_MEMORY_PAGES, PAGE_BYTES};
 
 /// The imports of [`abi`]: how many `i32`s each takes, and what it returns.
 const IMPORTS: [(&str, usize, &str); 13] = [
@@ -86,8 +86,12 @@ impl<'a> Survey<'a> {
             Payload::FunctionSection(section) => self.functions = Some(section),
             Payload::GlobalSection(section) => self.globals = Some(section),
             Payload::ImportSection(section) => {
-                for import in section.into_imports() {
+                for (place, import) in section.into_imports().enumerate() {
                     check_import(import?, types)?;
+                    require!(
+                        place < MAX_IMPORTS,
+                        "the module has over {MAX_IMPORTS} imports"
+                    );
                 }
             }
             Payload::ExportSection(section) => {

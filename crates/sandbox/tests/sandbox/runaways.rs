@@ -119,7 +119,7 @@ fn a_memory_bomb_meets_the_limit_or_the_budget() {
 #[test]
 fn bulk_writes_pay_for_their_size() {
     let fills = "(memory.fill (i32.const 2000) (i32.const 1) (i32.const 100000))";
-    assert_eq!(kind("", &fills.repeat(400)), OutOfBudget);
+    assert_eq!(kind("", &fills.repeat(300)), OutOfBudget);
 }
 
 #[test]
