@@ -1,0 +1,354 @@
+//! Views that are loaded and then kept up to date, against running their queries afresh.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use reprise_query::{Budget, FeedId, Feeds, History, LiveQuery, merge_delta};
+use reprise_store::{Change, Tables};
+use reprise_types::protocol::delta::{self, Operation};
+use reprise_types::{ErrorCode, Identity, Position, QueryId, Table, TableId};
+
+use crate::condition::{Condition, Operand, Terms, plain};
+use crate::world::{EVENTS, STORED_TABLES, VIEWERS, World, key_of, pack, unpack};
+use crate::{Dice, for_each_seed};
+
+const NAMES: [&str; 2] = ["x", "l"];
+
+#[test]
+fn a_view_kept_by_advancing_equals_its_query_run_afresh() {
+    for_each_seed(|dice| {
+        let (mut story, mut feeds) = (Story::new(dice, usize::MAX), Feeds::default());
+        let mut watching = Vec::new();
+        for _ in 0..15 {
+            (0..4).for_each(|_| watching.extend(story.watch(dice, &mut feeds)));
+            for (feed, ..) in watching.extract_if(.., |_| dice.random_bool(0.15)) {
+                feeds.close(feed);
+            }
+
+            let (changes, events) = story.run_entries(dice);
+            let changed = feeds.advance(story.tables(), &changes, as_events(&events));
+            for (feed, watch, view) in &mut watching {
+                view.apply_exactly(story.table(watch), changed.get(*feed).unwrap_or_default());
+                assert_eq!(*view, story.expected(watch, view.since), "{}", watch.sql);
+            }
+            assert!(
+                changed
+                    .iter()
+                    .all(|(feed, _)| watching.iter().any(|it| it.0 == feed))
+            );
+        }
+        watching.iter().for_each(|(feed, ..)| feeds.close(*feed));
+        assert!(feeds.is_empty());
+    });
+}
+
+#[test]
+fn merging_a_backlog_does_not_change_where_it_leads() {
+    for_each_seed(|dice| {
+        let (mut story, mut feeds) = (Story::new(dice, usize::MAX), Feeds::default());
+        let mut watching: Vec<_> = (0..8)
+            .filter_map(|_| story.watch(dice, &mut feeds))
+            .collect();
+
+        let mut backlog = Vec::new();
+        for round in 0..8 {
+            let (changes, events) = story.run_entries(dice);
+            let changed = feeds.advance(story.tables(), &changes, as_events(&events));
+            for (id, (feed, ..)) in (0..).zip(&watching) {
+                delta::write_section(
+                    &mut backlog,
+                    QueryId(id),
+                    changed.get(*feed).unwrap_or_default(),
+                );
+            }
+            if round % 4 == 3 {
+                let table_of = |id: QueryId| watching[id.0 as usize].1.query.table();
+                backlog = merge_delta(&story.world.schema, table_of, &backlog);
+            }
+        }
+
+        for (id, operations) in delta::sections(&backlog).map(Result::unwrap) {
+            let (_, watch, view) = &mut watching[id.0 as usize];
+            view.apply(story.table(watch), operations);
+        }
+        for (_, watch, view) in &watching {
+            assert_eq!(*view, story.expected(watch, view.since), "{}", watch.sql);
+        }
+    });
+}
+
+#[test]
+fn resuming_from_any_kept_position_equals_the_query_run_afresh() {
+    for_each_seed(|dice| {
+        let max_bytes = *[usize::MAX, 200_000, 8_000].choose(dice).unwrap();
+        let mut story = Story::new(dice, max_bytes);
+        for _ in 0..30 {
+            story.run_entries(dice);
+            assert!(story.history.bytes() <= max_bytes);
+
+            let watches = (0..dice.random_range(1..3)).map(|_| Watch::generate(dice, &story.world));
+            let watches: Vec<_> = watches.collect();
+            let queries: Vec<_> = watches.iter().map(|watch| watch.query.clone()).collect();
+            let entry = dice.random_range(0..story.past.len());
+            let (ref then, since) = story.past[entry];
+
+            let now = story.world.store.tables();
+            let Some(resumed) =
+                story
+                    .history
+                    .resume(now, position(entry), &queries, Budget::UNLIMITED)
+            else {
+                assert!(max_bytes < 100_000, "only forgetting is a reason to refuse");
+                continue;
+            };
+            for (watch, operations) in watches.iter().zip(resumed) {
+                let mut view = View {
+                    rows: watch.rows(&story.world, then),
+                    events: Vec::new(),
+                    since,
+                };
+                view.apply_exactly(story.table(watch), &operations);
+                assert_eq!(view, story.expected(watch, since), "{}", watch.sql);
+            }
+        }
+    });
+}
+
+fn position(entry: usize) -> Position {
+    Position(3 * entry as u64)
+}
+
+fn as_events(events: &[Vec<u8>]) -> impl Iterator<Item = (TableId, &[u8])> {
+    events.iter().map(|event| (EVENTS, &event[..]))
+}
+
+/// A world, and all that has happened in it.
+struct Story {
+    world: World,
+    history: History,
+    events: Vec<Vec<u8>>,
+    /// After each log entry: the tables, and how many events there had been.
+    past: Vec<(Tables, usize)>,
+}
+
+impl Story {
+    fn new(dice: &mut Dice, history_bytes: usize) -> Self {
+        let world = World::generate(dice);
+        let past = vec![(world.store.freeze(), 0)];
+        Self {
+            world,
+            history: History::new(history_bytes),
+            events: Vec::new(),
+            past,
+        }
+    }
+
+    fn tables(&self) -> &Tables {
+        self.world.store.tables()
+    }
+
+    fn table(&self, watch: &Watch) -> &Table {
+        self.world.schema.table(watch.query.table())
+    }
+
+    fn run_entries(&mut self, dice: &mut Dice) -> (Vec<Change>, Vec<Vec<u8>>) {
+        let (mut changes, first_event) = (Vec::new(), self.events.len());
+        for _ in 0..dice.random_range(1..4) {
+            let (change_count, event_count) = (changes.len(), self.events.len());
+            (0..dice.random_range(0..4)).for_each(|_| self.world.transact(dice, &mut changes));
+            self.events
+                .extend((0..dice.random_range(0..3)).map(|_| self.world.random_row(dice, EVENTS)));
+
+            let (from, to) = (position(self.past.len() - 1), position(self.past.len()));
+            self.history.record(
+                from,
+                to,
+                &changes[change_count..],
+                as_events(&self.events[event_count..]),
+            );
+            self.past
+                .push((self.world.store.freeze(), self.events.len()));
+        }
+        (changes, self.events[first_event..].to_vec())
+    }
+
+    fn watch(&self, dice: &mut Dice, feeds: &mut Feeds) -> Option<(FeedId, Watch, View)> {
+        let watch = Watch::generate(dice, &self.world);
+        let mut view = View {
+            since: self.events.len(),
+            ..View::default()
+        };
+        view.apply_exactly(
+            self.table(&watch),
+            &watch.query.load(self.tables(), Budget::UNLIMITED).unwrap(),
+        );
+        assert_eq!(view, self.expected(&watch, view.since), "{}", watch.sql);
+
+        let opened = feeds.open(watch.query.clone());
+        let feed = opened
+            .map_err(|error| assert_eq!(error.code, ErrorCode::QueryTooCostly))
+            .ok()?;
+        Some((feed, watch, view))
+    }
+
+    fn expected(&self, watch: &Watch, since: usize) -> View {
+        if watch.query.table() != EVENTS {
+            return View {
+                rows: watch.rows(&self.world, self.tables()),
+                events: Vec::new(),
+                since,
+            };
+        }
+        let is_wanted = |event: &&Vec<u8>| {
+            let row = unpack(self.table(watch), event);
+            self.world.may_see(watch.viewer, EVENTS, &row)
+                && watch.condition.truth(&[&row], watch.viewer) == Some(true)
+        };
+        View {
+            rows: BTreeMap::new(),
+            events: self.events[since..]
+                .iter()
+                .filter(is_wanted)
+                .cloned()
+                .collect(),
+            since,
+        }
+    }
+}
+
+struct Watch {
+    sql: String,
+    query: LiveQuery,
+    viewer: Identity,
+    partner: Option<TableId>,
+    condition: Condition,
+}
+
+impl Watch {
+    fn generate(dice: &mut Dice, world: &World) -> Self {
+        let (id, other) = (
+            TableId(dice.random_range(0..=STORED_TABLES)),
+            TableId(dice.random_range(0..STORED_TABLES)),
+        );
+        let tables = [id, other].map(|id| world.schema.table(id));
+        let link = choose_link(dice, tables).filter(|_| dice.random_bool(0.7));
+        let partner = link.is_some().then_some(other);
+
+        let mut parts = Vec::from_iter(link);
+        for (side, table) in tables.iter().enumerate().take(1 + parts.len()) {
+            if dice.random_bool(0.75) {
+                let depth = dice.random_range(0..3);
+                parts.push(Terms::of(side, table).condition(dice, depth));
+            }
+        }
+        let clause = |lead| {
+            Condition::And(parts.clone())
+                .sql(&NAMES)
+                .replacen('(', lead, 1)
+        };
+        let sql = match partner {
+            Some(_) if dice.random() => {
+                format!("SELECT x.* FROM t{id} x JOIN t{other} l {}", clause("ON ("))
+            }
+            Some(_) => format!("SELECT x.* FROM t{other} l JOIN t{id} x {}", clause("ON (")),
+            None if parts.is_empty() => format!("SELECT * FROM t{id}"),
+            None => format!("SELECT * FROM t{id} x {}", clause("WHERE (")),
+        };
+
+        let viewer = *VIEWERS.choose(dice).unwrap();
+        let query = world
+            .catalog
+            .live(&sql, viewer)
+            .unwrap_or_else(|error| panic!("{sql}: {error}"));
+        Self {
+            sql,
+            query,
+            viewer,
+            partner,
+            condition: Condition::And(parts),
+        }
+    }
+
+    fn rows(&self, world: &World, tables: &Tables) -> BTreeMap<Vec<u8>, Vec<u8>> {
+        let (id, table) = (self.query.table(), world.schema.table(self.query.table()));
+        if id == EVENTS {
+            return BTreeMap::new();
+        }
+        let partners = self.partner.map_or(vec![Vec::new()], |id| {
+            world.visible_rows(tables, self.viewer, id)
+        });
+        let mut rows = world.visible_rows(tables, self.viewer, id);
+        rows.retain(|row| {
+            partners
+                .iter()
+                .any(|it| self.condition.truth(&[row, it], self.viewer) == Some(true))
+        });
+        rows.iter()
+            .map(|row| pack(table, row))
+            .map(|row| (key_of(table, &row), row))
+            .collect()
+    }
+}
+
+fn choose_link(dice: &mut Dice, [output, partner]: [&Table; 2]) -> Option<Condition> {
+    let leading =
+        |table: &Table| Vec::from_iter(table.indexes.iter().map(|it| usize::from(it.columns[0])));
+    let mut links = Vec::new();
+    for ours in leading(output) {
+        for theirs in leading(partner) {
+            if plain(&output.columns[ours].ty) == plain(&partner.columns[theirs].ty) {
+                links.push(Condition::Compare(
+                    Operand::Column((0, ours)),
+                    "=",
+                    Operand::Column((1, theirs)),
+                ));
+            }
+        }
+    }
+    links.choose(dice).cloned()
+}
+
+/// What a client holds for one query.
+#[derive(Debug, Default, PartialEq)]
+struct View {
+    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    events: Vec<Vec<u8>>,
+    /// How many events there had been when it began.
+    since: usize,
+}
+
+impl View {
+    fn apply(&mut self, table: &Table, operations: &[u8]) {
+        for operation in delta::operations(operations) {
+            match operation.unwrap() {
+                Operation::Put(row) => drop(self.rows.insert(key_of(table, row), row.to_vec())),
+                Operation::Remove(key) => drop(self.rows.remove(key)),
+                Operation::Event(event) => self.events.push(event.to_vec()),
+                Operation::Patch { key, mask, values } => {
+                    let mut row = Vec::new();
+                    delta::patch(&mut row, &table.columns, &self.rows[key], mask, values).unwrap();
+                    self.rows.insert(key.to_vec(), row);
+                }
+            }
+        }
+    }
+
+    /// Also insists that nothing needless is said: a removal of a row that the view never had
+    /// could give away a hidden key.
+    fn apply_exactly(&mut self, table: &Table, operations: &[u8]) {
+        let mut keys = Vec::new();
+        for operation in delta::operations(operations) {
+            let (key, was_held) = match operation.unwrap() {
+                Operation::Put(row) => (key_of(table, row), false),
+                Operation::Patch { mask: 0, .. } => panic!("a patch changes nothing"),
+                Operation::Remove(key) | Operation::Patch { key, .. } => (key.to_vec(), true),
+                Operation::Event(_) => continue,
+            };
+            assert_eq!(self.rows.contains_key(&key), was_held);
+            assert!(!keys.contains(&key), "a row has two operations");
+            keys.push(key);
+        }
+        self.apply(table, operations);
+    }
+}

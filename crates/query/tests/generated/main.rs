@@ -1,0 +1,27 @@
+//! Generated schemas, transactions and queries, checked against an evaluator that uses no index
+//! and shares no code with the crate.
+//!
+//! `QUERY_SEEDS=A..B` runs other seeds than the usual ones. A failure prints its seed.
+
+mod condition;
+mod live;
+mod once;
+mod world;
+
+use rand::SeedableRng;
+
+type Dice = rand_chacha::ChaCha8Rng;
+
+fn for_each_seed(mut case: impl FnMut(&mut Dice)) {
+    let seeds = std::env::var("QUERY_SEEDS").unwrap_or_else(|_| "0..400".to_owned());
+    let (first, end) = seeds.split_once("..").expect("seeds are given as A..B");
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        let run = std::panic::AssertUnwindSafe(|| case(&mut Dice::seed_from_u64(seed)));
+        let is_passed = std::panic::catch_unwind(run).is_ok();
+        assert!(
+            is_passed,
+            "to run it again: QUERY_SEEDS={seed}..{}",
+            seed + 1
+        );
+    }
+}

@@ -1,0 +1,270 @@
+//! One-off queries, against trying every combination of rows.
+
+use std::cmp::Ordering;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use reprise_query::Budget;
+use reprise_types::{Bytes, Error, Identity, TableId, Type, Value};
+
+use crate::condition::{Column, Condition, Operand, Terms, order, plain};
+use crate::world::{Row, STORED_TABLES, VIEWERS, World};
+use crate::{Dice, for_each_seed};
+
+const NAMES: [&str; 3] = ["a", "b", "c"];
+
+/// The part of a query that says which rows.
+struct Source {
+    viewer: Identity,
+    tables: Vec<TableId>,
+    terms: Terms,
+    conditions: Vec<Condition>,
+    sql: String,
+}
+
+#[test]
+fn rows_come_in_order_and_match_a_naive_evaluation() {
+    for_each_seed(|dice| {
+        let world = World::generate(dice);
+        (0..30).for_each(|_| check_rows(dice, &world));
+    });
+}
+
+#[test]
+fn counts_and_sums_match_a_naive_evaluation_or_overflow() {
+    for_each_seed(|dice| {
+        let world = World::generate(dice);
+        (0..10).for_each(|_| check_totals(dice, &world));
+    });
+}
+
+fn check_rows(dice: &mut Dice, world: &World) {
+    let source = Source::generate(dice, world);
+    let selected: Vec<_> = source
+        .terms
+        .0
+        .choose_multiple(dice, 4)
+        .map(|it| it.0)
+        .collect();
+    let keys = source.sort_keys(dice, world);
+    let (offset, limit) = *[(0, 9999), (0, 9999), (0, 1), (2, 3), (1, 0)]
+        .choose(dice)
+        .unwrap();
+
+    let name = |column| Operand::Column(column).sql(&NAMES);
+    let items: Vec<_> = (0..)
+        .zip(&selected)
+        .map(|(n, &it)| format!("{} AS r{n}", name(it)))
+        .collect();
+    let mut sql = format!("SELECT {} {}", items.join(", "), source.sql);
+    for (place, &(column, is_descending)) in keys.iter().enumerate() {
+        let (lead, way) = (
+            if place == 0 { " ORDER BY" } else { "," },
+            if is_descending { "DESC" } else { "ASC" },
+        );
+        sql += &format!("{lead} {} {way}", name(column));
+    }
+    sql += &format!(" LIMIT {limit} OFFSET {offset}");
+    let found = run(world, &sql, source.viewer).unwrap_or_else(|error| panic!("{sql}: {error}"));
+
+    let mut expected = source.matches(world);
+    expected.sort_by(|left, right| compare(&keys, left, right));
+    assert_eq!(
+        found.len(),
+        expected.len().saturating_sub(offset).min(limit),
+        "{sql}"
+    );
+
+    // Rows that tie may come in any order, but none may come twice.
+    let mut unused: Vec<_> = expected
+        .iter()
+        .map(|rows| (rows, source.project(world, &selected, rows)))
+        .collect();
+    for (row, peer) in found.iter().zip(expected.iter().skip(offset)) {
+        let place = unused
+            .iter()
+            .position(|(rows, it)| it == row && compare(&keys, rows, peer).is_eq());
+        unused.swap_remove(place.unwrap_or_else(|| panic!("{sql}: {row:?} is out of place")));
+    }
+}
+
+fn check_totals(dice: &mut Dice, world: &World) {
+    let source = Source::generate(dice, world);
+    let is_integer = |ty: &Type| matches!(ty, Type::U8 | Type::U64 | Type::I16 | Type::I64);
+    let integers: Vec<_> = source
+        .terms
+        .0
+        .iter()
+        .filter(|(_, ty)| is_integer(ty))
+        .collect();
+    let (column, ty) = integers.choose(dice).unwrap();
+    let name = Operand::Column(*column).sql(&NAMES);
+    let sql = format!(
+        "SELECT COUNT(*), count({name}) known, SUM({name}) {}",
+        source.sql
+    );
+
+    let matches = source.matches(world);
+    let addends = matches
+        .iter()
+        .filter_map(|rows| match cell(rows, *column)? {
+            Value::Integer(integer) => Some(integer),
+            other => unreachable!("{other:?} is not an integer"),
+        });
+    let addends: Vec<_> = addends.collect();
+    let sum = (!addends.is_empty()).then(|| Box::new(Value::Integer(addends.iter().sum())));
+    let widest = if matches!(ty, Type::U8 | Type::U64) {
+        Type::U64
+    } else {
+        Type::I64
+    };
+
+    let mut expected = [matches.len(), addends.len()]
+        .map(|count| (count as u64).to_be_bytes())
+        .concat();
+    let fits = Value::Option(sum)
+        .pack(&Type::Option(Box::new(widest)), &mut expected)
+        .is_ok();
+    match run(world, &sql, source.viewer) {
+        Ok(found) => assert!(fits && found == [expected], "{sql}"),
+        Err(error) => assert!(
+            !fits && error.message.contains("does not fit"),
+            "{sql}: {error}"
+        ),
+    }
+}
+
+fn run(world: &World, sql: &str, viewer: Identity) -> Result<Vec<Bytes>, Error> {
+    world
+        .catalog
+        .query(sql, viewer)?
+        .run(world.store.tables(), Budget::UNLIMITED)
+}
+
+fn cell(rows: &[Row], column: Column) -> Option<Value> {
+    Operand::Column(column).value(&rows.iter().collect::<Vec<_>>(), Identity::WORLD)
+}
+
+fn compare(keys: &[(Column, bool)], left: &[Row], right: &[Row]) -> Ordering {
+    keys.iter()
+        .fold(Ordering::Equal, |so_far, &(column, is_descending)| {
+            let ordering = match (cell(left, column), cell(right, column)) {
+                (Some(left), Some(right)) => order(&left, &right),
+                (left, right) => left.is_some().cmp(&right.is_some()),
+            };
+            so_far.then(if is_descending {
+                ordering.reverse()
+            } else {
+                ordering
+            })
+        })
+}
+
+impl Source {
+    fn generate(dice: &mut Dice, world: &World) -> Self {
+        let first = TableId(dice.random_range(0..STORED_TABLES));
+        let mut source = Self {
+            viewer: *VIEWERS.choose(dice).unwrap(),
+            tables: vec![first],
+            terms: Terms::of(0, world.schema.table(first)),
+            conditions: Vec::new(),
+            sql: format!("FROM t{first} a"),
+        };
+        (0..*[0, 0, 1, 2].choose(dice).unwrap()).for_each(|_| source.join(dice, world));
+
+        if dice.random_bool(0.9) {
+            let depth = dice.random_range(0..4);
+            let condition = source.terms.condition(dice, depth);
+            source.sql += &format!(" WHERE {}", condition.sql(&NAMES));
+            source.conditions.push(condition);
+        }
+        source
+    }
+
+    /// Joins a table by one of its indexes, if an earlier column is of the right type.
+    fn join(&mut self, dice: &mut Dice, world: &World) {
+        let (id, side) = (
+            TableId(dice.random_range(0..STORED_TABLES)),
+            self.tables.len(),
+        );
+        let table = world.schema.table(id);
+        let place = usize::from(table.indexes.choose(dice).unwrap().columns[0]);
+        let alike = self
+            .terms
+            .0
+            .iter()
+            .filter(|(_, ty)| ty == plain(&table.columns[place].ty));
+        let Some(&earlier) = alike.map(|it| it.0).collect::<Vec<_>>().choose(dice) else {
+            return;
+        };
+
+        let link = Condition::Compare(
+            Operand::Column(earlier),
+            "=",
+            Operand::Column((side, place)),
+        );
+        self.sql += &format!(" JOIN t{id} AS {} ON {}", NAMES[side], link.sql(&NAMES));
+        self.conditions.push(link);
+        self.tables.push(id);
+        self.terms.0.extend(Terms::of(side, table).0);
+    }
+
+    /// Half the time they follow an index, so that the planner can leave out the sort.
+    fn sort_keys(&self, dice: &mut Dice, world: &World) -> Vec<(Column, bool)> {
+        let (count, is_descending) = (dice.random_range(0..4), dice.random::<bool>());
+        let indexes = &world.schema.table(self.tables[0]).indexes;
+        let columns: Vec<_> = if dice.random() {
+            let places = indexes
+                .choose(dice)
+                .unwrap()
+                .columns
+                .iter()
+                .chain(&indexes[0].columns);
+            places
+                .skip(dice.random_range(0..2))
+                .take(count)
+                .map(|&place| (0, place.into()))
+                .collect()
+        } else {
+            let chosen = self.terms.0.choose_multiple(dice, count);
+            chosen
+                .filter(|(_, ty)| !matches!(ty, Type::List(_)))
+                .map(|it| it.0)
+                .collect()
+        };
+        columns
+            .into_iter()
+            .map(|column| (column, is_descending ^ dice.random_bool(0.1)))
+            .collect()
+    }
+
+    fn matches(&self, world: &World) -> Vec<Vec<Row>> {
+        let visible = |&id| world.visible_rows(world.store.tables(), self.viewer, id);
+        let tables: Vec<_> = self.tables.iter().map(visible).collect();
+        let combinations = tables.iter().fold(vec![Vec::new()], |so_far, rows| {
+            so_far
+                .iter()
+                .flat_map(|start| rows.iter().map(|row| [&start[..], &[row]].concat()))
+                .collect()
+        });
+        let holds = |rows: &Vec<&Row>| {
+            self.conditions
+                .iter()
+                .all(|it| it.truth(rows, self.viewer) == Some(true))
+        };
+        combinations
+            .into_iter()
+            .filter(holds)
+            .map(|rows| rows.into_iter().cloned().collect())
+            .collect()
+    }
+
+    fn project(&self, world: &World, columns: &[Column], rows: &[Row]) -> Vec<u8> {
+        let mut packed = Vec::new();
+        for &(side, place) in columns {
+            let ty = &world.schema.table(self.tables[side]).columns[place].ty;
+            rows[side][place].pack(ty, &mut packed).unwrap();
+        }
+        packed
+    }
+}

@@ -1,0 +1,8 @@
+//! What players and owners can rely on, told over one small game.
+
+mod feeds;
+mod game;
+mod refusals;
+mod resuming;
+mod selecting;
+mod visibility;

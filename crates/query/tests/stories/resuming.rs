@@ -1,0 +1,112 @@
+//! Carrying on from an earlier position, or being told to reload.
+
+use reprise_query::{Budget, History};
+use reprise_types::Position;
+use serde_json::json;
+
+use crate::game::{ANN, Game, describe};
+
+const FIRST_CHUNK: &str = "SELECT * FROM location WHERE chunk = 0";
+
+/// Each log entry is ten positions long, and moves one entity within its chunk.
+fn walk(game: &mut Game, history: &mut History, entries: std::ops::Range<u64>) {
+    for entry in entries {
+        let entity = entry % 1000;
+        game.put(
+            "location",
+            json!([entity, entity / 10, entity % 10, entry + 1]),
+        );
+        history.record(
+            Position(10 * entry),
+            Position(10 * entry + 10),
+            &game.commit(),
+            [],
+        );
+    }
+}
+
+fn resume(
+    game: &Game,
+    history: &mut History,
+    from: u64,
+    sql: &str,
+    rows: usize,
+) -> Option<Vec<String>> {
+    let (queries, budget) = (
+        [game.live(ANN, sql)],
+        Budget {
+            rows,
+            ..Budget::UNLIMITED
+        },
+    );
+    Some(describe(
+        &history.resume(game.store.tables(), Position(from), &queries, budget)?[0],
+    ))
+}
+
+#[test]
+fn only_the_ends_of_records_can_be_resumed_from() {
+    let (mut game, mut history) = (Game::with_crowd(10), History::new(1 << 20));
+    walk(&mut game, &mut history, 0..3);
+
+    let mut from = |position| resume(&game, &mut history, position, FIRST_CHUNK, 100);
+    assert_eq!(from(10).unwrap(), ["patch 1 1000", "patch 2 1000"]);
+    assert_eq!(from(30), Some(Vec::new()));
+    assert_eq!((from(15), from(40)), (None, None));
+}
+
+#[test]
+fn a_gap_in_the_record_ends_resuming_from_before_it() {
+    let (mut game, mut history) = (Game::with_crowd(10), History::new(1 << 20));
+    walk(&mut game, &mut history, 0..3);
+    walk(&mut game, &mut history, 4..5);
+
+    assert_eq!(resume(&game, &mut history, 30, FIRST_CHUNK, 100), None);
+    assert_eq!(
+        resume(&game, &mut history, 40, FIRST_CHUNK, 100).unwrap(),
+        ["patch 4 1000"]
+    );
+}
+
+#[test]
+fn old_positions_are_forgotten_and_recent_ones_kept() {
+    for (max_bytes, entries) in [(20_000, 1_000), (usize::MAX, 40_000)] {
+        let (mut game, mut history) = (Game::with_crowd(1000), History::new(max_bytes));
+        walk(&mut game, &mut history, 0..entries);
+
+        assert!(history.bytes() <= max_bytes);
+        assert_eq!(
+            resume(&game, &mut history, 0, FIRST_CHUNK, usize::MAX),
+            None
+        );
+        assert!(
+            resume(
+                &game,
+                &mut history,
+                10 * (entries - 50),
+                FIRST_CHUNK,
+                usize::MAX
+            )
+            .is_some()
+        );
+    }
+}
+
+#[test]
+fn a_resume_pays_for_its_own_changes_and_not_for_everyone_elses() {
+    let (mut game, mut history) = (Game::with_crowd(1000), History::new(64 << 20));
+    walk(&mut game, &mut history, 0..5000);
+
+    assert_eq!(
+        resume(&game, &mut history, 0, FIRST_CHUNK, 100)
+            .unwrap()
+            .len(),
+        10
+    );
+    let range = "SELECT * FROM location WHERE entity BETWEEN 500 AND 504";
+    assert_eq!(resume(&game, &mut history, 0, range, 100).unwrap().len(), 5);
+    assert_eq!(
+        resume(&game, &mut history, 0, "SELECT * FROM location", 100),
+        None
+    );
+}
