@@ -1,0 +1,119 @@
+//! A gateway's thread. It owns some of the players' sockets, and answers some of the HTTP requests.
+
+mod connections;
+#[cfg(test)]
+mod tests;
+mod websocket;
+
+use std::net::TcpStream;
+
+use anyhow::Result;
+use reprise_node::{Actor, Effect, Gateway, GatewayEvent, Request};
+use reprise_types::{Bytes, Error, RequestId};
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use self::connections::Connections;
+use crate::clock;
+use crate::reactor::Reactor;
+use crate::router::Router;
+
+type Responder = oneshot::Sender<Result<serde_json::Value, Error>>;
+
+/// What other threads give a gateway's.
+pub(crate) enum Mail {
+    Event(GatewayEvent),
+    Request(Box<Request>, Responder),
+    Upgraded(Upgraded),
+}
+
+/// A socket whose WebSocket handshake is done.
+pub(crate) struct Upgraded {
+    pub(crate) stream: TcpStream,
+    pub(crate) world: String,
+    /// What was read beyond the handshake.
+    pub(crate) early: Bytes,
+}
+
+pub(crate) struct GatewayThread {
+    gateway: Gateway,
+    reactor: Reactor<Mail>,
+    router: Router,
+    connections: Connections,
+    responders: FxHashMap<RequestId, Responder>,
+    requests: u64,
+    events: Vec<GatewayEvent>,
+    effects: Vec<Effect>,
+}
+
+impl GatewayThread {
+    pub(crate) fn new(gateway: Gateway, reactor: Reactor<Mail>, router: Router) -> Self {
+        Self {
+            gateway,
+            reactor,
+            router,
+            connections: Connections::new(),
+            responders: FxHashMap::default(),
+            requests: 0,
+            events: Vec::new(),
+            effects: Vec::new(),
+        }
+    }
+
+    pub(crate) fn run(mut self) -> Result<()> {
+        let (mut ready, mut mail) = (Vec::new(), Vec::new());
+        loop {
+            self.drive_gateway();
+            self.carry_out();
+
+            let deadline = clock::earliest([self.gateway.deadline(), self.connections.deadline()]);
+            self.reactor.wait(deadline, &mut ready, &mut mail)?;
+            mail.drain(..).for_each(|mail| self.open(mail));
+            self.connections.serve(ready.drain(..));
+        }
+    }
+
+    fn open(&mut self, mail: Mail) {
+        match mail {
+            Mail::Event(event) => self.events.push(event),
+            Mail::Request(request, responder) => {
+                self.requests += 1;
+                let id = RequestId(self.requests);
+                self.responders.insert(id, responder);
+                self.events.push(GatewayEvent::Request { id, request });
+            }
+            Mail::Upgraded(upgraded) => self.connections.add(upgraded, &self.reactor),
+        }
+    }
+
+    fn drive_gateway(&mut self) {
+        let now = clock::now();
+        for event in self.events.drain(..).chain(self.connections.news()) {
+            self.gateway.handle(event, now, &mut self.effects);
+        }
+        self.gateway.poll(now, &mut self.effects);
+    }
+
+    /// The other threads get their work first, since writing to sockets is the slow part.
+    fn carry_out(&mut self) {
+        let is_for_others = |effect: &mut Effect| {
+            use Effect::{CloseClient, Respond, SendClient};
+            !matches!(effect, SendClient(..) | CloseClient(_) | Respond(..))
+        };
+        (self.router).deliver(self.effects.extract_if(.., is_for_others));
+
+        for effect in self.effects.drain(..) {
+            match effect {
+                Effect::SendClient(connection, bytes) => self.connections.send(connection, &bytes),
+                Effect::CloseClient(connection) => self.connections.close(connection),
+                Effect::Respond(id, result) => {
+                    if let Some(responder) = self.responders.remove(&id) {
+                        // The client may have gone.
+                        _ = responder.send(result);
+                    }
+                }
+                _ => unreachable!("the router has taken the rest"),
+            }
+        }
+    }
+}

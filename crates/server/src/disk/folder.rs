@@ -1,0 +1,128 @@
+//! A node's data folder, which only one process may have.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::{io, thread};
+
+use reprise_disk::{File, Folder};
+
+pub(crate) struct DataFolder {
+    path: PathBuf,
+    /// Locked for as long as it is open.
+    handle: fs::File,
+    /// A removed file's space is freed by whoever closes it last, and for a segment that takes
+    /// many flushes' time. This leads to a thread that has nothing else to do.
+    closer: mpsc::Sender<fs::File>,
+}
+
+impl DataFolder {
+    /// Makes the folder if it is missing. Fails with `WouldBlock` if another process has it.
+    pub(crate) fn lock(path: &Path) -> io::Result<Self> {
+        create_durably(&std::path::absolute(path)?)?;
+        let handle = fs::File::open(path)?;
+        handle.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => {
+                io::Error::new(io::ErrorKind::WouldBlock, "another process is using it")
+            }
+            fs::TryLockError::Error(error) => error,
+        })?;
+
+        let (closer, removed) = mpsc::channel();
+        let builder = thread::Builder::new().name("closer".to_owned());
+        builder.spawn(move || removed.into_iter().for_each(drop))?;
+        Ok(Self {
+            path: path.to_owned(),
+            handle,
+            closer,
+        })
+    }
+
+    fn open_with(&self, name: &str, afresh: bool) -> io::Result<Box<dyn File>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).mode(0o600);
+        options.create(afresh).truncate(afresh);
+        Ok(Box::new(DataFile(options.open(self.path.join(name))?)))
+    }
+}
+
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
+        return Ok(());
+    };
+    create_durably(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl Folder for DataFolder {
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_with(name, true)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_with(name, false)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+        let entries = fs::read_dir(&self.path)?;
+        entries.map(|entry| entry.map(name)).collect()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.path.join(name);
+        let held = fs::File::open(&path);
+        fs::remove_file(&path)?;
+        if let Ok(file) = held {
+            _ = self.closer.send(file);
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+}
+
+struct DataFile(fs::File);
+
+impl File for DataFile {
+    fn len(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_has_one_holder_at_a_time() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("nodes/a");
+        let first = DataFolder::lock(&path).unwrap();
+        let refusal = DataFolder::lock(&path).err().unwrap();
+        assert_eq!(refusal.kind(), io::ErrorKind::WouldBlock);
+
+        drop(first);
+        DataFolder::lock(&path).unwrap();
+    }
+}

@@ -1,0 +1,10 @@
+//! The real disk, and the thread that writes the log to it.
+
+mod folder;
+mod mark;
+mod writer;
+
+pub(crate) use folder::DataFolder;
+pub(crate) use mark::MarkFile;
+pub use mark::{default_mark_folder, mark_path};
+pub(crate) use writer::{Write, write_log};

@@ -1,0 +1,49 @@
+//! Group commit: each flush takes whatever arrived during the one before, and there is no timer.
+
+use std::sync::mpsc::Receiver;
+use std::{iter, thread};
+
+use anyhow::{Context, Result};
+use reprise_disk::{Log, LogError, Record};
+use reprise_node::ReplicatorEvent;
+
+use crate::limits;
+use crate::mailbox::Mailbox;
+
+/// An [`Effect::WriteLog`](reprise_node::Effect::WriteLog).
+pub(crate) struct Write {
+    pub(crate) number: u64,
+    pub(crate) records: Vec<Record>,
+}
+
+pub(crate) fn write_log(
+    mut log: Log,
+    writes: &Receiver<Write>,
+    replicator: &Mailbox<ReplicatorEvent>,
+) -> Result<()> {
+    while let Ok(first) = writes.recv() {
+        let mut last = first.number;
+        for write in iter::once(first).chain(writes.try_iter()) {
+            last = write.number;
+            log.append(write.records);
+        }
+        sync(&mut log, replicator)
+            .context("stopping, since what the disk holds is unknown; check it and restart")?;
+        replicator.post([ReplicatorEvent::Flushed { write: last }]);
+    }
+    Ok(())
+}
+
+fn sync(log: &mut Log, replicator: &Mailbox<ReplicatorEvent>) -> Result<(), LogError> {
+    let mut result = log.sync();
+    if matches!(result, Err(LogError::Full)) {
+        replicator.post([ReplicatorEvent::DiskFull]);
+        tracing::error!("the disk is full; nothing can be logged until there is room");
+        while matches!(result, Err(LogError::Full)) {
+            thread::sleep(limits::DISK_FULL_RETRY);
+            result = log.sync();
+        }
+        tracing::info!("the disk is no longer full");
+    }
+    result
+}

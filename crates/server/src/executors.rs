@@ -1,0 +1,125 @@
+//! Runs each world's executor on the pool, on one thread at a time and only while it has events.
+
+use std::mem;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use reprise_node::{Actor, Effect, Executor, ExecutorEvent, ReplicatorEvent};
+use reprise_types::WorldId;
+use rustc_hash::FxHashMap;
+
+use crate::clock;
+use crate::pool::Pool;
+use crate::router::{Addresses, Router};
+use crate::supervisor::panic_message;
+
+pub(crate) struct Executors {
+    pool: Pool,
+    worlds: RwLock<FxHashMap<WorldId, Arc<Slot>>>,
+}
+
+struct Slot {
+    world: WorldId,
+    inbox: Mutex<Inbox>,
+}
+
+struct Inbox {
+    events: Vec<ExecutorEvent>,
+    /// Here while it is idle. Whoever takes it runs it.
+    idle: Option<Box<Running>>,
+    has_ended: bool,
+}
+
+struct Running {
+    executor: Box<Executor>,
+    router: Router,
+    events: Vec<ExecutorEvent>,
+    effects: Vec<Effect>,
+}
+
+impl Executors {
+    pub(crate) fn new(pool: Pool) -> Self {
+        let worlds = RwLock::default();
+        Self { pool, worlds }
+    }
+
+    pub(crate) fn start(&self, world: WorldId, executor: Box<Executor>, addresses: Arc<Addresses>) {
+        let idle = Some(Box::new(Running {
+            executor,
+            router: Router::new(addresses),
+            events: Vec::new(),
+            effects: Vec::new(),
+        }));
+        let inbox = Mutex::new(Inbox {
+            events: Vec::new(),
+            idle,
+            has_ended: false,
+        });
+        let slot = Arc::new(Slot { world, inbox });
+        let replaced = self.worlds.write().insert(world, slot);
+        replaced.inspect(|slot| slot.end());
+        self.post(world, []);
+    }
+
+    pub(crate) fn post(&self, world: WorldId, events: impl IntoIterator<Item = ExecutorEvent>) {
+        let Some(slot) = self.worlds.read().get(&world).cloned() else {
+            return;
+        };
+        let mut inbox = slot.inbox.lock();
+        if inbox.has_ended {
+            return;
+        }
+        inbox.events.extend(events);
+        let mut running = inbox.idle.take();
+        drop(inbox);
+
+        if running.is_some() {
+            self.pool.submit(move || {
+                running = running.take().and_then(|running| slot.take_turn(running));
+                running.is_some()
+            });
+        }
+    }
+}
+
+impl Slot {
+    /// Returns the executor if it has more to do.
+    fn take_turn(&self, mut running: Box<Running>) -> Option<Box<Running>> {
+        mem::swap(&mut self.inbox.lock().events, &mut running.events);
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(|| running.run())) {
+            self.end();
+            let (world, reason) = (self.world, panic_message(&*panic));
+            let failed = ReplicatorEvent::ExecutorFailed { world, reason };
+            running.router.deliver([Effect::Replicator(failed)]);
+            return None;
+        }
+
+        let mut inbox = self.inbox.lock();
+        if inbox.has_ended {
+            None
+        } else if inbox.events.is_empty() {
+            inbox.idle = Some(running);
+            None
+        } else {
+            Some(running)
+        }
+    }
+
+    fn end(&self) {
+        let mut inbox = self.inbox.lock();
+        inbox.has_ended = true;
+        inbox.events = Vec::new();
+    }
+}
+
+impl Running {
+    fn run(&mut self) {
+        let now = clock::now();
+        for event in self.events.drain(..) {
+            self.executor.handle(event, now, &mut self.effects);
+        }
+        self.executor.poll(clock::now(), &mut self.effects);
+        self.router.deliver(self.effects.drain(..));
+    }
+}

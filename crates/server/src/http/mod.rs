@@ -1,0 +1,121 @@
+//! The public port. Requests go to a gateway, and so do sockets once they are WebSockets.
+//! `docs/HTTP.md` describes the API.
+
+mod routes;
+mod upgrade;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::header::{CONTENT_TYPE, RETRY_AFTER};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use reprise_node::Request;
+use reprise_types::{Bytes, Error, ErrorCode};
+use serde_json::{Value, json};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, oneshot};
+
+use self::routes::Route;
+use crate::clients::Mail;
+use crate::limits;
+use crate::mailbox::Mailbox;
+
+type HttpRequest = hyper::Request<Incoming>;
+type HttpResponse = hyper::Response<Full<Bytes>>;
+
+pub(crate) struct Front {
+    gateways: Vec<Arc<Mailbox<Mail>>>,
+    /// Counted apart, so that no pattern of requests can put all the players on one gateway.
+    requests: AtomicUsize,
+    sockets: AtomicUsize,
+    admin_token: blake3::Hash,
+}
+
+impl Front {
+    pub(crate) fn new(gateways: Vec<Arc<Mailbox<Mail>>>, admin_token: &str) -> Arc<Self> {
+        Arc::new(Self {
+            gateways,
+            requests: AtomicUsize::new(0),
+            sockets: AtomicUsize::new(0),
+            admin_token: blake3::hash(admin_token.as_bytes()),
+        })
+    }
+
+    pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let places = Arc::new(Semaphore::new(limits::MAX_HTTP_CONNECTIONS));
+        let mut is_failing = false;
+        while let Ok(place) = places.clone().acquire_owned().await {
+            match listener.accept().await {
+                Ok((stream, _)) => {
+                    is_failing = false;
+                    let front = self.clone();
+                    tokio::spawn(async move {
+                        front.converse(stream).await;
+                        drop(place);
+                    });
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut is_failing, true) {
+                        tracing::warn!("cannot accept clients: {error}");
+                    }
+                    tokio::time::sleep(limits::ACCEPT_RETRY).await;
+                }
+            }
+        }
+    }
+
+    /// A connection that fails is the client's own affair, so errors are not reported.
+    async fn converse(self: Arc<Self>, stream: TcpStream) {
+        _ = stream.set_nodelay(true);
+        let service = service_fn(|request| async {
+            Ok::<_, Infallible>(self.answer(request).await.unwrap_or_else(refusal))
+        });
+        let mut builder = http1::Builder::new();
+        builder.timer(TokioTimer::new());
+        builder.header_read_timeout(limits::HEADER_TIMEOUT);
+        builder.max_buf_size(limits::MAX_HEADER_BYTES);
+        let connection = builder.serve_connection(TokioIo::new(stream), service);
+        _ = connection.with_upgrades().await;
+    }
+
+    async fn answer(&self, mut request: HttpRequest) -> Result<HttpResponse, Error> {
+        match routes::read(&mut request, self.admin_token).await? {
+            Route::Connect(world) => upgrade::accept(request, world, self.pick(&self.sockets)),
+            Route::Ask(request) => Ok(respond(200, &self.ask(request).await?)),
+        }
+    }
+
+    async fn ask(&self, request: Box<Request>) -> Result<Value, Error> {
+        let (responder, response) = oneshot::channel();
+        (self.pick(&self.requests)).post([Mail::Request(request, responder)]);
+        let stopping = |_| ErrorCode::Unknown.because("the node is stopping");
+        response.await.map_err(stopping)?
+    }
+
+    fn pick(&self, turn: &AtomicUsize) -> Arc<Mailbox<Mail>> {
+        self.gateways[turn.fetch_add(1, Ordering::Relaxed) % self.gateways.len()].clone()
+    }
+}
+
+fn respond(status: u16, body: &Value) -> HttpResponse {
+    let builder = hyper::Response::builder().status(status);
+    let builder = builder.header(CONTENT_TYPE, "application/json");
+    let response = builder.body(format!("{body}\n").into());
+    response.expect("the status and the header are valid")
+}
+
+fn refusal(error: Error) -> HttpResponse {
+    let mut body = json!({"error": {"code": error.code.name(), "message": error.message}});
+    if let Some(wait_ms) = error.retry_after_ms {
+        body["error"]["retry_after_ms"] = wait_ms.into();
+    }
+    let mut response = respond(error.code.http_status(), &body);
+    let seconds = error.retry_after_ms.map(|wait_ms| wait_ms.div_ceil(1000));
+    (response.headers_mut()).extend(seconds.map(|seconds| (RETRY_AFTER, seconds.into())));
+    response
+}

@@ -1,0 +1,32 @@
+//! The real shell around a node: it gives the actors threads, sockets, files and clocks.
+//!
+//! | Threads      | Run                                   | Own                 |
+//! |--------------|---------------------------------------|---------------------|
+//! | `replicator` | the replicator                        | the peers' sockets  |
+//! | `log`        | group commits                         | the log             |
+//! | `executor`   | whichever worlds have work            |                     |
+//! | `gateway`    | one gateway each                      | the players' sockets|
+//! | `job`        | whatever is too slow for the others   |                     |
+//! | `http`       | requests, until they become WebSockets| the public port     |
+//!
+//! `journal/threads.md` gives the reasons.
+
+mod clients;
+mod clock;
+mod disk;
+mod executors;
+mod http;
+mod limits;
+mod mailbox;
+mod peers;
+mod pool;
+mod reactor;
+mod router;
+mod settings;
+mod socket;
+mod start;
+mod supervisor;
+
+pub use disk::{default_mark_folder, mark_path};
+pub use settings::{Peer, Secrets, Settings};
+pub use start::run;

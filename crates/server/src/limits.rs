@@ -1,0 +1,66 @@
+//! The shell's bounds and time-outs.
+
+use std::time::Duration;
+
+/// How long to wait for a process that is exiting to let go of its folder and ports.
+pub(crate) const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a hand-over may take before the node exits anyway.
+pub(crate) const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time that the last replies get to leave before the process exits.
+pub(crate) const EXIT_GRACE: Duration = Duration::from_millis(50);
+/// How often a full disk is tried again.
+pub(crate) const DISK_FULL_RETRY: Duration = Duration::from_millis(100);
+
+/// Deadlines nearer than this get a precise timer. Others may be up to a millisecond late.
+pub(crate) const PRECISE_WAIT: Duration = Duration::from_millis(2);
+/// The sockets that a thread reads before it turns to its actor.
+pub(crate) const SOCKETS_PER_TURN: usize = 256;
+/// What one read takes from a socket.
+pub(crate) const READ_BYTES: usize = 64 << 10;
+/// What a thread keeps of the buffer in which it frames messages.
+pub(crate) const WRITE_BUFFER_BYTES: usize = 1 << 20;
+/// Connections that may wait to be accepted. The system may allow fewer.
+pub(crate) const LISTEN_BACKLOG: i32 = 65_535;
+/// The pause after failing to accept, as when there are no file descriptors left.
+pub(crate) const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+/// A message from a peer. It must hold an entry with the largest module.
+pub(crate) const MAX_PEER_MESSAGE_BYTES: usize = 64 << 20;
+/// Messages to a peer are dropped while this much is waiting.
+pub(crate) const PEER_BACKLOG_BYTES: usize = 32 << 20;
+/// Reads of one peer in a turn, so that one who is sending a long log delays no other.
+pub(crate) const PEER_READS_PER_TURN: usize = 16;
+/// Connections on the peer port that have yet to prove themselves.
+pub(crate) const MAX_STRANGERS: usize = 64;
+/// How often missing peers are dialled and quiet links are checked.
+pub(crate) const LINK_UPKEEP: Duration = Duration::from_millis(25);
+/// A link with nothing to say sends an empty message this often.
+pub(crate) const LINK_KEEPALIVE: Duration = Duration::from_millis(250);
+/// The silence, or the length of a handshake, after which a link is replaced.
+pub(crate) const LINK_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What may wait for a client's socket. A gateway gives up on a slow reader long before this.
+pub(crate) const CLIENT_BACKLOG_BYTES: usize = 256 << 20;
+/// How long a client that is being closed has to read the reason.
+pub(crate) const CLOSE_LINGER: Duration = Duration::from_secs(1);
+
+/// How long an HTTP connection may take over a request's headers, or sit idle.
+pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long it may take over a request's body.
+pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A request's headers.
+pub(crate) const MAX_HEADER_BYTES: usize = 64 << 10;
+/// A call's arguments, as JSON.
+pub(crate) const MAX_JSON_BYTES: usize = 2 << 20;
+/// HTTP connections at once, not counting those that have become WebSockets.
+pub(crate) const MAX_HTTP_CONNECTIONS: usize = 8192;
+
+/// Every thread's stack, which is more than a module may use.
+pub(crate) const STACK_BYTES: usize = reprise_sandbox::THREAD_STACK_BYTES + (4 << 20);
+/// Executors get a thread for each core, within these bounds. The least leaves room for worlds to
+/// run while others compile a module.
+pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
+/// The same for jobs.
+pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
+/// The threads that speak HTTP.
+pub(crate) const HTTP_THREADS: usize = 2;

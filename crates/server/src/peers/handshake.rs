@@ -1,0 +1,88 @@
+//! How two nodes prove to each other that they know the cluster's secret.
+//!
+//! Each sends a hello with a fresh nonce, and then a keyed hash of both hellos. That keeps
+//! strangers out. It does not hide the traffic, or guard it from someone on the path.
+
+use std::io;
+
+use reprise_types::{ClusterId, NodeId, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::settings::random;
+
+/// Of the framing, and of the messages that replicators exchange.
+const VERSION: u32 = 1;
+/// No message of a handshake is longer.
+pub(super) const MAX_HANDSHAKE_BYTES: usize = 128;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Credentials {
+    pub(crate) cluster: ClusterId,
+    pub(crate) node: NodeId,
+    pub(crate) secret: [u8; 32],
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Hello {
+    version: u32,
+    cluster: ClusterId,
+    node: NodeId,
+    nonce: [u8; 16],
+}
+
+pub(super) struct Handshake {
+    secret: [u8; 32],
+    ours: Hello,
+    theirs: Option<Hello>,
+}
+
+pub(super) enum Step {
+    Reply(Vec<u8>),
+    Proven(NodeId),
+}
+
+impl Handshake {
+    /// Also returns the first message to send.
+    pub(super) fn start(credentials: Credentials) -> io::Result<(Self, Vec<u8>)> {
+        let ours = Hello {
+            version: VERSION,
+            cluster: credentials.cluster,
+            node: credentials.node,
+            nonce: random()?,
+        };
+        let handshake = Self {
+            secret: credentials.secret,
+            ours,
+            theirs: None,
+        };
+        Ok((handshake, wire::encode(&ours)))
+    }
+
+    /// Takes the other side's next message. An error says why it is refused.
+    pub(super) fn step(&mut self, message: &[u8]) -> Result<Step, &'static str> {
+        if let Some(theirs) = &self.theirs {
+            let is_proven = self.proof(theirs, &self.ours) == *message;
+            let proven = is_proven.then_some(Step::Proven(theirs.node));
+            return proven.ok_or("it does not know this cluster's secret");
+        }
+
+        let theirs: Hello = wire::decode(message).map_err(|_| "it is not a Reprise node")?;
+        if theirs.version != VERSION {
+            return Err("it speaks another version of the peer protocol");
+        }
+        if theirs.cluster != self.ours.cluster {
+            return Err("it belongs to another cluster");
+        }
+        // Otherwise a stranger could get our proof on one connection and present it on another.
+        if theirs.node == self.ours.node {
+            return Err("it claims to be this node");
+        }
+        self.theirs = Some(theirs);
+        let proof = self.proof(&self.ours, &theirs);
+        Ok(Step::Reply(proof.as_bytes().to_vec()))
+    }
+
+    fn proof(&self, prover: &Hello, judge: &Hello) -> blake3::Hash {
+        blake3::keyed_hash(&self.secret, &wire::encode(&("peer proof", prover, judge)))
+    }
+}

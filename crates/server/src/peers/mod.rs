@@ -1,0 +1,51 @@
+//! The replicator's thread. It owns the peers' sockets, so that a message costs no hand-over.
+
+mod handshake;
+mod link;
+mod network;
+#[cfg(test)]
+mod tests;
+
+use std::sync::mpsc;
+
+use anyhow::Result;
+use reprise_node::{Actor, Effect, Replicator, ReplicatorEvent};
+
+pub(crate) use self::handshake::Credentials;
+pub(crate) use self::network::Network;
+use crate::clock;
+use crate::disk::Write;
+use crate::router::Router;
+
+pub(crate) fn run_replicator(
+    mut replicator: Replicator,
+    mut network: Network,
+    log: &mpsc::Sender<Write>,
+    mut router: Router,
+) -> Result<()> {
+    let mut events: Vec<ReplicatorEvent> = Vec::new();
+    let mut effects = Vec::new();
+    loop {
+        let now = clock::now();
+        for event in events.drain(..) {
+            replicator.handle(event, now, &mut effects);
+        }
+        replicator.poll(now, &mut effects);
+
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::SendPeer(node, message) => network.queue(node, &message),
+                Effect::WriteLog { write, records } => {
+                    // If the log's thread has failed, it has said why and the process is exiting.
+                    _ = log.send(Write {
+                        number: write,
+                        records,
+                    });
+                }
+                other => router.sort(other),
+            }
+        }
+        router.flush();
+        network.exchange(replicator.deadline(), &mut events)?;
+    }
+}

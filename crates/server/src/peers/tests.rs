@@ -1,0 +1,117 @@
+//! Networks on loopback, taking turns on one thread.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use reprise_node::ReplicatorEvent;
+use reprise_types::{ClusterId, NodeId};
+
+use super::{Credentials, Network};
+use crate::reactor::Reactor;
+use crate::settings::Peer;
+use crate::{clock, socket};
+
+const FIRST: NodeId = NodeId(1);
+const SECOND: NodeId = NodeId(2);
+
+struct End {
+    network: Network,
+    address: SocketAddr,
+    messages: Vec<Vec<u8>>,
+    closed: Vec<NodeId>,
+}
+
+impl End {
+    fn new(node: NodeId, secret: u8, first: Option<&End>) -> Self {
+        let listener = socket::listen("127.0.0.1:0".parse().unwrap()).unwrap();
+        let credentials = Credentials {
+            cluster: ClusterId(1),
+            node,
+            secret: [secret; 32],
+        };
+        let peers = Vec::from_iter(first.map(|&End { address, .. }| Peer {
+            node: FIRST,
+            address,
+        }));
+        Self {
+            address: listener.local_addr().unwrap(),
+            network: Network::new(Reactor::new().unwrap(), listener, credentials, peers).unwrap(),
+            messages: Vec::new(),
+            closed: Vec::new(),
+        }
+    }
+
+    fn turn(&mut self) {
+        let (soon, mut events) = (clock::steady() + Duration::from_micros(200), Vec::new());
+        self.network.exchange(Some(soon), &mut events).unwrap();
+        for event in events {
+            match event {
+                ReplicatorEvent::Peer(message) => self.messages.push(message),
+                ReplicatorEvent::PeerClosed(node) => self.closed.push(node),
+                _ => unreachable!("nothing posts mail"),
+            }
+        }
+    }
+}
+
+fn until_heard(first: &mut End, second: &mut End, message: &[u8]) {
+    while !second.messages.iter().any(|heard| heard == message) {
+        first.network.queue(SECOND, message);
+        first.turn();
+        second.turn();
+    }
+}
+
+fn connected_pair() -> (End, End) {
+    let mut first = End::new(FIRST, 0, None);
+    let mut second = End::new(SECOND, 0, Some(&first));
+    until_heard(&mut first, &mut second, b"hello");
+    (first, second)
+}
+
+#[test]
+fn messages_of_any_size_arrive_whole_and_in_order() {
+    let (mut first, mut second) = connected_pair();
+    let sent = [1, 20 << 20, 70_000, 3].map(|length| vec![length as u8; length]);
+    sent.iter().for_each(|it| second.network.queue(FIRST, it));
+    while first.messages.len() < sent.len() {
+        second.turn();
+        first.turn();
+    }
+    assert!(first.messages == sent);
+}
+
+#[test]
+fn a_peer_that_exits_is_reported_and_may_return() {
+    let (mut first, second) = connected_pair();
+    drop(second);
+    while first.closed.is_empty() {
+        first.turn();
+    }
+    assert_eq!(first.closed, [SECOND]);
+
+    let mut second = End::new(SECOND, 0, Some(&first));
+    until_heard(&mut first, &mut second, b"welcome back");
+}
+
+#[test]
+fn a_silent_link_is_replaced() {
+    let (mut first, mut second) = connected_pair();
+    while second.closed.is_empty() {
+        second.turn();
+    }
+    until_heard(&mut first, &mut second, b"still here");
+}
+
+#[test]
+fn a_node_without_the_secret_hears_nothing() {
+    let mut first = End::new(FIRST, 0, None);
+    let mut stranger = End::new(SECOND, 1, Some(&first));
+    while !first.network.last_complaint.contains("secret") {
+        first.network.queue(SECOND, b"private");
+        stranger.network.queue(FIRST, b"forged");
+        first.turn();
+        stranger.turn();
+    }
+    assert!(first.messages.is_empty() && stranger.messages.is_empty());
+}

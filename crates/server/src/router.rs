@@ -1,0 +1,115 @@
+//! Carries effects from one thread to the others, with one hand-over for each that gets any.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use reprise_node::{Effect, ExecutorEvent, Job, ReplicatorEvent};
+use reprise_types::WorldId;
+
+use crate::clients::Mail;
+use crate::executors::Executors;
+use crate::mailbox::Mailbox;
+use crate::pool::Pool;
+use crate::supervisor::{Supervisor, panic_message};
+
+/// How to reach every thread.
+pub(crate) struct Addresses {
+    pub(crate) replicator: Arc<Mailbox<ReplicatorEvent>>,
+    pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
+    pub(crate) executors: Executors,
+    pub(crate) jobs: Pool,
+    pub(crate) supervisor: Supervisor,
+}
+
+/// One sender's sorting trays.
+pub(crate) struct Router {
+    addresses: Arc<Addresses>,
+    to_replicator: Vec<ReplicatorEvent>,
+    to_gateways: Vec<Vec<Mail>>,
+    to_executors: Vec<(WorldId, ExecutorEvent)>,
+    jobs: Vec<Job>,
+}
+
+impl Router {
+    pub(crate) fn new(addresses: Arc<Addresses>) -> Self {
+        Self {
+            to_replicator: Vec::new(),
+            to_gateways: addresses.gateways.iter().map(|_| Vec::new()).collect(),
+            to_executors: Vec::new(),
+            jobs: Vec::new(),
+            addresses,
+        }
+    }
+
+    /// For a sender that has no sockets or log of its own.
+    pub(crate) fn deliver(&mut self, effects: impl IntoIterator<Item = Effect>) {
+        effects.into_iter().for_each(|effect| self.sort(effect));
+        self.flush();
+    }
+
+    /// Holds an effect for [`flush`](Self::flush).
+    pub(crate) fn sort(&mut self, effect: Effect) {
+        match effect {
+            Effect::Replicator(event) => self.to_replicator.push(event),
+            Effect::Executor(world, event) => self.to_executors.push((world, event)),
+            Effect::Gateway(gateway, event) => {
+                self.to_gateways[usize::from(gateway.0)].push(Mail::Event(event));
+            }
+            Effect::StartExecutor(world, executor) => {
+                self.flush_executors();
+                let addresses = self.addresses.clone();
+                self.addresses.executors.start(world, executor, addresses);
+            }
+            Effect::Run(job) => self.jobs.push(job),
+            Effect::Report(report) => self.addresses.supervisor.report(report),
+            Effect::SendPeer(..)
+            | Effect::WriteLog { .. }
+            | Effect::SendClient(..)
+            | Effect::CloseClient(_)
+            | Effect::Respond(..) => unreachable!("a thread does its own I/O"),
+        }
+    }
+
+    pub(crate) fn flush(&mut self) {
+        self.flush_executors();
+        if !self.to_replicator.is_empty() {
+            self.addresses.replicator.post(self.to_replicator.drain(..));
+        }
+        for (gateway, mail) in self.addresses.gateways.iter().zip(&mut self.to_gateways) {
+            if !mail.is_empty() {
+                gateway.post(mail.drain(..));
+            }
+        }
+        for job in self.jobs.drain(..) {
+            let mut work = Some((job, self.addresses.clone()));
+            self.addresses.jobs.submit(move || {
+                if let Some((job, addresses)) = work.take() {
+                    run_job(job, addresses);
+                }
+                false
+            });
+        }
+    }
+
+    fn flush_executors(&mut self) {
+        self.to_executors.sort_by_key(|&(world, _)| world);
+        let mut events = self.to_executors.drain(..).peekable();
+        while let Some(&(world, _)) = events.peek() {
+            let mut next = || events.next_if(|&(to, _)| to == world);
+            let run = std::iter::from_fn(|| next().map(|(_, event)| event));
+            // A world with no executor leaves its events unread.
+            let mut run = run.fuse();
+            self.addresses.executors.post(world, &mut run);
+            run.for_each(drop);
+        }
+    }
+}
+
+/// A job only reads, so if it panics, only the request that it served is lost.
+fn run_job(job: Job, addresses: Arc<Addresses>) {
+    let name = job.name;
+    match catch_unwind(AssertUnwindSafe(|| job.run())) {
+        Ok(effects) => Router::new(addresses).deliver(effects),
+        Err(panic) => tracing::error!("a {name} job failed: {}", panic_message(&*panic)),
+    }
+}

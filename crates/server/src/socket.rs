@@ -1,0 +1,125 @@
+//! A non-blocking socket that holds no memory unless a message is part way in or out.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::mem;
+use std::net::{Shutdown, SocketAddr, TcpListener};
+
+use mio::net::TcpStream;
+use socket2::{Domain, Type};
+
+use crate::limits;
+use crate::reactor::Ready;
+
+pub(crate) struct Socket {
+    stream: TcpStream,
+    /// The start of a message.
+    partial: Vec<u8>,
+    /// What the system would not take.
+    unsent: VecDeque<u8>,
+    can_read: bool,
+    is_ending: bool,
+}
+
+impl Socket {
+    pub(crate) fn new(stream: TcpStream) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self {
+            stream,
+            partial: Vec::new(),
+            unsent: VecDeque::new(),
+            can_read: false,
+            is_ending: false,
+        })
+    }
+
+    pub(crate) fn can_read(&self) -> bool {
+        self.can_read
+    }
+
+    pub(crate) fn unsent_bytes(&self) -> usize {
+        self.unsent.len()
+    }
+
+    pub(crate) fn notice(&mut self, ready: Ready) {
+        self.can_read |= ready.can_read || ready.is_ending;
+        self.is_ending |= ready.is_ending;
+    }
+
+    /// Reads once into `buffer`. An error means that the connection is over.
+    pub(crate) fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let length = match self.stream.read(buffer) {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            result => result?,
+        };
+        // A short read has emptied the socket, so there is no need to ask again and be refused.
+        self.can_read = length == buffer.len() || (self.is_ending && length > 0);
+        Ok(&buffer[..length])
+    }
+
+    /// Offers `take` what was left over, followed by `fresh`. It takes whole messages off the front,
+    /// and the rest is kept.
+    pub(crate) fn parse<T>(&mut self, fresh: &[u8], take: impl FnOnce(&mut &[u8]) -> T) -> T {
+        let mut joined = mem::take(&mut self.partial);
+        let mut rest = if joined.is_empty() {
+            fresh
+        } else {
+            joined.extend_from_slice(fresh);
+            &joined
+        };
+        let result = take(&mut rest);
+        let took_nothing = !joined.is_empty() && rest.len() == joined.len();
+        self.partial = if took_nothing { joined } else { rest.to_vec() };
+        result
+    }
+
+    /// Writes once, unless earlier bytes are still waiting, and keeps whatever is not taken.
+    pub(crate) fn send(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        if self.unsent.is_empty() {
+            bytes = &bytes[write(&self.stream, bytes)?..];
+        }
+        self.unsent.extend(bytes);
+        Ok(())
+    }
+
+    /// Writes what is waiting, as far as the system takes it.
+    pub(crate) fn resume(&mut self) -> io::Result<()> {
+        while !self.unsent.is_empty() {
+            match write(&self.stream, self.unsent.as_slices().0)? {
+                0 => return Ok(()),
+                written => drop(self.unsent.drain(..written)),
+            }
+        }
+        self.unsent = VecDeque::new();
+        Ok(())
+    }
+
+    pub(crate) fn finish_sending(&self) -> io::Result<()> {
+        self.stream.shutdown(Shutdown::Write)
+    }
+}
+
+fn write(mut stream: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    match stream.write(bytes) {
+        // A socket that is still connecting says the second on some systems.
+        Err(error)
+            if matches!(
+                error.kind(),
+                ErrorKind::WouldBlock | ErrorKind::NotConnected
+            ) =>
+        {
+            Ok(0)
+        }
+        result => result,
+    }
+}
+
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(limits::LISTEN_BACKLOG)?;
+    Ok(socket.into())
+}

@@ -1,0 +1,147 @@
+//! Starts a node: takes its folder, recovers its log, opens its ports and gives out the threads.
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use reprise_disk::{Doubt, Log, LogOptions, Mark, Owner, Recovered};
+use reprise_node::{Config, Node};
+use reprise_sandbox::{Compilation, Runtime};
+use rustix::process::{Resource, getrlimit, setrlimit};
+
+use crate::clients::GatewayThread;
+use crate::disk::{self, DataFolder, MarkFile};
+use crate::executors::Executors;
+use crate::http::Front;
+use crate::peers::{self, Credentials, Network};
+use crate::pool::Pool;
+use crate::reactor::Reactor;
+use crate::router::{Addresses, Router};
+use crate::settings::{Settings, random};
+use crate::supervisor::Supervisor;
+use crate::{clock, limits, socket};
+
+/// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
+/// the process should exit when this returns. Everything acknowledged is already durable.
+pub fn run(settings: Settings) -> Result<()> {
+    allow_many_sockets();
+    let folder = take_over(|| DataFolder::lock(&settings.data))
+        .with_context(|| format!("cannot use the data folder {}", settings.data.display()))?;
+    let folder = Arc::new(folder);
+    let (log, recovered) = open_log(&settings, folder.clone())?;
+
+    let (public, private) = (listen(settings.listen)?, listen(settings.peer_listen)?);
+    let (clients, peers) = (settings.listen, settings.peer_listen);
+    tracing::info!("listening for clients on {clients} and for peers on {peers}");
+
+    let runtime = Runtime::new(Compilation::Parallel)?;
+    let (config, now) = (settings.config.clone(), clock::now());
+    let node = Node::start(config, recovered, runtime, folder, random()?, now);
+    let (supervisor, reports) = Supervisor::new();
+    let addresses = start_threads(&settings, node, log, private, supervisor)?;
+
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder
+        .worker_threads(limits::HTTP_THREADS)
+        .thread_name("http");
+    let tokio = builder.enable_all().build()?;
+    tokio.block_on(async {
+        let front = Front::new(addresses.gateways.clone(), &settings.config.admin_token);
+        tokio::spawn(front.serve(tokio::net::TcpListener::from_std(public)?));
+        reports.supervise(&addresses.replicator).await
+    })
+}
+
+fn open_log(settings: &Settings, folder: Arc<DataFolder>) -> Result<(Log, Recovered)> {
+    let Config { cluster, node, .. } = settings.config;
+    let mark = settings.mark_folder.as_ref().map(|marks| {
+        take_over(|| MarkFile::lock(marks, cluster, node))
+            .map(|mark| Arc::new(mark) as Arc<dyn Mark>)
+            .with_context(|| format!("cannot keep a mark in {}", marks.display()))
+    });
+    let (owner, options) = (Owner { cluster, node }, LogOptions::default());
+    let (log, recovered) = Log::open(folder, mark.transpose()?, owner, options)
+        .with_context(|| format!("cannot open the log in {}", settings.data.display()))?;
+
+    match &recovered.doubt {
+        None => tracing::info!("the log is whole"),
+        Some(doubt @ (Doubt::Empty | Doubt::NoMark)) => tracing::info!("{doubt}"),
+        Some(doubt) => tracing::warn!("{doubt}; it will be repaired from the peers"),
+    }
+    Ok((log, recovered))
+}
+
+fn start_threads(
+    settings: &Settings,
+    node: Node,
+    log: Log,
+    listener: TcpListener,
+    supervisor: Supervisor,
+) -> io::Result<Arc<Addresses>> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let pool =
+        |name, (least, most)| Pool::start(name, cores.clamp(least, most), limits::STACK_BYTES);
+    let reactor = Reactor::new()?;
+    let reactors = node.gateways.iter().map(|_| Reactor::new());
+    let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
+    let addresses = Arc::new(Addresses {
+        replicator: reactor.mailbox(),
+        gateways: reactors.iter().map(Reactor::mailbox).collect(),
+        executors: Executors::new(pool("executor", limits::EXECUTOR_THREADS)?),
+        jobs: pool("job", limits::JOB_THREADS)?,
+        supervisor: supervisor.clone(),
+    });
+
+    for (gateway, reactor) in node.gateways.into_iter().zip(reactors) {
+        let thread = GatewayThread::new(gateway, reactor, Router::new(addresses.clone()));
+        supervisor.spawn("gateway", move || thread.run())?;
+    }
+
+    let ((writer, writes), mailbox) = (mpsc::channel(), reactor.mailbox());
+    supervisor.spawn("log", move || disk::write_log(log, &writes, &mailbox))?;
+
+    let credentials = Credentials {
+        cluster: settings.config.cluster,
+        node: settings.config.node,
+        secret: settings.config.secret,
+    };
+    let network = Network::new(reactor, listener, credentials, settings.peers.clone())?;
+    let router = Router::new(addresses.clone());
+    supervisor.spawn("replicator", move || {
+        peers::run_replicator(node.replicator, network, &writer, router)
+    })?;
+    Ok(addresses)
+}
+
+fn listen(address: SocketAddr) -> Result<TcpListener> {
+    take_over(|| socket::listen(address)).with_context(|| format!("cannot listen on {address}"))
+}
+
+/// A process that was just killed holds its locks and ports for a moment longer.
+fn take_over<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let give_up_at = Instant::now() + limits::TAKE_OVER_TIMEOUT;
+    loop {
+        match attempt() {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::AddrInUse)
+                    && Instant::now() < give_up_at => {}
+            result => return result,
+        }
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Raises the soft limit on open files to the hard one, which is the operator's to set.
+fn allow_many_sockets() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+    if let Some(files) = getrlimit(Resource::Nofile).current {
+        tracing::info!("the limit on open files allows about {files} connections");
+    }
+}

@@ -1,0 +1,96 @@
+//! The main thread's part: it writes the node's reports, so that a blocked terminal stalls no
+//! actor, and decides when the process ends.
+
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{io, thread};
+
+use anyhow::{Error, Result, anyhow};
+use reprise_node::{ReplicatorEvent, Report, Severity};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{sleep, timeout};
+
+use crate::limits;
+use crate::mailbox::Mailbox;
+
+/// How the other threads reach the main one.
+#[derive(Clone)]
+pub(crate) struct Supervisor(UnboundedSender<Result<Report>>);
+
+/// Reports, until an error ends the node.
+pub(crate) struct Reports(UnboundedReceiver<Result<Report>>);
+
+impl Supervisor {
+    pub(crate) fn new() -> (Self, Reports) {
+        let (sender, receiver) = unbounded_channel();
+        (Self(sender), Reports(receiver))
+    }
+
+    pub(crate) fn report(&self, report: Report) {
+        // If nobody is listening, the process is already exiting.
+        _ = self.0.send(Ok(report));
+    }
+
+    /// Starts a thread that the node cannot live without.
+    pub(crate) fn spawn(
+        &self,
+        name: &'static str,
+        work: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let sender = self.0.clone();
+        let watched = move || {
+            let error: Error = match catch_unwind(AssertUnwindSafe(work)) {
+                Ok(Ok(())) => return,
+                Ok(Err(error)) => error,
+                Err(panic) => anyhow!(panic_message(&*panic)),
+            };
+            _ = sender.send(Err(error.context(format!("the {name} thread failed"))));
+        };
+        let builder = thread::Builder::new().name(name.to_owned());
+        let builder = builder.stack_size(limits::STACK_BYTES);
+        builder.spawn(watched).map(drop)
+    }
+}
+
+impl Reports {
+    /// Returns when the process should exit.
+    pub(crate) async fn supervise(mut self, replicator: &Mailbox<ReplicatorEvent>) -> Result<()> {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        tokio::select! {
+            ended = self.until_drained() => return ended,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+
+        tracing::info!("asked to stop; handing over");
+        replicator.post([ReplicatorEvent::HandOver]);
+        match timeout(limits::HAND_OVER_TIMEOUT, self.until_drained()).await {
+            Ok(ended) => ended?,
+            Err(_) => tracing::warn!("stopping, though not every world has been handed over"),
+        }
+        sleep(limits::EXIT_GRACE).await;
+        Ok(())
+    }
+
+    async fn until_drained(&mut self) -> Result<()> {
+        while let Some(report) = self.0.recv().await.transpose()? {
+            match report.severity() {
+                Severity::Info => tracing::info!("{report}"),
+                Severity::Warning => tracing::warn!("{report}"),
+                Severity::Error => tracing::error!("{report}"),
+            }
+            if report == Report::Drained {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn panic_message(panic: &(dyn Any + Send)) -> String {
+    let formatted = panic.downcast_ref::<String>().map(String::as_str);
+    let message = formatted.or_else(|| panic.downcast_ref().copied());
+    message.unwrap_or("it panicked").to_owned()
+}
