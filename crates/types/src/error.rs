@@ -85,6 +85,8 @@ error_codes! {
     DiskFull = "disk_full", 503;
     /// No outcome came in time. The call may still run.
     Unknown = "unknown", 504;
+    /// The HTTP API has no such method and path.
+    UnknownPath = "unknown_path", 404;
 }
 
 impl ErrorCode {

@@ -8,6 +8,24 @@ use std::{io, thread};
 
 use reprise_disk::{File, Folder};
 
+const PID_FILE: &str = "pid";
+
+/// The process that is running a node in this data folder, if any is.
+pub fn holder(data: &Path) -> io::Result<Option<u32>> {
+    let handle = match fs::File::open(data) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        handle => handle?,
+    };
+    match handle.try_lock_shared() {
+        Ok(()) => Ok(None),
+        Err(fs::TryLockError::Error(error)) => Err(error),
+        Err(fs::TryLockError::WouldBlock) => {
+            let pid = fs::read_to_string(data.join(PID_FILE))?.parse();
+            pid.map(Some).map_err(io::Error::other)
+        }
+    }
+}
+
 pub(crate) struct DataFolder {
     path: PathBuf,
     /// Locked for as long as it is open.
@@ -28,6 +46,9 @@ impl DataFolder {
             }
             fs::TryLockError::Error(error) => error,
         })?;
+
+        // Only `holder` needs this, so a full disk must not stop the node here.
+        _ = fs::write(path.join(PID_FILE), std::process::id().to_string());
 
         let (closer, removed) = mpsc::channel();
         let builder = thread::Builder::new().name("closer".to_owned());
@@ -122,7 +143,10 @@ mod tests {
         let refusal = DataFolder::lock(&path).err().unwrap();
         assert_eq!(refusal.kind(), io::ErrorKind::WouldBlock);
 
+        assert_eq!(holder(&path).unwrap(), Some(std::process::id()));
+
         drop(first);
+        assert_eq!(holder(&path).unwrap(), None);
         DataFolder::lock(&path).unwrap();
     }
 }

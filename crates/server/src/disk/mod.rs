@@ -5,6 +5,7 @@ mod mark;
 mod writer;
 
 pub(crate) use folder::DataFolder;
+pub use folder::holder;
 pub(crate) use mark::MarkFile;
 pub use mark::{default_mark_folder, mark_path};
 pub(crate) use writer::{Write, write_log};

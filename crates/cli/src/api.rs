@@ -1,0 +1,189 @@
+//! The HTTP API from a client's side, with the retries that its errors ask for.
+
+use std::time::{Duration, Instant};
+use std::{fmt, io, thread};
+
+use reprise_types::{Error, ErrorCode};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use ureq::Agent;
+use ureq::http::{self, Method};
+
+/// How long a request goes on being retried.
+const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node answers within seconds, unless it is compiling a large module.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Which world, where, and as whom.
+#[derive(clap::Args)]
+pub(crate) struct Target {
+    /// The world's name
+    #[arg(long, short, env = "REPRISE_WORLD", value_parser = path_step)]
+    pub(crate) world: String,
+    /// A node's URL, or several separated by commas
+    #[arg(long = "url", value_name = "URL", env = "REPRISE_URL")]
+    #[arg(value_delimiter = ',', required = true)]
+    pub(crate) urls: Vec<String>,
+    /// The admin token, or a player's. Prefer the variable: others can see a process's arguments
+    #[arg(long, env = "REPRISE_TOKEN", hide_env_values = true)]
+    pub(crate) token: Option<String>,
+}
+
+/// Accepts a name that can go in a URL as it is.
+pub(crate) fn path_step(name: &str) -> Result<String, &'static str> {
+    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_".contains(letter);
+    let is_valid = !name.is_empty() && name.chars().all(is_plain);
+    (is_valid.then(|| name.to_owned())).ok_or("use only letters, digits, `-` and `_`")
+}
+
+/// A request about a world.
+pub(crate) struct Request {
+    method: Method,
+    /// What follows the world's name.
+    path: String,
+    body: Vec<u8>,
+    key: Option<String>,
+    /// Whether it may be sent again after an attempt whose outcome is unknown.
+    is_repeatable: bool,
+}
+
+impl Request {
+    pub(crate) fn get(path: impl Into<String>) -> Self {
+        Self {
+            method: Method::GET,
+            ..Self::post(path, Vec::new()).repeatable()
+        }
+    }
+
+    pub(crate) fn post(path: impl Into<String>, body: impl Into<Vec<u8>>) -> Self {
+        Self {
+            method: Method::POST,
+            path: path.into(),
+            body: body.into(),
+            key: None,
+            is_repeatable: false,
+        }
+    }
+
+    pub(crate) fn repeatable(mut self) -> Self {
+        self.is_repeatable = true;
+        self
+    }
+
+    pub(crate) fn once_for(mut self, key: String) -> Self {
+        self.key = Some(key);
+        self.repeatable()
+    }
+}
+
+/// An error as the API gives it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Refusal {
+    code: String,
+    message: String,
+    #[serde(skip)]
+    status: u16,
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self {
+            code: error.code.name().to_owned(),
+            message: error.message,
+            status: error.code.http_status(),
+        }
+    }
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} ({})", self.message, self.code)
+    }
+}
+
+impl std::error::Error for Refusal {}
+
+impl Target {
+    /// Tries each node in turn until one gives an answer that another would not change.
+    pub(crate) fn send(&self, request: &Request) -> Result<Value, Refusal> {
+        let give_up_at = Instant::now() + PATIENCE;
+        let mut unsettled = None;
+        for url in self.urls.iter().cycle() {
+            let refusal = match self.send_to(url, request) {
+                Ok(answer) => return Ok(answer),
+                Err(refusal) => refusal,
+            };
+            let has_time = Instant::now() < give_up_at;
+            match refusal.status {
+                503 if has_time => {}
+                504 if has_time && request.is_repeatable => unsettled = Some(refusal),
+                // A refusal speaks only for its own attempt.
+                status if status != 422 && request.key.is_some() => {
+                    return Err(unsettled.unwrap_or(refusal));
+                }
+                _ => return Err(refusal),
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+        unreachable!("there is at least one URL")
+    }
+
+    pub(crate) fn send_to(&self, url: &str, request: &Request) -> Result<Value, Refusal> {
+        let (node, world) = (url.trim_end_matches('/'), &self.world);
+        let mut builder = http::Request::builder().method(request.method.clone());
+        builder = builder.uri(format!("{node}/v1/worlds/{world}/{}", request.path));
+        if let Some(token) = &self.token {
+            builder = builder.header("Authorization", format!("Bearer {token}"));
+        }
+        if let Some(key) = &request.key {
+            builder = builder.header("Idempotency-Key", key);
+        }
+        exchange(url, builder, &request.body)
+    }
+}
+
+pub(crate) fn health(url: &str) -> Result<Value, Refusal> {
+    exchange(url, http::Request::get(format!("{url}/v1/health")), &[])
+}
+
+fn exchange(url: &str, request: http::request::Builder, body: &[u8]) -> Result<Value, Refusal> {
+    let config = Agent::config_builder()
+        .http_status_as_error(false)
+        .proxy(None);
+    let config = config.timeout_connect(Some(CONNECT_TIMEOUT));
+    let agent = Agent::from(config.timeout_global(Some(ANSWER_TIMEOUT)).build());
+    let attempt = || {
+        let mut response = agent.run(request.body(body)?)?;
+        let body = response.body_mut().with_config().read_to_vec()?;
+        Ok((response.status().as_u16(), body))
+    };
+    let (status, body) = attempt().map_err(|error| describe(url, &error))?;
+
+    let strange = |_| {
+        let message = format!("{url} answered {status}, but not as a Reprise node does");
+        Refusal::from(ErrorCode::Malformed.because(message))
+    };
+    let mut answer: Value = serde_json::from_slice(&body).map_err(strange)?;
+    if status == 200 {
+        return Ok(answer);
+    }
+    let error = answer.get_mut("error").map(Value::take).unwrap_or_default();
+    let refusal = serde_json::from_value(error).map_err(strange)?;
+    Err(Refusal { status, ..refusal })
+}
+
+fn describe(url: &str, error: &ureq::Error) -> Error {
+    use ureq::Error::{BadUri, HostNotFound, Http, Io, Timeout, TlsRequired};
+
+    let unreached = || ErrorCode::Unavailable.because(format!("cannot reach {url}: {error}"));
+    match error {
+        BadUri(_) | Http(_) | TlsRequired => ErrorCode::Malformed.because(format!(
+            "cannot send to `{url}`, which should look like http://127.0.0.1:7001: {error}"
+        )),
+        HostNotFound | Timeout(ureq::Timeout::Connect) => unreached(),
+        Io(cause) if cause.kind() == io::ErrorKind::ConnectionRefused => unreached(),
+        _ => ErrorCode::Unknown.because(format!("{url} did not answer: {error}")),
+    }
+}

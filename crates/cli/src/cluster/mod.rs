@@ -1,0 +1,40 @@
+//! `reprise cluster`: node processes on this machine, for development and tests.
+
+mod down;
+mod manifest;
+mod up;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use reprise_server::Secrets;
+use serde_json::json;
+
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Start nodes on free loopback ports, and leave them running once they serve
+    Up(up::Up),
+    /// Stop them. Their data stays, and `up` starts them again
+    Down(down::Down),
+    /// Write a new cluster's secrets to a file, for nodes on separate machines
+    Secrets {
+        /// Where to write them. Give every node a copy
+        file: PathBuf,
+    },
+}
+
+impl Command {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        match self {
+            Self::Up(up) => up.run(output),
+            Self::Down(down) => down.run(output),
+            Self::Secrets { file } => {
+                let token = Secrets::create(&file)?.token;
+                let line = format!("export REPRISE_TOKEN={token}");
+                output.show(&json!({"token": token}), || line)
+            }
+        }
+    }
+}

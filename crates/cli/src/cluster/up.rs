@@ -1,0 +1,182 @@
+//! `reprise cluster up`.
+
+use std::fs::{self, OpenOptions};
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, iter, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use reprise_server::{Secrets, default_mark_folder, holder, mark_path};
+use reprise_types::NodeId;
+use serde_json::json;
+
+use super::manifest::{Manifest, Node};
+use crate::api;
+use crate::output::Output;
+
+/// Below the ports that the system gives to outgoing connections, one of which could otherwise take
+/// a node's port while it is down.
+const PORTS: Range<u16> = 10_000..32_000;
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const SECRETS: &str = "secrets.json";
+
+#[derive(clap::Args)]
+pub(crate) struct Up {
+    /// How many. The first three vote [default: 3, or as many as DIR already has]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=26))]
+    nodes: Option<u8>,
+    /// The folder for their data, their logs and `cluster.json`
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Set a variable in each node's command, with `{name}` standing for the node's name
+    #[arg(long = "env", value_name = "NAME=VALUE")]
+    variables: Vec<String>,
+    /// More arguments for each `reprise node`
+    #[arg(last = true)]
+    node_arguments: Vec<String>,
+}
+
+impl Up {
+    pub(crate) fn run(mut self, output: Output) -> Result<()> {
+        let context = || format!("cannot make {}", self.data.display());
+        fs::create_dir_all(&self.data).with_context(context)?;
+        self.data = self.data.canonicalize()?;
+
+        let mut manifest = self.plan()?;
+        let mut started = Vec::new();
+        if let Err(error) = self.start(&mut manifest, &mut started) {
+            for (_, mut process) in started {
+                _ = process.kill().and_then(|()| process.wait());
+            }
+            return Err(error);
+        }
+
+        output.show(&json!(manifest), || {
+            let urls: Vec<_> = manifest.nodes.iter().map(|it| it.url.as_str()).collect();
+            let (folder, urls, token) = (self.data.display(), urls.join(","), &manifest.token);
+            format!(
+                "# Serving from {folder}\nexport REPRISE_URL={urls}\nexport REPRISE_TOKEN={token}"
+            )
+        })
+    }
+
+    /// A folder that has had a cluster keeps its secrets and its addresses.
+    fn plan(&self) -> Result<Manifest> {
+        let path = self.data.join(SECRETS);
+        let secrets = match path.exists() {
+            true => Secrets::read(&path)?,
+            false => Secrets::create(&path)?,
+        };
+        let mut nodes = match Manifest::read(&self.data)? {
+            Some(manifest) => manifest.nodes,
+            None => self.new_nodes(&secrets)?,
+        };
+        let (folder, count) = (self.data.display(), nodes.len());
+        let is_as_asked = self.nodes.is_none_or(|asked| usize::from(asked) == count);
+        ensure!(is_as_asked, "{folder} already holds a cluster of {count}");
+
+        let member = |node: &Node| format!("--member={},{},{}", node.name, node.url, node.peer);
+        let members: Vec<_> = nodes.iter().map(member).collect();
+        for node in &mut nodes {
+            node.data = self.data.join(&node.name);
+            node.log = node.data.with_extension("log");
+            node.command = self.command(node, &members)?;
+        }
+        let token = secrets.token;
+        Ok(Manifest { token, nodes })
+    }
+
+    fn new_nodes(&self, secrets: &Secrets) -> Result<Vec<Node>> {
+        let count = usize::from(self.nodes.unwrap_or(3));
+        let ports = free_ports(2 * count)?;
+        let mark = |id| Some(mark_path(&default_mark_folder()?, secrets.cluster(), id));
+        let nodes = ports.chunks(2).zip('a'..).zip(1..);
+        let nodes = nodes.map(|((ports, name), id)| Node {
+            name: name.to_string(),
+            url: format!("http://127.0.0.1:{}", ports[0]),
+            peer: format!("127.0.0.1:{}", ports[1]),
+            pid: 0,
+            data: PathBuf::new(),
+            log: PathBuf::new(),
+            mark: mark(NodeId(id)),
+            command: Vec::new(),
+        });
+        Ok(nodes.collect())
+    }
+
+    fn command(&self, node: &Node, members: &[String]) -> Result<Vec<String>> {
+        let mut words = Vec::new();
+        if !self.variables.is_empty() {
+            words.push("env".to_owned());
+            words.extend((self.variables.iter()).map(|it| it.replace("{name}", &node.name)));
+        }
+        let (binary, secrets) = (env::current_exe()?, self.data.join(SECRETS));
+        words.extend([text(&binary)?, "node", "--name", &node.name].map(str::to_owned));
+        words
+            .extend(["--data", text(&node.data)?, "--secrets", text(&secrets)?].map(str::to_owned));
+        words.extend(members.iter().chain(&self.node_arguments).cloned());
+        Ok(words)
+    }
+
+    fn start(&self, manifest: &mut Manifest, started: &mut Vec<(usize, Child)>) -> Result<()> {
+        for (place, node) in manifest.nodes.iter_mut().enumerate() {
+            if let Some(pid) = holder(&node.data)? {
+                node.pid = pid;
+            } else {
+                let process = spawn(node).with_context(|| format!("cannot start {}", node.name))?;
+                node.pid = process.id();
+                started.push((place, process));
+            }
+        }
+        manifest.write(&self.data)?;
+
+        let give_up_at = Instant::now() + START_TIMEOUT;
+        for node in &manifest.nodes {
+            while let Err(refusal) = api::health(&node.url) {
+                for (place, process) in started.iter_mut() {
+                    if process.try_wait()?.is_some() {
+                        return Err(last_words(&manifest.nodes[*place]));
+                    }
+                }
+                if Instant::now() > give_up_at {
+                    bail!("{} is not serving: {refusal}", node.name);
+                }
+                thread::sleep(Duration::from_millis(20));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// In a process group of its own, so that Ctrl-C in this terminal does not reach it.
+fn spawn(node: &Node) -> std::io::Result<Child> {
+    let log = (OpenOptions::new().create(true).append(true)).open(&node.log)?;
+    let mut command = Command::new(&node.command[0]);
+    command.args(&node.command[1..]).process_group(0);
+    command.stdin(Stdio::null()).stdout(log.try_clone()?);
+    command.stderr(log).spawn()
+}
+
+fn last_words(node: &Node) -> anyhow::Error {
+    let log = fs::read_to_string(&node.log).unwrap_or_default();
+    let lines: Vec<_> = log.lines().collect();
+    let tail = lines[lines.len().saturating_sub(5)..].join("\n");
+    let (name, path) = (&node.name, node.log.display());
+    anyhow::anyhow!("node {name} exited; {path} ends:\n{tail}")
+}
+
+fn free_ports(count: usize) -> Result<Vec<u16>> {
+    let tries = iter::repeat_with(|| rand::random_range(PORTS)).take(100 * count);
+    let bind = |port| Some((port, TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?));
+    let held: Vec<_> = tries.filter_map(bind).take(count).collect();
+    ensure!(held.len() == count, "cannot find {count} free ports");
+    Ok(held.into_iter().map(|(port, _)| port).collect())
+}
+
+fn text(path: &Path) -> Result<&str> {
+    (path.to_str()).with_context(|| format!("{} is not UTF-8", path.display()))
+}

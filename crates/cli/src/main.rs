@@ -1,0 +1,77 @@
+//! The `reprise` binary: a node, a local cluster of them, and the commands that talk to one.
+
+mod api;
+mod cluster;
+mod node;
+mod output;
+mod requests;
+mod subscribe;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use crate::output::Output;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated database for persistent game worlds.
+#[derive(Parser)]
+#[command(name = "reprise", version)]
+struct Arguments {
+    /// Print results and errors as JSON, one object to a line
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run one node in the foreground
+    Node(node::Node),
+    /// Start or stop a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Build a module and publish it, creating the world if it is new
+    Publish(requests::Publish),
+    /// Run a reducer once
+    Call(requests::Call),
+    /// Run a query once
+    Sql(requests::Sql),
+    /// Watch live queries until interrupted
+    Subscribe(subscribe::Subscribe),
+    /// Show what a world's module has logged
+    Logs(requests::Logs),
+    /// Show each node's copy of a world
+    Status(requests::Status),
+    /// Make another copy of a world its primary
+    Failover(requests::Failover),
+}
+
+impl Command {
+    fn run(self, output: Output) -> Result<()> {
+        match self {
+            Self::Node(node) => node.run(),
+            Self::Cluster(command) => command.run(output),
+            Self::Publish(publish) => publish.run(output),
+            Self::Call(call) => call.run(output),
+            Self::Sql(sql) => sql.run(output),
+            Self::Subscribe(subscribe) => subscribe.run(output),
+            Self::Logs(logs) => logs.run(output),
+            Self::Status(status) => status.run(output),
+            Self::Failover(failover) => failover.run(output),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let Arguments { json, command } = Arguments::parse();
+    let output = Output { json };
+    match command.run(output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => output.fail(&error),
+    }
+}

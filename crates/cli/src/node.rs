@@ -1,0 +1,155 @@
+//! `reprise node`: turns flags into a server's settings, and runs it.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::{fs, io, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use reprise_node::{Config, Member, Tuning};
+use reprise_server::{Peer, Secrets, Settings, default_mark_folder, mark_path};
+use reprise_types::NodeId;
+
+/// A gateway for every so many cores, unless the operator chooses.
+const CORES_PER_GATEWAY: usize = 8;
+
+#[derive(clap::Args)]
+pub(crate) struct Node {
+    /// Which of the members this node is
+    #[arg(long)]
+    name: String,
+    /// Its own folder, which is made if it is missing
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The cluster's secrets, from `reprise cluster secrets`
+    #[arg(long, value_name = "FILE")]
+    secrets: PathBuf,
+    /// A node of the cluster: its name, the URL that clients are given, and where this node reaches
+    /// its peer port. Name every node, this one too, in the same order on each. The first three vote
+    #[arg(long = "member", value_name = "NAME,URL,HOST:PORT", required = true)]
+    members: Vec<Listed>,
+    /// Where to accept clients [default: loopback, on the port of this node's URL]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where to accept peers [default: loopback, on this node's peer port]
+    #[arg(long, value_name = "IP:PORT")]
+    peer_listen: Option<SocketAddr>,
+    /// The threads that serve clients [default: one for every eight cores]
+    #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
+    gateways: Option<u8>,
+    /// Where to keep the mark that vouches for the log after a restart. It must never be restored
+    /// along with the data folder [default: in /dev/shm]
+    #[arg(long, value_name = "DIR")]
+    mark_dir: Option<PathBuf>,
+    /// Keep no mark, so that the node checks with both peers after every start
+    #[arg(long, conflicts_with = "mark_dir")]
+    no_mark: bool,
+    /// Swear that the data folder is no old copy and has lost nothing, so that the node need not
+    /// check with its peers. If that is untrue, acknowledged writes can be lost
+    #[arg(long)]
+    vouch: bool,
+}
+
+/// A `--member`.
+#[derive(Clone)]
+struct Listed {
+    name: String,
+    url: String,
+    peer: String,
+}
+
+impl FromStr for Listed {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parts: Vec<_> = text.split(',').map(str::to_owned).collect();
+        match <[_; 3]>::try_from(parts) {
+            Ok([name, url, peer]) if url.contains("://") => Ok(Self { name, url, peer }),
+            _ => Err("write a member as in `a,http://10.0.0.1:7001,10.0.0.1:7101`"),
+        }
+    }
+}
+
+impl Node {
+    pub(crate) fn run(self) -> Result<()> {
+        let logger = tracing_subscriber::fmt().with_target(false);
+        logger
+            .with_writer(io::stderr)
+            .log_internal_errors(false)
+            .init();
+        reprise_server::run(self.settings()?)
+    }
+
+    fn settings(self) -> Result<Settings> {
+        let names: BTreeSet<_> = self.members.iter().map(|member| &member.name).collect();
+        ensure!(
+            names.len() == self.members.len(),
+            "two members share a name"
+        );
+        let Some((node, own)) = self.numbered().find(|(_, it)| it.name == self.name) else {
+            bail!("no --member is named `{}`", self.name);
+        };
+        let others = self.numbered().filter(|&(id, _)| id != node);
+        let peers =
+            others.map(|(node, it)| resolve(&it.peer).map(|address| Peer { node, address }));
+
+        let config = self.config(node)?;
+        Ok(Settings {
+            listen: self.listen.map_or_else(|| on_loopback(&own.url), Ok)?,
+            peer_listen: (self.peer_listen).map_or_else(|| on_loopback(&own.peer), Ok)?,
+            peers: peers.collect::<Result<_>>()?,
+            mark_folder: self.mark_folder(&config),
+            data: self.data.clone(),
+            config,
+        })
+    }
+
+    fn numbered(&self) -> impl Iterator<Item = (NodeId, &Listed)> {
+        (1..).map(NodeId).zip(&self.members)
+    }
+
+    fn config(&self, node: NodeId) -> Result<Config> {
+        let secrets = Secrets::read(&self.secrets)?;
+        let members = self.numbered().map(|(id, listed)| Member {
+            id,
+            name: listed.name.clone(),
+            url: listed.url.trim_end_matches('/').to_owned(),
+        });
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let gateways = u8::try_from(cores.div_ceil(CORES_PER_GATEWAY)).unwrap_or(u8::MAX);
+        Ok(Config {
+            cluster: secrets.cluster(),
+            node,
+            members: members.collect(),
+            secret: secrets.secret,
+            admin_token: secrets.token,
+            gateways: self.gateways.unwrap_or(gateways),
+            vouched: self.vouch,
+            tuning: Tuning::default(),
+        })
+    }
+
+    fn mark_folder(&self, config: &Config) -> Option<PathBuf> {
+        let folder = self.mark_dir.clone().or_else(default_mark_folder)?;
+        if self.no_mark {
+            // One from an earlier run is about to fall behind.
+            _ = fs::remove_file(mark_path(&folder, config.cluster, config.node));
+            return None;
+        }
+        Some(folder)
+    }
+}
+
+fn resolve(address: &str) -> Result<SocketAddr> {
+    let context = || format!("cannot find the peer at `{address}`");
+    let mut found = address.to_socket_addrs().with_context(context)?;
+    found.next().with_context(context)
+}
+
+fn on_loopback(address: &str) -> Result<SocketAddr> {
+    let port = address.trim_end_matches('/').rsplit(':').next();
+    let port = port.and_then(|port| port.parse().ok());
+    let port = port.with_context(|| format!("`{address}` has no port, so say where to listen"))?;
+    Ok((Ipv4Addr::LOCALHOST, port).into())
+}

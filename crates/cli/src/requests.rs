@@ -1,0 +1,202 @@
+//! The commands that are HTTP requests.
+
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result};
+use serde_json::{Map, Value, json};
+
+use crate::api::{Request, Target, path_step};
+use crate::output::{Output, plain, table};
+
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub(crate) struct Publish {
+    /// The module's folder, or a built `.wasm` file
+    path: PathBuf,
+    /// The most work that a reducer may declare, in microseconds
+    #[arg(long)]
+    ceiling_us: Option<u32>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Publish {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let module = if self.path.is_dir() {
+            reprise_builder::build_module(&self.path)?
+        } else {
+            fs::read(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?
+        };
+        let path = match self.ceiling_us {
+            Some(ceiling) => format!("publish?ceiling_us={ceiling}"),
+            None => "publish".to_owned(),
+        };
+        let answer = self.target.send(&Request::post(path, module))?;
+        let (world, position) = (self.target.world, &answer["position"]);
+        output.show(&answer, || {
+            format!("published to {world} at position {position}")
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Call {
+    /// The reducer's name
+    #[arg(value_parser = path_step)]
+    reducer: String,
+    /// Either NAME=VALUE pairs, where a value that is not JSON is a string, or one JSON object
+    arguments: Vec<String>,
+    /// Calls with the same key run once between them
+    #[arg(long)]
+    key: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Call {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let body = arguments(&self.arguments)?.to_string();
+        let key = (self.key).unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let request = Request::post(format!("call/{}", self.reducer), body);
+        let answer = self.target.send(&request.once_for(key))?;
+        output.show(&answer, || match (&answer["position"], &answer["value"]) {
+            (position, Value::Null) => format!("committed at position {position}"),
+            (position, value) => format!("committed at position {position}: {value}"),
+        })
+    }
+}
+
+fn arguments(words: &[String]) -> Result<Value> {
+    if let [object] = words
+        && object.trim_start().starts_with('{')
+    {
+        return serde_json::from_str(object).context("the arguments are not JSON");
+    }
+    let pair = |word: &String| {
+        let (name, text) = (word.split_once('='))
+            .with_context(|| format!("give `{word}` a name, as in `amount={word}`"))?;
+        let value = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
+        Ok((name.to_owned(), value))
+    };
+    Ok(words
+        .iter()
+        .map(pair)
+        .collect::<Result<Map<_, _>>>()?
+        .into())
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Sql {
+    /// A SELECT
+    query: String,
+    /// Read the node's own copy as it is, which may lack the latest writes
+    #[arg(long)]
+    local: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Sql {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let freshness = if self.local { "local" } else { "latest" };
+        let request = Request::post(format!("sql?freshness={freshness}"), self.query);
+        let answer = self.target.send(&request.repeatable())?;
+        output.show(&answer, || {
+            let (rows, position) = (list(&answer["rows"]), &answer["position"]);
+            let Some(first) = rows.first().and_then(Value::as_object) else {
+                return format!("no rows at position {position}");
+            };
+            let columns: Vec<_> = first.keys().map(String::as_str).collect();
+            let (table, count) = (table(&columns, rows), rows.len());
+            let noun = if count == 1 { "row" } else { "rows" };
+            format!("{table}\n{count} {noun} at position {position}")
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Logs {
+    /// Leave out lines from this position and before
+    #[arg(long, default_value_t = 0)]
+    after: u64,
+    /// Keep showing new lines
+    #[arg(long, short)]
+    follow: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Logs {
+    pub(crate) fn run(mut self, output: Output) -> Result<()> {
+        loop {
+            let request = Request::get(format!("logs?after={}", self.after));
+            let answer = self.target.send(&request)?;
+            for line in list(&answer["lines"]) {
+                output.show(line, || {
+                    let fields = ["position", "level", "reducer", "message"];
+                    let [position, level, reducer, message] = fields.map(|it| plain(&line[it]));
+                    format!("{position:>8} {level:<5} {reducer}: {message}")
+                })?;
+            }
+            if !self.follow {
+                return Ok(());
+            }
+            self.after = self.after.max(answer["position"].as_u64().unwrap_or(0));
+            thread::sleep(FOLLOW_INTERVAL);
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Status {
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Status {
+    /// Fails only if no node answers: one that is down is part of the picture.
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let ask = |url: &String| self.target.send_to(url, &Request::get("status"));
+        let mut answers: Vec<_> = self.target.urls.iter().map(ask).collect();
+        if answers.iter().all(Result::is_err) {
+            answers.remove(0)?;
+        }
+
+        let absent =
+            |url, refusal: &dyn ToString| json!({"node": url, "refusal": refusal.to_string()});
+        let copies = answers.into_iter().zip(&self.target.urls);
+        let copies = copies.map(|(answer, url)| answer.unwrap_or_else(|why| absent(url, &why)));
+        let copies: Vec<_> = copies.collect();
+        if output.json {
+            return (copies.iter()).try_for_each(|copy| output.show(copy, String::new));
+        }
+        let mut columns = vec!["node", "role", "epoch", "position", "hash"];
+        if copies.iter().any(|copy| !copy["refusal"].is_null()) {
+            columns.push("refusal");
+        }
+        output.show(&Value::Null, || table(&columns, &copies))
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Failover {
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Failover {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let answer = self.target.send(&Request::post("failover", ""))?;
+        let (primary, epoch) = (plain(&answer["primary"]), &answer["epoch"]);
+        output.show(&answer, || {
+            format!("node {primary} is the primary in epoch {epoch}")
+        })
+    }
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
+}
