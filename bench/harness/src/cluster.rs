@@ -1,0 +1,139 @@
+//! A cluster's front door: publishing, and the HTTP API.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde_json::Value as Json;
+use ureq::Agent;
+use ureq::http::Request;
+
+use crate::{run, wait_for};
+
+/// Longer than a node takes to answer that it does not know.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// A node answers for its own status at once, unless it is paused.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Nodes that are running, here or elsewhere.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    /// The `reprise` binary.
+    pub binary: PathBuf,
+    /// Each node's URL.
+    pub urls: Vec<String>,
+    /// The admin token.
+    pub token: String,
+}
+
+/// What a node answered over HTTP.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Response {
+    /// Such as 200.
+    pub status: u16,
+    /// The answer, or the error.
+    pub body: Json,
+}
+
+impl Response {
+    /// The body, if the request succeeded.
+    pub fn success(self) -> Result<Json> {
+        ensure!(self.status == 200, "{}: {}", self.status, self.body);
+        Ok(self.body)
+    }
+}
+
+impl Cluster {
+    /// The `reprise` binary, set up to act as this cluster's owner through the first node.
+    pub fn command(&self) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.env("REPRISE_URL", &self.urls[0]);
+        command.env("REPRISE_TOKEN", &self.token);
+        command
+    }
+
+    /// Publishes a module, creating the world if it is new.
+    pub fn publish(&self, world: &str, module: &[u8]) -> Result<()> {
+        let mut file = tempfile::Builder::new().suffix(".wasm").tempfile()?;
+        file.write_all(module)?;
+        let mut command = self.command();
+        command.arg("publish").arg(file.path());
+        run(command.args(["--world", world]))
+    }
+
+    /// Calls a reducer as the owner, with an idempotency key if one is given.
+    pub fn call(
+        &self,
+        node: usize,
+        world: &str,
+        reducer: &str,
+        arguments: &Json,
+        key: Option<&str>,
+    ) -> Result<Response> {
+        let mut request = self.request("POST", node, world, &format!("call/{reducer}"));
+        if let Some(key) = key {
+            request = request.header("Idempotency-Key", key);
+        }
+        send(request.body(arguments.to_string())?, REQUEST_TIMEOUT)
+    }
+
+    /// Runs a query as the owner.
+    pub fn sql(&self, node: usize, world: &str, sql: &str) -> Result<Response> {
+        let request = self.request("POST", node, world, "sql");
+        send(request.body(sql)?, REQUEST_TIMEOUT)
+    }
+
+    /// The `role`, `epoch`, `position` and `hash` of one node's copy.
+    pub fn status(&self, node: usize, world: &str) -> Result<Json> {
+        let request = self.request("GET", node, world, "status");
+        send(request.body(())?, STATUS_TIMEOUT)?.success()
+    }
+
+    /// Waits for a node to call itself primary. If several do, it is the one of the latest epoch.
+    pub fn primary(&self, world: &str) -> Result<usize> {
+        let epoch_as_primary = |node| {
+            let status = self.status(node, world).ok()?;
+            (status["role"] == "primary").then(|| (status["epoch"].as_u64(), node))
+        };
+        let find = || (0..self.urls.len()).filter_map(epoch_as_primary).max();
+        wait_for("a primary", ELECTION_TIMEOUT, find).map(|(_, node)| node)
+    }
+
+    /// Waits to catch every copy at one position, and says whether their hashes are the same there.
+    pub fn copies_agree(&self, world: &str) -> Result<bool> {
+        wait_for("the copies to be level", ELECTION_TIMEOUT, || {
+            let statuses = (0..self.urls.len()).map(|node| self.status(node, world).ok());
+            let statuses: Vec<Json> = statuses.collect::<Option<_>>()?;
+            let are_same = |key| statuses.iter().all(|it| it[key] == statuses[0][key]);
+            are_same("position").then(|| are_same("hash"))
+        })
+    }
+
+    fn request(
+        &self,
+        method: &str,
+        node: usize,
+        world: &str,
+        path: &str,
+    ) -> ureq::http::request::Builder {
+        Request::builder()
+            .method(method)
+            .uri(format!("{}/v1/worlds/{world}/{path}", self.urls[node]))
+            .header("Authorization", format!("Bearer {}", self.token))
+    }
+}
+
+fn send(request: Request<impl ureq::AsSendBody>, timeout: Duration) -> Result<Response> {
+    let config = Agent::config_builder()
+        .http_status_as_error(false)
+        .proxy(None)
+        .timeout_global(Some(timeout));
+    let response = Agent::from(config.build()).run(request)?;
+    Ok(Response {
+        status: response.status().as_u16(),
+        body: serde_json::from_reader(std::io::BufReader::new(response.into_body().into_reader()))?,
+    })
+}

@@ -1,0 +1,54 @@
+//! Cleaning up however this process ends, even by `kill -9`.
+//!
+//! Nodes outlive whoever started them, and a destructor does not run after a signal. So a small
+//! shell process waits on a pipe from this one, and clears everything away when the pipe closes.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::Result;
+
+/// `cluster down` covers nodes whose ids have not been written down yet.
+const SCRIPT: &str = r#"
+    read -r _
+    kill -KILL $(cat "$2/pids")
+    "$1" cluster down --data "$2/cluster"
+    rm -rf "$2"
+"#;
+
+#[derive(Debug)]
+pub(crate) struct Janitor {
+    process: Child,
+    pids: PathBuf,
+}
+
+impl Janitor {
+    /// It has a process group of its own, so that Ctrl-C does not reach it.
+    pub(crate) fn hire(binary: &Path, folder: &Path) -> Result<Self> {
+        let process = Command::new("sh")
+            .args(["-c", SCRIPT, "janitor"])
+            .args([binary, folder])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()?;
+        let pids = folder.join("pids");
+        Ok(Self { process, pids })
+    }
+
+    /// Says which processes are to be ended, in place of those named before.
+    pub(crate) fn mind(&self, pids: impl Iterator<Item = u32>) -> Result<()> {
+        let lines: String = pids.map(|pid| pid.to_string() + "\n").collect();
+        Ok(fs::write(&self.pids, lines)?)
+    }
+}
+
+impl Drop for Janitor {
+    /// Waiting closes the pipe first.
+    fn drop(&mut self) {
+        drop(self.process.wait());
+    }
+}

@@ -1,0 +1,55 @@
+//! Real node processes to test and measure, and the means to make them fail.
+//!
+//! A [`LocalCluster`] is started as a user would start one, on a disk whose flushes can be slowed
+//! and stalled. It is reached through a [`Cluster`], as one that runs elsewhere is. Everything here
+//! blocks, and nodes are numbered from 0.
+
+mod cluster;
+mod janitor;
+mod local;
+mod slow_disk;
+mod usage;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+
+pub use cluster::{Cluster, Response};
+pub use local::{LocalCluster, STANDARD_FLUSH};
+pub use usage::Usage;
+
+/// Tries until `attempt` finds something, or fails after `limit` saying `what` it waited for.
+pub fn wait_for<T>(
+    what: &str,
+    limit: Duration,
+    mut attempt: impl FnMut() -> Option<T>,
+) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        match attempt() {
+            Some(found) => return Ok(found),
+            None if started.elapsed() > limit => bail!("waited {limit:?} for {what}"),
+            None => std::thread::sleep(Duration::from_millis(10)),
+        }
+    }
+}
+
+/// Lets this process, and those that it starts, open as many sockets as the system allows.
+pub fn raise_file_limit() -> Result<()> {
+    use rustix::process::{Resource, getrlimit, setrlimit};
+
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    Ok(setrlimit(Resource::Nofile, limit)?)
+}
+
+/// Runs a command to its end, and fails with what it said if it fails.
+fn run(command: &mut std::process::Command) -> Result<()> {
+    use anyhow::Context;
+
+    let program = command.get_program().display().to_string();
+    let output = (command.output()).with_context(|| format!("cannot run {program}"))?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    anyhow::ensure!(output.status.success(), "{program}: {}", complaint.trim());
+    Ok(())
+}

@@ -1,0 +1,184 @@
+//! A cluster of processes on this machine, and the faults that can be dealt to them.
+
+use std::fs::{self, File};
+use std::net::TcpStream;
+use std::ops::Deref;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+
+use crate::janitor::Janitor;
+use crate::slow_disk::SlowDisk;
+use crate::usage::has_ended;
+use crate::{Cluster, Usage, raise_file_limit, run, wait_for};
+
+/// The least that a flush takes in the standard set-up.
+pub const STANDARD_FLUSH: Duration = Duration::from_millis(2);
+
+const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Node processes that end, and whose files go, when this is dropped or this process ends.
+#[derive(Debug)]
+pub struct LocalCluster {
+    cluster: Cluster,
+    nodes: Vec<Node>,
+    folder: PathBuf,
+    disk: SlowDisk,
+    janitor: Janitor,
+}
+
+/// What `cluster up` writes.
+#[derive(Deserialize)]
+struct Manifest {
+    token: String,
+    nodes: Vec<Node>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Node {
+    url: String,
+    pid: Option<u32>,
+    data: PathBuf,
+    command: Vec<String>,
+}
+
+impl LocalCluster {
+    /// Starts `nodes` nodes, whose every flush takes at least `flush`, and waits until they serve.
+    ///
+    /// Their files are kept beside the binary, since a temporary folder may not be on a disk.
+    pub fn start(binary: impl Into<PathBuf>, nodes: usize, flush: Duration) -> Result<Self> {
+        let binary = binary.into();
+        let binary = (binary.canonicalize())
+            .with_context(|| format!("{} is not built", binary.display()))?;
+        let folder = tempfile::Builder::new()
+            .prefix("cluster-")
+            .tempdir_in(binary.with_file_name(""))?
+            .keep();
+        let janitor = Janitor::hire(&binary, &folder)?;
+        let disk = SlowDisk::build(&folder, flush)?;
+        raise_file_limit()?;
+
+        let data = folder.join("cluster");
+        let mut up = Command::new(&binary);
+        disk.mount(&mut up);
+        up.args(["cluster", "up", "--nodes", &nodes.to_string(), "--data"]);
+        run(up.arg(&data))?;
+
+        let manifest = fs::read(data.join("cluster.json"))?;
+        let Manifest { token, nodes } = serde_json::from_slice(&manifest)?;
+        janitor.mind(nodes.iter().filter_map(|node| node.pid))?;
+        let urls = nodes.iter().map(|node| node.url.clone()).collect();
+        Ok(Self {
+            cluster: Cluster {
+                binary,
+                urls,
+                token,
+            },
+            nodes,
+            folder,
+            disk,
+            janitor,
+        })
+    }
+
+    /// A node's data folder.
+    pub fn data(&self, node: usize) -> &Path {
+        &self.nodes[node].data
+    }
+
+    /// A node's process, unless it has been ended.
+    pub fn pid(&self, node: usize) -> Result<u32> {
+        (self.nodes[node].pid).with_context(|| format!("node {node} is not running"))
+    }
+
+    /// What the running nodes have used, together. It is an error if one has died by itself.
+    pub fn usage(&self) -> Result<Usage> {
+        let of_living = |pid| {
+            ensure!(!has_ended(pid), "the node with process id {pid} has died");
+            Usage::of(pid)
+        };
+        let pids = self.nodes.iter().filter_map(|node| node.pid);
+        pids.map(of_living).sum()
+    }
+
+    /// Ends a node at once, as a crash would.
+    pub fn kill(&mut self, node: usize) -> Result<()> {
+        self.end(node, Signal::KILL)
+    }
+
+    /// Asks a node to hand over and stop, and waits until it has.
+    pub fn terminate(&mut self, node: usize) -> Result<()> {
+        self.end(node, Signal::TERM)
+    }
+
+    /// Starts a node that was ended, and waits until it listens.
+    pub fn restart(&mut self, node: usize) -> Result<()> {
+        ensure!(self.nodes[node].pid.is_none(), "node {node} is running");
+        let log = self.folder.join(format!("restarted-{node}.log"));
+        let log = File::options().create(true).append(true).open(log)?;
+
+        let words = &self.nodes[node].command;
+        let mut command = Command::new(&words[0]);
+        self.disk.mount(&mut command);
+        command.args(&words[1..]).process_group(0);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?);
+        let mut process = command.stderr(log).spawn()?;
+        self.set_pid(node, Some(process.id()))?;
+        std::thread::spawn(move || process.wait());
+
+        let address = self.nodes[node].url.trim_start_matches("http://");
+        let connect = || TcpStream::connect(address).ok().map(drop);
+        wait_for("the node to listen", PROCESS_TIMEOUT, connect)
+    }
+
+    /// Freezes a node. Its sockets stay open.
+    pub fn pause(&self, node: usize) -> Result<()> {
+        self.signal(node, Signal::STOP)
+    }
+
+    /// Ends a pause.
+    pub fn resume(&self, node: usize) -> Result<()> {
+        self.signal(node, Signal::CONT)
+    }
+
+    /// Keeps a node's flushes from starting. One that has started still ends.
+    pub fn stall(&self, node: usize) -> Result<()> {
+        Ok(fs::write(self.disk.stall_file(self.pid(node)?), "")?)
+    }
+
+    /// Ends a stall.
+    pub fn unstall(&self, node: usize) -> Result<()> {
+        Ok(fs::remove_file(self.disk.stall_file(self.pid(node)?))?)
+    }
+
+    fn end(&mut self, node: usize, signal: Signal) -> Result<()> {
+        let pid = self.pid(node)?;
+        self.signal(node, signal)?;
+        let ended = || has_ended(pid).then_some(());
+        wait_for("the node to end", PROCESS_TIMEOUT, ended)?;
+        self.set_pid(node, None)
+    }
+
+    fn signal(&self, node: usize, signal: Signal) -> Result<()> {
+        let pid = Pid::from_raw(self.pid(node)?.try_into()?).context("a process id is 0")?;
+        Ok(kill_process(pid, signal)?)
+    }
+
+    fn set_pid(&mut self, node: usize, pid: Option<u32>) -> Result<()> {
+        self.nodes[node].pid = pid;
+        (self.janitor).mind(self.nodes.iter().filter_map(|node| node.pid))
+    }
+}
+
+impl Deref for LocalCluster {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
