@@ -255,7 +255,8 @@ impl Pair {
             .live(sql, viewer)
             .unwrap_or_else(|it| panic!("{sql}: {it}"));
 
-        let loaded = query.load(self.world.tables(), Budget::UNLIMITED).unwrap();
+        let mut budget = Budget::UNLIMITED;
+        let loaded = query.load(self.world.tables(), &mut budget).unwrap();
         let mut view = View {
             watch,
             table: query.table(),
