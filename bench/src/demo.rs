@@ -1,0 +1,85 @@
+//! The demo: Lanternfall at play, with a line of figures each second.
+//!
+//! Ctrl-C needs no handling here, since the cluster is cleared away however this process ends.
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::Options;
+use crate::clock;
+use crate::lanternfall::{Game, Replies, Size};
+use crate::venue::Venue;
+
+const PLAYERS: u32 = 500;
+const LINES_PER_HEADING: u64 = 20;
+const HEADING: &str =
+    "  time  players  actions/s  rows seen/s  reply p50  reply p99  misses   nodes";
+
+pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
+    let venue = Venue::open(options, "lanternfall")?;
+    let size = Size {
+        players: options.players.unwrap_or(PLAYERS),
+        gigabytes: options.gb.unwrap_or(0.0),
+    };
+    let game = Game::start(&venue, size, seed)?;
+    introduce(&venue)?;
+
+    game.take_notes();
+    for second in 0..options.seconds.unwrap_or(u64::MAX) {
+        if second % LINES_PER_HEADING == 0 {
+            println!("\n{HEADING}");
+        }
+        let start = clock::now();
+        std::thread::sleep(Duration::from_secs(1));
+        let (notes, seconds) = (game.take_notes(), clock::seconds(&(start..clock::now())));
+
+        let replies = Replies::of(notes.iter().flat_map(|notes| &notes.deeds));
+        let rows_seen: u64 = notes.iter().map(|notes| notes.rows_seen).sum();
+        println!(
+            "{:>5}s  {:>7}  {:>9.0}  {:>11.0}  {:>6.1} ms  {:>6.1} ms  {:>6}   {}",
+            second + 1,
+            game.players_present(),
+            replies.answers() as f64 / seconds,
+            rows_seen as f64 / seconds,
+            replies.waits.percentile_ms(50.0),
+            replies.waits.percentile_ms(99.0),
+            replies.misses,
+            roles(&venue),
+        );
+        let faults = notes.iter().flat_map(|notes| &notes.faults);
+        faults.take(1).for_each(|fault| eprintln!("{fault}"));
+    }
+    Ok(())
+}
+
+fn introduce(venue: &Venue) -> Result<()> {
+    let (cluster, world) = (&venue.cluster, &venue.world);
+    let reprise = cluster.binary.display();
+    println!("\nLanternfall is running. Ctrl-C stops it. Meanwhile, in another terminal:\n");
+    if let Some(local) = &venue.local {
+        let primary = cluster.primary(world)?;
+        let replica = &cluster.urls[(primary + 1) % cluster.urls.len()];
+        println!(
+            "    export REPRISE_URL={replica} REPRISE_TOKEN={}",
+            cluster.token
+        );
+        println!(
+            "    kill -9 {}    # the primary: play goes on",
+            local.pid(primary)?
+        );
+    }
+    println!("    {reprise} sql --world {world} 'SELECT * FROM ledger'");
+    println!("    {reprise} subscribe --world {world} 'SELECT * FROM chat'");
+    Ok(())
+}
+
+/// What each node says that it is.
+fn roles(venue: &Venue) -> String {
+    let role = |node| {
+        let status = venue.cluster.status(node, &venue.world).unwrap_or_default();
+        status["role"].as_str().unwrap_or("down").to_owned()
+    };
+    let roles: Vec<_> = (0..venue.cluster.urls.len()).map(role).collect();
+    roles.join(" ")
+}

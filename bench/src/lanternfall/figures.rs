@@ -1,0 +1,175 @@
+//! From a game's notes to its figures: how prompt the world was, and how hard it was worked.
+
+use std::time::Duration;
+
+use reprise_types::Moment;
+
+use super::Size;
+use super::action::Action;
+use super::model::Effect;
+use super::notes::{Deed, Notes};
+use super::watchers::Audience;
+use crate::clock::{self, Window};
+use crate::findings::Findings;
+use crate::latency::Latencies;
+use crate::meter::Costs;
+use crate::report::Report;
+
+/// An answer that takes longer than this is a miss, though the model still needs it.
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Its own row, which moves on or goes, and at least one that its reducer writes.
+const WRITES_PER_TIMER: f64 = 2.0;
+
+/// A game that is over, and has been checked.
+pub(crate) struct History {
+    pub(super) size: Size,
+    pub(super) seed: u64,
+    pub(super) notes: Notes,
+    pub(super) effects: Vec<Effect>,
+    pub(super) findings: Findings,
+}
+
+/// How promptly some actions were answered.
+#[derive(Default)]
+pub(crate) struct Replies {
+    /// From when each was due until its caller had the outcome.
+    pub(crate) waits: Latencies,
+    /// The part of that which passed before the load generator sent it.
+    lags: Latencies,
+    pub(crate) misses: u64,
+}
+
+impl Replies {
+    pub(crate) fn of<'a>(deeds: impl IntoIterator<Item = &'a Deed>) -> Self {
+        let mut replies = Self::default();
+        for deed in deeds {
+            let wait = deed.settled.since(deed.due);
+            if deed.verdict.position().is_some() && wait <= TIMEOUT {
+                replies.waits.record(wait);
+            } else {
+                replies.waits.record_miss();
+                replies.misses += 1;
+            }
+            replies.lags.record(deed.sent.since(deed.due));
+        }
+        replies
+    }
+
+    pub(crate) fn answers(&self) -> u64 {
+        self.waits.count() - self.misses
+    }
+}
+
+impl History {
+    /// The busy world's figures, for the actions that fell due in one stretch of the game.
+    pub(crate) fn report(&self, title: String, costs: &Costs) -> Report {
+        let window = &costs.window;
+        let deeds = self.notes.deeds.iter();
+        let deeds: Vec<_> = deeds.filter(|it| window.contains(&it.due)).collect();
+        let effects = self.effects.iter().filter(|it| window.contains(&it.due));
+        let audience = Audience::of(effects, &self.notes);
+        let replies = Replies::of(deeds.iter().copied());
+        let reply_ms = |percentile| replies.waits.percentile_ms(percentile);
+        let watcher_ms = |percentile| audience.waits.percentile_ms(percentile);
+        let per_s = replies.answers() as f64 / clock::seconds(window);
+
+        let mut report = Report::new(title, self.seed, self.findings.clone(), reply_ms(99.0));
+        report.add("players", self.size.players, "");
+        report.add("actions_per_s", per_s, "answered");
+        report.add("misses", replies.misses, "refused, or unanswered after 5 s");
+
+        report.heading("Promptness, from when an action was due");
+        report.add("reply_p50_ms", reply_ms(50.0), "until its caller knew");
+        report.add("reply_p99_ms", reply_ms(99.0), "");
+        report.add("reply_p999_ms", reply_ms(99.9), "");
+        report.add("watcher_p50_ms", watcher_ms(50.0), "until a watcher saw it");
+        report.add("watcher_p99_ms", watcher_ms(99.0), "");
+        let stall = self.longest_stall(window).as_secs_f64() * 1000.0;
+        report.add("longest_stall_ms", stall, "between two replies to anyone");
+        let lag = replies.lags.percentile_ms(99.0);
+        report.add("generator_lag_p99_ms", lag, "until it was sent");
+        let moves = count_in(window, self.notes.disconnections.iter().copied());
+        report.add("reconnections", moves, "players who lost their node");
+
+        costs.report(&mut report);
+        let bytes = costs.bytes_per_s / f64::from(self.size.players);
+        report.add("bytes_per_player_s", bytes, "received");
+
+        report.heading("The workload, and what its definition asks for");
+        report.add("state_gb", self.size.gigabytes, "1, loaded before play");
+        report_mix(&deeds, &mut report);
+        let watchers = audience.deliveries() as f64 / deeds.len() as f64;
+        report.add("watchers_mean", watchers, "at least 50");
+        report.add("watchers_busiest", audience.busiest_place(), "at least 300");
+        self.report_churn(window, &mut report);
+        report_work(&deeds, &mut report);
+        report.add("views_checked", self.notes.samples.len(), "");
+        report
+    }
+
+    fn longest_stall(&self, window: &Window) -> Duration {
+        let answered = (self.notes.deeds.iter()).filter(|it| it.verdict.position().is_some());
+        let times = answered.map(|deed| deed.settled);
+        let mut times: Vec<_> = times.filter(|at| window.contains(at)).collect();
+        times.extend([window.start, window.end]);
+        times.sort_unstable();
+        let gaps = times.windows(2).map(|pair| pair[1].since(pair[0]));
+        gaps.max().unwrap_or_default()
+    }
+
+    fn report_churn(&self, window: &Window, report: &mut Report) {
+        let player_seconds = f64::from(self.size.players) * clock::seconds(window);
+        let turns = |is_leaving| {
+            let turns = self.notes.turns.iter();
+            let turns = turns.filter(|turn| turn.centre.is_none() == is_leaving);
+            count_in(window, turns.map(|turn| turn.at)) as f64
+        };
+        report.add("view_change_every_s", player_seconds / turns(false), "5");
+        let leaving = 100.0 * turns(true) / player_seconds;
+        report.add("leaving_percent_s", leaving, "0.2, each replaced at once");
+    }
+}
+
+fn count_in(window: &Window, times: impl Iterator<Item = Moment>) -> usize {
+    times.filter(|at| window.contains(at)).count()
+}
+
+fn report_mix(deeds: &[&Deed], report: &mut Report) {
+    use Action::{Accept, Cancel, Craft, Gather, Move, Offer, Say};
+
+    let count = |is_counted: fn(&Deed) -> bool| deeds.iter().filter(|it| is_counted(it)).count();
+    let percent = |is_counted| 100.0 * count(is_counted) as f64 / deeds.len() as f64;
+    let gathers = percent(|it| matches!(it.action, Gather { .. }));
+    let trades = percent(|it| matches!(it.action, Offer { .. } | Accept { .. } | Cancel { .. }));
+    let lost = percent(|it| it.denial() == Some("the vein is empty"));
+
+    let moves = percent(|it| matches!(it.action, Move(_)));
+    report.add("move_percent", moves, "70");
+    report.add("gather_percent", gathers, "12");
+    report.add("craft_percent", percent(|it| it.action == Craft), "8");
+    report.add("trade_percent", trades, "8");
+    report.add("chat_percent", percent(|it| it.action == Say), "2");
+    report.add("gathers_lost_percent", 100.0 * lost / gathers, "at least 5");
+    let denied = percent(|it| it.denial().is_some());
+    report.add("denied_percent", denied, "a rule of the game said no");
+}
+
+/// Rows are counted from the game's source. Timers are the positions that no action accounts for.
+fn report_work(deeds: &[&Deed], report: &mut Report) {
+    let rows = deeds.iter().map(|deed| match deed.is_committed() {
+        true => deed.action.rows(),
+        false => (deed.action.rows_read_if_denied(), 0),
+    });
+    let add =
+        |sum: (f64, f64), (read, written)| (sum.0 + f64::from(read), sum.1 + f64::from(written));
+    let (read, written) = rows.fold((0.0, 0.0), add);
+    let actions = deeds.len() as f64;
+    report.add("rows_read_mean", read / actions, "at least 5");
+    report.add("rows_written_mean", written / actions, "at least 2");
+
+    let positions = || (deeds.iter()).filter_map(|deed| Some(deed.verdict.position()?.0));
+    let span = positions().max().unwrap_or(0) - positions().min().unwrap_or(0);
+    let by_timers = WRITES_PER_TIMER * span.saturating_sub(positions().count() as u64) as f64;
+    let share = 100.0 * by_timers / (by_timers + written);
+    report.add("timer_writes_percent", share, "about 20");
+}

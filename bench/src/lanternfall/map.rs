@@ -1,0 +1,126 @@
+//! The map, and where players live on it.
+//!
+//! Most are spread evenly, and a few crowd into towns. A larger population gets a larger map and
+//! more towns, so that an action has about as many watchers at any size.
+
+use rand::Rng;
+
+const CHUNK_TILES: u32 = 16;
+const CHUNKS_PER_ROW: u32 = 1000;
+pub(super) const VEINS_PER_CHUNK: u32 = 4;
+/// The side of the largest square that one call of `build_map` is asked for.
+const PLOT_CHUNKS: u32 = 8;
+
+/// With the towns, this gives an action a little over 50 watchers.
+const PLAYERS_PER_CHUNK: f64 = 4.4;
+/// Of every this many players, the first `TOWN_PLAYERS` share one home.
+const PLAYERS_PER_TOWN: u32 = 5000;
+const TOWN_PLAYERS: u32 = 300;
+
+/// Its `x` and `y`.
+pub(super) type Tile = (u32, u32);
+
+/// A square of tiles, numbered as the game numbers it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Chunk(pub(super) u32);
+
+impl Chunk {
+    fn at(x: u32, y: u32) -> Self {
+        Self(y * CHUNKS_PER_ROW + x)
+    }
+
+    pub(super) fn of((x, y): Tile) -> Self {
+        Self::at(x / CHUNK_TILES, y / CHUNK_TILES)
+    }
+
+    fn place(self) -> (u32, u32) {
+        (self.0 % CHUNKS_PER_ROW, self.0 / CHUNKS_PER_ROW)
+    }
+
+    pub(super) fn random_tile(self, random: &mut impl Rng) -> Tile {
+        let (x, y) = self.place();
+        let mut within = |chunk| chunk * CHUNK_TILES + random.random_range(0..CHUNK_TILES);
+        (within(x), within(y))
+    }
+
+    pub(super) fn vein(self, number: u32) -> u64 {
+        (self.0 * VEINS_PER_CHUNK + number).into()
+    }
+
+    pub(super) fn veins(self) -> impl Iterator<Item = u64> {
+        (0..VEINS_PER_CHUNK).map(move |number| self.vein(number))
+    }
+
+    /// The nine chunks that a player here watches. Nobody walks on the map's rim.
+    pub(super) fn surroundings(self) -> impl Iterator<Item = Self> + Clone {
+        let (x, y) = self.place();
+        (y - 1..=y + 1).flat_map(move |y| (x - 1..=x + 1).map(move |x| Self::at(x, y)))
+    }
+
+    pub(super) fn random_neighbour(self, random: &mut impl Rng) -> Self {
+        let (x, y) = self.place();
+        let (x, y) = [(x - 1, y), (x + 1, y), (x, y - 1), (x, y + 1)][random.random_range(0..4)];
+        Self::at(x, y)
+    }
+}
+
+pub(super) fn vein_tile(vein: u64) -> Tile {
+    let (chunk, number) = (vein as u32 / VEINS_PER_CHUNK, vein as u32 % VEINS_PER_CHUNK);
+    let (x, y) = Chunk(chunk).place();
+    let (across, down) = (4 + 8 * (number % 2), 4 + 8 * (number / 2));
+    (x * CHUNK_TILES + across, y * CHUNK_TILES + down)
+}
+
+pub(super) fn distance(from: Tile, to: Tile) -> u32 {
+    from.0.abs_diff(to.0).max(from.1.abs_diff(to.1))
+}
+
+/// A square of homes, inside a margin to stroll into and another to look at from there.
+#[derive(Debug)]
+pub(super) struct Map {
+    homes_across: u32,
+    towns_across: u32,
+}
+
+impl Map {
+    const MARGIN: u32 = 2;
+
+    pub(super) fn for_players(players: u32) -> Self {
+        let side = |area: f64| (area.sqrt().round() as u32).max(1);
+        let countryside =
+            f64::from(players) * (1.0 - TOWN_PLAYERS as f64 / PLAYERS_PER_TOWN as f64);
+        Self {
+            homes_across: side(countryside / PLAYERS_PER_CHUNK),
+            towns_across: (players.div_ceil(PLAYERS_PER_TOWN) - 1).isqrt() + 1,
+        }
+    }
+
+    fn side(&self) -> u32 {
+        self.homes_across + 2 * Self::MARGIN
+    }
+
+    pub(super) fn chunks(&self) -> impl Iterator<Item = Chunk> {
+        (0..self.side()).flat_map(|y| (0..self.side()).map(move |x| Chunk::at(x, y)))
+    }
+
+    /// The rectangles that make up the map, as `build_map` takes them.
+    pub(super) fn plots(&self) -> impl Iterator<Item = (u32, u32, u32, u32)> {
+        let starts = || (0..self.side()).step_by(PLOT_CHUNKS as usize);
+        let length = |start| PLOT_CHUNKS.min(self.side() - start);
+        starts().flat_map(move |y| starts().map(move |x| (x, y, length(x), length(y))))
+    }
+
+    /// Where the player in this seat lives. Townspeople's seats are spread evenly among the rest.
+    pub(super) fn home(&self, seat: u32, random: &mut impl Rng) -> Chunk {
+        let (town, place) = (seat / PLAYERS_PER_TOWN, seat % PLAYERS_PER_TOWN);
+        let (x, y) = if place * TOWN_PLAYERS % PLAYERS_PER_TOWN < TOWN_PLAYERS {
+            let centre = |step| (2 * step + 1) * self.homes_across / (2 * self.towns_across);
+            let across = self.towns_across;
+            (centre(town % across), centre(town / across))
+        } else {
+            let mut anywhere = || random.random_range(0..self.homes_across);
+            (anywhere(), anywhere())
+        };
+        Chunk::at(x + Self::MARGIN, y + Self::MARGIN)
+    }
+}

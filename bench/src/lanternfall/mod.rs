@@ -1,0 +1,158 @@
+//! Lanternfall under load: setting the world up, playing it, and judging what happened.
+//!
+//! It follows the rules in `examples/lanternfall/README.md`, and shares no code with the game.
+
+mod action;
+mod audit;
+mod figures;
+mod map;
+mod market;
+mod model;
+mod notes;
+mod player;
+mod watchers;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use reprise_client::Config;
+
+use crate::clock;
+use crate::meter::{Costs, Meter};
+use crate::owner::Owner;
+use crate::swarm::Swarm;
+use crate::venue::Venue;
+pub(crate) use figures::{History, Replies};
+use map::Map;
+use market::Market;
+use model::Model;
+use notes::Notes;
+use player::Player;
+
+const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
+const SLEEPERS_PER_CALL: u64 = 200;
+
+/// The time between two players' first arrivals.
+const ARRIVAL_GAP: Duration = Duration::from_millis(1);
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(120);
+/// Long enough for the first offers to expire, so that every kind of timer is running.
+const WARM_UP: Duration = Duration::from_secs(10);
+/// Play goes on this long after the measuring, so that the last actions are seen under load.
+const COOL_DOWN: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Size {
+    pub(crate) players: u32,
+    pub(crate) gigabytes: f64,
+}
+
+/// A world with players in it.
+pub(crate) struct Game {
+    swarm: Swarm<Player>,
+    commons: Arc<Commons>,
+    size: Size,
+    seed: u64,
+}
+
+/// What all the players share.
+struct Commons {
+    config: Config,
+    map: Map,
+    market: Market,
+    visits: AtomicU32,
+    /// Players who have entered and have their view.
+    present: AtomicU32,
+}
+
+impl Game {
+    /// Builds the world, and returns once every player is in it.
+    pub(crate) fn start(venue: &Venue, size: Size, seed: u64) -> Result<Self> {
+        let map = Map::for_players(size.players);
+        let owner = Owner::connect(venue)?;
+        owner.call_all("build_map", map.plots())?;
+        load_sleepers(&owner, size.gigabytes, seed)?;
+
+        eprintln!("Letting {} players in", size.players);
+        let commons = Arc::new(Commons {
+            config: venue.guest(),
+            map,
+            market: Market::default(),
+            visits: AtomicU32::new(0),
+            present: AtomicU32::new(0),
+        });
+        let (mut random, opening) = (SmallRng::seed_from_u64(seed), clock::now());
+        let players = (0..size.players).map(|seat| {
+            let arrival = opening + ARRIVAL_GAP * seat;
+            Player::new(commons.clone(), seat, arrival, random.random())
+        });
+        let swarm = Swarm::start(venue, players)?;
+
+        let game = Self {
+            swarm,
+            commons,
+            size,
+            seed,
+        };
+        let all_in = || (game.players_present() >= size.players).then_some(());
+        reprise_harness::wait_for("every player to enter", ARRIVAL_TIMEOUT, all_in).map_err(
+            |error| match game.take_notes().iter().find_map(|it| it.faults.first()) {
+                Some(fault) => error.context(fault.clone()),
+                None => error,
+            },
+        )?;
+        Ok(game)
+    }
+
+    pub(crate) fn players_present(&self) -> u32 {
+        self.commons.present.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn warm_up(&self) {
+        eprintln!("Warming up for {WARM_UP:?}");
+        std::thread::sleep(WARM_UP);
+    }
+
+    /// Marks out a stretch of play to be measured.
+    pub(crate) fn play(&self, venue: &Venue, length: Duration) -> Result<Costs> {
+        let meter = Meter::start(venue, &self.swarm)?;
+        std::thread::sleep(length);
+        meter.stop(venue, &self.swarm)
+    }
+
+    /// What has happened since this was last called. Without it the game cannot be judged.
+    pub(crate) fn take_notes(&self) -> Vec<Notes> {
+        self.swarm.take_notes()
+    }
+
+    /// Sends the players home, and checks all that they were told and all that is left.
+    pub(crate) fn finish(self, venue: &Venue) -> Result<History> {
+        std::thread::sleep(COOL_DOWN);
+        let notes = Notes::merge(self.swarm.finish()?);
+
+        eprintln!("Checking {} actions", notes.deeds.len());
+        let mut replay = Model::replay(&notes);
+        audit::check(venue, &self.commons.map, &mut replay)?;
+        Ok(History {
+            size: self.size,
+            seed: self.seed,
+            notes,
+            effects: replay.effects,
+            findings: replay.findings,
+        })
+    }
+}
+
+fn load_sleepers(owner: &Owner, gigabytes: f64, seed: u64) -> Result<()> {
+    let sleepers = (gigabytes * SLEEPERS_PER_GIGABYTE) as u64;
+    if sleepers > 0 {
+        eprintln!("Loading {gigabytes} GB of players who are away");
+    }
+    let firsts = (0..sleepers).step_by(SLEEPERS_PER_CALL as usize);
+    let count = |first| SLEEPERS_PER_CALL.min(sleepers - first) as u32;
+    let calls = firsts.map(|first| (first, count(first), seed));
+    owner.call_all("load_sleepers", calls)
+}

@@ -1,0 +1,144 @@
+//! What the players write down as they play.
+
+use reprise_client::{Cache, Verdict};
+use reprise_types::{Data, Identity, Malformed, Moment, Position};
+
+use super::action::Action;
+use super::map::Chunk;
+
+/// One guest's stay in the world. Whoever takes their seat afterwards has another number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Visit(pub(super) u32);
+
+impl Visit {
+    pub(super) fn name(self) -> String {
+        format!("wanderer{}", self.0)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Notes {
+    pub(crate) deeds: Vec<Deed>,
+    pub(super) turns: Vec<Turn>,
+    pub(super) sightings: Vec<Sighting>,
+    pub(super) samples: Vec<Sample>,
+    /// When players lost their node.
+    pub(super) disconnections: Vec<Moment>,
+    /// Changes to rows, and events, that players have decoded.
+    pub(crate) rows_seen: u64,
+    /// What is wrong whatever the model says.
+    pub(crate) faults: Vec<String>,
+}
+
+/// An action, and what came of it.
+#[derive(Clone, Debug)]
+pub(crate) struct Deed {
+    pub(super) visit: Visit,
+    pub(super) action: Action,
+    pub(super) due: Moment,
+    pub(super) sent: Moment,
+    pub(super) settled: Moment,
+    pub(super) verdict: Verdict,
+}
+
+/// A player has turned to watch the surroundings of another chunk, or has left.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Turn {
+    pub(super) visit: Visit,
+    pub(super) position: Position,
+    pub(super) at: Moment,
+    pub(super) centre: Option<Chunk>,
+}
+
+/// A player has decoded an update.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sighting {
+    pub(super) visit: Visit,
+    pub(super) position: Position,
+    pub(super) at: Moment,
+}
+
+/// What a player's cache held at one position.
+#[derive(Clone, Debug)]
+pub(super) struct Sample {
+    pub(super) visit: Visit,
+    pub(super) position: Position,
+    pub(super) at: Moment,
+    pub(super) centre: Chunk,
+    /// So far, unless the client has said that it missed some.
+    pub(super) chats_heard: Option<u64>,
+    pub(super) rows: Rows,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Rows {
+    pub(super) locations: Vec<LocationRow>,
+    pub(super) avatars: Vec<AvatarRow>,
+    pub(super) veins: Vec<VeinRow>,
+    pub(super) listings: Vec<ListingRow>,
+    pub(super) purses: Vec<PurseRow>,
+    pub(super) items: Vec<ItemRow>,
+}
+
+/// Id, chunk, x and y.
+pub(super) type LocationRow = (u64, u32, u32, u32);
+/// Id, name and lanterns crafted.
+pub(super) type AvatarRow = (u64, String, u32);
+/// Id, chunk, x, y, ore left and ore mined.
+pub(super) type VeinRow = (u64, u32, u32, u32, u32, u64);
+/// Offer, chunk, brightness and price.
+pub(super) type ListingRow = (u64, u32, u32, u64);
+/// Owner, gold and ore.
+pub(super) type PurseRow = (Identity, u64, u64);
+/// Id, owner, brightness and engraving.
+pub(super) type ItemRow = (u64, Identity, u32, String);
+
+impl Rows {
+    pub(super) fn read(cache: &Cache) -> Result<Self, Malformed> {
+        fn read<T: Data>(cache: &Cache, table: &str) -> Result<Vec<T>, Malformed> {
+            let table = cache.table(table).ok_or(Malformed("a table is missing"))?;
+            table.rows()
+        }
+
+        Ok(Self {
+            locations: read(cache, "location")?,
+            avatars: read(cache, "avatar")?,
+            veins: read(cache, "vein")?,
+            listings: read(cache, "listing")?,
+            purses: read(cache, "purse")?,
+            items: read(cache, "item")?,
+        })
+    }
+}
+
+impl Notes {
+    /// Puts every thread's notes together, with the turns in the order of the world's log.
+    pub(super) fn merge(parts: Vec<Self>) -> Self {
+        let mut all = Self::default();
+        for part in parts {
+            all.deeds.extend(part.deeds);
+            all.turns.extend(part.turns);
+            all.sightings.extend(part.sightings);
+            all.samples.extend(part.samples);
+            all.disconnections.extend(part.disconnections);
+            all.rows_seen += part.rows_seen;
+            all.faults.extend(part.faults);
+        }
+        all.turns.sort_by_key(|turn| turn.position);
+        all
+    }
+}
+
+impl Deed {
+    /// Why a rule of the game said no, if one did.
+    pub(super) fn denial(&self) -> Option<&str> {
+        match &self.verdict {
+            Verdict::Failed { failure, .. } => Some(&failure.message),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_committed(&self) -> bool {
+        matches!(self.verdict, Verdict::Committed { .. })
+    }
+}

@@ -1,0 +1,293 @@
+//! A simulated player: arriving, acting on a timetable, watching, and making way for another.
+//!
+//! The loop is open. Each action is due when chance says, whether or not the last was answered.
+
+mod habits;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Exp1;
+use reprise_client::{Core, Event, RowChange, Verdict, ViewChange};
+use reprise_types::{Error, ErrorCode, Moment, Position, Sequence};
+
+use super::Commons;
+use super::action::Action;
+use super::map::Chunk;
+use super::notes::{Deed, Notes, Rows, Sample, Sighting, Turn, Visit};
+use crate::swarm::Bot;
+use habits::Habits;
+
+const MEAN_ACTION_GAP: Duration = Duration::from_micros(1_000_000 / 6);
+/// So that 0.2% of players leave each second.
+const MEAN_STAY: Duration = Duration::from_secs(500);
+const MEAN_SAMPLE_GAP: Duration = Duration::from_secs(20);
+/// One player in this many notes the time of every update.
+const TIMED_WATCHERS: u32 = 4;
+/// The wait before a player who was turned away tries again.
+const RETRY_GAP: Duration = Duration::from_secs(1);
+/// What a client says of the requests that were waiting when it was closed.
+const CLOSED: ErrorCode = ErrorCode::SessionExpired;
+
+/// A seat in the world, taken by one guest after another.
+pub(super) struct Player {
+    commons: Arc<Commons>,
+    random: SmallRng,
+    home: Chunk,
+    stage: Stage,
+    due: Option<Moment>,
+    guest: Guest,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Arriving,
+    Playing,
+    /// Waiting for the last calls to settle.
+    Leaving,
+}
+
+struct Guest {
+    visit: Visit,
+    habits: Habits,
+    leaves_at: Moment,
+    /// What each was, when it was due and when it was sent.
+    calls: BTreeMap<Sequence, (Action, Moment, Moment)>,
+    /// The middle of the view, and of each view that has been asked for since.
+    centre: Option<Chunk>,
+    next_centres: VecDeque<Chunk>,
+    chats_heard: Option<u64>,
+    sample_at: Moment,
+}
+
+impl Guest {
+    fn new(commons: &Commons, home: Chunk, arrival: Moment, random: &mut SmallRng) -> Self {
+        Self {
+            visit: Visit(commons.visits.fetch_add(1, Ordering::Relaxed)),
+            habits: Habits::new(home, arrival, random),
+            leaves_at: arrival + draw_gap(MEAN_STAY, random),
+            calls: BTreeMap::new(),
+            centre: None,
+            next_centres: VecDeque::new(),
+            chats_heard: Some(0),
+            sample_at: arrival + draw_gap(MEAN_SAMPLE_GAP, random),
+        }
+    }
+
+    fn watch(&mut self, centre: Chunk, core: &mut Core) {
+        if self.next_centres.back().copied().or(self.centre) != Some(centre) {
+            self.next_centres.push_back(centre);
+            core.change_view(ViewChange::Replace(view_around(centre)));
+        }
+    }
+
+    fn turn(&self, position: Position, centre: Option<Chunk>, at: Moment) -> Turn {
+        Turn {
+            visit: self.visit,
+            position,
+            at,
+            centre,
+        }
+    }
+}
+
+impl Player {
+    pub(super) fn new(commons: Arc<Commons>, seat: u32, arrival: Moment, seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let home = commons.map.home(seat, &mut random);
+        Self {
+            guest: Guest::new(&commons, home, arrival, &mut random),
+            commons,
+            random,
+            home,
+            stage: Stage::Arriving,
+            due: Some(arrival),
+        }
+    }
+
+    fn call(&mut self, action: Action, due: Moment, core: &mut Core, now: Moment) {
+        let call = core.call(action.invocation(self.guest.visit), None);
+        self.guest.calls.insert(call, (action, due, now));
+    }
+
+    fn settled(&mut self, deed: &Deed, core: &mut Core) {
+        let market = &self.commons.market;
+        let is_gone = deed.is_committed() || deed.denial() == Some("no such offer");
+        match (deed.action, &deed.verdict) {
+            (Action::Enter(_, tile), Verdict::Committed { .. }) => {
+                self.guest.watch(Chunk::of(tile), core);
+                self.stage = Stage::Playing;
+                self.due = Some(deed.settled + draw_gap(MEAN_ACTION_GAP, &mut self.random));
+            }
+            (Action::Enter(..), _) => self.due = Some(deed.settled + RETRY_GAP),
+            (Action::Move(tile), Verdict::Committed { .. }) => {
+                self.guest.habits.reached(tile);
+                self.guest.watch(Chunk::of(tile), core);
+            }
+            (Action::Move(_), _) => self.guest.habits.stumbled(),
+            (Action::Offer { .. }, verdict) => {
+                verdict.value().into_iter().for_each(|it| market.add(it))
+            }
+            (Action::Accept { offer } | Action::Cancel { offer }, _) if is_gone => {
+                market.remove(offer)
+            }
+            _ => {}
+        }
+        if self.stage == Stage::Leaving && self.is_settled() {
+            core.close();
+        }
+    }
+
+    fn updated(&mut self, core: &Core, notes: &mut Notes, at: Moment) {
+        let (guest, position) = (&mut self.guest, core.position());
+        let visit = guest.visit;
+        for (_, change) in core.cache().changes() {
+            notes.rows_seen += 1;
+            if let (RowChange::Event(_), Some(heard)) = (change, &mut guest.chats_heard) {
+                *heard += 1;
+            }
+        }
+        if visit.0.is_multiple_of(TIMED_WATCHERS) {
+            notes.sightings.push(Sighting {
+                visit,
+                position,
+                at,
+            });
+        }
+
+        // While a change of view is out, this update may be the one that makes it.
+        let is_due = guest.sample_at <= at && guest.next_centres.is_empty();
+        if let Some(centre) = guest.centre.filter(|_| is_due) {
+            guest.sample_at = at + draw_gap(MEAN_SAMPLE_GAP, &mut self.random);
+            match Rows::read(core.cache()) {
+                Ok(rows) => notes.samples.push(Sample {
+                    visit,
+                    position,
+                    at,
+                    centre,
+                    chats_heard: guest.chats_heard,
+                    rows,
+                }),
+                Err(error) => notes.faults.push(format!("a row is unreadable: {error}")),
+            }
+        }
+    }
+
+    /// A change that is refused for now is asked for again after the next step.
+    fn view_changed(&mut self, result: Result<Position, Error>, notes: &mut Notes, now: Moment) {
+        let guest = &mut self.guest;
+        let centre = guest.next_centres.pop_front();
+        match result {
+            Ok(position) => {
+                if std::mem::replace(&mut guest.centre, centre).is_none() {
+                    self.commons.present.fetch_add(1, Ordering::Relaxed);
+                }
+                notes.turns.push(guest.turn(position, centre, now));
+            }
+            Err(error) if error.code.is_transient() || error.code == CLOSED => {}
+            Err(error) => notes.faults.push(format!("a view was refused: {error}")),
+        }
+    }
+
+    fn closed(&mut self, error: Option<Error>, core: &Core, notes: &mut Notes, now: Moment) {
+        notes
+            .turns
+            .push(self.guest.turn(core.position(), None, now));
+        if self.guest.centre.is_some() {
+            self.commons.present.fetch_sub(1, Ordering::Relaxed);
+        }
+
+        let arrival = now + error.as_ref().map_or(Duration::ZERO, |_| RETRY_GAP);
+        (notes.faults).extend(error.map(|error| format!("a client stopped: {error}")));
+        self.guest = Guest::new(&self.commons, self.home, arrival, &mut self.random);
+        self.stage = Stage::Arriving;
+        self.due = Some(arrival);
+    }
+}
+
+impl Bot for Player {
+    type Notes = Notes;
+
+    fn due(&self) -> Option<Moment> {
+        self.due
+    }
+
+    fn join(&mut self, now: Moment) -> Core {
+        self.due = None;
+        Core::new(self.commons.config.clone(), self.random.random(), now)
+    }
+
+    fn act(&mut self, core: &mut Core, now: Moment) {
+        let Some(due) = self.due.take() else { return };
+        if self.stage == Stage::Arriving {
+            let identity = core.identity().expect("the player was welcomed");
+            let entrance = Action::Enter(identity, self.guest.habits.tile());
+            self.call(entrance, due, core, now);
+        } else if due < self.guest.leaves_at {
+            let (market, random) = (&self.commons.market, &mut self.random);
+            let action = self.guest.habits.choose(core.cache(), market, due, random);
+            self.due = Some(due + draw_gap(MEAN_ACTION_GAP, random));
+            self.call(action, due, core, now);
+        } else if self.is_settled() {
+            core.close();
+        } else {
+            self.stage = Stage::Leaving;
+        }
+    }
+
+    fn observe(&mut self, event: Event, core: &mut Core, notes: &mut Notes, now: Moment) {
+        match event {
+            Event::Connected { .. } if self.stage == Stage::Arriving && self.is_settled() => {
+                self.due = Some(now);
+            }
+            Event::Settled { call, verdict } => {
+                let (action, due, sent) = self.guest.calls.remove(&call).expect("it was made");
+                let deed = Deed {
+                    visit: self.guest.visit,
+                    action,
+                    due,
+                    sent,
+                    settled: now,
+                    verdict,
+                };
+                self.settled(&deed, core);
+                notes.deeds.push(deed);
+            }
+            Event::Updated { missed_events, .. } => {
+                self.guest.chats_heard.take_if(|_| missed_events);
+                self.updated(core, notes, now);
+            }
+            Event::ViewChanged { result, .. } => self.view_changed(result, notes, now),
+            Event::ViewLost(error) => notes.faults.push(format!("a view was lost: {error}")),
+            Event::Disconnected(_) => notes.disconnections.push(now),
+            Event::Closed(error) => self.closed(error, core, notes, now),
+            Event::Connected { .. } | Event::Rows { .. } => {}
+        }
+    }
+
+    fn is_settled(&self) -> bool {
+        self.guest.calls.is_empty()
+    }
+}
+
+/// The gap between two events that come at random.
+fn draw_gap(mean: Duration, random: &mut impl Rng) -> Duration {
+    mean.mul_f64(random.sample(Exp1))
+}
+
+fn view_around(centre: Chunk) -> Vec<String> {
+    const AVATARS: &str = "SELECT avatar.* FROM avatar JOIN location ON avatar.id = location.id";
+
+    let own = ["vitals", "purse", "item", "offer"].map(|table| format!("SELECT * FROM {table}"));
+    let mut view = Vec::from(own);
+    for Chunk(chunk) in centre.surroundings() {
+        let in_chunk = |table| format!("SELECT * FROM {table} WHERE chunk = {chunk}");
+        view.extend(["location", "vein", "listing", "chat"].map(in_chunk));
+        view.push(format!("{AVATARS} WHERE location.chunk = {chunk}"));
+    }
+    view
+}

@@ -1,0 +1,107 @@
+//! The benchmarks and the demo: simulated players, real nodes, and a check of every answer.
+//!
+//! A [`swarm`] of bots plays through the public protocol and only writes down what happened. All
+//! checking and arithmetic is done afterwards, so that it cannot disturb what is measured.
+
+mod clock;
+mod demo;
+mod findings;
+mod lanternfall;
+mod latency;
+mod meter;
+mod owner;
+mod report;
+mod scenarios;
+mod swarm;
+mod venue;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, Parser, Subcommand};
+
+use report::Report;
+
+/// Runs a scenario on real node processes, and checks every answer.
+#[derive(Parser)]
+#[command(bin_name = "./x bench")]
+struct Arguments {
+    #[command(subcommand)]
+    scenario: Scenario,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Subcommand)]
+enum Scenario {
+    /// Lanternfall: 5,000 players at 6 actions a second each, over 1 GB of state
+    BusyWorld,
+    /// The bank: 64 connections with 40 transfers each in flight, mostly between a few accounts
+    Transfer,
+    /// Lanternfall with live figures, until Ctrl-C
+    Demo,
+}
+
+#[derive(Args, Clone)]
+struct Options {
+    /// How many players, or connections
+    #[arg(long, global = true, value_parser = clap::value_parser!(u32).range(1..))]
+    players: Option<u32>,
+    /// How long to measure for, after the warm-up
+    #[arg(long, global = true, value_parser = clap::value_parser!(u64).range(1..))]
+    seconds: Option<u64>,
+    /// Decides what the players do [default: a fresh one]
+    #[arg(long, global = true)]
+    seed: Option<u64>,
+    /// Gigabytes of state in the world
+    #[arg(long, global = true)]
+    gb: Option<f64>,
+    /// How many times to run, each on a new world with the next seed
+    #[arg(long, global = true, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    runs: u32,
+    /// Ends with one line of JSON: the worst run, and all of them under `runs`
+    #[arg(long, global = true)]
+    json: bool,
+    /// Threads for the simulated players [default: a quarter of the cores]
+    #[arg(long, global = true, value_parser = clap::value_parser!(u32).range(1..))]
+    threads: Option<u32>,
+    /// Drives the cluster with these nodes, separated by commas, instead of starting one
+    #[arg(long, global = true, value_delimiter = ',')]
+    url: Vec<String>,
+    /// That cluster's admin token
+    #[arg(long, global = true, env = "REPRISE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+fn main() -> ExitCode {
+    let Arguments { scenario, options } = Arguments::parse();
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let result = match scenario {
+        Scenario::BusyWorld => measure(scenarios::busy_world::run, &options, seed),
+        Scenario::Transfer => measure(scenarios::transfer::run, &options, seed),
+        Scenario::Demo => demo::run(&options, seed).map(|()| ExitCode::SUCCESS),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+/// Fails for a wrong answer, and never for a slow one.
+fn measure(
+    scenario: fn(&Options, u64) -> Result<Report>,
+    options: &Options,
+    seed: u64,
+) -> Result<ExitCode> {
+    let runs = (0..options.runs).map(|run| scenario(options, seed.wrapping_add(run.into())));
+    let reports: Vec<Report> = runs.collect::<Result<_>>()?;
+
+    println!("{}", report::table(&reports));
+    if options.json {
+        println!("{}", report::json(&reports));
+    }
+    Ok(match reports.iter().all(Report::is_right) {
+        true => ExitCode::SUCCESS,
+        false => ExitCode::FAILURE,
+    })
+}

@@ -1,0 +1,5 @@
+//! The scenarios, each a function from options and a seed to a report. `docs/BENCHMARKS.md` defines
+//! them.
+
+pub(crate) mod busy_world;
+pub(crate) mod transfer;

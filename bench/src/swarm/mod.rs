@@ -1,0 +1,115 @@
+//! Thousands of clients on a few threads, each with the real client's core and its own WebSocket.
+
+mod alarm;
+mod socket;
+mod worker;
+
+use std::marker::PhantomData;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use reprise_client::{Core, Event};
+use reprise_types::Moment;
+
+use crate::venue::Venue;
+use worker::Worker;
+
+/// How long calls have to settle once the bots have stopped making them.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What decides a client's calls, and writes down what comes of them.
+pub(crate) trait Bot: Send + 'static {
+    /// What the bots of one thread write in.
+    type Notes: Default + Send + 'static;
+
+    /// When it next wants to join or to act.
+    fn due(&self) -> Option<Moment>;
+
+    /// Makes a client, when it is due and has none.
+    fn join(&mut self, now: Moment) -> Core;
+
+    /// Does one thing that is due.
+    fn act(&mut self, core: &mut Core, now: Moment);
+
+    /// Hears from its client. After `Closed` it has none.
+    fn observe(&mut self, event: Event, core: &mut Core, notes: &mut Self::Notes, now: Moment);
+
+    /// Whether all its calls are settled.
+    fn is_settled(&self) -> bool;
+}
+
+/// Bots at play. They are stopped when this is dropped.
+pub(crate) struct Swarm<B: Bot> {
+    control: Arc<Control>,
+    notes: Vec<Arc<Mutex<B::Notes>>>,
+    threads: Vec<JoinHandle<Result<()>>>,
+    bots: PhantomData<B>,
+}
+
+#[derive(Default)]
+struct Control {
+    /// Bots make no more calls, and leave when theirs are settled.
+    is_draining: AtomicBool,
+    /// Bots leave at once.
+    is_stopped: AtomicBool,
+    bytes_received: AtomicU64,
+}
+
+impl<B: Bot> Swarm<B> {
+    pub(crate) fn start(venue: &Venue, bots: impl IntoIterator<Item = B>) -> Result<Self> {
+        let mut shares: Vec<Vec<B>> = (0..venue.threads).map(|_| Vec::new()).collect();
+        for (number, bot) in bots.into_iter().enumerate() {
+            shares[number % venue.threads].push(bot);
+        }
+
+        let mut swarm = Self {
+            control: Arc::default(),
+            notes: Vec::new(),
+            threads: Vec::new(),
+            bots: PhantomData,
+        };
+        for bots in shares {
+            let worker = Worker::new(bots, &venue.world, swarm.control.clone())?;
+            let notes = Arc::<Mutex<B::Notes>>::default();
+            swarm.notes.push(notes.clone());
+            let thread = std::thread::Builder::new().name("bots".to_owned());
+            (swarm.threads).push(thread.spawn(move || worker.run(&notes))?);
+        }
+        Ok(swarm)
+    }
+
+    /// From every socket so far, with WebSocket framing and without TCP's.
+    pub(crate) fn bytes_received(&self) -> u64 {
+        self.control.bytes_received.load(Ordering::Relaxed)
+    }
+
+    /// What each thread has written since this was last called.
+    pub(crate) fn take_notes(&self) -> Vec<B::Notes> {
+        let notes = self.notes.iter().filter_map(|notes| notes.lock().ok());
+        notes.map(|mut notes| std::mem::take(&mut *notes)).collect()
+    }
+
+    /// Lets calls settle, has every bot leave, and returns the rest of the notes.
+    pub(crate) fn finish(mut self) -> Result<Vec<B::Notes>> {
+        self.control.is_draining.store(true, Ordering::Relaxed);
+        let drained = || (self.threads.iter().all(JoinHandle::is_finished)).then_some(());
+        if let Err(error) = reprise_harness::wait_for("calls to settle", DRAIN_TIMEOUT, drained) {
+            eprintln!("Giving up: {error}");
+        }
+
+        self.control.is_stopped.store(true, Ordering::Relaxed);
+        for thread in self.threads.drain(..) {
+            thread.join().map_err(|_| anyhow!("a bot panicked"))??;
+        }
+        Ok(self.take_notes())
+    }
+}
+
+impl<B: Bot> Drop for Swarm<B> {
+    fn drop(&mut self) {
+        self.control.is_stopped.store(true, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,166 @@
+//! A WebSocket that never blocks.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::ToSocketAddrs;
+
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use reprise_client::{Core, LinkId};
+use reprise_types::Moment;
+use tungstenite::handshake::MidHandshake;
+use tungstenite::protocol::WebSocketConfig;
+use tungstenite::{ClientHandshake, Error, HandshakeError, Message, WebSocket};
+
+/// Most frames are far smaller, and the library clears this much before each read.
+const READ_BUFFER_BYTES: usize = 2048;
+
+type Handshake = ClientHandshake<Stream>;
+
+pub(super) struct Socket {
+    link: LinkId,
+    state: State,
+}
+
+enum State {
+    Opening(Box<MidHandshake<Handshake>>),
+    Open(Box<WebSocket<Stream>>),
+    Broken,
+}
+
+impl Socket {
+    /// Starts to connect. Like every method here, it tells the core what comes of it.
+    pub(super) fn open(
+        link: LinkId,
+        (url, world): (&str, &str),
+        (registry, token): (&Registry, Token),
+        core: &mut Core,
+        now: Moment,
+    ) -> Self {
+        let address = url.trim_start_matches("http://").trim_end_matches('/');
+        let state = State::Broken;
+        let mut socket = Self { link, state };
+        match Stream::connect(address, registry, token) {
+            Ok(stream) => {
+                let url = format!("ws://{address}/v1/worlds/{world}/connect");
+                let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
+                let step = tungstenite::client::client_with_config(url, stream, Some(config));
+                socket.shake_hands(step.map(|(open, _)| open), core, now);
+            }
+            Err(_) => core.handle_closed(link),
+        }
+        socket
+    }
+
+    /// Does all that the socket is ready for, and returns how many bytes it read.
+    pub(super) fn pump(&mut self, ready: &Event, core: &mut Core, now: Moment) -> u64 {
+        match std::mem::replace(&mut self.state, State::Broken) {
+            State::Opening(opening) => {
+                self.shake_hands(opening.handshake().map(|(open, _)| open), core, now);
+            }
+            other => self.state = other,
+        }
+        let State::Open(open) = &mut self.state else {
+            return 0;
+        };
+
+        open.get_mut().wake(ready);
+        let end = loop {
+            match open.read() {
+                Ok(Message::Binary(frame)) => core.handle_frame(self.link, frame, now),
+                Ok(_) => {}
+                Err(error) => break error,
+            }
+        };
+        if !would_block(&end) || open.flush().is_err_and(|error| !would_block(&error)) {
+            core.handle_closed(self.link);
+        }
+
+        let bytes = std::mem::take(&mut open.get_mut().bytes_read);
+        if bytes > 0 {
+            core.handle_progress(self.link, now);
+        }
+        bytes
+    }
+
+    /// What does not fit is kept for later. If the socket is broken, reading will find that out.
+    pub(super) fn send(&mut self, frame: Vec<u8>) {
+        if let State::Open(open) = &mut self.state {
+            drop(open.send(Message::binary(frame)));
+        }
+    }
+
+    fn shake_hands(
+        &mut self,
+        step: Result<WebSocket<Stream>, HandshakeError<Handshake>>,
+        core: &mut Core,
+        now: Moment,
+    ) {
+        match step {
+            Ok(open) => {
+                self.state = State::Open(Box::new(open));
+                core.handle_opened(self.link, now);
+            }
+            Err(HandshakeError::Interrupted(opening)) => {
+                self.state = State::Opening(Box::new(opening));
+            }
+            Err(HandshakeError::Failure(_)) => core.handle_closed(self.link),
+        }
+    }
+}
+
+fn would_block(error: &Error) -> bool {
+    matches!(error, Error::Io(error) if error.kind() == ErrorKind::WouldBlock)
+}
+
+/// A TCP stream that counts what it reads, and does not ask the kernel for more once a read has come
+/// up short. That halves the calls that a busy player makes.
+struct Stream {
+    tcp: TcpStream,
+    bytes_read: u64,
+    /// A short read proves nothing during the handshake, or once the other end has closed.
+    trusts_short_reads: bool,
+    is_drained: bool,
+}
+
+impl Stream {
+    fn connect(address: &str, registry: &Registry, token: Token) -> io::Result<Self> {
+        let address = address.to_socket_addrs()?.next();
+        let mut tcp = TcpStream::connect(address.ok_or(ErrorKind::NotFound)?)?;
+        tcp.set_nodelay(true)?;
+        registry.register(&mut tcp, token, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(Self {
+            tcp,
+            bytes_read: 0,
+            trusts_short_reads: false,
+            is_drained: false,
+        })
+    }
+
+    fn wake(&mut self, ready: &Event) {
+        self.trusts_short_reads = !ready.is_read_closed();
+        self.is_drained = false;
+    }
+}
+
+impl Read for Stream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.is_drained {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let count = self.tcp.read(buffer)?;
+        self.bytes_read += count as u64;
+        self.is_drained = self.trusts_short_reads && count < buffer.len();
+        Ok(count)
+    }
+}
+
+impl Write for Stream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.tcp.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

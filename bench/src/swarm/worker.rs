@@ -1,0 +1,197 @@
+//! One thread of a swarm: an event loop over its bots' sockets and timers.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io::ErrorKind;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use mio::{Events, Poll, Token};
+use reprise_client::{Core, Event, Output};
+use reprise_types::Moment;
+
+use super::alarm::Alarm;
+use super::socket::Socket;
+use super::{Bot, Control};
+use crate::clock;
+
+/// Sockets read between two looks at the timers, so that a flood of updates delays no action.
+const SOCKETS_PER_TURN: usize = 32;
+/// How soon an idle thread notices that it should stop.
+const LONGEST_SLEEP: Duration = Duration::from_millis(50);
+
+pub(super) struct Worker<B> {
+    seats: Vec<Seat<B>>,
+    /// When to look at which seat. An entry counts only while it is the seat's `wake_at`.
+    timers: BinaryHeap<Reverse<(Moment, usize)>>,
+    poll: Poll,
+    alarm: Alarm,
+    world: String,
+    control: Arc<Control>,
+    phase: Phase,
+}
+
+struct Seat<B> {
+    bot: B,
+    core: Option<Core>,
+    socket: Option<Socket>,
+    wake_at: Option<Moment>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Starting,
+    Playing,
+    Draining,
+    Stopped,
+}
+
+impl<B: Bot> Worker<B> {
+    pub(super) fn new(bots: Vec<B>, world: &str, control: Arc<Control>) -> Result<Self> {
+        let seat = |bot| Seat {
+            bot,
+            core: None,
+            socket: None,
+            wake_at: None,
+        };
+        let poll = Poll::new()?;
+        Ok(Self {
+            seats: bots.into_iter().map(seat).collect(),
+            timers: BinaryHeap::new(),
+            alarm: Alarm::new(poll.registry())?,
+            poll,
+            world: world.to_owned(),
+            control,
+            phase: Phase::Starting,
+        })
+    }
+
+    pub(super) fn run(mut self, notes: &Mutex<B::Notes>) -> Result<()> {
+        let mut events = Events::with_capacity(SOCKETS_PER_TURN);
+        loop {
+            let mut notes = notes.lock().expect("nothing else panics with the notes");
+            self.follow_phase(&mut notes);
+            self.read_sockets(&events, &mut notes);
+            self.fire_timers(&mut notes);
+            drop(notes);
+
+            if self.phase != Phase::Playing && self.seats.iter().all(|it| it.core.is_none()) {
+                return Ok(());
+            }
+            if let Some(Reverse((at, _))) = self.timers.peek() {
+                self.alarm.set(*at)?;
+            }
+            match self.poll.poll(&mut events, Some(LONGEST_SLEEP)) {
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
+                _ => {}
+            }
+        }
+    }
+
+    fn follow_phase(&mut self, notes: &mut B::Notes) {
+        let phase = if self.control.is_stopped.load(Ordering::Relaxed) {
+            Phase::Stopped
+        } else if self.control.is_draining.load(Ordering::Relaxed) {
+            Phase::Draining
+        } else {
+            Phase::Playing
+        };
+        if std::mem::replace(&mut self.phase, phase) != phase {
+            (0..self.seats.len()).for_each(|place| self.serve(place, notes));
+        }
+    }
+
+    fn read_sockets(&mut self, events: &Events, notes: &mut B::Notes) {
+        let mut bytes = 0;
+        for ready in events.iter().filter(|it| it.token() != Alarm::TOKEN) {
+            let Token(place) = ready.token();
+            let seat = &mut self.seats[place];
+            if let (Some(socket), Some(core)) = (&mut seat.socket, &mut seat.core) {
+                bytes += socket.pump(ready, core, clock::now());
+                self.serve(place, notes);
+            }
+        }
+        (self.control.bytes_received).fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    fn fire_timers(&mut self, notes: &mut B::Notes) {
+        let now = clock::now();
+        while let Some(&Reverse((at, place))) = self.timers.peek()
+            && at <= now
+        {
+            self.timers.pop();
+            if self.seats[place].wake_at.take_if(|it| *it == at).is_some() {
+                self.serve(place, notes);
+            }
+        }
+    }
+
+    /// Lets a bot and its client do all that they can, and sets a timer for what they do next.
+    fn serve(&mut self, place: usize, notes: &mut B::Notes) {
+        self.carry_out(place, notes);
+        while self.seats[place].take_turn(self.phase) {
+            self.carry_out(place, notes);
+        }
+
+        let seat = &mut self.seats[place];
+        let due = seat.bot.due().filter(|_| self.phase == Phase::Playing);
+        let deadline = seat.core.as_ref().and_then(Core::deadline);
+        if let Some(at) = due.into_iter().chain(deadline).min()
+            && seat.wake_at.is_none_or(|set| at < set)
+        {
+            seat.wake_at = Some(at);
+            self.timers.push(Reverse((at, place)));
+        }
+    }
+
+    fn carry_out(&mut self, place: usize, notes: &mut B::Notes) {
+        let seat = &mut self.seats[place];
+        while let Some(core) = &mut seat.core
+            && let Some(output) = core.poll(clock::now())
+        {
+            match output {
+                Output::Open { link, url } => {
+                    let (to, watcher) =
+                        ((&*url, &*self.world), (self.poll.registry(), Token(place)));
+                    seat.socket = Some(Socket::open(link, to, watcher, core, clock::now()));
+                }
+                Output::Send { frame, .. } => {
+                    if let Some(socket) = &mut seat.socket {
+                        socket.send(frame);
+                    }
+                }
+                Output::Close { .. } => seat.socket = None,
+                Output::Event(event) => {
+                    let is_closed = matches!(event, Event::Closed(_));
+                    seat.bot.observe(event, core, notes, clock::now());
+                    if is_closed {
+                        seat.core = None;
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl<B: Bot> Seat<B> {
+    /// Does whatever is due, and says whether anything was.
+    fn take_turn(&mut self, phase: Phase) -> bool {
+        if phase != Phase::Playing {
+            let may_leave = phase == Phase::Stopped || self.bot.is_settled();
+            let leaver = self.core.as_mut().filter(|_| may_leave);
+            return leaver.map(Core::close).is_some();
+        }
+
+        let (now, mut has_acted) = (clock::now(), false);
+        while self.bot.due().is_some_and(|due| due <= now) {
+            match &mut self.core {
+                Some(core) => self.bot.act(core, now),
+                None => self.core = Some(self.bot.join(now)),
+            }
+            has_acted = true;
+        }
+        has_acted
+    }
+}

@@ -1,0 +1,86 @@
+//! Where a scenario runs: the standard set-up, or a cluster that is already running elsewhere.
+
+use anyhow::{Context, Result};
+use reprise_client::Config;
+use reprise_harness::{Cluster, LocalCluster, STANDARD_FLUSH, Usage};
+
+use crate::Options;
+
+const STANDARD_NODES: usize = 3;
+
+/// A cluster with a new world on it.
+pub(crate) struct Venue {
+    pub(crate) cluster: Cluster,
+    pub(crate) world: String,
+    /// The processes, if they are ours.
+    pub(crate) local: Option<LocalCluster>,
+    /// For the simulated players.
+    pub(crate) threads: usize,
+}
+
+impl Venue {
+    /// Publishes one of the example modules.
+    pub(crate) fn open(options: &Options, example: &str) -> Result<Self> {
+        reprise_harness::raise_file_limit()?;
+        eprintln!("Building {example}");
+        let module = reprise_builder::bundled_module(example)?;
+        let binary = std::env::current_exe()?.with_file_name("reprise");
+        let threads = (options.threads).map_or(cores().div_ceil(4), |it| it as usize);
+
+        let venue = if options.url.is_empty() {
+            eprintln!("Starting {STANDARD_NODES} nodes");
+            let local = LocalCluster::start(binary, STANDARD_NODES, STANDARD_FLUSH)?;
+            Self {
+                cluster: Cluster::clone(&local),
+                world: example.to_owned(),
+                local: Some(local),
+                threads,
+            }
+        } else {
+            let urls = options.url.clone();
+            let token = options.token.clone().context("--url needs --token")?;
+            Self {
+                cluster: Cluster {
+                    binary,
+                    urls,
+                    token,
+                },
+                world: format!("{example}_{:08x}", rand::random::<u32>()),
+                local: None,
+                threads,
+            }
+        };
+        venue.cluster.publish(&venue.world, &module)?;
+        Ok(venue)
+    }
+
+    /// How a new guest finds the world.
+    pub(crate) fn guest(&self) -> Config {
+        Config::new(&self.cluster.urls)
+    }
+
+    /// What the nodes have used, if they are ours to look at.
+    pub(crate) fn usage(&self) -> Result<Option<Usage>> {
+        self.local.as_ref().map(LocalCluster::usage).transpose()
+    }
+
+    /// What a reader of the figures needs to know about the machine.
+    pub(crate) fn describe(&self) -> String {
+        let about = std::fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+        let model = about.lines().find(|line| line.starts_with("model name"));
+        let model = model.and_then(|line| line.split(": ").nth(1));
+        let machine = format!("{} cores ({})", cores(), model.unwrap_or("unknown model"));
+
+        let nodes = self.cluster.urls.len();
+        match self.local {
+            Some(_) => format!(
+                "{nodes} nodes and the players on {machine}, flushes of {STANDARD_FLUSH:?} or more"
+            ),
+            None => format!("{nodes} nodes elsewhere, the players on {machine}"),
+        }
+    }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
