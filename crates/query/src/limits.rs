@@ -11,6 +11,8 @@ pub const MAX_JOINED_TABLES: usize = 4;
 
 /// Alternatives that the planner keeps apart. Past this it blurs them, and reads more rows.
 pub(crate) const MAX_REGIONS: usize = 32;
+/// Spans of values in all of those alternatives, past which it also blurs them.
+pub(crate) const MAX_REGION_SPANS: usize = 2 * MAX_LISTED_VALUES;
 /// Index ranges that the lists on several columns may multiply to.
 pub(crate) const MAX_INDEX_RANGES: usize = 1024;
 /// A row counts against a budget once more for each this many bytes.
@@ -24,6 +26,10 @@ pub(crate) const MAX_COMBINED_ANCHORS: usize = 128;
 /// is indexed by a single column.
 pub(crate) const MAX_COMBINED_SHAPES: usize = 16;
 
+/// Comparisons that may lead to no output, on average, for each change.
+pub const IDLE_COMPARISONS_PER_CHANGE: usize = 1024;
+/// The run of changes that this average is taken over.
+pub const IDLE_WINDOW_CHANGES: usize = 2048;
 /// Rows that a live join earns the right to read with each change to one of its tables.
 pub const JOIN_ROWS_PER_CHANGE: usize = 64;
 /// The most rows that a live join can save up.

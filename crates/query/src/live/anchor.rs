@@ -102,10 +102,15 @@ impl Anchors {
             list: Vec::new(),
             narrowness: u32::MAX,
         };
-        for region in Region::covering(filter, side) {
-            let (shape, narrowness) = choose_shape(&region, table, detail)?;
+        let regions = Region::covering(filter, side);
+        for region in &regions {
+            let max_combined = match detail {
+                Detail::Combined => MAX_COMBINED_ANCHORS / regions.len(),
+                Detail::Single => 0,
+            };
+            let (shape, narrowness) = choose_shape(region, table, max_combined)?;
             anchors.narrowness = anchors.narrowness.min(narrowness);
-            anchors.add(shape, &region);
+            anchors.add(shape, region);
         }
         anchors.list.sort_unstable();
         anchors.list.dedup();
@@ -147,7 +152,7 @@ fn followed_by(mut hasher: FxHasher, value: &Datum<'_>) -> FxHasher {
 }
 
 /// Takes a region's narrowest column, and then as many others as are worth their anchors.
-fn choose_shape(region: &Region, table: &Table, detail: Detail) -> Option<(Shape, u32)> {
+fn choose_shape(region: &Region, table: &Table, max_combined: usize) -> Option<(Shape, u32)> {
     let rate = |(place, values)| {
         (
             narrowness(&table.columns[usize::from(place)].ty, values),
@@ -160,8 +165,7 @@ fn choose_shape(region: &Region, table: &Table, detail: Detail) -> Option<(Shape
 
     let (mut shape, mut total, mut anchors) = (Shape::default(), 0, 1);
     for (narrowness, place, values) in columns {
-        let is_affordable = detail == Detail::Combined
-            && anchors * values.spans().len() <= MAX_COMBINED_ANCHORS
+        let is_affordable = anchors * values.spans().len() <= max_combined
             && (values.is_list() || (shape.ranged.is_none() && values.closed_ends() == 2));
         if narrowness == 0 || (total > 0 && !is_affordable) {
             continue;

@@ -13,17 +13,14 @@ use reprise_types::{Error, ErrorCode, Table, TableId};
 use super::anchor::{Anchors, Detail};
 use super::join::Join;
 use super::matcher::Matcher;
+use super::open::{Feed, OpenFeeds};
 use super::outbox::Outbox;
 use super::query::{Link, OUTPUT, PARTNER};
 use super::step::{NetSteps, Step};
-use super::{FeedChanges, LiveQuery};
+use super::{FeedChanges, FeedId, LiveQuery};
 use crate::Budget;
 use crate::limits::{MAX_ADVANCE_BYTES, MAX_JOIN_CREDIT_ROWS, MAX_UNINDEXED_COMPARISONS};
-use crate::plan::{ColumnCounts, Filter, RowRef};
-
-/// One distinct live query that is open. Ids are small, and are used again once closed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct FeedId(pub u32);
+use crate::plan::{ColumnCounts, RowRef};
 
 /// The open live queries of one world, all planned by the same [`Catalog`](crate::Catalog).
 pub struct Feeds {
@@ -36,19 +33,6 @@ pub struct Feeds {
     outbox: Outbox,
 }
 
-#[derive(Default)]
-pub(super) struct OpenFeeds {
-    /// By id.
-    feeds: Vec<Option<Feed>>,
-    free: Vec<FeedId>,
-}
-
-struct Feed {
-    query: LiveQuery,
-    anchors: Option<Anchors>,
-    holders: usize,
-}
-
 /// A table that some feed reads.
 struct Watched {
     /// The feeds on it that have no join.
@@ -58,12 +42,6 @@ struct Watched {
     /// Feeds of any kind that read it.
     readers: usize,
     unindexed_comparisons: usize,
-}
-
-impl FeedId {
-    pub(super) fn place(self) -> usize {
-        self.0 as usize
-    }
 }
 
 impl Default for Feeds {
@@ -109,30 +87,25 @@ impl Feeds {
     /// Starts following a query, or takes another hold on the feed of an equal one.
     pub fn open(&mut self, query: LiveQuery) -> Result<FeedId, Error> {
         if let Some(&id) = self.by_query.get(&query) {
-            self.open.get_mut(id).holders += 1;
+            self.open.hold(id);
             return Ok(id);
         }
-        let feed = Feed {
-            anchors: self.choose_anchors(&query),
-            query,
-            holders: 1,
-        };
+        let anchors = self.choose_anchors(&query);
+        let feed = Feed::new(query, anchors);
         self.check_room_for(&feed)?;
 
-        let id = self.open.next_id();
+        let id = self.open.reserve();
         self.register(id, &feed);
         self.by_query.insert(feed.query.clone(), id);
-        self.open.feeds[id.place()] = Some(feed);
+        self.open.insert(id, feed);
         Ok(id)
     }
 
     /// Lets go of a feed, once for each time that it was opened.
     pub fn close(&mut self, id: FeedId) {
-        self.open.get_mut(id).holders -= 1;
-        if let Some(feed) = self.open.feeds[id.place()].take_if(|feed| feed.holders == 0) {
+        if let Some(feed) = self.open.release(id) {
             self.unregister(id, &feed);
             self.by_query.remove(&feed.query);
-            self.open.free.push(id);
         }
     }
 
@@ -158,27 +131,30 @@ impl Feeds {
             self.tables[&id].follow(
                 tables.schema().table(id),
                 steps,
-                &self.open,
+                &mut self.open,
                 &mut self.outbox,
             );
         }
         for join in self.joins.values_mut() {
-            join.follow(tables, &net, &self.open, &mut self.outbox);
+            join.follow(tables, &net, &mut self.open, &mut self.outbox);
         }
 
-        let mut listeners = Vec::new();
+        let (mut listeners, mut changes) = (Vec::new(), net.len());
         for (id, event) in events {
+            changes += 1;
             if let Some(watched) = self.tables.get(&id) {
                 watched.find(
                     tables.schema().table(id),
                     Some(event),
-                    &self.open,
+                    &mut self.open,
                     &mut listeners,
                 );
                 self.outbox.send(Operation::Event(event), listeners.iter());
             }
         }
-        self.outbox.deal(self.open.feeds.len(), self.ceiling.bytes)
+
+        self.outbox.give_up_on(self.open.settle(changes));
+        self.outbox.deal(self.open.id_count(), self.ceiling.bytes)
     }
 
     fn choose_anchors(&self, query: &LiveQuery) -> Option<Anchors> {
@@ -267,39 +243,6 @@ impl Feeds {
     }
 }
 
-impl OpenFeeds {
-    #[inline]
-    pub(super) fn filter(&self, id: FeedId, side: usize) -> &Filter {
-        let feed = self.feeds[id.place()].as_ref().expect("the feed is open");
-        &feed.query.side(side).filter
-    }
-
-    fn get_mut(&mut self, id: FeedId) -> &mut Feed {
-        self.feeds[id.place()].as_mut().expect("the feed is open")
-    }
-
-    fn next_id(&mut self) -> FeedId {
-        self.free.pop().unwrap_or_else(|| {
-            self.feeds.push(None);
-            FeedId(self.feeds.len() as u32 - 1)
-        })
-    }
-}
-
-impl Feed {
-    /// A whole table has none, so it can always be watched.
-    fn unindexed_comparisons(&self) -> usize {
-        match self.anchors {
-            Some(_) => 0,
-            None => self
-                .query
-                .sides()
-                .map(|side| side.filter.comparisons())
-                .sum(),
-        }
-    }
-}
-
 impl Watched {
     fn new(hasher: &FixedState) -> Self {
         Self {
@@ -310,7 +253,7 @@ impl Watched {
         }
     }
 
-    fn follow(&self, table: &Table, steps: &[Step<'_>], open: &OpenFeeds, outbox: &mut Outbox) {
+    fn follow(&self, table: &Table, steps: &[Step<'_>], open: &mut OpenFeeds, outbox: &mut Outbox) {
         if self.plain.is_empty() {
             return;
         }
@@ -328,13 +271,19 @@ impl Watched {
     }
 
     /// Leaves in `feeds`, sorted, the plain feeds that want `row`.
-    fn find(&self, table: &Table, row: Option<&[u8]>, open: &OpenFeeds, feeds: &mut Vec<FeedId>) {
+    fn find(
+        &self,
+        table: &Table,
+        row: Option<&[u8]>,
+        open: &mut OpenFeeds,
+        feeds: &mut Vec<FeedId>,
+    ) {
         feeds.clear();
         if let Some(row) = row.map(|bytes| RowRef::new(table, bytes)) {
             self.plain.candidates(row, |feed| feeds.push(feed));
             feeds.sort_unstable();
             feeds.dedup();
-            feeds.retain(|&feed| open.filter(feed, OUTPUT).accepts(row));
+            feeds.retain(|&feed| open.test(feed, OUTPUT, row));
         }
     }
 }

@@ -16,8 +16,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::FeedId;
 use super::anchor::Anchors;
-use super::feeds::OpenFeeds;
 use super::matcher::Matcher;
+use super::open::OpenFeeds;
 use super::outbox::Outbox;
 use super::query::{Link, OUTPUT, PARTNER};
 use super::step::{NetSteps, Step};
@@ -50,7 +50,7 @@ struct Partners {
 /// One join's work on one batch.
 struct Pass<'a> {
     join: &'a Join,
-    open: &'a OpenFeeds,
+    open: &'a mut OpenFeeds,
     tables: &'a Tables,
     budget: Budget,
     /// The earlier forms of the partners whose change matters, sorted by join value.
@@ -101,7 +101,7 @@ impl Join {
         &mut self,
         tables: &Tables,
         net: &NetSteps<'_>,
-        open: &OpenFeeds,
+        open: &mut OpenFeeds,
         outbox: &mut Outbox,
     ) {
         let [outputs, partners] = self.link.map(|end| net.of(end.table));
@@ -123,7 +123,7 @@ impl Join {
 }
 
 impl<'a> Pass<'a> {
-    fn new(join: &'a Join, open: &'a OpenFeeds, tables: &'a Tables, rows: usize) -> Self {
+    fn new(join: &'a Join, open: &'a mut OpenFeeds, tables: &'a Tables, rows: usize) -> Self {
         Self {
             join,
             open,
@@ -252,7 +252,7 @@ impl<'a> Pass<'a> {
         let first = self.feeds.len();
         for &row in &self.rows[start..] {
             self.join.matchers[PARTNER].candidates(row, |feed| {
-                if self.open.filter(feed, PARTNER).accepts(row) {
+                if self.open.test(feed, PARTNER, row) {
                     self.feeds.push(feed);
                 }
             });
@@ -282,15 +282,12 @@ impl<'a> Pass<'a> {
 
         self.join.matchers[OUTPUT].candidates(row, |feed| members.push(feed));
         self.budget.spend_rows(members.len() * (rows.len() - 1))?;
-        members.retain(|&feed| {
-            rows.iter()
-                .any(|&row| self.open.filter(feed, PARTNER).accepts(row))
-        });
+        members.retain(|&feed| rows.iter().any(|&row| self.open.test(feed, PARTNER, row)));
 
         members.extend_from_slice(&self.feeds[partners.feeds.clone()]);
         members.sort_unstable();
         members.dedup();
-        members.retain(|&feed| self.open.filter(feed, OUTPUT).accepts(row));
+        members.retain(|&feed| self.open.test(feed, OUTPUT, row));
         Ok(())
     }
 }

@@ -10,13 +10,15 @@ mod history;
 mod join;
 mod matcher;
 mod merge;
+mod open;
 mod outbox;
 mod query;
 mod segment;
 mod step;
 
-pub use feeds::{FeedId, Feeds};
+pub use feeds::Feeds;
 pub use history::History;
 pub use merge::merge_delta;
+pub use open::FeedId;
 pub use outbox::FeedChanges;
 pub use query::LiveQuery;

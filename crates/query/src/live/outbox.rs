@@ -124,7 +124,7 @@ impl Outbox {
         }
     }
 
-    pub(super) fn give_up_on(&mut self, feeds: impl Iterator<Item = FeedId>) {
+    pub(super) fn give_up_on(&mut self, feeds: impl IntoIterator<Item = FeedId>) {
         self.overrun.extend(feeds);
     }
 

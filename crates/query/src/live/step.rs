@@ -63,6 +63,10 @@ impl<'a> NetSteps<'a> {
         Self(net)
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub(super) fn by_table(&self) -> impl Iterator<Item = (TableId, &[Step<'a>])> {
         let runs = self.0.chunk_by(|left, right| left.table == right.table);
         runs.map(|run| (run[0].table, run))

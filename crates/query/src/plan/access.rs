@@ -76,10 +76,15 @@ impl Access {
     }
 
     fn over(source: &Source<'_>, regions: &[Region], order: Option<&[SortKey]>) -> Self {
-        let fits: Vec<_> = regions
-            .iter()
-            .map(|it| Fit::best(source, it, order))
-            .collect();
+        let max_ranges = MAX_INDEX_RANGES / regions.len().max(1);
+        let best_fit = |region| {
+            let indexes = (0..source.table.indexes.len() as u16).map(IndexId);
+            let fits = indexes.map(|index| Fit::new(source, index, region, order, max_ranges));
+            let best = fits.min_by_key(|fit| Reverse(fit.merit));
+            best.expect("a stored table has a primary key")
+        };
+        let fits: Vec<_> = regions.iter().map(best_fit).collect();
+
         let scan = |(fit, region): (&Fit<'_>, &Region)| Scan {
             region: region.clone(),
             index: fit.index,
@@ -184,18 +189,12 @@ fn pay_for<'a, E: From<Error>>(
 }
 
 impl<'a> Fit<'a> {
-    fn best(source: &Source<'a>, region: &'a Region, order: Option<&[SortKey]>) -> Self {
-        let indexes = 0..source.table.indexes.len() as u16;
-        let fits = indexes.map(|index| Self::new(source, IndexId(index), region, order));
-        let best = fits.min_by_key(|fit| Reverse(fit.merit));
-        best.expect("a stored table has a primary key")
-    }
-
     fn new(
         source: &Source<'a>,
         id: IndexId,
         region: &'a Region,
         order: Option<&[SortKey]>,
+        max_ranges: usize,
     ) -> Self {
         let (table, index) = (source.table, &source.table.indexes[usize::from(id.0)]);
         let (mut sets, mut merit, mut ranges) = (Vec::new(), Merit::default(), 1);
@@ -205,7 +204,7 @@ impl<'a> Fit<'a> {
                 break;
             };
             ranges *= values.spans().len();
-            if ranges > MAX_INDEX_RANGES && !sets.is_empty() {
+            if ranges > max_ranges && !sets.is_empty() {
                 break;
             }
             let ty = &table.columns[usize::from(place)].ty;

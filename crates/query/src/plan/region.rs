@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::{Filter, RowRef, ValueSet};
-use crate::limits::MAX_REGIONS;
+use crate::limits::{MAX_REGION_SPANS, MAX_REGIONS};
 
 /// The rows whose columns are each in their set. With no columns, it is every row.
 #[derive(Clone, Debug, Default)]
@@ -23,20 +23,28 @@ impl Region {
             Filter::Any(parts) => {
                 let regions = parts.iter().flat_map(|part| Self::covering(part, side));
                 let regions: Vec<_> = regions.collect();
-                match regions.len() > MAX_REGIONS || regions.iter().any(|it| it.0.is_empty()) {
+                let is_too_much = regions.len() > MAX_REGIONS || spans(&regions) > MAX_REGION_SPANS;
+                match is_too_much || regions.iter().any(|it| it.0.is_empty()) {
                     true => vec![Self::blur(&regions)],
                     false => regions,
                 }
             }
             Filter::All(parts) => parts.iter().fold(vec![Self::default()], |so_far, part| {
-                Self::multiply(&so_far, Self::covering(part, side))
+                Self::multiply(so_far, Self::covering(part, side))
             }),
         }
     }
 
-    fn multiply(left: &[Self], mut right: Vec<Self>) -> Vec<Self> {
-        if left.len() * right.len() > MAX_REGIONS {
+    fn multiply(mut left: Vec<Self>, mut right: Vec<Self>) -> Vec<Self> {
+        let is_too_much = |left: &[Self], right: &[Self]| {
+            left.len() * right.len() > MAX_REGIONS
+                || spans(left) * right.len() + spans(right) * left.len() > MAX_REGION_SPANS
+        };
+        if is_too_much(&left, &right) {
             right = vec![Self::blur(&right)];
+        }
+        if is_too_much(&left, &right) {
+            left = vec![Self::blur(&left)];
         }
         let overlaps = |one| {
             right
@@ -84,4 +92,9 @@ impl Region {
         self.columns()
             .all(|(place, values)| values.contains(&row.datum(place)))
     }
+}
+
+fn spans(regions: &[Region]) -> usize {
+    let sets = regions.iter().flat_map(Region::columns);
+    sets.map(|(_, values)| values.spans().len()).sum()
 }

@@ -1,6 +1,6 @@
 //! Opening feeds, what they are told, and what they may cost.
 
-use reprise_query::limits::{MAX_JOIN_CREDIT_ROWS, MAX_UNINDEXED_COMPARISONS};
+use reprise_query::limits::{IDLE_WINDOW_CHANGES, MAX_JOIN_CREDIT_ROWS, MAX_UNINDEXED_COMPARISONS};
 use reprise_types::ErrorCode;
 use serde_json::json;
 
@@ -135,4 +135,20 @@ fn a_join_that_reads_far_more_than_changes_is_given_up_on_and_harms_no_other() {
         assert_eq!(told(&changes, costly), ["patch 0 0100"]);
     }
     panic!("the join was never given up on");
+}
+
+#[test]
+fn queries_that_only_look_narrow_are_given_up_on_and_an_honest_one_is_kept() {
+    let mut game = Game::new();
+    let disguised = |n| format!("SELECT * FROM location WHERE x > -{n} AND y < x");
+    let wasteful: Vec<_> = (1..=1000).map(|n| game.watch(ANN, &disguised(n))).collect();
+    let honest = game.watch(BOB, "SELECT * FROM location WHERE chunk = 0");
+
+    let overrun = (0..IDLE_WINDOW_CHANGES).find_map(|entity| {
+        game.put("location", json!([entity, 0, 0, 0]));
+        let changes = game.advance();
+        assert_eq!(told(&changes, honest), [format!("put {entity}")]);
+        Some(changes.overrun().to_vec()).filter(|feeds| !feeds.is_empty())
+    });
+    assert_eq!(overrun, Some(wasteful));
 }

@@ -121,9 +121,19 @@ fn conditions_at_the_limits_are_answered_on_a_small_stack() {
         format!("y = {} OR chunk < {} AND ({inner})", n + 1, n + 9)
     });
 
+    let list = (0..1020)
+        .map(|n| (2 * n + 3).to_string())
+        .collect::<Vec<_>>()
+        .join(",");
+    let many = (0..30)
+        .map(|n| format!("(chunk = {n} AND y < {})", n + 1))
+        .collect::<Vec<_>>()
+        .join(" OR ");
+    let long = format!("x IN ({list}) AND (x < 4 OR y = 1) AND ({many})");
+
     let answer = move || {
         let game = Game::with_crowd(50);
-        for condition in [wide, deep] {
+        for condition in [wide, deep, long] {
             let sql = format!("SELECT * FROM location WHERE {condition}");
             assert_eq!(game.ask(ANN, &sql).as_array().unwrap().len(), 5);
             let opened = Feeds::default().open(game.live(ANN, &sql));

@@ -1,0 +1,134 @@
+//! The open feeds by id, and the work that each has caused for nothing.
+//!
+//! Anchors cannot tell `id > 0 AND x < y` from a query that is really narrow, and a thousand of
+//! those would each be tried on every change. So tests that lead to no output are counted, and when
+//! there are too many for the changes seen, the feeds most to blame are given up on.
+
+use super::LiveQuery;
+use super::anchor::Anchors;
+use super::query::PARTNER;
+use crate::limits::{IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES};
+use crate::plan::RowRef;
+
+/// One distinct live query that is open. Ids are small, and are used again once closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FeedId(pub u32);
+
+pub(super) struct Feed {
+    pub(super) query: LiveQuery,
+    pub(super) anchors: Option<Anchors>,
+    pub(super) holders: usize,
+    comparisons: usize,
+}
+
+#[derive(Default)]
+pub(super) struct OpenFeeds {
+    /// By id.
+    feeds: Vec<Option<Feed>>,
+    free: Vec<FeedId>,
+    /// By id: comparisons in the present window that sent nothing to anyone.
+    idle: Vec<usize>,
+    total_idle: usize,
+    window_changes: usize,
+}
+
+impl FeedId {
+    pub(super) fn place(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl Feed {
+    pub(super) fn new(query: LiveQuery, anchors: Option<Anchors>) -> Self {
+        let comparisons = query.sides().map(|side| side.filter.comparisons()).sum();
+        Self {
+            query,
+            anchors,
+            holders: 1,
+            comparisons,
+        }
+    }
+
+    /// A whole table has none, so it can always be watched.
+    pub(super) fn unindexed_comparisons(&self) -> usize {
+        if self.anchors.is_some() {
+            0
+        } else {
+            self.comparisons
+        }
+    }
+}
+
+impl OpenFeeds {
+    /// One more than the highest id ever given out.
+    pub(super) fn id_count(&self) -> usize {
+        self.feeds.len()
+    }
+
+    /// An id for `insert` to fill.
+    pub(super) fn reserve(&mut self) -> FeedId {
+        self.free.pop().unwrap_or_else(|| {
+            self.feeds.push(None);
+            self.idle.push(0);
+            FeedId(self.feeds.len() as u32 - 1)
+        })
+    }
+
+    pub(super) fn insert(&mut self, id: FeedId, feed: Feed) {
+        self.feeds[id.place()] = Some(feed);
+    }
+
+    pub(super) fn hold(&mut self, id: FeedId) {
+        self.feeds[id.place()]
+            .as_mut()
+            .expect("the feed is open")
+            .holders += 1;
+    }
+
+    /// Returns the feed if that was its last holder.
+    pub(super) fn release(&mut self, id: FeedId) -> Option<Feed> {
+        let slot = &mut self.feeds[id.place()];
+        slot.as_mut().expect("the feed is open").holders -= 1;
+        let feed = slot.take_if(|feed| feed.holders == 0)?;
+        self.total_idle -= std::mem::take(&mut self.idle[id.place()]);
+        self.free.push(id);
+        Some(feed)
+    }
+
+    /// Whether a row passes one side of a feed's filter.
+    #[inline]
+    pub(super) fn test(&mut self, id: FeedId, side: usize, row: RowRef<'_>) -> bool {
+        let feed = self.feeds[id.place()].as_ref().expect("the feed is open");
+        let is_passed = feed.query.side(side).filter.accepts(row);
+        if !is_passed || side == PARTNER {
+            self.idle[id.place()] += feed.comparisons;
+            self.total_idle += feed.comparisons;
+        }
+        is_passed
+    }
+
+    /// Ends a batch, and names any feeds that are to be given up on.
+    pub(super) fn settle(&mut self, changes: usize) -> Vec<FeedId> {
+        self.window_changes += changes;
+        let allowed = self.window_changes.max(IDLE_WINDOW_CHANGES) * IDLE_COMPARISONS_PER_CHANGE;
+        let is_over = self.total_idle > allowed;
+        let culprits = if is_over {
+            self.most_idle()
+        } else {
+            Vec::new()
+        };
+
+        if is_over || self.window_changes >= IDLE_WINDOW_CHANGES {
+            self.idle.fill(0);
+            (self.total_idle, self.window_changes) = (0, 0);
+        }
+        culprits
+    }
+
+    /// The worst feed, and those that are nearly as bad.
+    fn most_idle(&self) -> Vec<FeedId> {
+        let worst = self.idle.iter().copied().max().unwrap_or(0);
+        let ids = (0..self.idle.len() as u32).map(FeedId);
+        ids.filter(|id| self.idle[id.place()] > worst / 2).collect()
+    }
+}
