@@ -56,7 +56,8 @@ fn main() {
         (0..).zip(&texts).map(plan).collect()
     });
     time("load a query", count, || {
-        let load = |query: &LiveQuery| query.load(world.store.tables(), Budget::UNLIMITED);
+        let mut budget = Budget::UNLIMITED;
+        let mut load = |query: &LiveQuery| query.load(world.store.tables(), &mut budget);
         views
             .iter()
             .flatten()

@@ -179,10 +179,9 @@ impl Story {
             since: self.events.len(),
             ..View::default()
         };
-        view.apply_exactly(
-            self.table(&watch),
-            &watch.query.load(self.tables(), Budget::UNLIMITED).unwrap(),
-        );
+        let mut budget = Budget::UNLIMITED;
+        let loaded = watch.query.load(self.tables(), &mut budget).unwrap();
+        view.apply_exactly(self.table(&watch), &loaded);
         assert_eq!(view, self.expected(&watch, view.since), "{}", watch.sql);
 
         let opened = feeds.open(watch.query.clone());

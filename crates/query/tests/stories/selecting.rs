@@ -57,7 +57,7 @@ fn a_query_that_reads_or_returns_too_much_is_refused() {
     let unindexed = game.ask_within(50, ANN, "SELECT * FROM location WHERE y = 1");
     assert_eq!(unindexed.unwrap_err().code, ErrorCode::QueryTooCostly);
 
-    let (sql, budget) = (
+    let (sql, mut budget) = (
         "SELECT * FROM location",
         Budget {
             bytes: 500,
@@ -70,7 +70,7 @@ fn a_query_that_reads_or_returns_too_much_is_refused() {
         .unwrap()
         .run(game.store.tables(), budget);
     assert_eq!(once.unwrap_err().code, ErrorCode::QueryTooCostly);
-    let live = game.live(ANN, sql).load(game.store.tables(), budget);
+    let live = game.live(ANN, sql).load(game.store.tables(), &mut budget);
     assert_eq!(live.unwrap_err().code, ErrorCode::QueryTooCostly);
 }
 
