@@ -1,13 +1,13 @@
 //! The real shell around a node: it gives the actors threads, sockets, files and clocks.
 //!
-//! | Threads      | Run                                   | Own                 |
-//! |--------------|---------------------------------------|---------------------|
-//! | `replicator` | the replicator                        | the peers' sockets  |
-//! | `log`        | group commits                         | the log             |
-//! | `executor`   | whichever worlds have work            |                     |
-//! | `gateway`    | one gateway each                      | the players' sockets|
-//! | `job`        | whatever is too slow for the others   |                     |
-//! | `http`       | requests, until they become WebSockets| the public port     |
+//! | Threads      | Run                                    | Own                  |
+//! |--------------|----------------------------------------|----------------------|
+//! | `replicator` | the replicator                         | the peers' sockets   |
+//! | `log`        | group commits                          | the log              |
+//! | `executor`   | whichever worlds have work             |                      |
+//! | `gateway`    | one gateway each                       | the players' sockets |
+//! | `job`        | whatever is too slow for the others    |                      |
+//! | `http`       | requests, until they become WebSockets | the public port      |
 //!
 //! `journal/threads.md` gives the reasons.
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use reprise_node::{Effect, ExecutorEvent, Job, ReplicatorEvent};
 use reprise_types::WorldId;
+use rustc_hash::FxHashMap;
 
 use crate::clients::Mail;
 use crate::executors::Executors;
@@ -26,7 +27,7 @@ pub(crate) struct Router {
     addresses: Arc<Addresses>,
     to_replicator: Vec<ReplicatorEvent>,
     to_gateways: Vec<Vec<Mail>>,
-    to_executors: Vec<(WorldId, ExecutorEvent)>,
+    to_executors: FxHashMap<WorldId, Vec<ExecutorEvent>>,
     jobs: Vec<Job>,
 }
 
@@ -35,7 +36,7 @@ impl Router {
         Self {
             to_replicator: Vec::new(),
             to_gateways: addresses.gateways.iter().map(|_| Vec::new()).collect(),
-            to_executors: Vec::new(),
+            to_executors: FxHashMap::default(),
             jobs: Vec::new(),
             addresses,
         }
@@ -51,7 +52,9 @@ impl Router {
     pub(crate) fn sort(&mut self, effect: Effect) {
         match effect {
             Effect::Replicator(event) => self.to_replicator.push(event),
-            Effect::Executor(world, event) => self.to_executors.push((world, event)),
+            Effect::Executor(world, event) => {
+                self.to_executors.entry(world).or_default().push(event)
+            }
             Effect::Gateway(gateway, event) => {
                 self.to_gateways[usize::from(gateway.0)].push(Mail::Event(event));
             }
@@ -92,15 +95,8 @@ impl Router {
     }
 
     fn flush_executors(&mut self) {
-        self.to_executors.sort_by_key(|&(world, _)| world);
-        let mut events = self.to_executors.drain(..).peekable();
-        while let Some(&(world, _)) = events.peek() {
-            let mut next = || events.next_if(|&(to, _)| to == world);
-            let run = std::iter::from_fn(|| next().map(|(_, event)| event));
-            // A world with no executor leaves its events unread.
-            let mut run = run.fuse();
-            self.addresses.executors.post(world, &mut run);
-            run.for_each(drop);
+        for (world, events) in self.to_executors.drain() {
+            self.addresses.executors.post(world, events);
         }
     }
 }

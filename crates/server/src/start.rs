@@ -50,8 +50,8 @@ pub fn run(settings: Settings) -> Result<()> {
     let tokio = builder.enable_all().build()?;
     tokio.block_on(async {
         let front = Front::new(addresses.gateways.clone(), &settings.config.admin_token);
-        tokio::spawn(front.serve(tokio::net::TcpListener::from_std(public)?));
-        reports.supervise(&addresses.replicator).await
+        let listener = tokio::net::TcpListener::from_std(public)?;
+        (reports.supervise(front, listener, &addresses.replicator)).await
     })
 }
 

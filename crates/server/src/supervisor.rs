@@ -3,14 +3,17 @@
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
 use reprise_node::{ReplicatorEvent, Report, Severity};
+use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
+use crate::http::Front;
 use crate::limits;
 use crate::mailbox::Mailbox;
 
@@ -54,10 +57,16 @@ impl Supervisor {
 }
 
 impl Reports {
-    /// Returns when the process should exit.
-    pub(crate) async fn supervise(mut self, replicator: &Mailbox<ReplicatorEvent>) -> Result<()> {
+    /// Serves the public port, and returns when the process should exit.
+    pub(crate) async fn supervise(
+        mut self,
+        front: Arc<Front>,
+        listener: TcpListener,
+        replicator: &Mailbox<ReplicatorEvent>,
+    ) -> Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
+        let accepting = tokio::spawn(front.clone().serve(listener));
         tokio::select! {
             ended = self.until_drained() => return ended,
             _ = terminate.recv() => {}
@@ -65,13 +74,15 @@ impl Reports {
         }
 
         tracing::info!("asked to stop; handing over");
+        accepting.abort();
         replicator.post([ReplicatorEvent::HandOver]);
-        match timeout(limits::HAND_OVER_TIMEOUT, self.until_drained()).await {
-            Ok(ended) => ended?,
-            Err(_) => tracing::warn!("stopping, though not every world has been handed over"),
-        }
+        let finished = async { tokio::join!(self.until_drained(), front.close()) };
+        let Ok((ended, _closed)) = timeout(limits::HAND_OVER_TIMEOUT, finished).await else {
+            tracing::warn!("stopping, though not everything has been handed over");
+            return Ok(());
+        };
         sleep(limits::EXIT_GRACE).await;
-        Ok(())
+        ended
     }
 
     async fn until_drained(&mut self) -> Result<()> {

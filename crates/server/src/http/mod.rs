@@ -18,7 +18,7 @@ use reprise_node::Request;
 use reprise_types::{Bytes, Error, ErrorCode};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{RwLock, Semaphore, oneshot};
 
 use self::routes::Route;
 use crate::clients::Mail;
@@ -34,6 +34,8 @@ pub(crate) struct Front {
     requests: AtomicUsize,
     sockets: AtomicUsize,
     admin_token: blake3::Hash,
+    /// Shared by the requests that a gateway has, and taken whole to close.
+    door: RwLock<()>,
 }
 
 impl Front {
@@ -43,6 +45,7 @@ impl Front {
             requests: AtomicUsize::new(0),
             sockets: AtomicUsize::new(0),
             admin_token: blake3::hash(admin_token.as_bytes()),
+            door: RwLock::new(()),
         })
     }
 
@@ -69,6 +72,12 @@ impl Front {
         }
     }
 
+    /// Waits for the requests in flight to be answered. From now until the result is dropped, others
+    /// are told that they did not run, which a connection cut by the exit could not tell them.
+    pub(crate) async fn close(&self) -> impl Sized {
+        self.door.write().await
+    }
+
     /// A connection that fails is the client's own affair, so errors are not reported.
     async fn converse(self: Arc<Self>, stream: TcpStream) {
         _ = stream.set_nodelay(true);
@@ -91,10 +100,12 @@ impl Front {
     }
 
     async fn ask(&self, request: Box<Request>) -> Result<Value, Error> {
+        let stopping = |code: ErrorCode| code.because("this node is shutting down");
+        let _in_flight = (self.door.try_read()).map_err(|_| stopping(ErrorCode::Unavailable))?;
+
         let (responder, response) = oneshot::channel();
         (self.pick(&self.requests)).post([Mail::Request(request, responder)]);
-        let stopping = |_| ErrorCode::Unknown.because("the node is stopping");
-        response.await.map_err(stopping)?
+        response.await.map_err(|_| stopping(ErrorCode::Unknown))?
     }
 
     fn pick(&self, turn: &AtomicUsize) -> Arc<Mailbox<Mail>> {
