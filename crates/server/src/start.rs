@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use reprise_disk::{Doubt, Log, LogOptions, Mark, Owner, Recovered};
+use reprise_disk::{Log, LogOptions, Mark, Owner, Recovered};
 use reprise_node::{Config, Node};
 use reprise_sandbox::{Compilation, Runtime};
 use rustix::process::{Resource, getrlimit, setrlimit};
@@ -63,15 +63,8 @@ fn open_log(settings: &Settings, folder: Arc<DataFolder>) -> Result<(Log, Recove
             .with_context(|| format!("cannot keep a mark in {}", marks.display()))
     });
     let (owner, options) = (Owner { cluster, node }, LogOptions::default());
-    let (log, recovered) = Log::open(folder, mark.transpose()?, owner, options)
-        .with_context(|| format!("cannot open the log in {}", settings.data.display()))?;
-
-    match &recovered.doubt {
-        None => tracing::info!("the log is whole"),
-        Some(doubt @ (Doubt::Empty | Doubt::NoMark)) => tracing::info!("{doubt}"),
-        Some(doubt) => tracing::warn!("{doubt}; it will be repaired from the peers"),
-    }
-    Ok((log, recovered))
+    Log::open(folder, mark.transpose()?, owner, options)
+        .with_context(|| format!("cannot open the log in {}", settings.data.display()))
 }
 
 fn start_threads(
