@@ -1,6 +1,7 @@
 //! Builds small packages outside the repository, as a studio would.
 
 use std::fs;
+use std::path::Path;
 
 use reprise_builder::{build_module, bundled_module};
 use tempfile::TempDir;
@@ -12,9 +13,10 @@ const USES_STD: &str = r#"
     }
 "#;
 
-fn package(source: &str) -> TempDir {
+fn package(source: &str, dependencies: &str) -> TempDir {
     let folder = TempDir::new().unwrap();
-    let manifest = "[package]\nname = 'my-game'\nedition = '2024'\n";
+    let manifest =
+        format!("[package]\nname = 'my-game'\nedition = '2024'\n[dependencies]\n{dependencies}");
     fs::write(folder.path().join("Cargo.toml"), manifest).unwrap();
     fs::create_dir(folder.path().join("src")).unwrap();
     fs::write(folder.path().join("src/lib.rs"), source).unwrap();
@@ -23,8 +25,8 @@ fn package(source: &str) -> TempDir {
 
 #[test]
 fn the_same_source_in_two_folders_builds_to_the_same_bytes() {
-    let first = build_module(package(USES_STD)).unwrap();
-    let second = build_module(package(USES_STD)).unwrap();
+    let first = build_module(package(USES_STD, "")).unwrap();
+    let second = build_module(package(USES_STD, "")).unwrap();
 
     assert!(first.starts_with(b"\0asm"));
     assert!(first == second);
@@ -32,7 +34,7 @@ fn the_same_source_in_two_folders_builds_to_the_same_bytes() {
 
 #[test]
 fn a_failed_build_carries_the_compilers_message() {
-    let error = build_module(package("fn broken() -> u32 { nowhere }")).unwrap_err();
+    let error = build_module(package("fn broken() -> u32 { nowhere }", "")).unwrap_err();
 
     assert!(format!("{error:#}").contains("cannot find value `nowhere`"));
 }
@@ -47,8 +49,34 @@ fn a_folder_that_is_no_module_is_told_what_it_lacks() {
 }
 
 #[test]
-fn the_repositorys_own_modules_are_found_by_name() {
-    for name in ["bank", "lanternfall", "mischief"] {
-        assert!(bundled_module(name).unwrap().starts_with(b"\0asm"));
+fn a_module_outside_the_repository_names_no_folder_of_this_machine() {
+    const PANICS: &str = r#"
+        use reprise_module::prelude::*;
+
+        #[reducer]
+        fn boom(_: &mut Tx) { panic!() }
+    "#;
+    let repository = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .ancestors()
+        .nth(2)
+        .unwrap();
+    let sdk = repository.join("sdk/module");
+    let folder = package(PANICS, &format!("reprise-module = {{ path = {sdk:?} }}"));
+    fs::copy(
+        repository.join("Cargo.lock"),
+        folder.path().join("Cargo.lock"),
+    )
+    .unwrap();
+
+    let wasm = build_module(&folder).unwrap();
+
+    let text = String::from_utf8_lossy(&wasm);
+    assert!(text.contains("reprise/sdk/module/src/guest"));
+    for local in [
+        sdk.to_str().unwrap(),
+        folder.path().to_str().unwrap(),
+        ".cargo",
+    ] {
+        assert!(!text.contains(local), "it names {local}");
     }
 }
