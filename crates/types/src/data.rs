@@ -5,6 +5,10 @@ use std::time::Duration;
 use crate::{Field, Identity, Malformed, Reader, Timestamp, Type, write_escaped, write_length};
 
 /// A Rust type that can be a column, an argument or a result.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be a column, an argument or a result",
+    note = "a struct or an enum of your own needs `#[derive(Data)]`"
+)]
 pub trait Data: Sized {
     /// How a schema describes it.
     fn ty() -> Type;
@@ -31,6 +35,10 @@ pub trait Data: Sized {
 }
 
 /// A Rust type that can be one column of a key.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be in a key or an index",
+    note = "floats, lists, structs and enums that hold values have no order"
+)]
 pub trait KeyPart {
     /// Appends the form that sorts as the value does.
     fn pack_key(&self, out: &mut Vec<u8>);

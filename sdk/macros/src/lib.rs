@@ -3,6 +3,8 @@
 mod data;
 mod reducer;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use proc_macro::TokenStream;
 use syn::{Error, parse_macro_input, parse_quote};

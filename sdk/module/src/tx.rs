@@ -31,7 +31,7 @@ impl Tx {
     }
 
     /// This transaction's place in the world's history, which no other has.
-    pub fn position(&self) -> Position {
+    pub fn log_position(&self) -> Position {
         self.context.position
     }
 

@@ -50,7 +50,7 @@ fn generate(kind: Kind, options: TokenStream, item: &mut ItemStruct) -> Result<T
 }
 
 fn declaration(row: &syn::Ident, table: &Table) -> TokenStream {
-    let name = plain_name(&table.name);
+    let name = &table.name;
     let readers = match &table.readers {
         Readers::Private => quote! { Private },
         Readers::Public => quote! { Public },
@@ -135,7 +135,8 @@ fn row_traits(row: &syn::Ident, table: &Table) -> TokenStream {
 }
 
 fn access(item: &ItemStruct, table: &Table) -> TokenStream {
-    let (row, visibility, method) = (&item.ident, &item.vis, &table.name);
+    let (row, visibility) = (&item.ident, &item.vis);
+    let method = syn::Ident::new_raw(&table.name, row.span());
     let (access, handle) = (format_ident!("{row}Access"), format_ident!("{row}Table"));
     let about = format!("The table of [`{row}`] rows.");
 

@@ -11,9 +11,22 @@ use crate::plain_name;
 
 const MARKS: [&str; 7] = ["key", "auto", "index", "unique", "due", "every", "cursor"];
 
+/// Names that `tx.name()` could not reach: `Tx` has them already, or no method can.
+const TAKEN_NAMES: [&str; 9] = [
+    "caller",
+    "time",
+    "log_position",
+    "rng",
+    "emit",
+    "table",
+    "sweep",
+    "crate",
+    "super",
+];
+
 pub(super) struct Table {
     /// In SQL, and as a method of `Tx`.
-    pub(super) name: Ident,
+    pub(super) name: String,
     pub(super) readers: Readers,
     pub(super) columns: Vec<Column>,
     /// The primary key first.
@@ -69,7 +82,7 @@ impl Table {
         columns: Vec<Column>,
     ) -> Result<Self> {
         let mut table = Self {
-            name: Ident::new_raw(&plain_name(row).to_snake_case(), row.span()),
+            name: plain_name(row).to_snake_case(),
             readers: Readers::Private,
             indexes: marked_indexes(&columns),
             columns,
@@ -97,7 +110,7 @@ impl Table {
             ("public", Readers::Private) => self.readers = Readers::Public,
             ("visible", Readers::Private) => self.readers = Readers::Rule(option.value()?.parse()?),
             ("public" | "visible", _) => return Err(option.error("say who may read it only once")),
-            ("name", _) => self.name = option.value()?.parse::<LitStr>()?.parse()?,
+            ("name", _) => self.name = plain_name(&option.value()?.parse::<LitStr>()?.parse()?),
             ("index" | "unique", _) => {
                 option.parse_nested_meta(|index| self.parse_index(&index, word == "unique"))?;
             }
@@ -145,6 +158,13 @@ impl Table {
     }
 
     fn problem_as_rows<'a>(&'a self, row: &'a Ident) -> Option<(&'a Ident, String)> {
+        if TAKEN_NAMES.contains(&self.name.as_str()) {
+            let message = format!(
+                "a table cannot be called `{}`: add `name = \"..\"`",
+                self.name
+            );
+            return Some((row, message));
+        }
         if self.marked("key").is_none() {
             return Some((
                 row,

@@ -87,7 +87,7 @@ pub fn write_then_recurse(tx: &mut Tx) -> Result<u64> {
         }
     }
     scribble(tx)?;
-    Ok(descend(tx.position().0))
+    Ok(descend(tx.log_position().0))
 }
 
 #[reducer]

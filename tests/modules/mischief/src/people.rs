@@ -87,7 +87,7 @@ pub fn ban(tx: &mut Tx, who: Identity) -> Result {
 /// Returns the caller, the time and the position.
 #[reducer]
 pub fn context(tx: &mut Tx) -> Result<(Identity, Timestamp, u64)> {
-    Ok((tx.caller(), tx.time(), tx.position().0))
+    Ok((tx.caller(), tx.time(), tx.log_position().0))
 }
 
 #[reducer]
