@@ -43,7 +43,7 @@ quintillion gold is replicated as faithfully as any other, and a panic is rolled
 
 ## Searching an index
 
-The first sketch took a tuple, `filter((level, 100..))`. That needs an implementation for every
+We first thought of a tuple, `filter((level, 100..))`. That needs an implementation for every
 prefix of every arity, with and without a range, and "one value" overlaps with "a tuple". Peeling off
 one column at a time, `equal(level).range(100..)`, needs two methods, and a wrong type is reported as
 "this column holds `String`, not `u8`".

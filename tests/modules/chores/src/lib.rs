@@ -26,7 +26,7 @@ pub struct Knock {
 
 /// Numbers below `bound` that follow no pattern, and differ from one call to the next.
 fn scattered(tx: &Tx, count: usize, bound: u32) -> impl Iterator<Item = u32> + use<> {
-    let mut state = tx.position().0;
+    let mut state = tx.log_position().0;
     (0..count).map(move |_| {
         state = state
             .wrapping_mul(6_364_136_223_846_793_005)
