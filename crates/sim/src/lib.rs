@@ -1,5 +1,37 @@
 //! The simulator: whole clusters on one thread, with clocks, a network and disks drawn from a seed.
+//!
+//! It runs the code that ships, from the client's core to the log's recovery, and checks each of the
+//! design's promises against a plain model. `docs/SIMULATOR.md` says how to use it.
+//!
+//! | Part | Is |
+//! |---|---|
+//! | `simulation` | One seed: the event loop, and liveness |
+//! | `cluster`, `network`, `disk`, `clock` | The shell around each node, and its hardware |
+//! | `clients` | Players on WebSockets and callers over HTTP |
+//! | `settings`, `faults` | What a seed draws |
+//! | `checks`, `model` | What must hold, and the independent answer |
+//! | `workloads` | The games |
+//! | `batch`, `command`, `trace` | Many seeds on many cores, and what is told of them |
 
+mod agenda;
+mod batch;
+mod checks;
+mod clients;
+mod clock;
+mod cluster;
+mod command;
 pub mod dice;
+mod disk;
+mod faults;
 pub mod model;
+mod network;
+mod settings;
+mod simulation;
+pub mod sources;
+mod trace;
 pub mod workloads;
+
+pub use batch::{Failure, Run, Simulator, Summary};
+pub use checks::{Checked, Promise, Violation};
+pub use command::Command;
+pub use trace::Trace;

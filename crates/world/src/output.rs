@@ -18,6 +18,8 @@ pub struct Output {
     pub notices: Vec<Notice>,
     /// The transactions that were costly.
     pub costs: Vec<Cost>,
+    /// How many timers fired.
+    pub timers_fired: u32,
     /// Whether a module was published, so that every view must be rebuilt. The changes, events and
     /// costs from before it were dropped, since their ids belonged to the old schema.
     pub published: bool,
@@ -78,6 +80,7 @@ impl Output {
         self.forget_schema();
         self.logs.clear();
         self.notices.clear();
+        self.timers_fired = 0;
         self.published = false;
     }
 

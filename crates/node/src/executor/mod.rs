@@ -111,6 +111,11 @@ impl Executor {
         }
     }
 
+    /// This copy of the world, as of the last entry that it was given.
+    pub fn world(&self) -> &World {
+        &self.world
+    }
+
     fn apply(&mut self, entry: &Entry, effects: &mut Vec<Effect>) -> Result<(), String> {
         if !entry.data.is_empty() {
             let batch: Batch = wire::decode(&entry.data).map_err(|error| error.to_string())?;

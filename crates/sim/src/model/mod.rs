@@ -3,13 +3,17 @@
 //! It shares nothing with the store, the sandbox, the world or the query engine: tables are sorted
 //! lists of unpacked rows, a query is a closure, and a rollback is a copy thrown away.
 
+mod sessions;
 mod state;
+mod timers;
+mod world;
 
 use std::rc::Rc;
 
 use reprise_types::{Identity, Position, TableId, Timestamp, Value};
 
 pub use state::{Conflict, State, pack_all};
+pub(crate) use world::{Fate, Hints, Model, Run, Source, Told};
 
 /// One value for each column.
 pub type Row = Rc<[Value]>;

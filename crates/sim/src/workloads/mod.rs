@@ -3,16 +3,37 @@
 //! A workload says only what is particular to its game. Sessions, receipts, timers coming due,
 //! rollback and positions are the same for every game, and belong to [`crate::model`].
 
+mod bank;
+mod lanternfall;
 mod random;
+mod studio;
 
 use std::rc::Rc;
+use std::sync::Arc;
 
+use anyhow::bail;
+use reprise_builder::bundled_module;
 use reprise_types::{Bytes, FailureKind, Identity, Reducer, Value};
 
+use crate::checks::Checked;
 use crate::dice::Dice;
 use crate::model::{Row, State, Transaction};
 
 pub use random::Random;
+pub use studio::Studio;
+
+/// The workloads that come with the simulator.
+pub const NAMES: [&str; 3] = ["bank", "lanternfall", "random"];
+
+/// One of [`NAMES`], with its module built.
+pub fn named(name: &str) -> anyhow::Result<Arc<dyn Workload>> {
+    Ok(match name {
+        "bank" => Arc::new(bank::Bank(bundled_module(name)?.into())),
+        "lanternfall" => Arc::new(lanternfall::Lanternfall(bundled_module(name)?.into())),
+        "random" => Arc::new(Random::default()),
+        _ => bail!("there is no workload `{name}`; there are {NAMES:?}"),
+    })
+}
 
 /// A kind of game. One is shared by all the seeds of a process, so it holds what is slow to make.
 pub trait Workload: Send + Sync {
@@ -53,6 +74,11 @@ pub trait Game {
         reducer: &Reducer,
         arguments: &[Value],
     ) -> Result<Value, FailureKind>;
+
+    /// Checks the game's own rules, after each input.
+    fn inspect(&mut self, _state: &State) -> Checked {
+        Ok(())
+    }
 }
 
 /// A call, before it is packed.
@@ -97,5 +123,32 @@ impl Move {
     pub fn new(reducer: &str, arguments: impl Into<Vec<Value>>) -> Self {
         let (reducer, arguments) = (reducer.to_owned(), arguments.into());
         Self { reducer, arguments }
+    }
+}
+
+impl From<Watch> for Question {
+    /// The same query, run once.
+    fn from(Watch { sql, table, wants }: Watch) -> Self {
+        let answer = move |state: &State| {
+            let rows = state.rows(state.table(&table)).iter();
+            rows.filter(|row| wants(state, row)).cloned().collect()
+        };
+        Self {
+            sql,
+            is_ordered: false,
+            answer: Rc::new(answer),
+        }
+    }
+}
+
+/// A rule of the game says no, unless the condition holds.
+fn ensure(condition: bool) -> Result<(), FailureKind> {
+    condition.then_some(()).ok_or(FailureKind::Error)
+}
+
+fn integer(value: &Value) -> i128 {
+    match value {
+        Value::Integer(integer) => *integer,
+        _ => panic!("the model expects a number, and finds {value:?}"),
     }
 }

@@ -36,6 +36,7 @@ impl World {
 
     fn fire_timer(&mut self, out: &mut Output) -> Result<Option<u32>, HostFault> {
         let ran = self.game.fire_timer(&mut self.clock, out)?;
+        out.timers_fired += u32::from(ran.is_some());
         Ok(ran.map(|ran| ran.work_us))
     }
 

@@ -25,6 +25,7 @@ use crate::model::{State, Transaction};
 use design::{Design, HOOKS, PLAY};
 use moves::Author;
 use queries::Asker;
+pub(super) use values::any_value;
 
 /// Three modules each, which together must fit in the runtime's cache.
 const DESIGNS: usize = 32;

@@ -69,7 +69,7 @@ pub(super) fn without_option(ty: &Type) -> &Type {
 }
 
 /// A value of `ty`. Identities are mostly those of `people`.
-pub(super) fn any_value(ty: &Type, people: &[Identity], dice: &mut Dice) -> Value {
+pub(in crate::workloads) fn any_value(ty: &Type, people: &[Identity], dice: &mut Dice) -> Value {
     let part = |ty, dice: &mut Dice| any_value(ty, people, dice);
     match ty {
         Type::Bool => Value::Bool(dice.one_in(2)),

@@ -1,0 +1,149 @@
+//! Running seeds: one, or many on many threads.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, Once, PoisonError};
+use std::thread;
+
+use reprise_sandbox::Runtime;
+use reprise_types::probe::{self, Reached};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::checks::{Checked, Promise, Violation};
+use crate::simulation::Simulation;
+use crate::trace::Trace;
+use crate::workloads::Workload;
+
+/// What all the seeds of a process share, so that each module is compiled once.
+pub struct Simulator {
+    runtime: Arc<Runtime>,
+    workloads: Vec<Arc<dyn Workload>>,
+}
+
+/// What came of one seed.
+#[derive(Clone, Debug)]
+pub struct Run {
+    /// Whether every promise was kept.
+    pub verdict: Checked,
+    /// What happened.
+    pub trace: Trace,
+    /// The rare paths that it took.
+    pub reached: Reached,
+}
+
+/// A seed that broke a promise.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// Which seed.
+    pub seed: u64,
+    /// Which promise, and how.
+    pub violation: Violation,
+    /// What led up to it.
+    pub timeline: Vec<String>,
+}
+
+/// What came of many seeds. It does not depend on how many threads ran them.
+#[derive(Clone, Debug, Default)]
+pub struct Summary {
+    /// How many were run.
+    pub seeds: u64,
+    /// In order of seed.
+    pub failures: Vec<Failure>,
+    /// Their simulated time in all.
+    pub simulated_s: f64,
+    /// Covers every seed's trace.
+    pub trace_hash: u64,
+    /// For each rare path, how many seeds took it.
+    pub reached: Reached,
+}
+
+impl Simulator {
+    /// Each world of each seed plays one of `workloads`, of which there must be some.
+    pub fn new(runtime: Arc<Runtime>, workloads: Vec<Arc<dyn Workload>>) -> Self {
+        Self { runtime, workloads }
+    }
+
+    /// Runs one seed. With `is_verbose` it prints what happens to standard error.
+    pub fn run(&self, seed: u64, is_verbose: bool) -> Run {
+        let (runtime, trace) = (self.runtime.clone(), Trace::new(is_verbose));
+        let mut simulation = Simulation::new(seed, &self.workloads, runtime, trace);
+        let (verdict, reached) = probe::count_reached(|| catch_panic(|| simulation.run()));
+
+        simulation.trace.finish(simulation.agenda.now());
+        Run {
+            verdict,
+            trace: simulation.trace,
+            reached,
+        }
+    }
+
+    /// Runs seeds in order, on so many threads, until `enough_failures` have failed.
+    pub fn run_all(&self, seeds: Range<u64>, threads: usize, enough_failures: usize) -> Summary {
+        let (next, summary) = (AtomicU64::new(seeds.start), Mutex::new(Summary::default()));
+        let work = || {
+            while let Some(seed) =
+                Some(next.fetch_add(1, Ordering::Relaxed)).filter(|it| *it < seeds.end)
+            {
+                let run = self.run(seed, false);
+                let mut summary = summary.lock().unwrap_or_else(PoisonError::into_inner);
+                summary.add(seed, &run);
+                if summary.failures.len() >= enough_failures {
+                    next.store(seeds.end, Ordering::Relaxed);
+                }
+            }
+        };
+        thread::scope(|scope| {
+            for _ in 0..threads {
+                scope.spawn(work);
+            }
+        });
+        summary.into_inner().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Summary {
+    /// Counts one more seed.
+    pub fn add(&mut self, seed: u64, run: &Run) {
+        self.seeds += 1;
+        self.simulated_s += run.trace.seconds();
+        self.trace_hash ^= xxh3_64_with_seed(&run.trace.hash().to_le_bytes(), seed);
+        for path in run.reached.keys() {
+            *self.reached.entry(path).or_default() += 1;
+        }
+        if let Err(violation) = &run.verdict {
+            let place = self.failures.partition_point(|it| it.seed < seed);
+            let failure = Failure {
+                seed,
+                violation: violation.clone(),
+                timeline: run.trace.timeline(),
+            };
+            self.failures.insert(place, failure);
+        }
+    }
+}
+
+/// Turns a panic into a violation that says where it was. Other threads panic as they always did.
+fn catch_panic(work: impl FnOnce() -> Checked) -> Checked {
+    static HOOK: Once = Once::new();
+    thread_local! {
+        /// `Some` while this thread is inside `catch_panic`.
+        static MESSAGE: RefCell<Option<String>> = const { RefCell::new(None) };
+    }
+
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            let is_ours =
+                MESSAGE.with_borrow_mut(|it| it.as_mut().map(|it| *it = panic.to_string()));
+            if is_ours.is_none() || std::env::var_os("RUST_BACKTRACE").is_some() {
+                usual(panic);
+            }
+        }));
+    });
+    MESSAGE.set(Some(String::new()));
+    let outcome = panic::catch_unwind(AssertUnwindSafe(work));
+    let message = MESSAGE.take().unwrap_or_default();
+    outcome.unwrap_or_else(|_| Err(Promise::NoBreakdown.broken(message)))
+}

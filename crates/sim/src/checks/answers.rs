@@ -1,0 +1,254 @@
+//! What clients are told of their calls and queries, against what really ran.
+//!
+//! Besides the log's order there is real time: whatever is asked after someone has seen a position
+//! must be answered from beyond it.
+
+use std::collections::BTreeMap;
+
+use reprise_client::Verdict;
+use reprise_types::input::Invocation;
+use reprise_types::protocol::{Freshness, Rows};
+use reprise_types::{Identity, Position, Sequence, SessionId, Type, Value, json};
+use serde_json::Value as Json;
+
+use super::Promise::{OnlyForward, RunOnce, SerialOrder};
+use super::{Checked, History, require, unpack_rows};
+use crate::model::{Row, Run, pack_all};
+use crate::workloads::Question;
+
+/// Every call that one client has made. It is checked again at the end of the run, since "refused"
+/// is a promise about the future.
+#[derive(Default)]
+pub(crate) struct SessionCalls {
+    sessions: Vec<SessionId>,
+    calls: BTreeMap<Sequence, Call>,
+}
+
+struct Call {
+    invocation: Invocation,
+    seen_before: Position,
+    verdict: Option<Verdict>,
+}
+
+impl SessionCalls {
+    pub(crate) fn welcomed(&mut self, session: SessionId) {
+        if !self.sessions.contains(&session) {
+            self.sessions.push(session);
+        }
+    }
+
+    pub(crate) fn made(&mut self, call: Sequence, invocation: Invocation, history: &History) {
+        let made = Call {
+            invocation,
+            seen_before: history.seen,
+            verdict: None,
+        };
+        self.calls.insert(call, made);
+    }
+
+    pub(crate) fn settled(
+        &mut self,
+        call: Sequence,
+        verdict: Verdict,
+        history: &History,
+    ) -> Checked {
+        let made = self.calls.get_mut(&call);
+        let earlier = made.map(|made| made.verdict.replace(verdict));
+        require!(
+            RunOnce,
+            earlier == Some(None),
+            "call {call} is settled twice, or was never made"
+        );
+        self.runs_once(call, history)
+    }
+
+    pub(crate) fn all_run_once(&self, history: &History) -> Checked {
+        (self.calls.keys()).try_for_each(|call| self.runs_once(*call, history))
+    }
+
+    /// Promises 3 and 8.
+    fn runs_once(&self, sequence: Sequence, history: &History) -> Checked {
+        let (call, sessions) = (&self.calls[&sequence], &self.sessions);
+        let runs = sessions
+            .iter()
+            .filter_map(|it| history.run_of(*it, sequence));
+        let runs: Vec<&Run> = runs.collect();
+
+        let is_as_told = match (&call.verdict, &runs[..]) {
+            (Some(Verdict::Committed { position, value }), [run]) => {
+                run.position == *position && run.result.as_ref() == Ok(value)
+            }
+            (Some(Verdict::Failed { position, failure }), [run]) => {
+                run.position == *position && run.result == Err(failure.kind)
+            }
+            (Some(Verdict::Refused(_)), []) => true,
+            (Some(Verdict::Unknown(_)) | None, [] | [_]) => true,
+            _ => false,
+        };
+        require!(
+            RunOnce,
+            is_as_told && runs.iter().all(|run| run.invocation == call.invocation),
+            "call {sequence} of {sessions:?} in {} is {:?}, the client has {:?}, and what ran is {runs:?}",
+            history.name,
+            call.invocation,
+            call.verdict
+        );
+        (runs.iter()).try_for_each(|run| runs_after(run, call.seen_before))
+    }
+}
+
+/// The keyed calls of one caller, who settles each before making the next. So the caller's n-th key
+/// to run must be its n-th call to have been answered with an outcome.
+#[derive(Default)]
+pub(crate) struct KeyedCalls {
+    answered: usize,
+}
+
+impl KeyedCalls {
+    /// Promises 3 and 8, for a call that ran: `answer` is its JSON, unless the reducer failed.
+    pub(crate) fn ran(
+        &mut self,
+        caller: Identity,
+        invocation: &Invocation,
+        answer: Option<&Json>,
+        seen_before: Position,
+        history: &History,
+    ) -> Checked {
+        self.answered += 1;
+        self.nothing_else_ran(caller, history)?;
+
+        let (_, positions) = &history.keys_of(caller)[self.answered - 1];
+        let runs: Vec<&Run> = positions.iter().map(|it| history.run_at(*it)).collect();
+        let schema = history.model().state.schema();
+        let returns = schema.reducer_id(&invocation.reducer);
+        let returns = returns.map_or(Type::UNIT, |id| schema.reducer(id).returns.clone());
+        let is_as_told = |run: &&Run| match (&run.result, answer) {
+            (Ok(value), Some(answer)) => {
+                answer["position"] == run.position.0
+                    && json::from_packed(&returns, value).as_ref() == Ok(&answer["value"])
+            }
+            (result, answer) => result.is_err() && answer.is_none(),
+        };
+        require!(
+            RunOnce,
+            runs[0].invocation == *invocation && runs.iter().any(is_as_told),
+            "the keyed call {invocation:?} in {} is answered {answer:?}, and what ran is {runs:?}",
+            history.name
+        );
+        runs_after(runs[0], seen_before)
+    }
+
+    pub(crate) fn nothing_else_ran(&self, caller: Identity, history: &History) -> Checked {
+        let keys = history.keys_of(caller);
+        require!(
+            RunOnce,
+            keys.len() == self.answered,
+            "{caller} has been told of {} keyed calls that ran in {}, and {} did; the last at {:?}",
+            self.answered,
+            history.name,
+            keys.len(),
+            keys.last().map(|(_, positions)| positions)
+        );
+        Ok(())
+    }
+}
+
+fn runs_after(run: &Run, seen_before: Position) -> Checked {
+    require!(
+        SerialOrder,
+        run.position > seen_before,
+        "a call that was made after position {seen_before} had been seen is {run:?}"
+    );
+    Ok(())
+}
+
+/// A query that awaits its answer.
+#[derive(Clone)]
+pub(crate) struct Asked {
+    pub(crate) question: Question,
+    pub(crate) freshness: Freshness,
+    /// The highest position that anyone had seen when it was asked.
+    pub(crate) seen_by_anyone: Position,
+    /// And that the asker had.
+    pub(crate) seen_by_asker: Position,
+}
+
+impl Asked {
+    /// Promises 3 and 5, for an answer over a WebSocket.
+    pub(crate) fn answered(&self, found: &Rows, history: &History) -> Checked {
+        let expected = self.expected(found.position, history)?;
+        let types = || found.columns.iter().map(|column| &column.ty);
+        let mut packed: Vec<_> = expected.iter().map(|row| pack_all(types(), row)).collect();
+        let mut rows = found.rows.clone();
+        if !self.question.is_ordered {
+            packed.sort_unstable();
+            rows.sort_unstable();
+        }
+        require!(
+            SerialOrder,
+            rows == packed,
+            "`{}` gives {:?} at position {}, and the model gives {expected:?}",
+            self.question.sql,
+            unpack_rows(&found.columns, found.rows.iter().map(|row| &row[..])),
+            found.position
+        );
+        Ok(())
+    }
+
+    /// The same over HTTP, where a row's JSON is read as whatever type the model's values fit.
+    pub(crate) fn answered_in_json(&self, answer: &Json, history: &History) -> Checked {
+        let position = Position(answer["position"].as_u64().unwrap_or(u64::MAX));
+        let expected = self.expected(position, history)?;
+        let mut rows: Vec<&Json> = answer["rows"].as_array().into_iter().flatten().collect();
+
+        let has_all = expected.iter().all(|row| {
+            let is_it = |found: &&Json| {
+                let found = found.as_object().filter(|it| it.len() == row.len());
+                found.is_some_and(|it| it.values().zip(&**row).all(|(a, b)| shows(a, b)))
+            };
+            let place = rows.iter().position(is_it);
+            let place = place.filter(|&place| place == 0 || !self.question.is_ordered);
+            place.map(|place| rows.remove(place)).is_some()
+        });
+        require!(
+            SerialOrder,
+            has_all && rows.is_empty(),
+            "`{}` gives {answer}, and the model gives {expected:?}",
+            self.question.sql
+        );
+        Ok(())
+    }
+
+    fn expected(&self, position: Position, history: &History) -> Checked<Vec<Row>> {
+        let (sql, name) = (&self.question.sql, &history.name);
+        require!(
+            OnlyForward,
+            position >= self.seen_by_asker,
+            "a client of {name} that was at {} gets `{sql}` as of {position}",
+            self.seen_by_asker
+        );
+        require!(
+            SerialOrder,
+            position >= self.seen_by_anyone || self.freshness == Freshness::Local,
+            "`{sql}` was asked after position {} of {name} had been seen, and reads {position}",
+            self.seen_by_anyone
+        );
+        Ok((self.question.answer)(
+            history.state_at(position, SerialOrder)?,
+        ))
+    }
+}
+
+/// Whether JSON could be a value. Without the type, only the scalars can be told exactly.
+fn shows(json: &Json, value: &Value) -> bool {
+    let all = |values: &[Value], shown: Vec<&Json>| {
+        shown.len() == values.len() && shown.into_iter().zip(values).all(|(a, b)| shows(a, b))
+    };
+    match (value, json) {
+        (Value::Option(Some(inner)), _) => shows(json, inner),
+        (Value::List(items), Json::Array(shown)) => all(items, shown.iter().collect()),
+        (Value::Struct(fields), Json::Object(shown)) => all(fields, shown.values().collect()),
+        (Value::Enum(..), _) => json.is_string() || json.is_object(),
+        _ => json::from_value(&Type::UNIT, value) == *json,
+    }
+}

@@ -1,0 +1,314 @@
+//! The one true history of a world: its committed log, replayed twice.
+//!
+//! A fresh copy of the shipped world gives the hashes that every other copy must match (promise 4).
+//! The plain model gives the tables and outcomes, and the two must agree input by input (promises 3,
+//! 7 and 8). Everything that any client is told is then compared with what is recorded here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use reprise_disk::Entry;
+use reprise_sandbox::Runtime;
+use reprise_store::{Direction, KeyRange, Tables};
+use reprise_types::input::{Batch, Input};
+use reprise_types::{
+    Answer, Identity, IndexId, LogIndex, NodeId, Position, Sequence, SessionId, TableId, Value,
+    wire,
+};
+use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
+
+use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
+use super::{Checked, Promise, require};
+use crate::model::{Fate, Hints, Model, Row, Run, Source, State, Told};
+use crate::workloads::Game;
+
+/// Every index of every table is compared with the model once in so many inputs.
+const INPUTS_PER_AUDIT: usize = 16;
+
+pub(crate) struct History {
+    pub(crate) name: String,
+    /// The directory has none.
+    model: Option<Model>,
+    replay: World,
+    /// Each committed entry, and the position after it.
+    entries: Vec<(Entry, Position)>,
+    /// The world after each input.
+    checkpoints: BTreeMap<Position, Checkpoint>,
+    runs: BTreeMap<Position, Run>,
+    calls: BTreeMap<(SessionId, Sequence), Position>,
+    /// Each caller's keys in the order that they first ran, and where they ran.
+    keys: BTreeMap<Identity, Vec<(u128, Vec<Position>)>>,
+    /// The highest position that has reached any client.
+    pub(crate) seen: Position,
+}
+
+struct Checkpoint {
+    state: State,
+    hashes: Hashes,
+}
+
+impl History {
+    pub(super) fn of_directory(runtime: Arc<Runtime>) -> Self {
+        Self::new("directory".into(), World::directory(runtime), None)
+    }
+
+    pub(super) fn of_game(name: String, runtime: Arc<Runtime>, game: Box<dyn Game>) -> Self {
+        Self::new(name, World::new(runtime), Some(Model::new(game)))
+    }
+
+    fn new(name: String, replay: World, model: Option<Model>) -> Self {
+        let (state, hashes) = (State::default(), replay.hashes());
+        Self {
+            name,
+            model,
+            replay,
+            entries: Vec::new(),
+            checkpoints: [(Position(0), Checkpoint { state, hashes })].into(),
+            runs: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            keys: BTreeMap::new(),
+            seen: Position(0),
+        }
+    }
+
+    /// The model, as of the latest committed entry.
+    pub(crate) fn model(&self) -> &Model {
+        self.model.as_ref().expect("no one plays in the directory")
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.replay.position()
+    }
+
+    pub(super) fn tables(&self) -> &Tables {
+        self.replay.tables()
+    }
+
+    /// The position that executing up to an entry leads to.
+    pub(super) fn position_after(&self, index: LogIndex) -> Position {
+        let entries = &self.entries[..self.entries.len().min(index.0 as usize)];
+        entries.last().map_or(Position(0), |(_, end)| *end)
+    }
+
+    /// The tables at a position that some copy claims to have reached.
+    pub(super) fn state_at(&self, position: Position, promise: Promise) -> Checked<&State> {
+        let checkpoint = self.checkpoints.get(&position);
+        let problem = || format!("no input of {} ends at position {position}", self.name);
+        Ok(&checkpoint.ok_or_else(|| promise.broken(problem()))?.state)
+    }
+
+    pub(super) fn run_of(&self, session: SessionId, call: Sequence) -> Option<&Run> {
+        self.runs.get(self.calls.get(&(session, call))?)
+    }
+
+    pub(super) fn run_at(&self, position: Position) -> &Run {
+        &self.runs[&position]
+    }
+
+    /// The transactions after one position, up to and including another.
+    pub(super) fn runs_in(&self, after: Position, last: Position) -> impl Iterator<Item = &Run> {
+        let runs = self.runs.range(Position(after.0 + 1)..).map(|(_, run)| run);
+        runs.take_while(move |run| run.position <= last)
+    }
+
+    /// A key runs more than once only if its receipt has expired in between.
+    pub(super) fn keys_of(&self, caller: Identity) -> &[(u128, Vec<Position>)] {
+        self.keys.get(&caller).map_or(&[], Vec::as_slice)
+    }
+
+    /// Promise 2: a copy never executes anything but what was first committed at that index. Says
+    /// whether the entry is the first to be.
+    pub(super) fn is_new(&self, node: NodeId, index: LogIndex, entry: &Entry) -> Checked<bool> {
+        let (name, place) = (&self.name, index.0 as usize - 1);
+        let Some((first, _)) = self.entries.get(place) else {
+            let is_next = place == self.entries.len();
+            require!(
+                Survival,
+                is_next,
+                "node {node} skips to entry {index} of {name}"
+            );
+            return Ok(true);
+        };
+        require!(
+            Survival,
+            first == entry,
+            "entry {index} of {name} was committed from epoch {}, and node {node} executes another, \
+             from epoch {}",
+            first.epoch,
+            entry.epoch
+        );
+        Ok(false)
+    }
+
+    /// Promise 4.
+    pub(crate) fn copy_matches(&self, node: NodeId, position: Position, hashes: Hashes) -> Checked {
+        let expected = self.checkpoints.get(&position).map(|it| it.hashes);
+        require!(
+            SameHash,
+            expected == Some(hashes),
+            "node {node} has {} at position {position} with {hashes:x?}, and a replay gives {expected:x?}",
+            self.name
+        );
+        Ok(())
+    }
+
+    /// Replays the next committed entry.
+    pub(super) fn extend(&mut self, entry: &Entry) -> Checked {
+        if !entry.data.is_empty() {
+            let batch = wire::decode::<Batch>(&entry.data);
+            let Batch { time, seed, inputs } = batch
+                .map_err(|problem| Survival.broken(format!("an entry is garbled: {problem}")))?;
+            for input in inputs {
+                let inputs = vec![input];
+                self.replay_one(&Batch { time, seed, inputs })?;
+            }
+        }
+        self.entries.push((entry.clone(), self.position()));
+        Ok(())
+    }
+
+    fn replay_one(&mut self, batch: &Batch) -> Checked {
+        let mut output = Output::default();
+        let applied = self.replay.apply(batch, &mut output);
+        applied.map_err(|fault| NoBreakdown.broken(format!("a replay failed: {fault}")))?;
+
+        let state = self.compare_with_model(batch, &output)?;
+        let hashes = self.replay.hashes();
+        (self.checkpoints).insert(self.position(), Checkpoint { state, hashes });
+        Ok(())
+    }
+
+    fn compare_with_model(&mut self, batch: &Batch, output: &Output) -> Checked<State> {
+        let Some(model) = &mut self.model else {
+            return Ok(State::default());
+        };
+        let (name, position, input) = (&self.name, self.replay.position(), &batch.inputs[0]);
+        let hints = Hints {
+            schema: (output.published).then(|| self.replay.tables().schema().clone()),
+            timers_fired: output.timers_fired,
+            end: position,
+        };
+        let before = model.state.clone();
+        let step = model.apply(input, batch.time, batch.seed, hints);
+        model.game.inspect(&model.state)?;
+
+        let told: Vec<_> = output.notices.iter().map(without_wording).collect();
+        let is_repeat = step.runs.is_empty() && matches!(input, Input::Call(_) | Input::Keyed(_));
+        require!(
+            if is_repeat { RunOnce } else { SerialOrder },
+            (position, &told) == (model.position, &step.told),
+            "{name} reaches position {position} and says {told:?}; the model reaches {} and says \
+             {:?}; the input is {input:?}",
+            model.position,
+            step.told
+        );
+
+        let sent = output.events.iter().map(|event| &event.row[..]);
+        let events = step.runs.iter().flat_map(|run| &run.events);
+        let has_failed = step.runs.iter().any(|run| run.result.is_err());
+        let promise = if has_failed { NoTrace } else { SerialOrder };
+        require!(
+            promise,
+            sent.eq(events.map(|(_, packed, _)| &packed[..])),
+            "the events of {name} at position {position} are not the model's: {:?}",
+            step.runs
+        );
+
+        let state = model.state.clone();
+        let is_audit = self.checkpoints.len().is_multiple_of(INPUTS_PER_AUDIT);
+        for table in (0..state.schema().tables.len() as u16).map(TableId) {
+            let was_written = output.changes.iter().any(|change| change.table == table);
+            if is_audit || was_written || !state.shares(&before, table) {
+                self.table_matches(&state, table, is_audit, promise)?;
+            }
+        }
+        if !matches!(input, Input::Tick) && !output.published {
+            self.failure_leaves_no_trace(&step.runs)?;
+        }
+        step.runs.into_iter().for_each(|run| self.record(run));
+        Ok(state)
+    }
+
+    /// Promise 7, as far as the hash goes. A tick is left out, since it consumes its timers.
+    fn failure_leaves_no_trace(&self, runs: &[Run]) -> Checked {
+        let before = self.checkpoints.values().next_back();
+        require!(
+            NoTrace,
+            runs.iter().any(|run| run.result.is_ok())
+                || before.is_some_and(|it| it.hashes.state == self.replay.hashes().state),
+            "the state hash of {} changes at position {}, where nothing succeeded: {runs:?}",
+            self.name,
+            self.position()
+        );
+        Ok(())
+    }
+
+    fn table_matches(
+        &self,
+        state: &State,
+        table: TableId,
+        every_index: bool,
+        promise: Promise,
+    ) -> Checked {
+        let declared = state.schema().table(table);
+        let count = if every_index { usize::MAX } else { 1 };
+        for (id, index) in (0..).map(IndexId).zip(&declared.indexes).take(count) {
+            let key = |row: &Row| -> Vec<Value> {
+                let values = index.columns.iter().map(|&place| &row[usize::from(place)]);
+                values.cloned().collect()
+            };
+            let mut expected = state.rows(table).to_vec();
+            if id != IndexId::PRIMARY {
+                expected.sort_by(|a, b| key(a).partial_cmp(&key(b)).expect("keys have an order"));
+            }
+
+            let all = KeyRange::all();
+            let found = || self.tables().scan(table, id, &all, Direction::Forward);
+            require!(
+                if id == IndexId::PRIMARY {
+                    promise
+                } else {
+                    NoTrace
+                },
+                found().eq(expected.iter().map(|row| state.pack(table, row))),
+                "at position {} of {}, index {} of {} holds {:?}, and the model has {expected:?}",
+                self.position(),
+                self.name,
+                index.name,
+                declared.name,
+                super::unpack_rows(&declared.columns, found())
+            );
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, run: Run) {
+        match run.source {
+            Source::Call(session, call) => drop(self.calls.insert((session, call), run.position)),
+            Source::Key(key) => {
+                let keys = self.keys.entry(run.caller).or_default();
+                match keys.iter_mut().find(|(it, _)| *it == key) {
+                    Some((_, positions)) => positions.push(run.position),
+                    None => keys.push((key, vec![run.position])),
+                }
+            }
+            Source::World => {}
+        }
+        self.runs.insert(run.position, run);
+    }
+}
+
+fn without_wording(notice: &Notice) -> (reprise_types::input::Origin, Told) {
+    let fate = |answer: &Answer| match answer {
+        Answer::Ran(it) => Fate::Ran(it.position, it.result.clone().map_err(|why| why.kind)),
+        Answer::NeverRuns(error) | Answer::Refused(error) => Fate::NotRun(error.code),
+    };
+    let told = match &notice.body {
+        NoticeBody::Reply { sequence, answer } => Told::Reply(*sequence, fate(answer)),
+        NoticeBody::Answered(answer) => Told::Answered(fate(answer)),
+        NoticeBody::Attached { session, .. } => Told::Attached(*session),
+        NoticeBody::Rejected(error) => Told::Rejected(error.code),
+        NoticeBody::Detached(_) => Told::Detached,
+    };
+    (notice.to, told)
+}

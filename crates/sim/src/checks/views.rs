@@ -1,0 +1,155 @@
+//! A client's cache and events, against its queries over the model.
+
+use std::collections::BTreeMap;
+
+use reprise_client::{Core, RowChange};
+use reprise_types::Position;
+
+use super::Promise::{OnlyForward, TrueViews};
+use super::{Checked, History, require, unpack_rows};
+use crate::workloads::Watch;
+
+/// Follows one client's view.
+#[derive(Default)]
+pub(crate) struct ViewCheck {
+    /// Every query that the client has asked for, by its SQL.
+    meanings: BTreeMap<String, Watch>,
+    /// Where the view stood, and its queries, when it was last checked.
+    position: Position,
+    queries: Vec<String>,
+}
+
+impl ViewCheck {
+    pub(crate) fn asked_for(&mut self, watch: Watch) {
+        self.meanings.insert(watch.sql.clone(), watch);
+    }
+
+    /// Promises 5 and 9, after an update has been applied to the cache.
+    pub(crate) fn updated(
+        &mut self,
+        core: &Core,
+        missed_events: bool,
+        history: &History,
+    ) -> Checked {
+        let cache = core.cache();
+        let events = cache.changes().filter_map(|(table, change)| match change {
+            RowChange::Event(packed) => Some((cache.schema().table(table).name.as_str(), packed)),
+            _ => None,
+        });
+        self.moved(core, &events.collect::<Vec<_>>(), missed_events, history)
+    }
+
+    /// Promise 9, as a call that ran at `position` is answered. The reply alone may have moved the
+    /// view, which is only right if nothing in it had changed.
+    pub(crate) fn includes(
+        &mut self,
+        position: Position,
+        core: &Core,
+        history: &History,
+    ) -> Checked {
+        require!(
+            TrueViews,
+            core.position() >= position,
+            "a call at position {position} of {} is answered while the view is at {}",
+            history.name,
+            core.position()
+        );
+        match core.position() == self.position {
+            true => Ok(()),
+            false => self.moved(core, &[], false, history),
+        }
+    }
+
+    fn moved(
+        &mut self,
+        core: &Core,
+        events: &[(&str, &[u8])],
+        missed_events: bool,
+        history: &History,
+    ) -> Checked {
+        let (before, position) = (self.position, core.position());
+        require!(
+            OnlyForward,
+            position >= before,
+            "a view of {} goes from position {before} back to {position}",
+            history.name
+        );
+
+        let queries: Vec<String> = core.view().map(|(_, sql)| sql.to_owned()).collect();
+        self.rows_are_true(core, history)?;
+        self.events_are_true(position, &queries, events, missed_events, history)?;
+        (self.position, self.queries) = (position, queries);
+        Ok(())
+    }
+
+    fn rows_are_true(&self, core: &Core, history: &History) -> Checked {
+        let state = history.state_at(core.position(), TrueViews)?;
+        for (query, sql) in core.view() {
+            let watch = &self.meanings[sql];
+            let table = state.table(&watch.table);
+            let wanted = (state.rows(table).iter()).filter(|row| (watch.wants)(state, row));
+            let mut expected: Vec<_> = wanted.clone().map(|row| state.pack(table, row)).collect();
+            let mut found: Vec<&[u8]> = core.cache().rows_of(query).collect();
+            expected.sort_unstable();
+            found.sort_unstable();
+            require!(
+                TrueViews,
+                found == expected,
+                "at position {} of {}, `{sql}` holds {:?}, and the model has {:?}",
+                core.position(),
+                history.name,
+                unpack_rows(&state.schema().table(table).columns, found),
+                wanted.collect::<Vec<_>>()
+            );
+        }
+        Ok(())
+    }
+
+    /// An event comes if a query wanted it all along, and at most once for each that might have.
+    fn events_are_true(
+        &self,
+        position: Position,
+        queries: &[String],
+        events: &[(&str, &[u8])],
+        missed_events: bool,
+        history: &History,
+    ) -> Checked {
+        #[derive(Debug, Default)]
+        struct Tally {
+            least: usize,
+            came: usize,
+            most: usize,
+        }
+
+        let state = history.state_at(position, TrueViews)?;
+        let added = queries.iter().filter(|sql| !self.queries.contains(sql));
+        let either: Vec<&String> = self.queries.iter().chain(added).collect();
+        let mut tallies: BTreeMap<(&str, &[u8]), Tally> = BTreeMap::new();
+
+        let runs = history.runs_in(self.position, position);
+        for (table, packed, row) in runs.flat_map(|run| &run.events) {
+            let wanting = either.iter().filter(|sql| {
+                let watch = &self.meanings[**sql];
+                watch.table == *table && (watch.wants)(state, row)
+            });
+            let is_lasting = |sql: &&String| self.queries.contains(sql) && queries.contains(sql);
+            let tally = tallies.entry((table, packed)).or_default();
+            tally.least += usize::from(!missed_events && wanting.clone().any(is_lasting));
+            tally.most += wanting.count();
+        }
+
+        for event in events {
+            tallies.entry(*event).or_default().came += 1;
+        }
+        for (event, tally) in tallies {
+            require!(
+                TrueViews,
+                (tally.least..=tally.most).contains(&tally.came),
+                "from position {} to {position} of {}, the event {event:?} has {tally:?} under {either:?}",
+                self.position,
+                history.name
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,341 @@
+//! Callers over HTTP, who do one thing at a time and try any node for it.
+//!
+//! Each world has its owner, who publishes it, and a guest.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use reprise_node::{GatewayEvent, GatewayId, Request};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId};
+use serde_json::Value as Json;
+
+use super::errands::Errand;
+use super::pack;
+use super::players::excuse;
+use crate::checks::{Checked, History, KeyedCalls, Promise, Realm, require};
+use crate::cluster::Mail;
+use crate::dice::Dice;
+use crate::settings::ADMIN_TOKEN;
+use crate::simulation::{Event, Simulation};
+use crate::workloads::Move;
+
+/// The longest that a caller waits for an answer in the calm before trying another node.
+const CALM_PATIENCE: Duration = Duration::from_secs(1);
+
+type Response = Result<Json, Error>;
+
+pub(crate) struct Caller {
+    pub(crate) realm: Realm,
+    /// A guest has none until it has signed up.
+    credentials: Option<(Identity, String)>,
+    /// What the owner has yet to publish, and to call before anything else.
+    modules: VecDeque<Bytes>,
+    opening: VecDeque<Move>,
+    has_published: bool,
+    task: Option<Task>,
+    keyed: KeyedCalls,
+    has_got_through: bool,
+}
+
+struct Task {
+    errand: Errand,
+    began_in_calm: bool,
+    /// The attempt whose answer is awaited.
+    attempt: Option<RequestId>,
+    /// Whether an earlier attempt may have run, or may yet.
+    is_in_doubt: bool,
+}
+
+pub(crate) enum CallerEvent {
+    /// It is time for the next attempt.
+    Act,
+    Arrives(RequestId, NodeId, Box<Request>),
+    Answered(RequestId, Response),
+}
+
+/// The requests that nodes have taken and not yet answered.
+#[derive(Default)]
+pub(crate) struct Requests {
+    open: BTreeMap<RequestId, Taken>,
+    count: u64,
+}
+
+struct Taken {
+    caller: usize,
+    node: NodeId,
+    /// Whether its answer speaks for the world, and not just for the copy.
+    shows_world: bool,
+}
+
+impl Caller {
+    pub(crate) fn new(realm: Realm, history: &History, is_owner: bool) -> Self {
+        let game = is_owner.then_some(&history.model().game);
+        Self {
+            realm,
+            credentials: is_owner.then(|| (Identity::OWNER, ADMIN_TOKEN.into())),
+            modules: game.map(|it| it.modules()).unwrap_or_default().into(),
+            opening: game.map(|it| it.opening()).unwrap_or_default().into(),
+            has_published: false,
+            task: None,
+            keyed: KeyedCalls::default(),
+            has_got_through: false,
+        }
+    }
+
+    /// What the caller is still waiting for, now that the storm is over.
+    pub(crate) fn is_owed(&self) -> Option<&'static str> {
+        match self.task {
+            Some(_) => Some("an answer"),
+            None => (!self.has_got_through).then_some("a call that gets through"),
+        }
+    }
+
+    pub(crate) fn calls_ran_once(&self, history: &History) -> Checked {
+        (self.credentials.iter()).try_for_each(|(it, _)| self.keyed.nothing_else_ran(*it, history))
+    }
+
+    fn choose(&mut self, is_calm: bool, history: &History, dice: &mut Dice) -> Option<Errand> {
+        let Some((identity, _)) = self.credentials else {
+            return Some(Errand::SignUp);
+        };
+        let may_upgrade = self.opening.is_empty() && !is_calm && dice.one_in(10);
+        if (!self.has_published || may_upgrade)
+            && let Some(module) = self.modules.pop_front()
+        {
+            return Some(Errand::Publish(module));
+        }
+        if !history.model().is_published() || self.has_got_through {
+            return None;
+        }
+        Some(match self.opening.pop_front() {
+            Some(opening) => Errand::call(pack(&opening, history), history, dice),
+            None if is_calm => {
+                Errand::call(super::choose_call(identity, history, dice), history, dice)
+            }
+            None => Errand::choose(identity, history, dice),
+        })
+    }
+
+    /// Takes the answer to an attempt, and says whether the task is over.
+    fn answered(
+        &mut self,
+        task: &mut Task,
+        response: Response,
+        history: &mut History,
+    ) -> Checked<bool> {
+        let identity = self.credentials.as_ref().map_or(Identity::WORLD, |it| it.0);
+        let answer = match response {
+            Ok(answer) => Some(answer),
+            Err(error) if error.code == ErrorCode::ReducerFailed => None,
+            Err(error) => return self.refused(task, &error, history),
+        };
+
+        match (&task.errand, &answer) {
+            (
+                Errand::Call {
+                    invocation,
+                    seen_before,
+                    ..
+                },
+                _,
+            ) => {
+                (self.keyed).ran(identity, invocation, answer.as_ref(), *seen_before, history)?;
+                self.has_got_through |= task.began_in_calm;
+            }
+            (Errand::SignUp, Some(answer)) => {
+                let identity = answer["identity"].as_str().and_then(Identity::parse);
+                self.credentials = identity.zip(answer["token"].as_str().map(str::to_owned));
+            }
+            (Errand::Publish(_), _) => self.has_published = true,
+            (Errand::Query(asked), Some(answer)) => asked.answered_in_json(answer, history)?,
+            _ => return Ok(true),
+        }
+        history.seen = history
+            .seen
+            .max(answer.as_ref().and_then(position).unwrap_or_default());
+        Ok(true)
+    }
+
+    /// A refusal describes one attempt, so it ends a call only if no other is in doubt.
+    fn refused(&mut self, task: &mut Task, error: &Error, history: &History) -> Checked<bool> {
+        // A copy may not have heard of the world yet, or of its latest module.
+        let may_lag = match error.code {
+            ErrorCode::UnknownWorld => true,
+            ErrorCode::UnknownReducer => history.model().upgrades > 0,
+            code => code.is_transient(),
+        };
+        task.is_in_doubt |= error.code == ErrorCode::Unknown;
+        match &task.errand {
+            Errand::Query(_) if !may_lag => excuse(error, history).map(|()| true),
+            Errand::Publish(_) | Errand::SignUp => {
+                require!(
+                    Promise::NoBreakdown,
+                    may_lag,
+                    "setting up {} fails: {error}",
+                    history.name
+                );
+                Ok(false)
+            }
+            Errand::Call { .. } if may_lag => {
+                Ok(!task.is_in_doubt && self.opening.is_empty() && error.code.is_transient())
+            }
+            Errand::Call { .. } => {
+                self.has_got_through |= task.began_in_calm;
+                Ok(true)
+            }
+            errand => Ok(!errand.must_settle()),
+        }
+    }
+}
+
+fn position(answer: &Json) -> Option<Position> {
+    answer["position"].as_u64().map(Position)
+}
+
+impl Simulation {
+    pub(crate) fn caller_event(&mut self, id: usize, event: CallerEvent) -> Checked {
+        match event {
+            CallerEvent::Act => self.attempt(id),
+            CallerEvent::Arrives(request, node, body) => self.take_request(id, request, node, body),
+            CallerEvent::Answered(request, response) => {
+                return self.hear_back(id, request, response);
+            }
+        }
+        Ok(())
+    }
+
+    fn attempt(&mut self, id: usize) {
+        let is_calm = self.is_calm();
+        let (caller, dice) = (&mut self.callers[id], &mut self.dice);
+        let history = &self.checker.histories[caller.realm];
+        if caller.task.is_none() {
+            caller.task = caller.choose(is_calm, history, dice).map(|errand| Task {
+                errand,
+                began_in_calm: is_calm,
+                attempt: None,
+                is_in_doubt: false,
+            });
+        }
+        let Some(task) = &mut caller.task else {
+            return self.act_later(id);
+        };
+
+        self.requests.count += 1;
+        let request = *task.attempt.insert(RequestId(self.requests.count));
+        let body = Box::new(Request {
+            world: history.name.clone(),
+            token: caller.credentials.as_ref().map(|(_, token)| token.clone()),
+            kind: task.errand.request(history),
+        });
+        let (node, is_publish) = (
+            self.settings.any_node(dice),
+            matches!(task.errand, Errand::Publish(_)),
+        );
+        let patience = match is_calm || is_publish {
+            true => CALM_PATIENCE,
+            false => dice.millis(30..=3000),
+        };
+
+        let arrival = self.client_arrival();
+        (self.agenda).at(
+            arrival,
+            Event::Caller(id, CallerEvent::Arrives(request, node, body)),
+        );
+        let timed_out = Err(ErrorCode::Unknown.because("the caller stopped waiting"));
+        (self.agenda).after(
+            patience,
+            Event::Caller(id, CallerEvent::Answered(request, timed_out)),
+        );
+    }
+
+    fn take_request(&mut self, caller: usize, id: RequestId, node: NodeId, request: Box<Request>) {
+        if self.life(node).is_none() {
+            if self.machine(node).has_power {
+                let refused = ErrorCode::Unavailable.because("the connection was refused");
+                self.send_response(caller, id, Err(refused));
+            }
+            return;
+        }
+        let shows_world = !matches!(request.kind, reprise_node::RequestKind::Status);
+        let taken = Taken {
+            caller,
+            node,
+            shows_world,
+        };
+        self.requests.open.insert(id, taken);
+        let gateway = GatewayId(self.dice.within(0..self.settings.gateways));
+        self.deliver(
+            node,
+            Mail::Gateway(gateway, GatewayEvent::Request { id, request }),
+        );
+    }
+
+    /// A response leaves a node, and so must show nothing that could still be lost.
+    pub(crate) fn respond(&mut self, node: NodeId, id: RequestId, response: Response) -> Checked {
+        let taken = self.requests.open.remove(&id);
+        let twice = || Promise::NoBreakdown.broken(format!("node {node} answers a request twice"));
+        let taken = taken.ok_or_else(twice)?;
+
+        let (now, text) = (self.now(), format!("{response:?}"));
+        self.trace.absorb(now, text.as_bytes());
+        (self.trace).detail(now, || {
+            format!("node {node} to caller {}: {text}", taken.caller)
+        });
+        if let Some(position) = response
+            .as_ref()
+            .ok()
+            .and_then(position)
+            .filter(|_| taken.shows_world)
+        {
+            (self.checker).leaving(node, self.callers[taken.caller].realm, position)?;
+            self.sample_disks()?;
+        }
+
+        if self.is_calm() || !self.dice.one_in(self.settings.weather.loss_odds) {
+            self.send_response(taken.caller, id, response);
+        }
+        Ok(())
+    }
+
+    /// A node's process has ended. Its callers wait in vain.
+    pub(crate) fn drop_requests(&mut self, node: NodeId) {
+        self.requests.open.retain(|_, taken| taken.node != node);
+    }
+
+    fn send_response(&mut self, caller: usize, id: RequestId, response: Response) {
+        let arrival = self.client_arrival();
+        (self.agenda).at(
+            arrival,
+            Event::Caller(caller, CallerEvent::Answered(id, response)),
+        );
+    }
+
+    fn hear_back(&mut self, id: usize, request: RequestId, response: Response) -> Checked {
+        let caller = &mut self.callers[id];
+        let Some(mut task) = caller.task.take_if(|task| task.attempt == Some(request)) else {
+            return Ok(());
+        };
+        task.attempt = None;
+        if caller.answered(
+            &mut task,
+            response,
+            &mut self.checker.histories[caller.realm],
+        )? {
+            self.act_later(id);
+        } else {
+            caller.task = Some(task);
+            let pause = self.dice.millis(5..=200);
+            self.agenda
+                .after(pause, Event::Caller(id, CallerEvent::Act));
+        }
+        Ok(())
+    }
+
+    fn act_later(&mut self, id: usize) {
+        let wait = match self.callers[id].opening.is_empty() {
+            true => self.settings.thought * self.dice.magnitude(1..=800) as u32 / 100,
+            false => Duration::ZERO,
+        };
+        self.agenda.after(wait, Event::Caller(id, CallerEvent::Act));
+    }
+}

@@ -1,0 +1,85 @@
+//! What a caller can ask for over HTTP, and what each answer must be like.
+
+use reprise_node::RequestKind;
+use reprise_types::input::Invocation;
+use reprise_types::{Bytes, Identity, Position, Type, json};
+
+use super::{choose_call, choose_query};
+use crate::checks::{Asked, History};
+use crate::dice::Dice;
+
+/// One thing to get done, in however many attempts.
+#[derive(Clone)]
+pub(super) enum Errand {
+    /// Gets a guest's token.
+    SignUp,
+    Publish(Bytes),
+    Call {
+        invocation: Invocation,
+        key: String,
+        seen_before: Position,
+    },
+    Query(Asked),
+    Status,
+    Logs,
+    Failover,
+}
+
+impl Errand {
+    pub(super) fn choose(caller: Identity, history: &History, dice: &mut Dice) -> Self {
+        let is_owner = caller == Identity::OWNER;
+        match dice.within(0..40) {
+            0 if is_owner => Self::Failover,
+            1..3 if is_owner => Self::Logs,
+            3..5 if is_owner => Self::Status,
+            5..22 => choose_query(caller, history, dice).map_or(Self::Status, Self::Query),
+            _ => Self::call(choose_call(caller, history, dice), history, dice),
+        }
+    }
+
+    pub(super) fn call(invocation: Invocation, history: &History, dice: &mut Dice) -> Self {
+        Self::Call {
+            invocation,
+            key: format!("{:x}", dice.number()),
+            seen_before: history.seen,
+        }
+    }
+
+    /// Whether it has to be tried until its outcome is known.
+    pub(super) fn must_settle(&self) -> bool {
+        matches!(self, Self::SignUp | Self::Publish(_) | Self::Call { .. })
+    }
+
+    pub(super) fn request(&self, history: &History) -> RequestKind {
+        match self.clone() {
+            Self::SignUp => RequestKind::Guest,
+            Self::Publish(module) => RequestKind::Publish {
+                module,
+                ceiling_us: None,
+            },
+            Self::Call {
+                invocation, key, ..
+            } => RequestKind::Call {
+                arguments: arguments_in_json(&invocation, history),
+                reducer: invocation.reducer,
+                key: Some(key),
+            },
+            Self::Query(asked) => RequestKind::Sql {
+                sql: asked.question.sql,
+                freshness: asked.freshness,
+            },
+            Self::Status => RequestKind::Status,
+            Self::Logs => RequestKind::Logs { after: Position(0) },
+            Self::Failover => RequestKind::Failover,
+        }
+    }
+}
+
+fn arguments_in_json(invocation: &Invocation, history: &History) -> serde_json::Value {
+    let schema = history.model().state.schema();
+    let arguments = schema.reducer_id(&invocation.reducer).and_then(|id| {
+        let parameters = Type::Struct(schema.reducer(id).parameters.clone());
+        json::from_packed(&parameters, &invocation.arguments).ok()
+    });
+    arguments.unwrap_or_default()
+}

@@ -1,0 +1,260 @@
+//! WebSockets: ordered and reliable, until they are reset or fall silent.
+
+use std::collections::BTreeMap;
+
+use reprise_client::LinkId;
+use reprise_node::{ConnectionId, GatewayEvent, GatewayId};
+use reprise_types::protocol::ServerMessage;
+use reprise_types::{Answer, Moment, NodeId, Position, probe, wire};
+
+use super::PlayerEvent;
+use crate::agenda::Fifo;
+use crate::checks::{Checked, Promise};
+use crate::cluster::{Ending, Mail};
+use crate::faults::Blow;
+use crate::simulation::{Event, Simulation};
+
+/// The connections that both ends still think are open, or may.
+#[derive(Default)]
+pub(crate) struct Sockets {
+    open: BTreeMap<ConnectionId, Socket>,
+    count: u64,
+}
+
+struct Socket {
+    player: usize,
+    link: LinkId,
+    node: NodeId,
+    gateway: GatewayId,
+    is_accepted: bool,
+    is_backlogged: bool,
+    to_node: Fifo,
+    to_player: Fifo,
+}
+
+/// Something reaching a socket's node.
+pub(crate) enum SocketEvent {
+    Connect,
+    Frame(Vec<u8>),
+    /// The player has read all that was queued.
+    Drained,
+    Close,
+}
+
+impl Simulation {
+    pub(super) fn open_socket(
+        &mut self,
+        player: usize,
+        link: LinkId,
+        node: NodeId,
+    ) -> ConnectionId {
+        self.sockets.count += 1;
+        let connection = ConnectionId(self.sockets.count);
+        let socket = Socket {
+            player,
+            link,
+            node,
+            gateway: GatewayId(self.dice.within(0..self.settings.gateways)),
+            is_accepted: false,
+            is_backlogged: false,
+            to_node: Fifo::default(),
+            to_player: Fifo::default(),
+        };
+        self.sockets.open.insert(connection, socket);
+        self.send_to_node(connection, SocketEvent::Connect);
+        connection
+    }
+
+    pub(super) fn send_to_node(&mut self, connection: ConnectionId, event: SocketEvent) {
+        let wanted = self.client_arrival();
+        if let Some(socket) = self.sockets.open.get_mut(&connection) {
+            let time = socket.to_node.admit(wanted);
+            self.agenda.at(time, Event::Socket(connection, event));
+        }
+    }
+
+    pub(crate) fn socket_event(&mut self, connection: ConnectionId, event: SocketEvent) {
+        let Some(socket) = self.sockets.open.get_mut(&connection) else {
+            return;
+        };
+        let (node, gateway) = (socket.node, socket.gateway);
+        let event = match event {
+            SocketEvent::Connect => return self.accept(connection, node),
+            SocketEvent::Frame(frame) => GatewayEvent::Frame {
+                connection,
+                bytes: frame.into(),
+            },
+            SocketEvent::Drained => {
+                socket.is_backlogged = false;
+                GatewayEvent::Backlogged {
+                    connection,
+                    backlogged: false,
+                }
+            }
+            SocketEvent::Close => {
+                self.sockets.open.remove(&connection);
+                GatewayEvent::Closed { connection }
+            }
+        };
+        self.deliver(node, Mail::Gateway(gateway, event));
+    }
+
+    fn accept(&mut self, connection: ConnectionId, node: NodeId) {
+        if self.life(node).is_none() {
+            if self.machine(node).has_power {
+                self.close_from_node(connection);
+            }
+            self.sockets.open.remove(&connection);
+            return;
+        }
+        let socket = self.socket(connection);
+        socket.is_accepted = true;
+        let (player, gateway) = (socket.player, socket.gateway);
+
+        let world = self.checker.histories[self.players[player].realm]
+            .name
+            .clone();
+        let opened = GatewayEvent::Opened { connection, world };
+        self.deliver(node, Mail::Gateway(gateway, opened));
+        self.pass_to_player(connection, PlayerEvent::Opened);
+    }
+
+    /// A frame leaves a node, and so must show nothing that could still be lost.
+    pub(crate) fn send_to_player(
+        &mut self,
+        node: NodeId,
+        connection: ConnectionId,
+        frame: Vec<u8>,
+    ) -> Checked {
+        let now = self.now();
+        self.trace.absorb(now, &frame);
+        let Some(socket) = self.sockets.open.get(&connection) else {
+            return Ok(());
+        };
+        let player = socket.player;
+
+        let mut rest = &frame[..];
+        while !rest.is_empty() {
+            let message = wire::take(&mut rest).map_err(|problem| {
+                Promise::NoBreakdown.broken(format!("node {node} sends a bad frame: {problem}"))
+            })?;
+            (self.trace).detail(now, || {
+                format!("node {node} to player {player}: {message:?}")
+            });
+            if let Some(position) = shown_position(&message) {
+                (self.checker).leaving(node, self.players[player].realm, position)?;
+                self.sample_disks()?;
+            }
+        }
+
+        self.back_up_if_unread(connection);
+        let frame = frame.into();
+        self.pass_to_player(connection, |socket| PlayerEvent::Frame(socket, frame));
+        Ok(())
+    }
+
+    /// A player who is paused reads nothing, and the node soon notices.
+    fn back_up_if_unread(&mut self, connection: ConnectionId) {
+        let (now, player) = (self.now(), self.socket(connection).player);
+        let paused_until = self.players[player].paused_until;
+        let socket = self.socket(connection);
+        if paused_until <= now || std::mem::replace(&mut socket.is_backlogged, true) {
+            return;
+        }
+
+        probe::reached("sim: a socket backs up");
+        let (node, gateway, backlogged) = (socket.node, socket.gateway, true);
+        let event = GatewayEvent::Backlogged {
+            connection,
+            backlogged,
+        };
+        self.deliver(node, Mail::Gateway(gateway, event));
+        (self.agenda).at(
+            paused_until,
+            Event::Socket(connection, SocketEvent::Drained),
+        );
+    }
+
+    pub(crate) fn close_from_node(&mut self, connection: ConnectionId) {
+        if self.sockets.open.contains_key(&connection) {
+            self.pass_to_player(connection, PlayerEvent::Closed);
+            self.sockets.open.remove(&connection);
+        }
+    }
+
+    /// A node's process has ended.
+    pub(crate) fn drop_sockets(&mut self, node: NodeId, ending: Ending) {
+        let sockets = self.sockets.open.iter();
+        let ours = sockets.filter(|(_, socket)| socket.node == node && socket.is_accepted);
+        for connection in ours.map(|(id, _)| *id).collect::<Vec<_>>() {
+            match ending {
+                Ending::Crash => self.close_from_node(connection),
+                Ending::PowerCut => drop(self.sockets.open.remove(&connection)),
+            }
+        }
+    }
+
+    /// Both ends are told, and whatever was on its way to the node is lost.
+    pub(crate) fn reset_socket(&mut self) -> Option<Blow> {
+        let connection = self.any_socket()?;
+        self.pass_to_player(connection, PlayerEvent::Closed);
+        let player = self.socket(connection).player;
+        self.socket_event(connection, SocketEvent::Close);
+        Blow::sudden([], format!("the socket of player {player} is reset"))
+    }
+
+    /// Neither end is told, and nothing more gets through.
+    pub(crate) fn silence_socket(&mut self) -> Option<Blow> {
+        let connection = self.any_socket()?;
+        let player = self.sockets.open.remove(&connection)?.player;
+        Blow::sudden([], format!("the socket of player {player} falls silent"))
+    }
+
+    /// When something that a client or its node sends now arrives.
+    pub(super) fn client_arrival(&mut self) -> Moment {
+        let weather = self.settings.weather;
+        self.now()
+            + match self.is_calm() {
+                true => weather.delay,
+                false => weather.roll_delay(&mut self.dice),
+            }
+    }
+
+    fn pass_to_player(
+        &mut self,
+        connection: ConnectionId,
+        event: impl FnOnce((ConnectionId, LinkId)) -> PlayerEvent,
+    ) {
+        let wanted = self.client_arrival();
+        let socket = self.socket(connection);
+        let (time, player) = (socket.to_player.admit(wanted), socket.player);
+        let event = event((connection, socket.link));
+        self.agenda.at(time, Event::Player(player, event));
+    }
+
+    fn any_socket(&mut self) -> Option<ConnectionId> {
+        let accepted = self.sockets.open.iter().filter(|(_, it)| it.is_accepted);
+        let connections: Vec<_> = accepted.map(|(id, _)| *id).collect();
+        self.dice.pick_any(&connections).copied()
+    }
+
+    fn socket(&mut self, connection: ConnectionId) -> &mut Socket {
+        let socket = self.sockets.open.get_mut(&connection);
+        socket.expect("the socket was looked up")
+    }
+}
+
+/// The position of the state that a message was read from, if it was.
+fn shown_position(message: &ServerMessage) -> Option<Position> {
+    match message {
+        ServerMessage::Welcome(welcome) => Some(welcome.position),
+        ServerMessage::Update { position, .. } => Some(*position),
+        ServerMessage::Subscribed { result, .. } => Some(result.as_ref().ok()?.position),
+        ServerMessage::Rows { result, .. } => Some(result.as_ref().ok()?.position),
+        ServerMessage::Reply {
+            answer: Answer::Ran(outcome),
+            ..
+        } => Some(outcome.position),
+        _ => None,
+    }
+}

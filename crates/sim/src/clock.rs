@@ -1,0 +1,88 @@
+//! A machine's own idea of the time.
+
+use std::time::Duration;
+
+use reprise_types::{Moment, Timestamp};
+
+use crate::dice::Dice;
+
+/// What a right calendar reads when a simulation starts: the first moment of 2030.
+const START: Timestamp = Timestamp(1_893_456_000_000_000);
+const MILLION: i64 = 1_000_000;
+
+/// A steady clock that runs a little fast or slow, and a calendar that may be plain wrong.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Clock {
+    /// Microseconds counted in each true second.
+    rate: i64,
+    /// What the steady clock would have read when the simulation started.
+    steady_offset_us: i64,
+    /// What a right calendar would have read then.
+    calendar_start: Timestamp,
+    /// How far ahead the calendar is.
+    calendar_error_us: i64,
+}
+
+impl Clock {
+    /// A clock whose rate is off by up to `drift_ppm` parts in a million.
+    pub(crate) fn new(drift_ppm: i64, dice: &mut Dice) -> Self {
+        Self {
+            rate: MILLION + dice.within(-drift_ppm..=drift_ppm),
+            steady_offset_us: 0,
+            calendar_start: START,
+            calendar_error_us: dice.within(-50_000..=50_000),
+        }
+    }
+
+    /// Starts the steady clock from zero, as each new process does.
+    pub(crate) fn restart(&mut self, now: Moment) {
+        self.steady_offset_us = -self.counted(now);
+    }
+
+    pub(crate) fn set_calendar_error(&mut self, micros: i64) {
+        self.calendar_error_us = micros;
+    }
+
+    pub(crate) fn leap(&mut self, span: Duration) {
+        self.calendar_start = self.calendar_start + span;
+    }
+
+    pub(crate) fn steady(&self, now: Moment) -> Moment {
+        Moment(self.counted(now) + self.steady_offset_us)
+    }
+
+    pub(crate) fn calendar(&self, now: Moment) -> Timestamp {
+        Timestamp(self.calendar_start.0 + self.counted(now) + self.calendar_error_us)
+    }
+
+    /// The first true time at which the steady clock reads `reading` or more.
+    pub(crate) fn when(&self, reading: Moment) -> Moment {
+        let counted = i128::from(reading.0) - i128::from(self.steady_offset_us);
+        let rate = i128::from(self.rate);
+        let time = (counted * i128::from(MILLION) + rate - 1) / rate;
+        Moment(time.clamp(0, i64::MAX.into()) as i64)
+    }
+
+    fn counted(&self, now: Moment) -> i64 {
+        now.0 * self.rate / MILLION
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deadline_is_never_met_early_or_late() {
+        let mut dice = Dice::new(7);
+        for _ in 0..1000 {
+            let mut clock = Clock::new(100_000, &mut dice);
+            clock.restart(Moment(dice.within(0..60 * MILLION)));
+            let deadline = Moment(dice.within(1..60 * MILLION));
+
+            let time = clock.when(deadline);
+            assert!(clock.steady(time) >= deadline);
+            assert!(clock.steady(Moment(time.0 - 1)) < deadline);
+        }
+    }
+}

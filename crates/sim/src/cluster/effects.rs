@@ -1,0 +1,116 @@
+//! Carrying out what the actors ask for, with the checks looking on.
+
+use reprise_node::{Effect, ExecutorEvent, Report, Role};
+use reprise_types::{NodeId, WorldId};
+
+use super::{Address, Internal, Mail};
+use crate::checks::{Checked, Promise, require};
+use crate::faults::Cue;
+use crate::simulation::Simulation;
+use crate::trace::Phase;
+
+impl Simulation {
+    /// `sender` is the actor that asks, unless a job does.
+    pub(super) fn carry_out(
+        &mut self,
+        node: NodeId,
+        sender: Option<Address>,
+        effect: Effect,
+    ) -> Checked {
+        let now = self.now();
+        match effect {
+            Effect::Replicator(event) => self.pass(node, sender, Mail::Replicator(event)),
+            Effect::Gateway(gateway, event) => {
+                self.pass(node, sender, Mail::Gateway(gateway, event))
+            }
+            Effect::Executor(world, event) => {
+                self.watch_commits(node, world, &event)?;
+                let generation = self.process(node).generation(world);
+                self.pass(node, sender, Mail::Executor(world, generation, event));
+            }
+            Effect::StartExecutor(world, executor) => {
+                self.process(node).start_executor(world, *executor);
+                self.wake(node, Address::Executor(world));
+            }
+            Effect::SendPeer(peer, message) => {
+                self.trace.absorb(now, &message);
+                self.send_packet(node, peer, Some(message));
+            }
+            Effect::WriteLog { write, records } => self.append_to_log(node, write, records),
+            Effect::Run(job) => {
+                let time = now + self.dice.micros(10..=50_000);
+                self.schedule(node, time, Internal::Job(job));
+            }
+            Effect::SendClient(connection, frame) => {
+                self.send_to_player(node, connection, frame)?
+            }
+            Effect::CloseClient(connection) => self.close_from_node(connection),
+            Effect::Respond(request, response) => self.respond(node, request, response)?,
+            Effect::Report(report) => self.hear(node, &report)?,
+        }
+        Ok(())
+    }
+
+    fn pass(&mut self, node: NodeId, sender: Option<Address>, mail: Mail) {
+        let wanted = self.hand_over_time();
+        let time = match sender {
+            Some(sender) => (self.process(node).channel(sender, mail.address())).admit(wanted),
+            None => wanted + self.dice.micros(10..=20_000),
+        };
+        self.schedule(node, time, Internal::Mail(mail));
+    }
+
+    fn watch_commits(&mut self, node: NodeId, world: WorldId, event: &ExecutorEvent) -> Checked {
+        let ExecutorEvent::Committed { first, entries } = event else {
+            return Ok(());
+        };
+        let (now, count) = (self.now(), entries.len());
+        (self.trace).detail(now, || {
+            format!("node {node} executes {count} from {first} in world {world}")
+        });
+
+        let before = self.checker.history(world)?.position();
+        self.checker.committed(node, world, *first, entries)?;
+        let position = self.checker.history(world)?.position();
+        if position > before {
+            self.trace.committed(now, world, position);
+            self.cue(Cue::Committed, node);
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
+        let (at, text) = (self.now(), format!("node {node}: {report}"));
+        match *report {
+            Report::Role { world, role, epoch } => {
+                self.trace.phase(Phase {
+                    at,
+                    node,
+                    world,
+                    role: role.name(),
+                    epoch,
+                });
+                if role == Role::Primary {
+                    self.trace.note(at, &[node], text);
+                    self.cue(Cue::Elected, node);
+                    return self.checker.ledger.elected(node, world, epoch);
+                }
+            }
+            Report::Stopped { .. } => {
+                require!(
+                    Promise::NoBreakdown,
+                    self.machine(node).disk.has_erred(),
+                    "{text}"
+                );
+                self.schedule(node, at, Internal::Exit);
+            }
+            Report::Drained => {
+                self.schedule(node, at + self.settings.weather.delay, Internal::Exit)
+            }
+            Report::Cleared { .. } => self.cue(Cue::Cleared, node),
+            _ => {}
+        }
+        self.trace.detail(at, || text);
+        Ok(())
+    }
+}

@@ -1,0 +1,162 @@
+//! Processes starting and ending, and looking at their disks behind their backs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reprise_disk::{Log, Mark, OpenError, Owner, Recovered};
+use reprise_node::Node;
+use reprise_types::{NodeId, probe};
+
+use super::Process;
+use crate::checks::{Checked, Promise, require};
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::settings::CLUSTER;
+use crate::simulation::{Event, Simulation};
+
+/// How long a supervisor waits before it tries again a process that would not start.
+const START_RETRY: Duration = Duration::from_millis(100);
+/// The disks are recovered and checked for one in so many of the things that leave a node.
+const EXITS_PER_AUDIT: u32 = 200;
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ending {
+    /// The kernel lives on: it keeps what was written and the mark, and resets the connections.
+    Crash,
+    /// It goes too, and no one is told.
+    PowerCut,
+}
+
+impl Simulation {
+    /// Starts a node's process, unless it is running or has to stay down.
+    pub(crate) fn start(&mut self, node: NodeId) -> Checked {
+        let time = self.now();
+        let machine = self.machine(node);
+        if machine.process.is_some() || machine.down_until > time {
+            return Ok(());
+        }
+        machine.has_power = true;
+        machine.disk.reset();
+        let disk = machine.disk.clone();
+
+        let (log, recovered) = match self.open_log(node, &disk, self.settings.has_marks) {
+            Ok(opened) if !disk.has_blown() => opened,
+            failure => return self.fail_to_start(node, &disk, failure.err()),
+        };
+        let doubt = (recovered.doubt.as_ref()).map(|doubt| format!("; {doubt}"));
+        let text = format!("node {node} starts{}", doubt.unwrap_or_default());
+        self.trace.note(time, &[node], text);
+        self.checker.ledger.recovered(node, &recovered)?;
+
+        let (config, seed) = (self.settings.config(node), self.dice.bytes());
+        let runtime = self.runtime.clone();
+        let machine = self.machine(node);
+        machine.life += 1;
+        machine.clock.restart(time);
+        let now = machine.now(time);
+        let actors = Node::start(config, recovered, runtime, Arc::new(disk), seed, now);
+
+        let process = machine.process.insert(Box::new(Process::new(actors, log)));
+        for address in process.addresses() {
+            self.wake(node, address);
+        }
+        Ok(())
+    }
+
+    fn fail_to_start(&mut self, node: NodeId, disk: &Disk, error: Option<OpenError>) -> Checked {
+        probe::reached("sim: a node dies during recovery");
+        let is_excused = disk.has_blown() || disk.has_erred() || disk.is_full();
+        require!(
+            Promise::NoBreakdown,
+            is_excused,
+            "node {node} cannot start: {error:?}"
+        );
+        if !self.meets_doom(node) {
+            self.agenda.after(START_RETRY, Event::Start(node));
+        }
+        Ok(())
+    }
+
+    /// Ends a node's process, if it has one. It starts again as soon as it is allowed to.
+    pub(crate) fn stop(&mut self, node: NodeId, ending: Ending) {
+        let (now, loses_last_words) = (self.now(), self.dice.one_in(2));
+        let pause = self.dice.micros(100..=20_000);
+        let machine = self.machine(node);
+        if ending == Ending::PowerCut {
+            machine.has_power = false;
+            machine.disk.cut_power();
+        }
+        let restart = machine.down_until.max(now + pause);
+        let was_running = machine.process.take().is_some();
+        if was_running && loses_last_words {
+            machine.silenced = Some(machine.life);
+        }
+        self.agenda.at(restart, Event::Start(node));
+
+        if was_running {
+            self.trace.down(now, node);
+            self.drop_sockets(node, ending);
+            self.drop_requests(node);
+        }
+        if was_running && ending == Ending::Crash {
+            for peer in self.settings.node_ids().filter(|peer| *peer != node) {
+                self.send_packet(node, peer, None);
+            }
+        }
+    }
+
+    /// Stops a node whose disk's fuse has blown, and says whether it had.
+    pub(super) fn meets_doom(&mut self, node: NodeId) -> bool {
+        let now = self.now();
+        let machine = self.machine(node);
+        if !machine.disk.has_blown() {
+            return false;
+        }
+        let (ending, downtime) = machine.doom;
+        machine.down_until = machine.down_until.max(now + downtime);
+
+        probe::reached("sim: a node dies between two disk operations");
+        let text = format!("node {node} dies between two disk operations ({ending:?})");
+        self.trace.fault(now, now + downtime, &[node], text);
+        self.stop(node, ending);
+        true
+    }
+
+    /// Now and then, as something leaves a node, checks what a power cut would leave on every disk.
+    pub(crate) fn sample_disks(&mut self) -> Checked {
+        match self.dice.one_in(EXITS_PER_AUDIT) {
+            true => self.audit_disks(),
+            false => Ok(()),
+        }
+    }
+
+    /// Recovers a copy of what each disk is certain to keep, and compares it with the ledger.
+    pub(crate) fn audit_disks(&mut self) -> Checked {
+        for node in self.settings.node_ids() {
+            let copy = Disk::new(self.machine(node).disk.durable(), Dice::new(0));
+            let opened = self.open_log(node, &copy, false);
+            let (_, recovered) = opened.map_err(|error| {
+                Promise::Survival.broken(format!(
+                    "node {node} could not survive a power cut: {error}"
+                ))
+            })?;
+            (self.checker.ledger).disk_keeps_what_it_synced(node, &recovered)?;
+        }
+        Ok(())
+    }
+
+    fn open_log(
+        &self,
+        node: NodeId,
+        disk: &Disk,
+        has_mark: bool,
+    ) -> Result<(Log, Recovered), OpenError> {
+        let mark = has_mark.then(|| Arc::new(disk.clone()) as Arc<dyn Mark>);
+        let owner = Owner {
+            cluster: CLUSTER,
+            node,
+        };
+        Log::open(Arc::new(disk.clone()), mark, owner, self.settings.log)
+    }
+}

@@ -1,0 +1,243 @@
+//! The simulated shell around each node: it does what `reprise-server` does, in seeded time.
+//!
+//! Every hand-over between actors, every job, and the log's write and its sync are events of their
+//! own, so a fault can land between any two.
+
+mod effects;
+mod lifecycle;
+mod process;
+mod writer;
+
+use std::time::Duration;
+
+use reprise_node::{Actor, Effect, Job, Now, ReplicatorEvent};
+use reprise_types::{Moment, NodeId};
+
+pub(crate) use self::lifecycle::Ending;
+pub(crate) use self::process::{Address, Mail, Process};
+use crate::checks::Checked;
+use crate::clock::Clock;
+use crate::disk::{Disk, Image};
+use crate::simulation::{Event, Simulation};
+
+/// One node's hardware, and the process on it if there is one.
+pub(crate) struct Machine {
+    pub(crate) disk: Disk,
+    pub(crate) clock: Clock,
+    pub(crate) process: Option<Box<Process>>,
+    /// Counts its processes, so that what was meant for one never reaches the next.
+    pub(crate) life: Life,
+    /// It will not start before this.
+    pub(crate) down_until: Moment,
+    /// Whether connections to it are refused while it is down, or just never answered.
+    pub(crate) has_power: bool,
+    /// The last process whose messages died with it, before reaching the wire.
+    pub(crate) silenced: Option<Life>,
+    pub(crate) disk_stalled_until: Moment,
+    /// How the process ends if the disk's fuse blows, and for how long.
+    pub(crate) doom: (Ending, Duration),
+    pub(crate) backup: Option<Image>,
+}
+
+/// One run of a machine's process.
+pub(crate) type Life = u32;
+
+/// Something that happens inside one process.
+pub(crate) enum Internal {
+    Mail(Mail),
+    /// An actor gets a thread.
+    Turn(Address),
+    /// An actor's deadline may have come.
+    Alarm(Address),
+    Job(Job),
+    WriteLog,
+    SyncLog,
+    /// A process that was asked to hand over has had long enough.
+    Exit,
+}
+
+/// Something on its way from one node to another.
+pub(crate) struct Packet {
+    pub(crate) from: (NodeId, Life),
+    pub(crate) to: NodeId,
+    /// Without one, the connection has been reset.
+    pub(crate) message: Option<Vec<u8>>,
+}
+
+impl Machine {
+    pub(crate) fn new(disk: Disk, clock: Clock) -> Self {
+        Self {
+            disk,
+            clock,
+            process: None,
+            life: 0,
+            down_until: Moment(0),
+            has_power: true,
+            silenced: None,
+            disk_stalled_until: Moment(0),
+            doom: (Ending::Crash, Duration::ZERO),
+            backup: None,
+        }
+    }
+
+    fn now(&self, time: Moment) -> Now {
+        Now {
+            steady: self.clock.steady(time),
+            wall: self.clock.calendar(time),
+        }
+    }
+}
+
+impl Simulation {
+    pub(crate) fn machine(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[node.0 as usize - 1]
+    }
+
+    /// The process on a machine that is known to have one.
+    fn process(&mut self, node: NodeId) -> &mut Process {
+        let process = self.machine(node).process.as_mut();
+        process.expect("events for a dead process are dropped")
+    }
+
+    /// The run of a node's process, if it is up.
+    pub(crate) fn life(&self, node: NodeId) -> Option<Life> {
+        let machine = &self.machines[node.0 as usize - 1];
+        machine.process.is_some().then_some(machine.life)
+    }
+
+    /// Has something happen inside a node's present process.
+    pub(crate) fn schedule(&mut self, node: NodeId, time: Moment, internal: Internal) {
+        let life = self.machine(node).life;
+        self.agenda.at(time, Event::Internal(node, life, internal));
+    }
+
+    pub(crate) fn internal(&mut self, node: NodeId, life: Life, internal: Internal) -> Checked {
+        if self.life(node) != Some(life) {
+            return Ok(());
+        }
+        let paused_until = self.process(node).paused_until;
+        match internal {
+            Internal::Mail(mail) => self.deliver(node, mail),
+            Internal::Alarm(address) => self.ring(node, address),
+            Internal::Exit => self.stop(node, Ending::Crash),
+            _ if paused_until > self.now() => self.schedule(node, paused_until, internal),
+            Internal::Turn(address) => self.take_turn(node, address)?,
+            Internal::Job(job) => self.run_job(node, job)?,
+            Internal::WriteLog => self.write_log(node)?,
+            Internal::SyncLog => self.sync_log(node)?,
+        }
+        Ok(())
+    }
+
+    /// Puts mail in an actor's inbox, if the node is up.
+    pub(crate) fn deliver(&mut self, node: NodeId, mail: Mail) {
+        let process = self.machine(node).process.as_mut();
+        if let Some(address) = process.and_then(|process| process.post(mail)) {
+            self.wake(node, address);
+        }
+    }
+
+    pub(crate) fn packet_arrives(&mut self, Packet { from, to, message }: Packet) {
+        let (sender, life) = from;
+        let event = match message {
+            Some(_) if self.machine(sender).silenced == Some(life) => return,
+            Some(message) => ReplicatorEvent::Peer(message),
+            None => ReplicatorEvent::PeerClosed(sender),
+        };
+        self.deliver(to, Mail::Replicator(event));
+    }
+
+    pub(crate) fn send_packet(&mut self, from: NodeId, to: NodeId, message: Option<Vec<u8>>) {
+        let [first, again] = self.network.send(from, to, self.agenda.now());
+        let from = (from, self.machine(from).life);
+        let packet = |message| Event::Packet(Packet { from, to, message });
+        if let Some(time) = again.filter(|_| message.is_some()) {
+            self.agenda.at(time, packet(message.clone()));
+        }
+        if let Some(time) = first {
+            self.agenda.at(time, packet(message));
+        }
+    }
+
+    /// How long it takes to pass something between threads: now and then, far longer than usual.
+    fn hand_over_time(&mut self) -> Moment {
+        let usual = self.settings.hand_over.as_micros() as u64;
+        let longest = if self.dice.one_in(200) { 20 } else { 2 } * usual;
+        self.agenda.now() + Duration::from_micros(self.dice.within(1..=longest))
+    }
+
+    fn wake(&mut self, node: NodeId, address: Address) {
+        let schedule = self.process(node).schedule(address);
+        if !std::mem::replace(&mut schedule.is_woken, true) {
+            let time = schedule.busy_until.max(self.hand_over_time());
+            self.schedule(node, time, Internal::Turn(address));
+        }
+    }
+
+    /// An alarm is not taken back when its deadline moves, so it may ring too early.
+    fn ring(&mut self, node: NodeId, address: Address) {
+        let now = self.now();
+        let schedule = self.process(node).schedule(address);
+        if schedule.alarm.take_if(|alarm| *alarm == now).is_some() {
+            self.set_alarm(node, address);
+        }
+    }
+
+    fn set_alarm(&mut self, node: NodeId, address: Address) {
+        let Some(deadline) = self.process(node).deadline(address) else {
+            return;
+        };
+        let time = self.machine(node).clock.when(deadline);
+        if time <= self.now() {
+            return self.wake(node, address);
+        }
+        let alarm = &mut self.process(node).schedule(address).alarm;
+        if alarm.is_none_or(|alarm| time < alarm) {
+            *alarm = Some(time);
+            self.schedule(node, time, Internal::Alarm(address));
+        }
+    }
+
+    fn take_turn(&mut self, node: NodeId, address: Address) -> Checked {
+        let time = self.now();
+        let now = self.machine(node).now(time);
+        let mut effects = Vec::new();
+        self.process(node).run(address, now, &mut effects);
+
+        if let Address::Executor(world) = address
+            && let Some(executor) = self.process(node).executor(world)
+        {
+            let (position, hashes) = (executor.world().position(), executor.world().hashes());
+            (self.checker.history(world)?).copy_matches(node, position, hashes)?;
+        }
+        self.set_alarm(node, address);
+        self.finish_step(node, Some(address), effects)
+    }
+
+    fn run_job(&mut self, node: NodeId, job: Job) -> Checked {
+        self.trace.absorb(self.agenda.now(), job.name.as_bytes());
+        let effects = job.run();
+        self.finish_step(node, None, effects)
+    }
+
+    /// Carries out what a step asked for, unless the machine stopped in the middle of it.
+    fn finish_step(
+        &mut self,
+        node: NodeId,
+        actor: Option<Address>,
+        effects: Vec<Effect>,
+    ) -> Checked {
+        if self.meets_doom(node) {
+            return Ok(());
+        }
+        (effects.into_iter()).try_for_each(|effect| self.carry_out(node, actor, effect))
+    }
+}
+
+/// Gives an actor everything in its inbox, and then polls it.
+fn drive<A: Actor>(actor: &mut A, inbox: &mut Vec<A::Event>, now: Now, effects: &mut Vec<Effect>) {
+    for event in inbox.drain(..) {
+        actor.handle(event, now, effects);
+    }
+    actor.poll(now, effects);
+}

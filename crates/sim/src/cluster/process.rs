@@ -1,0 +1,168 @@
+//! One run of a node: its actors, and what is waiting for each.
+
+use std::collections::BTreeMap;
+
+use reprise_disk::Log;
+use reprise_node::{
+    Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now,
+    Replicator, ReplicatorEvent,
+};
+use reprise_types::{Moment, WorldId};
+
+use super::drive;
+use super::writer::Writer;
+use crate::agenda::Fifo;
+
+pub(crate) struct Process {
+    replicator: Seat<Replicator>,
+    gateways: Vec<Seat<Gateway>>,
+    executors: BTreeMap<WorldId, Seat<Executor>>,
+    /// Counts each world's executors, since mail for one that has been replaced is lost with it.
+    generations: BTreeMap<WorldId, u32>,
+    /// Only what passes between the same two actors keeps its order.
+    channels: BTreeMap<(Address, Address), Fifo>,
+    pub(super) writer: Writer,
+    pub(crate) paused_until: Moment,
+}
+
+/// Which actor of a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Address {
+    Replicator,
+    Gateway(GatewayId),
+    Executor(WorldId),
+}
+
+/// An event, and who it is for.
+pub(crate) enum Mail {
+    Replicator(ReplicatorEvent),
+    Gateway(GatewayId, GatewayEvent),
+    Executor(WorldId, u32, ExecutorEvent),
+}
+
+struct Seat<A: Actor> {
+    actor: A,
+    inbox: Vec<A::Event>,
+    schedule: Schedule,
+}
+
+/// When an actor will next run.
+#[derive(Default)]
+pub(crate) struct Schedule {
+    pub(super) is_woken: bool,
+    pub(super) alarm: Option<Moment>,
+    /// Its thread has other things to do until then.
+    pub(crate) busy_until: Moment,
+}
+
+impl<A: Actor> Seat<A> {
+    fn new(actor: A) -> Self {
+        Self {
+            actor,
+            inbox: Vec::new(),
+            schedule: Schedule::default(),
+        }
+    }
+
+    fn run(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        self.schedule.is_woken = false;
+        drive(&mut self.actor, &mut self.inbox, now, effects);
+    }
+}
+
+impl Mail {
+    pub(super) fn address(&self) -> Address {
+        match self {
+            Self::Replicator(_) => Address::Replicator,
+            Self::Gateway(gateway, _) => Address::Gateway(*gateway),
+            Self::Executor(world, ..) => Address::Executor(*world),
+        }
+    }
+}
+
+/// Evaluates `$body` with the seat at an address, whichever kind of actor it holds.
+macro_rules! with_seat {
+    ($process:expr, $address:expr, |$seat:ident| $body:expr) => {
+        match $address {
+            Address::Replicator => {
+                let $seat = &mut $process.replicator;
+                $body
+            }
+            Address::Gateway(gateway) => {
+                let $seat = &mut $process.gateways[usize::from(gateway.0)];
+                $body
+            }
+            Address::Executor(world) => {
+                let $seat = $process.executors.get_mut(&world);
+                let $seat = $seat.expect("an executor is never taken away");
+                $body
+            }
+        }
+    };
+}
+
+impl Process {
+    pub(super) fn new(node: Node, log: Log) -> Self {
+        Self {
+            replicator: Seat::new(node.replicator),
+            gateways: node.gateways.into_iter().map(Seat::new).collect(),
+            executors: BTreeMap::new(),
+            generations: BTreeMap::new(),
+            channels: BTreeMap::new(),
+            writer: Writer::new(log),
+            paused_until: Moment(0),
+        }
+    }
+
+    pub(crate) fn addresses(&self) -> Vec<Address> {
+        let gateways = (0..self.gateways.len() as u8).map(|it| Address::Gateway(GatewayId(it)));
+        let executors = self.executors.keys().copied().map(Address::Executor);
+        let all = [Address::Replicator].into_iter().chain(gateways);
+        all.chain(executors).collect()
+    }
+
+    pub(crate) fn executor(&self, world: WorldId) -> Option<&Executor> {
+        self.executors.get(&world).map(|seat| &seat.actor)
+    }
+
+    pub(super) fn start_executor(&mut self, world: WorldId, executor: Executor) {
+        *self.generations.entry(world).or_default() += 1;
+        self.executors.insert(world, Seat::new(executor));
+    }
+
+    pub(super) fn generation(&self, world: WorldId) -> u32 {
+        self.generations.get(&world).copied().unwrap_or_default()
+    }
+
+    pub(super) fn channel(&mut self, from: Address, to: Address) -> &mut Fifo {
+        self.channels.entry((from, to)).or_default()
+    }
+
+    /// Says whose inbox the mail went into, unless it is for an executor that is not there.
+    pub(super) fn post(&mut self, mail: Mail) -> Option<Address> {
+        let address = mail.address();
+        match mail {
+            Mail::Replicator(event) => self.replicator.inbox.push(event),
+            Mail::Gateway(gateway, event) => {
+                self.gateways[usize::from(gateway.0)].inbox.push(event)
+            }
+            Mail::Executor(world, generation, _) if generation != self.generation(world) => {
+                return None;
+            }
+            Mail::Executor(world, _, event) => self.executors.get_mut(&world)?.inbox.push(event),
+        }
+        Some(address)
+    }
+
+    pub(super) fn run(&mut self, address: Address, now: Now, effects: &mut Vec<Effect>) {
+        with_seat!(self, address, |seat| seat.run(now, effects));
+    }
+
+    pub(super) fn deadline(&mut self, address: Address) -> Option<Moment> {
+        with_seat!(self, address, |seat| seat.actor.deadline())
+    }
+
+    pub(crate) fn schedule(&mut self, address: Address) -> &mut Schedule {
+        with_seat!(self, address, |seat| &mut seat.schedule)
+    }
+}

@@ -1,0 +1,129 @@
+//! The thread that writes a node's log: it takes whatever is waiting, writes it, and later syncs it.
+
+use std::mem;
+use std::time::Duration;
+
+use reprise_disk::{Log, LogError, Record, RecordBody};
+use reprise_node::ReplicatorEvent;
+use reprise_types::{Moment, NodeId};
+
+use super::{Ending, Internal, Mail};
+use crate::checks::{Checked, Promise, require};
+use crate::faults::Cue;
+use crate::simulation::Simulation;
+
+/// How long the writer waits before it tries a full disk again.
+const FULL_DISK_RETRY: Duration = Duration::from_millis(50);
+
+pub(super) struct Writer {
+    log: Log,
+    waiting: Writes,
+    /// Given to the log, and not yet synced.
+    taken: Writes,
+    is_busy: bool,
+}
+
+#[derive(Default)]
+struct Writes {
+    last: u64,
+    records: Vec<Record>,
+}
+
+impl Writer {
+    pub(super) fn new(log: Log) -> Self {
+        Self {
+            log,
+            waiting: Writes::default(),
+            taken: Writes::default(),
+            is_busy: false,
+        }
+    }
+}
+
+impl Simulation {
+    pub(super) fn append_to_log(&mut self, node: NodeId, write: u64, mut records: Vec<Record>) {
+        let writer = &mut self.process(node).writer;
+        writer.waiting.last = write;
+        writer.waiting.records.append(&mut records);
+        if !mem::replace(&mut writer.is_busy, true) {
+            let time = self.hand_over_time();
+            self.schedule(node, time, Internal::WriteLog);
+        }
+    }
+
+    pub(super) fn write_log(&mut self, node: NodeId) -> Checked {
+        let writer = &mut self.process(node).writer;
+        writer.log.append(writer.waiting.records.clone());
+        writer.taken.last = writer.waiting.last;
+        writer.taken.records.append(&mut writer.waiting.records);
+        if let Err(error) = writer.log.write() {
+            return self.log_failed(node, &error);
+        }
+
+        let usual = self.settings.sync;
+        let time = self.now() + usual * self.dice.within(20..=180) / 100;
+        self.schedule(node, time, Internal::SyncLog);
+        Ok(())
+    }
+
+    pub(super) fn sync_log(&mut self, node: NodeId) -> Checked {
+        let stalled_until: Moment = self.machine(node).disk_stalled_until;
+        if stalled_until > self.now() {
+            self.schedule(node, stalled_until, Internal::SyncLog);
+            return Ok(());
+        }
+        if let Err(error) = self.process(node).writer.log.sync() {
+            return self.log_failed(node, &error);
+        }
+        if self.meets_doom(node) {
+            return Ok(());
+        }
+
+        let writer = &mut self.process(node).writer;
+        let (write, records) = (writer.taken.last, mem::take(&mut writer.taken.records));
+        writer.is_busy = writer.waiting.last > write;
+        if writer.is_busy {
+            let time = self.hand_over_time();
+            self.schedule(node, time, Internal::WriteLog);
+        }
+        self.deliver(node, Mail::Replicator(ReplicatorEvent::Flushed { write }));
+        self.note_synced(node, &records)
+    }
+
+    fn note_synced(&mut self, node: NodeId, records: &[Record]) -> Checked {
+        for Record { world, body } in records {
+            self.trace.detail(self.agenda.now(), || match body {
+                RecordBody::Entries { first, entries } => {
+                    let epochs: Vec<_> = entries.iter().map(|entry| entry.epoch.0).collect();
+                    format!("node {node} synced world {world} from {first}: epochs {epochs:?}")
+                }
+                _ => format!("node {node} synced world {world}: {body:?}"),
+            });
+            if matches!(body, RecordBody::Standing(standing) if standing.vote.is_some()) {
+                self.cue(Cue::Voted, node);
+            }
+        }
+        self.checker.ledger.synced(node, records)
+    }
+
+    fn log_failed(&mut self, node: NodeId, error: &LogError) -> Checked {
+        if self.meets_doom(node) {
+            return Ok(());
+        }
+        if let LogError::Full = error {
+            self.deliver(node, Mail::Replicator(ReplicatorEvent::DiskFull));
+            self.schedule(node, self.now() + FULL_DISK_RETRY, Internal::WriteLog);
+            return Ok(());
+        }
+
+        let text = format!("node {node} exits: {error}");
+        require!(
+            Promise::NoBreakdown,
+            self.machine(node).disk.has_erred(),
+            "{text}"
+        );
+        self.trace.note(self.agenda.now(), &[node], text);
+        self.stop(node, Ending::Crash);
+        Ok(())
+    }
+}

@@ -1,0 +1,224 @@
+//! `reprise sim`: its arguments, and what it prints.
+
+use std::fmt::Write as _;
+use std::io::{self, Write as _};
+use std::num::NonZero;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+use std::{fs, thread};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use reprise_sandbox::{Compilation, Runtime};
+use serde_json::json;
+
+use crate::workloads::{self, Studio, Workload};
+use crate::{Failure, Simulator, Summary, sources};
+
+/// Failures that are told in full. Of the rest, only the seeds are.
+const FAILURES_IN_FULL: usize = 3;
+
+/// The arguments of `reprise sim`.
+#[derive(Args, Debug)]
+pub struct Command {
+    /// Run this one seed
+    #[arg(long, conflicts_with = "seeds")]
+    seed: Option<u64>,
+    /// Run the seeds from A up to, but not including, B
+    #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = parse_range)]
+    seeds: Range<u64>,
+    /// Play only this game, instead of a mix of all three
+    #[arg(long, value_parser = workloads::NAMES)]
+    workload: Option<String>,
+    /// Play your own module (a folder or a .wasm), with made-up calls and its invariant reducers
+    #[arg(long, value_name = "PATH", conflicts_with = "workload")]
+    module: Option<PathBuf>,
+    /// Write a page that draws the seed's nodes, epochs and faults over time
+    #[arg(long, value_name = "FILE", requires = "seed")]
+    trace: Option<PathBuf>,
+    /// Print everything that happens in the seed
+    #[arg(long, requires = "seed")]
+    verbose: bool,
+    /// List the rare paths, and how many seeds took each
+    #[arg(long)]
+    coverage: bool,
+    /// How many threads to use [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// Start no more seeds once this many have failed
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    max_failures: usize,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, String> {
+    let ends = text.split_once("..");
+    let range = ends.and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    let range = range.filter(|it| !it.is_empty());
+    range.ok_or_else(|| "expected a range with some seeds in it, such as 0..1000".into())
+}
+
+impl Command {
+    /// Runs the seeds, prints what came of them, and says whether they all passed.
+    pub fn run(&self, in_json: bool) -> Result<bool> {
+        let runtime = Runtime::new(Compilation::Serial)?;
+        let workloads = self.workloads(&runtime)?;
+        let simulator = Simulator::new(runtime, workloads);
+
+        let start = Instant::now();
+        let summary = match self.seed {
+            Some(seed) => self.run_one(&simulator, seed)?,
+            None => {
+                let threads = self
+                    .threads
+                    .map_or_else(thread::available_parallelism, Ok)?;
+                simulator.run_all(self.seeds.clone(), threads.get(), self.max_failures)
+            }
+        };
+        let wall_s = start.elapsed().as_secs_f64();
+
+        let text = match in_json {
+            true => self.in_json(&summary, wall_s)?,
+            false => self.in_words(&summary, wall_s)?,
+        };
+        writeln!(io::stdout(), "{text}")?;
+        Ok(summary.failures.is_empty())
+    }
+
+    fn workloads(&self, runtime: &Runtime) -> Result<Vec<Arc<dyn Workload>>> {
+        match (&self.module, &self.workload) {
+            (Some(path), _) => Ok(vec![Arc::new(Studio::new(
+                runtime,
+                read_module(path)?.into(),
+            )?)]),
+            (None, Some(name)) => Ok(vec![workloads::named(name)?]),
+            (None, None) => workloads::NAMES.into_iter().map(workloads::named).collect(),
+        }
+    }
+
+    fn run_one(&self, simulator: &Simulator, seed: u64) -> Result<Summary> {
+        let run = simulator.run(seed, self.verbose);
+        if let Some(path) = &self.trace {
+            let verdict = run.verdict.clone().map_err(|it| it.to_string());
+            let page = run.trace.page(&self.replay_command(seed), verdict);
+            fs::write(path, page).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let mut summary = Summary::default();
+        summary.add(seed, &run);
+        Ok(summary)
+    }
+
+    fn replay_command(&self, seed: u64) -> String {
+        let game = match (&self.module, &self.workload) {
+            (Some(path), _) => format!(" --module {}", path.display()),
+            (None, Some(name)) => format!(" --workload {name}"),
+            (None, None) => String::new(),
+        };
+        format!("reprise sim --seed {seed}{game}")
+    }
+
+    /// Each rare path in the code and how many seeds took it, the rarest first.
+    fn coverage(&self, summary: &Summary) -> Result<Vec<(String, u64)>> {
+        if !self.coverage {
+            return Ok(Vec::new());
+        }
+        let paths = sources::rare_paths().context("cannot read the source code")?;
+        let count = |path: String| {
+            let seeds = summary.reached.get(path.as_str()).copied();
+            (path, seeds.unwrap_or_default())
+        };
+        let mut counts: Vec<_> = paths.into_iter().map(count).collect();
+        counts.sort_by_key(|(_, seeds)| *seeds);
+        Ok(counts)
+    }
+
+    fn in_json(&self, summary: &Summary, wall_s: f64) -> Result<String> {
+        let failure = |Failure {
+                           seed,
+                           violation,
+                           timeline,
+                       }: &Failure| {
+            json!({
+                "seed": seed,
+                "promise": violation.promise.label(),
+                "detail": violation.detail,
+                "timeline": timeline,
+                "command": self.replay_command(*seed),
+            })
+        };
+        let mut report = json!({
+            "seeds": summary.seeds,
+            "failures": summary.failures.len(),
+            "simulated_s": summary.simulated_s,
+            "wall_s": wall_s,
+            "trace_hash": format!("{:016x}", summary.trace_hash),
+            "failed": summary.failures.iter().map(failure).collect::<Vec<_>>(),
+        });
+        if self.coverage {
+            report["coverage"] = self.coverage(summary)?.into_iter().collect();
+        }
+        Ok(report.to_string())
+    }
+
+    fn in_words(&self, summary: &Summary, wall_s: f64) -> Result<String> {
+        let mut text = String::new();
+        for (path, seeds) in self.coverage(summary)? {
+            let seeds = if seeds == 0 {
+                "never".into()
+            } else {
+                seeds.to_string()
+            };
+            writeln!(text, "{seeds:>8}  {path}")?;
+        }
+        for (
+            place,
+            Failure {
+                seed,
+                violation,
+                timeline,
+            },
+        ) in summary.failures.iter().enumerate()
+        {
+            if place >= FAILURES_IN_FULL {
+                let (label, detail) = (
+                    violation.promise.label(),
+                    violation.detail.replace('\n', " "),
+                );
+                writeln!(text, "Seed {seed} breaks {label}: {detail:.150}")?;
+                continue;
+            }
+            writeln!(
+                text,
+                "Seed {seed} breaks {violation}\n\n  {}\n",
+                timeline.join("\n  ")
+            )?;
+            writeln!(
+                text,
+                "To see it again: {} --trace trace.html\n",
+                self.replay_command(*seed)
+            )?;
+        }
+
+        let Summary {
+            seeds,
+            simulated_s,
+            trace_hash,
+            ..
+        } = summary;
+        let failures = summary.failures.len();
+        write!(
+            text,
+            "{failures} of {seeds} seeds failed. {simulated_s:.0} simulated seconds in {wall_s:.1} s. \
+             Trace hash {trace_hash:016x}."
+        )?;
+        Ok(text)
+    }
+}
+
+fn read_module(path: &Path) -> Result<Vec<u8>> {
+    match path.is_dir() {
+        true => reprise_builder::build_module(path),
+        false => fs::read(path).with_context(|| format!("cannot read {}", path.display())),
+    }
+}

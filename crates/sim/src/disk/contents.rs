@@ -1,0 +1,205 @@
+//! What a disk holds, twice over: as a process reads it, and as a power cut would leave it.
+
+use std::collections::BTreeMap;
+
+use reprise_types::probe;
+
+use crate::dice::Dice;
+
+/// Which file, whatever its name is now.
+pub(super) type Inode = usize;
+
+/// A folder and its files.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Contents {
+    pub(super) names: BTreeMap<String, Inode>,
+    durable_names: BTreeMap<String, Inode>,
+    unsynced: Vec<Naming>,
+    pub(super) files: Vec<FileContents>,
+}
+
+/// A creation, a renaming or a removal. Each happens wholly or not at all.
+#[derive(Clone, Debug)]
+pub(super) struct Naming {
+    pub(super) inode: Inode,
+    pub(super) from: Option<String>,
+    pub(super) to: Option<String>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct FileContents {
+    pub(super) cached: Vec<u8>,
+    durable: Vec<u8>,
+    unsynced: Vec<(usize, Vec<u8>)>,
+}
+
+/// How much of what was not durable gets through a power cut.
+#[derive(Clone, Copy, Debug)]
+enum Luck {
+    Nothing,
+    Everything,
+    /// Each piece of this many bytes, or each naming, on its own toss of a coin.
+    Pieces(usize),
+}
+
+impl Contents {
+    pub(super) fn name(&mut self, naming: Naming) {
+        naming.apply(&mut self.names);
+        self.unsynced.push(naming);
+    }
+
+    pub(super) fn sync_names(&mut self) {
+        self.durable_names = self.names.clone();
+        self.unsynced.clear();
+    }
+
+    /// Only what is certain to be there after a power cut.
+    pub(super) fn durable(&self) -> Self {
+        let files = self.durable_names.iter();
+        Self::of(files.map(|(name, &inode)| (name.clone(), self.files[inode].durable.clone())))
+    }
+
+    /// One of the states that a power cut could leave.
+    pub(super) fn after_power_cut(&self, dice: &mut Dice) -> Self {
+        let mut names = self.durable_names.clone();
+        let luck = Luck::draw(dice);
+        for naming in &self.unsynced {
+            match luck.keeps(dice) {
+                true => naming.apply(&mut names),
+                false => probe::reached("sim: a power cut undoes a file's naming"),
+            }
+        }
+        let files = names.into_iter();
+        Self::of(files.map(|(name, inode)| (name, self.files[inode].after_power_cut(dice))))
+    }
+
+    /// Changes one bit where there is data, or loses a whole file. Says what it did.
+    pub(super) fn damage(&mut self, dice: &mut Dice) -> Option<String> {
+        let names: Vec<_> = self.names.clone().into_iter().collect();
+        let (name, inode) = dice.pick_any(&names)?;
+        if dice.one_in(5) {
+            self.names.remove(name);
+            self.durable_names.remove(name);
+            return Some(format!("{name} vanishes"));
+        }
+
+        let file = &mut self.files[*inode];
+        let last = file.cached.iter().rposition(|&byte| byte != 0)?;
+        let offset = match dice.one_in(2) {
+            true => dice.within(0..=last),
+            false => last - dice.magnitude(0..=last as u64) as usize,
+        };
+        let bit = 1 << dice.within(0..8);
+        for bytes in [&mut file.cached, &mut file.durable] {
+            bytes
+                .iter_mut()
+                .skip(offset)
+                .take(1)
+                .for_each(|it| *it ^= bit);
+        }
+        Some(format!("a bit flips at byte {offset} of {name}"))
+    }
+
+    fn of(files: impl Iterator<Item = (String, Vec<u8>)>) -> Self {
+        let mut contents = Self::default();
+        for (inode, (name, bytes)) in files.enumerate() {
+            contents.names.insert(name, inode);
+            contents.files.push(FileContents {
+                cached: bytes.clone(),
+                durable: bytes,
+                unsynced: Vec::new(),
+            });
+        }
+        contents.sync_names();
+        contents
+    }
+}
+
+impl Naming {
+    fn apply(&self, names: &mut BTreeMap<String, Inode>) {
+        if let Some(from) = &self.from
+            && names.get(from) == Some(&self.inode)
+        {
+            names.remove(from);
+        }
+        if let Some(to) = &self.to {
+            names.insert(to.clone(), self.inode);
+        }
+    }
+}
+
+impl FileContents {
+    pub(super) fn write(&mut self, offset: usize, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            put(&mut self.cached, offset, bytes);
+            self.unsynced.push((offset, bytes.to_vec()));
+        }
+    }
+
+    pub(super) fn sync(&mut self) {
+        for (offset, bytes) in self.unsynced.drain(..) {
+            put(&mut self.durable, offset, &bytes);
+        }
+    }
+
+    /// As Linux does: the pages still read back, but no later sync will write them.
+    pub(super) fn fail_sync(&mut self, dice: &mut Dice) {
+        self.durable = self.after_power_cut(dice);
+        self.durable.truncate(self.cached.len());
+        self.unsynced.clear();
+    }
+
+    fn after_power_cut(&self, dice: &mut Dice) -> Vec<u8> {
+        let mut bytes = self.durable.clone();
+        if self.unsynced.is_empty() {
+            return bytes;
+        }
+
+        // The file's new length can reach the disk before its data, and show whatever was there.
+        if dice.one_in(3) && bytes.len() < self.cached.len() {
+            let litter = *dice.pick(&[0, 0xff, 0x5a]);
+            bytes.resize(dice.within(bytes.len()..=self.cached.len()), litter);
+        }
+
+        let luck = Luck::draw(dice);
+        for (offset, written) in &self.unsynced {
+            let piece_bytes = match luck {
+                Luck::Pieces(size) => size.max(written.len() / 64),
+                Luck::Nothing | Luck::Everything => written.len(),
+            };
+            for (place, piece) in written.chunks(piece_bytes).enumerate() {
+                match luck.keeps(dice) {
+                    true => put(&mut bytes, offset + place * piece_bytes, piece),
+                    false => probe::reached("sim: a power cut loses part of a write"),
+                }
+            }
+        }
+        bytes
+    }
+}
+
+impl Luck {
+    fn draw(dice: &mut Dice) -> Self {
+        match dice.within(0..4) {
+            0 => Self::Nothing,
+            1 => Self::Everything,
+            _ => Self::Pieces(*dice.pick(&[1, 16, 64, 512, 4096])),
+        }
+    }
+
+    fn keeps(self, dice: &mut Dice) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::Everything => true,
+            Self::Pieces(_) => dice.one_in(2),
+        }
+    }
+}
+
+fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    let end = offset + bytes.len();
+    if file.len() < end {
+        file.resize(end, 0);
+    }
+    file[offset..end].copy_from_slice(bytes);
+}

@@ -1,0 +1,163 @@
+//! Faults in processes, disks and clocks. Each says what it did, unless it found nothing to do.
+
+use std::time::Duration;
+
+use reprise_node::ReplicatorEvent;
+use reprise_types::limits::RECEIPT_LIFETIME;
+use reprise_types::{Moment, NodeId};
+
+use super::{Blow, Fault, FaultEvent};
+use crate::cluster::{Ending, Internal, Mail};
+use crate::disk::Image;
+use crate::simulation::{Event, Simulation};
+
+/// How long a process that is asked to hand over is given before it is killed.
+const HAND_OVER_GRACE: Duration = Duration::from_millis(500);
+
+impl Simulation {
+    pub(super) fn take_down(
+        &mut self,
+        node: NodeId,
+        ending: Ending,
+        until: Moment,
+    ) -> Option<Blow> {
+        let machine = self.machine(node);
+        machine.down_until = machine.down_until.max(until);
+        self.stop(node, ending);
+        let verb = match ending {
+            Ending::Crash => "crashes",
+            Ending::PowerCut => "loses power",
+        };
+        Blow::lasting([node], format!("node {node} {verb}"))
+    }
+
+    /// A node that is down, or is taken down for the purpose, meets the fuse during its recovery.
+    pub(super) fn light_fuse(
+        &mut self,
+        node: NodeId,
+        ending: Ending,
+        until: Moment,
+    ) -> Option<Blow> {
+        let (operations, downtime) = (self.dice.magnitude(0..=60), until.since(self.now()));
+        let machine = self.machine(node);
+        machine.disk.light_fuse(operations as u32);
+        machine.doom = (ending, downtime);
+        self.dice.one_in(3).then_some(())?;
+        self.take_down(node, ending, self.now())
+    }
+
+    pub(super) fn black_out(&mut self, until: Moment) -> Option<Blow> {
+        let (now, nodes) = (self.now(), self.settings.node_ids().collect::<Vec<_>>());
+        for &node in &nodes {
+            let back = Moment(self.dice.within(now.0.midpoint(until.0)..=until.0));
+            self.take_down(node, Ending::PowerCut, back);
+        }
+        Blow::lasting(nodes, "every node loses power".into())
+    }
+
+    pub(super) fn hand_over(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
+        self.life(node)?;
+        self.machine(node).down_until = until;
+        self.deliver(node, Mail::Replicator(ReplicatorEvent::HandOver));
+        let deadline = self.storm.ends.min(self.now() + HAND_OVER_GRACE);
+        self.schedule(node, deadline, Internal::Exit);
+        Blow::lasting([node], format!("node {node} hands over and exits"))
+    }
+
+    pub(super) fn pause(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
+        let process = self.machine(node).process.as_mut()?;
+        process.paused_until = process.paused_until.max(until);
+        Blow::lasting([node], format!("node {node} is paused"))
+    }
+
+    pub(super) fn busy_thread(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
+        let addresses = self.machine(node).process.as_ref()?.addresses();
+        let address = *self.dice.pick(&addresses);
+        let process = self.machine(node).process.as_mut()?;
+        process.schedule(address).busy_until = until;
+        Blow::lasting([node], format!("node {node} has no thread for {address:?}"))
+    }
+
+    pub(super) fn stall_disks(&mut self, nodes: Vec<NodeId>, until: Moment) -> Option<Blow> {
+        for &node in &nodes {
+            let machine = self.machine(node);
+            machine.disk_stalled_until = machine.disk_stalled_until.max(until);
+        }
+        let text = match nodes[..] {
+            [node] => format!("the disk of node {node} stalls"),
+            _ => "every disk stalls".into(),
+        };
+        Blow::lasting(nodes, text)
+    }
+
+    pub(super) fn arm_disk_error(&mut self, node: NodeId) -> Option<Blow> {
+        let operations = self.dice.magnitude(0..=30) as u32;
+        self.machine(node).disk.fail_after(operations);
+        Blow::sudden(
+            [node],
+            format!("the disk of node {node} is about to fail once"),
+        )
+    }
+
+    pub(super) fn fill_disk(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
+        self.machine(node).disk.set_full(true);
+        self.agenda.at(until, Event::Fault(FaultEvent::Room(node)));
+        Blow::lasting([node], format!("the disk of node {node} is full"))
+    }
+
+    pub(super) fn back_up_now_and_then(&mut self) {
+        let is_wanted = self.storm.mix.iter().any(|(it, _)| *it == Fault::RollBack);
+        if is_wanted && self.dice.one_in(2) {
+            let node = self.settings.any_node(&mut self.dice);
+            let machine = self.machine(node);
+            machine.backup = Some(machine.disk.back_up());
+        }
+    }
+
+    /// The fault model allows one such disk at a time, until it has caught up.
+    pub(super) fn harm_disk(&mut self, fault: Fault, node: NodeId, until: Moment) -> Option<Blow> {
+        let node = self.checker.ledger.harmed().unwrap_or(node);
+        let backup = self.machine(node).backup.clone();
+        if fault == Fault::RollBack && backup.is_none() {
+            return None;
+        }
+        let ending = *self.dice.pick(&[Ending::Crash, Ending::PowerCut]);
+        self.take_down(node, ending, until);
+        self.checker.ledger.harm(node);
+
+        let disk = &self.machine(node).disk;
+        let harm = match (fault, backup) {
+            (Fault::Damage, _) => disk.damage().unwrap_or("nothing is there to damage".into()),
+            (Fault::RollBack, Some(backup)) => {
+                disk.restore(backup);
+                "its disk is put back from an old image".into()
+            }
+            _ => {
+                disk.restore(Image::default());
+                "its disk is wiped".into()
+            }
+        };
+        Blow::lasting([node], format!("node {node} stops ({ending:?}) and {harm}"))
+    }
+
+    pub(super) fn jump_clock(&mut self, node: NodeId) -> Option<Blow> {
+        let size = self.dice.magnitude(10_000..=100_000_000_000).cast_signed();
+        let error_us = *self.dice.pick(&[-size, size, 0]);
+        self.machine(node).clock.set_calendar_error(error_us);
+        let text = format!(
+            "the calendar of node {node} is now off by {} ms",
+            error_us / 1000
+        );
+        Blow::sudden([node], text)
+    }
+
+    /// Lets receipts and sessions expire in a run that lasts only seconds.
+    pub(super) fn leap_clocks(&mut self) -> Option<Blow> {
+        let leap = RECEIPT_LIFETIME * self.dice.within(1..=15) / 10;
+        for machine in &mut self.machines {
+            machine.clock.leap(leap);
+        }
+        let text = format!("every calendar leaps by {} s", leap.as_secs());
+        Blow::sudden(self.settings.node_ids().collect::<Vec<_>>(), text)
+    }
+}

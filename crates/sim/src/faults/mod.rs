@@ -1,0 +1,258 @@
+//! What goes wrong, when, and to whom.
+//!
+//! A run has a storm and then a calm. In the storm, faults come at random and also on cue: just
+//! after a vote, an election or a commit, where they do the most harm. Each ends by the time the storm
+//! does, except for one that may last for ever.
+
+mod lasting;
+mod links;
+mod machines;
+
+use std::time::Duration;
+
+use reprise_types::{Moment, NodeId};
+
+use crate::checks::Checked;
+use crate::cluster::Ending;
+use crate::dice::Dice;
+use crate::settings::is_voter;
+use crate::simulation::{Event, Simulation};
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    Stop(Ending),
+    StopAmidDiskWork(Ending),
+    Blackout,
+    HandOver,
+    Pause,
+    BusyThread,
+    DiskStall,
+    EveryDiskStalls,
+    DiskError,
+    DiskFull,
+    Wipe,
+    RollBack,
+    Damage,
+    ClockJump,
+    EveryClockLeaps,
+    Isolate,
+    OneWayCut,
+    PartialCut,
+    Flapping,
+    ConnectionReset,
+    PlayerCrash,
+    PlayerPause,
+    SocketReset,
+    SocketSilence,
+}
+
+/// Each fault, and its weight in a seed that has it.
+const FAULTS: [(Fault, u32); 26] = [
+    (Fault::Stop(Ending::Crash), 10),
+    (Fault::Stop(Ending::PowerCut), 6),
+    (Fault::StopAmidDiskWork(Ending::Crash), 4),
+    (Fault::StopAmidDiskWork(Ending::PowerCut), 4),
+    (Fault::Blackout, 3),
+    (Fault::HandOver, 3),
+    (Fault::Pause, 6),
+    (Fault::BusyThread, 5),
+    (Fault::DiskStall, 6),
+    (Fault::EveryDiskStalls, 1),
+    (Fault::DiskError, 3),
+    (Fault::DiskFull, 3),
+    (Fault::Wipe, 3),
+    (Fault::RollBack, 4),
+    (Fault::Damage, 4),
+    (Fault::ClockJump, 3),
+    (Fault::EveryClockLeaps, 1),
+    (Fault::Isolate, 8),
+    (Fault::OneWayCut, 5),
+    (Fault::PartialCut, 6),
+    (Fault::Flapping, 3),
+    (Fault::ConnectionReset, 5),
+    (Fault::PlayerCrash, 3),
+    (Fault::PlayerPause, 4),
+    (Fault::SocketReset, 6),
+    (Fault::SocketSilence, 3),
+];
+
+/// A moment at which a node is easy to hurt.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Cue {
+    Voted,
+    Elected,
+    Committed,
+    Cleared,
+}
+
+pub(crate) enum FaultEvent {
+    /// It is time for the next fault at random.
+    Next,
+    /// A cue has drawn a fault on to this node.
+    Strike(NodeId),
+    /// A full disk has room again.
+    Room(NodeId),
+    /// The storm is over.
+    Calm,
+}
+
+/// One seed's faults.
+#[derive(Clone, Debug)]
+pub(crate) struct Storm {
+    mix: Vec<(Fault, u32)>,
+    mean_gap: Duration,
+    longest_us: u64,
+    /// One in so many cues draws a fault.
+    cue_odds: u32,
+    pub(crate) ends: Moment,
+    /// The nodes that the lasting fault touches.
+    casualties: Vec<NodeId>,
+}
+
+impl Storm {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let odds = dice.within(1..=4);
+        let mut mix = FAULTS.to_vec();
+        mix.retain(|_| dice.one_in(odds));
+        mix.push(*dice.pick(&FAULTS));
+        for (_, weight) in &mut mix {
+            *weight *= dice.within(1..=4);
+        }
+        Self {
+            mix,
+            mean_gap: dice.millis(100..=2000),
+            longest_us: dice.magnitude(200_000..=8_000_000),
+            cue_odds: *dice.pick(&[0, 0, 3, 6, 20]),
+            ends: Moment(0) + dice.millis(4000..=20_000),
+            casualties: Vec::new(),
+        }
+    }
+
+    /// Whether a lasting fault explains these copies being behind. It may cost one voter at most.
+    pub(crate) fn excuses(&self, behind: &[NodeId]) -> bool {
+        let voters = behind.iter().filter(|node| is_voter(**node));
+        voters.count() <= 1 && behind.iter().all(|node| self.casualties.contains(node))
+    }
+
+    /// The storm's start and its end. Some begin before the cluster has formed.
+    pub(crate) fn first_events(&self, dice: &mut Dice) -> [(Moment, FaultEvent); 2] {
+        let start = Moment(0) + dice.millis(10..=2000);
+        [(start, FaultEvent::Next), (self.ends, FaultEvent::Calm)]
+    }
+}
+
+impl Simulation {
+    pub(crate) fn is_calm(&self) -> bool {
+        self.now() >= self.storm.ends
+    }
+
+    pub(crate) fn fault_event(&mut self, event: FaultEvent) -> Checked {
+        match event {
+            FaultEvent::Calm => return self.calm_down(),
+            _ if self.is_calm() => {}
+            FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
+            FaultEvent::Strike(node) => self.strike(node),
+            FaultEvent::Next => {
+                let victim = self.choose_victim();
+                self.strike(victim);
+                let gap = self.storm.mean_gap * self.dice.magnitude(1..=400) as u32 / 100;
+                self.agenda.after(gap, Event::Fault(FaultEvent::Next));
+            }
+        }
+        Ok(())
+    }
+
+    /// Something delicate has just happened on a node.
+    pub(crate) fn cue(&mut self, cue: Cue, node: NodeId) {
+        let rarity = match cue {
+            Cue::Voted | Cue::Cleared => 2,
+            Cue::Elected => 1,
+            Cue::Committed => 50,
+        };
+        if self.dice.one_in(self.storm.cue_odds * rarity) {
+            let delay = self.dice.micros(1..=20_000);
+            (self.agenda).after(delay, Event::Fault(FaultEvent::Strike(node)));
+        }
+    }
+
+    /// A primary, as often as not.
+    fn choose_victim(&mut self) -> NodeId {
+        let worlds = self.checker.worlds();
+        let primaries = worlds.filter_map(|(world, _)| self.checker.ledger.primary(world));
+        let primaries: Vec<NodeId> = primaries.collect();
+        match self.dice.pick_any(&primaries) {
+            Some(primary) if self.dice.one_in(2) => *primary,
+            _ => self.settings.any_node(&mut self.dice),
+        }
+    }
+
+    fn strike(&mut self, node: NodeId) {
+        let fault = *self.dice.weighted(&self.storm.mix);
+        let shortest_us = *self.dice.pick(&[1000, 100_000]);
+        let duration = self.dice.micros(shortest_us..=self.storm.longest_us);
+        let until = self.storm.ends.min(self.now() + duration);
+        self.back_up_now_and_then();
+        self.inflict(fault, node, until);
+    }
+
+    fn inflict(&mut self, fault: Fault, node: NodeId, until: Moment) {
+        let outcome = match fault {
+            Fault::Stop(ending) => self.take_down(node, ending, until),
+            Fault::StopAmidDiskWork(ending) => self.light_fuse(node, ending, until),
+            Fault::Blackout => self.black_out(until),
+            Fault::HandOver => self.hand_over(node, until),
+            Fault::Pause => self.pause(node, until),
+            Fault::BusyThread => self.busy_thread(node, until),
+            Fault::DiskStall => self.stall_disks(vec![node], until),
+            Fault::EveryDiskStalls => self.stall_disks(self.settings.node_ids().collect(), until),
+            Fault::DiskError => self.arm_disk_error(node),
+            Fault::DiskFull => self.fill_disk(node, until),
+            Fault::Wipe | Fault::RollBack | Fault::Damage => self.harm_disk(fault, node, until),
+            Fault::ClockJump => self.jump_clock(node),
+            Fault::EveryClockLeaps => self.leap_clocks(),
+            Fault::Isolate => self.isolate(node, until),
+            Fault::OneWayCut => self.cut_one_way(node, until),
+            Fault::PartialCut => self.cut_one_link(node, until),
+            Fault::Flapping => self.flap(node, until),
+            Fault::ConnectionReset => self.reset_connection(node),
+            Fault::PlayerCrash => self.crash_player(until),
+            Fault::PlayerPause => self.pause_player(until),
+            Fault::SocketReset => self.reset_socket(),
+            Fault::SocketSilence => self.silence_socket(),
+        };
+        let Some(Blow { nodes, text, lasts }) = outcome else {
+            return;
+        };
+
+        let now = self.now();
+        if until > self.storm.ends {
+            self.storm.casualties.extend(&nodes);
+        }
+        let (until, span) = match lasts {
+            false => (now, String::new()),
+            true if until > self.storm.ends => (until, ", for good".into()),
+            true => (until, format!(", for {} ms", until.since(now).as_millis())),
+        };
+        self.trace.fault(now, until, &nodes, text + &span);
+    }
+}
+
+/// What a fault did, for the timeline.
+pub(crate) struct Blow {
+    nodes: Vec<NodeId>,
+    text: String,
+    lasts: bool,
+}
+
+impl Blow {
+    pub(crate) fn lasting(nodes: impl Into<Vec<NodeId>>, text: String) -> Option<Self> {
+        let (nodes, lasts) = (nodes.into(), true);
+        Some(Self { nodes, text, lasts })
+    }
+
+    pub(crate) fn sudden(nodes: impl Into<Vec<NodeId>>, text: String) -> Option<Self> {
+        let (nodes, lasts) = (nodes.into(), false);
+        Some(Self { nodes, text, lasts })
+    }
+}

@@ -1,0 +1,175 @@
+//! Sessions: who is present, and which of their calls have run.
+
+use std::collections::BTreeMap;
+
+use reprise_types::input::{Attach, Call, Claim, Origin};
+use reprise_types::limits::PRESENCE_GRACE;
+use reprise_types::{BootId, ErrorCode, Identity, NodeId, Position, Sequence, SessionId};
+use reprise_types::{Timestamp, Trigger};
+
+use super::{Fate, Model, Source, Told};
+
+pub(super) struct Session {
+    identity: Identity,
+    nonce: u64,
+    attachment: u32,
+    connection: Option<Origin>,
+    /// Whether the game has seen the player arrive, and not yet leave.
+    is_present: bool,
+    /// Without a connection, when the player leaves or, after that, when the session ends.
+    deadline: Timestamp,
+    settled: Sequence,
+    acknowledged: Sequence,
+    /// Every outcome, for ever: when a receipt may be dropped is the real world's problem.
+    outcomes: BTreeMap<Sequence, Fate>,
+}
+
+impl Model {
+    pub(super) fn call(&mut self, call: &Call) {
+        let Some(session) = (self.sessions.get_mut(&call.session)).filter(|it| it.is_present)
+        else {
+            return;
+        };
+        session.acknowledged = session.acknowledged.max(call.acknowledged);
+        session.settled = session.settled.max(call.acknowledged);
+        let is_new = call.sequence > session.settled;
+        if call.sequence <= session.acknowledged || (is_new && call.after > session.settled) {
+            return;
+        }
+
+        session.settled = session.settled.max(call.sequence);
+        if let Some(invocation) = call.invocation.as_ref().filter(|_| is_new) {
+            let (caller, source) = (session.identity, Source::Call(call.session, call.sequence));
+            let fate = self.invoke(invocation, caller, source);
+            (self.session(call.session).outcomes).insert(call.sequence, fate);
+        }
+
+        let session = &self.sessions[&call.session];
+        let fate = session.outcomes.get(&call.sequence).cloned();
+        let reply = Told::Reply(
+            call.sequence,
+            fate.unwrap_or(Fate::NotRun(ErrorCode::Superseded)),
+        );
+        (self.step.told).extend(session.connection.map(|origin| (origin, reply)));
+    }
+
+    pub(super) fn attach(&mut self, attach: &Attach) {
+        let verdict = match attach.claim {
+            Claim::Resume(id) => self.resume(id, attach),
+            Claim::Open { nonce } => {
+                let mut sessions = self.sessions.iter();
+                match sessions.find(|(_, it)| (it.identity, it.nonce) == (attach.identity, nonce)) {
+                    Some((&id, _)) => self.resume(id, attach),
+                    None => self.open(nonce, attach),
+                }
+            }
+        };
+        let told = verdict.map_or_else(Told::Rejected, Told::Attached);
+        self.step.told.push((attach.origin, told));
+    }
+
+    fn open(&mut self, nonce: u64, attach: &Attach) -> Result<SessionId, ErrorCode> {
+        let id = SessionId(self.position.0);
+        if !self.is_published() {
+            return Err(ErrorCode::UnknownWorld);
+        }
+        if !self.hook(Trigger::Connect, attach.identity) {
+            return Err(ErrorCode::Forbidden);
+        }
+
+        let session = Session {
+            identity: attach.identity,
+            nonce,
+            attachment: attach.attachment,
+            connection: Some(attach.origin),
+            is_present: true,
+            deadline: self.time,
+            settled: Sequence(0),
+            acknowledged: Sequence(0),
+            outcomes: BTreeMap::new(),
+        };
+        self.sessions.insert(id, session);
+        Ok(id)
+    }
+
+    fn resume(&mut self, id: SessionId, attach: &Attach) -> Result<SessionId, ErrorCode> {
+        let session = (self.sessions.get_mut(&id)).ok_or(ErrorCode::SessionExpired)?;
+        if session.identity != attach.identity {
+            return Err(ErrorCode::Forbidden);
+        }
+        if attach.attachment <= session.attachment {
+            return match (attach.attachment == session.attachment, session.connection) {
+                (true, Some(origin)) if origin == attach.origin => Ok(id),
+                (true, None) => Err(ErrorCode::Unavailable),
+                _ => Err(ErrorCode::Superseded),
+            };
+        }
+
+        session.attachment = attach.attachment;
+        let (displaced, was_present) = (session.connection, session.is_present);
+        (self.step.told).extend(displaced.map(|origin| (origin, Told::Detached)));
+        if !was_present && !self.hook(Trigger::Connect, attach.identity) {
+            return Err(ErrorCode::Forbidden);
+        }
+        let session = self.session(id);
+        (session.connection, session.is_present) = (Some(attach.origin), true);
+        Ok(id)
+    }
+
+    pub(super) fn detach(&mut self, id: SessionId, attachment: u32, for_good: bool) {
+        if (self.sessions.get(&id)).is_some_and(|it| it.attachment == attachment) {
+            self.disconnect(id);
+            if for_good {
+                self.see_out(id);
+                self.sessions.remove(&id);
+            }
+        }
+    }
+
+    pub(super) fn lose_process(&mut self, node: NodeId, boot: BootId) {
+        let is_there = |origin: Origin| (origin.node, origin.boot) == (node, boot);
+        let lost = (self.sessions.iter()).filter(|(_, it)| it.connection.is_some_and(is_there));
+        for id in lost.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.disconnect(id);
+        }
+    }
+
+    /// Moves on the sessions whose time has come, as far as the position `end` allows.
+    pub(super) fn expire_sessions(&mut self, end: Position) {
+        let waiting = (self.sessions.iter()).filter(|(_, it)| it.connection.is_none());
+        let mut due: Vec<_> = waiting.map(|(id, it)| (it.deadline, *id)).collect();
+        due.retain(|(deadline, _)| *deadline <= self.time);
+        due.sort_unstable();
+
+        let has_hook = self.state.schema().reducer_for(Trigger::Disconnect);
+        for (place, (_, id)) in due.into_iter().enumerate() {
+            if !self.sessions[&id].is_present {
+                self.sessions.remove(&id);
+            } else if place > 0 && has_hook.is_some() && self.next_position() > end {
+                return;
+            } else {
+                self.session(id).deadline = self.expiry();
+                self.see_out(id);
+            }
+        }
+    }
+
+    fn disconnect(&mut self, id: SessionId) {
+        if let Some(origin) = self.session(id).connection.take() {
+            self.session(id).deadline = self.time + PRESENCE_GRACE;
+            self.step.told.push((origin, Told::Detached));
+        }
+    }
+
+    fn see_out(&mut self, id: SessionId) {
+        let session = self.session(id);
+        let identity = session.identity;
+        if std::mem::take(&mut session.is_present) {
+            self.hook(Trigger::Disconnect, identity);
+        }
+    }
+
+    fn session(&mut self, id: SessionId) -> &mut Session {
+        self.sessions.get_mut(&id).expect("it was looked up")
+    }
+}

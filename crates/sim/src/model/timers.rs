@@ -1,0 +1,93 @@
+//! Timers coming due.
+
+use std::time::Duration;
+
+use reprise_types::{Identity, ReducerId, TableId, TableKind, Timestamp, Value};
+use reprise_world::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
+
+use super::{Model, Row, Source};
+
+struct Timer {
+    due: Timestamp,
+    period: Option<Duration>,
+    table: TableId,
+    row: Row,
+    due_column: usize,
+    reducer: ReducerId,
+}
+
+impl Model {
+    /// Fires up to `most` timers that are due. Each is consumed whatever its reducer then does.
+    pub(super) fn fire_timers(&mut self, most: u32) {
+        for _ in 0..most {
+            let Some(timer) = self.first_timer().filter(|it| it.due <= self.time) else {
+                return;
+            };
+            match timer.period {
+                Some(period) => {
+                    let mut advanced = timer.row.to_vec();
+                    advanced[timer.due_column] = Value::Timestamp(self.next_due(&timer, period));
+                    let updated = self.state.update(timer.table, advanced);
+                    updated.expect("the timer was just read");
+                }
+                None => {
+                    let key = self.state.key(timer.table, &timer.row);
+                    self.state.delete(timer.table, &key);
+                }
+            }
+
+            let schema = self.state.schema().clone();
+            let argument = [Value::Struct(timer.row.to_vec())];
+            let reducer = schema.reducer(timer.reducer);
+            drop(self.run(reducer, &argument, Identity::WORLD, Source::World));
+        }
+    }
+
+    /// The earliest, and of those the first by table and then by key.
+    fn first_timer(&self) -> Option<Timer> {
+        let mut timers = Vec::new();
+        for (table, declared) in (0..).map(TableId).zip(&self.state.schema().tables) {
+            let TableKind::Timers {
+                reducer,
+                due,
+                every,
+            } = declared.kind
+            else {
+                continue;
+            };
+            let due_column = usize::from(declared.indexes[usize::from(due.0)].columns[0]);
+            timers.extend(self.state.rows(table).iter().map(|row| Timer {
+                due: match row[due_column] {
+                    Value::Timestamp(due) => due,
+                    _ => unreachable!("the schema was checked"),
+                },
+                period: every.and_then(|column| period(&row[usize::from(column)])),
+                table,
+                row: row.clone(),
+                due_column,
+                reducer,
+            }));
+        }
+        timers.into_iter().min_by_key(|timer| timer.due)
+    }
+
+    /// One period on, unless the timer is so late that it skips to the first beat after now.
+    fn next_due(&self, timer: &Timer, period: Duration) -> Timestamp {
+        let period = period.max(MIN_TIMER_PERIOD).as_micros() as i128;
+        let lateness = i128::from(self.time.0) - i128::from(timer.due.0);
+        let beats = match lateness > MAX_TIMER_CATCH_UP.as_micros() as i128 {
+            true => lateness / period + 1,
+            false => 1,
+        };
+        let next = i128::from(timer.due.0) + beats * period;
+        Timestamp(next.try_into().unwrap_or(i64::MAX))
+    }
+}
+
+fn period(value: &Value) -> Option<Duration> {
+    match value {
+        Value::Duration(span) => Some(*span),
+        Value::Option(Some(inner)) => period(inner),
+        _ => None,
+    }
+}

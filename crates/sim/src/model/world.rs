@@ -1,0 +1,256 @@
+//! What each input of the log does to a world, and who is told.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+
+use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
+use reprise_types::limits::RECEIPT_LIFETIME;
+use reprise_types::{
+    Bytes, ErrorCode, FailureKind, Identity, Position, Reducer, Schema, Sequence, SessionId,
+    Timestamp, Trigger, Type, Value,
+};
+
+use super::sessions::Session;
+use super::{State, Transaction, pack_all};
+use crate::workloads::Game;
+
+/// A whole world: its tables, its sessions and its receipts.
+pub(crate) struct Model {
+    pub(crate) game: Box<dyn Game>,
+    pub(crate) state: State,
+    pub(crate) position: Position,
+    /// How many times a publish has changed the schema since the first.
+    pub(crate) upgrades: u32,
+    pub(super) time: Timestamp,
+    pub(super) sessions: BTreeMap<SessionId, Session>,
+    pub(super) step: Step,
+    seed: [u8; 16],
+    receipts: BTreeMap<(Identity, u128), Receipt>,
+    is_published: bool,
+}
+
+/// The few things that rest on the sandbox, which the model is told and does not work out.
+pub(crate) struct Hints {
+    /// What the module declares, if the input is a publish that was accepted.
+    pub(crate) schema: Option<Arc<Schema>>,
+    /// A tick leaves timers for the next once they have done enough metered work.
+    pub(crate) timers_fired: u32,
+    /// And likewise disconnects, which this bounds.
+    pub(crate) end: Position,
+}
+
+/// What one input did.
+#[derive(Default)]
+pub(crate) struct Step {
+    pub(crate) runs: Vec<Run>,
+    pub(crate) told: Vec<(Origin, Told)>,
+}
+
+/// One transaction.
+#[derive(Clone, Debug)]
+pub(crate) struct Run {
+    pub(crate) position: Position,
+    pub(crate) source: Source,
+    pub(crate) caller: Identity,
+    pub(crate) invocation: Invocation,
+    pub(crate) result: Result<Bytes, FailureKind>,
+    /// Each packed, and then unpacked, after its table's name.
+    pub(crate) events: Vec<(String, Vec<u8>, super::Row)>,
+}
+
+/// What made a transaction run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    Call(SessionId, Sequence),
+    Key(u128),
+    World,
+}
+
+/// What came of a call, leaving out the wording.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Ran(Position, Result<Bytes, FailureKind>),
+    NotRun(ErrorCode),
+}
+
+/// What a connection or a request is told, leaving out the wording.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Told {
+    Reply(Sequence, Fate),
+    Answered(Fate),
+    Attached(SessionId),
+    Rejected(ErrorCode),
+    Detached,
+}
+
+struct Receipt {
+    action: Action,
+    fate: Fate,
+    expires: Timestamp,
+}
+
+impl Model {
+    pub(crate) fn new(game: Box<dyn Game>) -> Self {
+        Self {
+            game,
+            state: State::default(),
+            position: Position(0),
+            upgrades: 0,
+            time: Timestamp::default(),
+            sessions: BTreeMap::new(),
+            step: Step::default(),
+            seed: [0; 16],
+            receipts: BTreeMap::new(),
+            is_published: false,
+        }
+    }
+
+    pub(crate) fn is_published(&self) -> bool {
+        self.is_published
+    }
+
+    /// Takes the next input, with its batch's time and seed.
+    pub(crate) fn apply(
+        &mut self,
+        input: &Input,
+        time: Timestamp,
+        seed: [u8; 16],
+        hints: Hints,
+    ) -> Step {
+        (self.time, self.seed) = (self.time.max(time), seed);
+        self.position.0 += 1;
+        match *input {
+            Input::Call(ref call) => self.call(call),
+            Input::Keyed(ref keyed) => self.keyed(keyed, hints.schema),
+            Input::Attach(ref attach) => self.attach(attach),
+            Input::Detach {
+                session,
+                attachment,
+                for_good,
+            } => self.detach(session, attachment, for_good),
+            Input::NodeLost { node, boot } => self.lose_process(node, boot),
+            Input::Tick => {
+                self.fire_timers(hints.timers_fired.max(1));
+                self.expire_sessions(hints.end);
+                (self.receipts).retain(|_, receipt| receipt.expires > self.time);
+            }
+        }
+        mem::take(&mut self.step)
+    }
+
+    /// When a receipt that is kept from now on may go: on the second.
+    pub(super) fn expiry(&self) -> Timestamp {
+        let end = (self.time + RECEIPT_LIFETIME).0.cast_unsigned();
+        Timestamp(end.next_multiple_of(1_000_000).cast_signed())
+    }
+
+    fn keyed(&mut self, keyed: &Keyed, schema: Option<Arc<Schema>>) {
+        let fate = match self.receipts.get(&(keyed.caller, keyed.key)) {
+            Some(receipt) if receipt.action == keyed.action => receipt.fate.clone(),
+            Some(_) => Fate::NotRun(ErrorCode::KeyReused),
+            None => {
+                let fate = match &keyed.action {
+                    Action::Invoke(it) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
+                    Action::Publish { .. } => self.publish(schema),
+                };
+                let receipt = Receipt {
+                    action: keyed.action.clone(),
+                    fate: fate.clone(),
+                    expires: self.expiry(),
+                };
+                self.receipts.insert((keyed.caller, keyed.key), receipt);
+                fate
+            }
+        };
+        self.step.told.push((keyed.origin, Told::Answered(fate)));
+    }
+
+    fn publish(&mut self, schema: Option<Arc<Schema>>) -> Fate {
+        let Some(schema) = schema else {
+            return Fate::NotRun(ErrorCode::BadModule);
+        };
+        self.upgrades += u32::from(self.is_published && schema != *self.state.schema());
+        self.state = self.state.migrate(schema);
+        if !mem::replace(&mut self.is_published, true) {
+            self.hook(Trigger::Init, Identity::OWNER);
+        }
+        Fate::Ran(self.position, Ok(Bytes::new()))
+    }
+
+    pub(super) fn invoke(&mut self, call: &Invocation, caller: Identity, source: Source) -> Fate {
+        if !self.is_published {
+            return Fate::NotRun(ErrorCode::UnknownWorld);
+        }
+        let schema = self.state.schema().clone();
+        let Some(reducer) = schema.reducers.iter().find(|it| it.name == call.reducer) else {
+            return Fate::NotRun(ErrorCode::UnknownReducer);
+        };
+        match reducer.trigger {
+            Trigger::Anyone => {}
+            Trigger::Owner | Trigger::Invariant if caller == Identity::OWNER => {}
+            _ => return Fate::NotRun(ErrorCode::Forbidden),
+        }
+
+        let parameters = Type::Struct(reducer.parameters.clone());
+        let Ok(Value::Struct(arguments)) = Value::from_packed(&parameters, &call.arguments) else {
+            return Fate::NotRun(ErrorCode::BadArguments);
+        };
+        let result = self.run(reducer, &arguments, caller, source);
+        Fate::Ran(self.position, result)
+    }
+
+    /// Runs the reducer for a trigger, if there is one, and says whether all went well.
+    pub(super) fn hook(&mut self, trigger: Trigger, caller: Identity) -> bool {
+        let schema = self.state.schema().clone();
+        let reducer = schema.reducers.iter().find(|it| it.trigger == trigger);
+        reducer.is_none_or(|it| self.run(it, &[], caller, Source::World).is_ok())
+    }
+
+    /// An input's first transaction has the input's position, and each later one the next.
+    pub(super) fn next_position(&self) -> Position {
+        Position(self.position.0 + u64::from(!self.step.runs.is_empty()))
+    }
+
+    pub(super) fn run(
+        &mut self,
+        reducer: &Reducer,
+        arguments: &[Value],
+        caller: Identity,
+        source: Source,
+    ) -> Result<Bytes, FailureKind> {
+        self.position = self.next_position();
+        let mut transaction = Transaction {
+            state: self.state.clone(),
+            events: Vec::new(),
+            caller,
+            time: self.time,
+            seed: self.seed,
+            position: self.position,
+        };
+        let result = self.game.run(&mut transaction, reducer, arguments);
+        let result = result.map(|value| pack_all([&reducer.returns], &[value]).into());
+        match result {
+            Ok(_) => self.state = transaction.state,
+            Err(_) => transaction.events.clear(),
+        }
+
+        let event = |(table, row): (_, super::Row)| {
+            let name = self.state.schema().table(table).name.clone();
+            (name, self.state.pack(table, &row), row)
+        };
+        let invocation = Invocation {
+            reducer: reducer.name.clone(),
+            arguments: pack_all(reducer.parameters.iter().map(|it| &it.ty), arguments).into(),
+        };
+        self.step.runs.push(Run {
+            position: self.position,
+            source,
+            caller,
+            invocation,
+            result: result.clone(),
+            events: transaction.events.into_iter().map(event).collect(),
+        });
+        result
+    }
+}

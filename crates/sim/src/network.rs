@@ -1,0 +1,120 @@
+//! The links between nodes, which delay, lose, repeat and reorder messages, and can be cut.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use reprise_types::{Moment, NodeId, probe};
+
+use crate::agenda::Fifo;
+use crate::dice::Dice;
+
+/// How a network treats messages. Odds are one in so many, and 0 is never.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Weather {
+    pub(crate) delay: Duration,
+    pub(crate) spike_odds: u32,
+    pub(crate) loss_odds: u32,
+    pub(crate) repeat_odds: u32,
+    pub(crate) straggle_odds: u32,
+}
+
+/// What happens to messages on a link that is cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cut {
+    /// They are lost, as when the connection is given up.
+    Drops,
+    /// They all arrive when it heals, as when TCP keeps trying.
+    Holds,
+}
+
+#[derive(Default)]
+struct Link {
+    order: Fifo,
+    cuts: Vec<(Cut, Range<Moment>)>,
+}
+
+/// Decides whether and when each message arrives. Each direction of a link is on its own.
+pub(crate) struct Network {
+    weather: Weather,
+    links: BTreeMap<(NodeId, NodeId), Link>,
+    dice: Dice,
+}
+
+impl Weather {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let mut odds = |range| match dice.one_in(3) {
+            true => dice.magnitude(range) as u32,
+            false => 0,
+        };
+        Self {
+            spike_odds: odds(30..=1000),
+            loss_odds: odds(10..=500),
+            repeat_odds: odds(5..=200),
+            straggle_odds: odds(10..=500),
+            delay: dice.micros(50..=8000),
+        }
+    }
+
+    /// How long one message takes.
+    pub(crate) fn roll_delay(&self, dice: &mut Dice) -> Duration {
+        match dice.one_in(self.spike_odds) {
+            true => self.delay + dice.millis(1..=200),
+            false => self.delay * dice.within(50..=150) / 100,
+        }
+    }
+}
+
+impl Network {
+    pub(crate) fn new(weather: Weather, dice: Dice) -> Self {
+        let links = BTreeMap::new();
+        Self {
+            weather,
+            links,
+            dice,
+        }
+    }
+
+    /// The times at which a message sent now arrives: none, one or two.
+    pub(crate) fn send(&mut self, from: NodeId, to: NodeId, now: Moment) -> [Option<Moment>; 2] {
+        let (weather, dice) = (&self.weather, &mut self.dice);
+        let link = self.links.entry((from, to)).or_default();
+        link.cuts.retain(|(_, span)| span.end > now);
+        let mut sent = now;
+        for (cut, span) in link.cuts.iter().filter(|(_, span)| span.contains(&now)) {
+            match cut {
+                Cut::Drops => return [None, None],
+                Cut::Holds => sent = sent.max(span.end),
+            }
+        }
+        if dice.one_in(weather.loss_odds) {
+            return [None, None];
+        }
+
+        let mut arrival = link.order.admit(sent + weather.roll_delay(dice));
+        if dice.one_in(weather.straggle_odds) {
+            probe::reached("sim: a message is overtaken");
+            arrival = arrival + dice.millis(1..=3000);
+        }
+        let repeats = dice.one_in(weather.repeat_odds);
+        let again = repeats.then(|| arrival + dice.micros(1..=3_000_000));
+        [Some(arrival), again]
+    }
+
+    /// Cuts one direction of a link.
+    pub(crate) fn cut(&mut self, from: NodeId, to: NodeId, cut: Cut, span: Range<Moment>) {
+        let link = self.links.entry((from, to)).or_default();
+        link.cuts.push((cut, span));
+    }
+
+    /// From here on, messages on links that are not cut arrive once, in order and promptly.
+    pub(crate) fn calm(&mut self) {
+        self.weather = Weather {
+            delay: self.weather.delay,
+            spike_odds: 0,
+            loss_odds: 0,
+            repeat_odds: 0,
+            straggle_odds: 0,
+        };
+    }
+}

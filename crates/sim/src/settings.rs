@@ -1,0 +1,127 @@
+//! What sort of cluster a seed gets.
+//!
+//! Each seed draws its own shape, speeds, limits and mix of faults, and leaves many faults out
+//! altogether. A bug that needs three rare things at once is found by the seed that has little else.
+
+use std::time::Duration;
+
+use reprise_disk::LogOptions;
+use reprise_node::{Config, Member, Tuning};
+use reprise_types::{ClusterId, NodeId};
+
+use crate::dice::Dice;
+use crate::network::Weather;
+
+pub(crate) const CLUSTER: ClusterId = ClusterId(0x51);
+pub(crate) const ADMIN_TOKEN: &str = "the simulated admin";
+pub(crate) const VOTERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+#[derive(Clone, Debug)]
+pub(crate) struct Settings {
+    /// Any beyond the third do not vote.
+    pub(crate) nodes: u64,
+    pub(crate) worlds: usize,
+    pub(crate) players: usize,
+    pub(crate) gateways: u8,
+    /// Whether the machines have anywhere to keep a mark.
+    pub(crate) has_marks: bool,
+    pub(crate) drift_ppm: i64,
+    /// About how long it takes for one actor to hear from another, or to get a thread.
+    pub(crate) hand_over: Duration,
+    /// About how long a sync takes.
+    pub(crate) sync: Duration,
+    /// About how long a client waits between actions.
+    pub(crate) thought: Duration,
+    pub(crate) weather: Weather,
+    pub(crate) log: LogOptions,
+    pub(crate) tuning: Tuning,
+}
+
+impl Settings {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let weather = Weather::draw(dice);
+        let players = dice.within(1..=6);
+        Self {
+            nodes: if dice.one_in(4) { 4 } else { 3 },
+            worlds: *dice.weighted(&[(1, 4), (2, 2), (3, 1)]),
+            players,
+            gateways: dice.within(1..=3),
+            has_marks: !dice.one_in(5),
+            drift_ppm: *dice.pick(&[0, 100, 50_000]),
+            hand_over: dice.micros(2..=500),
+            sync: dice.micros(100..=30_000),
+            thought: dice.millis(15..=150) * players as u32,
+            weather,
+            log: LogOptions {
+                segment_bytes: dice.magnitude(2 << 10..=1 << 20),
+            },
+            tuning: draw_tuning(weather.delay, dice),
+        }
+    }
+
+    pub(crate) fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (1..=self.nodes).map(NodeId)
+    }
+
+    pub(crate) fn any_node(&self, dice: &mut Dice) -> NodeId {
+        NodeId(dice.within(1..=self.nodes))
+    }
+
+    pub(crate) fn config(&self, node: NodeId) -> Config {
+        let member = |id: NodeId| Member {
+            id,
+            name: id.to_string(),
+            url: url(id),
+        };
+        Config {
+            cluster: CLUSTER,
+            node,
+            members: self.node_ids().map(member).collect(),
+            secret: [7; 32],
+            admin_token: ADMIN_TOKEN.into(),
+            gateways: self.gateways,
+            vouched: false,
+            tuning: self.tuning.clone(),
+        }
+    }
+}
+
+/// Time-outs stay above the network's delay, or no progress would be owed.
+fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
+    let usual = Tuning::default();
+    if dice.one_in(4) {
+        return usual;
+    }
+    let ping_interval = dice.millis(20..=100);
+    Tuning {
+        ping_interval,
+        peer_timeout: ping_interval * dice.within(3..=8) + delay * 4,
+        peer_retry: dice.millis(10..=200) + delay * 2,
+        disk_stall: dice.millis(100..=1000),
+        node_lost: dice.millis(500..=3000),
+        entry_gap: dice.micros(1..=20_000),
+        entry_inputs: dice.magnitude(1..=64) as usize,
+        message_bytes: dice.magnitude(200..=1 << 20) as usize,
+        messages_in_flight: dice.magnitude(4..=256) as usize,
+        input_retry: dice.millis(100..=1000),
+        request_timeout: dice.millis(1000..=5000),
+        write_interval: dice.millis(1..=100),
+        inline_rows: dice.magnitude(1..=200) as usize,
+        merge_bytes: dice.magnitude(16..=4096) as usize,
+        client_backlog_bytes: dice.magnitude(16 << 10..=1 << 20) as usize,
+    }
+}
+
+pub(crate) fn is_voter(node: NodeId) -> bool {
+    VOTERS.contains(&node)
+}
+
+pub(crate) fn url(node: NodeId) -> String {
+    format!("sim://{node}")
+}
+
+/// The opposite of [`url`].
+pub(crate) fn node_at(url: &str) -> NodeId {
+    let number = url.strip_prefix("sim://").and_then(|it| it.parse().ok());
+    NodeId(number.expect("clients learn only the members' URLs"))
+}

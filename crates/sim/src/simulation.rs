@@ -1,0 +1,215 @@
+//! One seed, from empty disks to the last check.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reprise_node::ConnectionId;
+use reprise_sandbox::Runtime;
+use reprise_types::{Moment, NodeId, Position};
+
+use crate::agenda::Agenda;
+use crate::checks::{Checked, Checker, Promise, require};
+use crate::clients::{Caller, CallerEvent, Player, PlayerEvent, Requests, SocketEvent, Sockets};
+use crate::clock::Clock;
+use crate::cluster::{Internal, Life, Machine, Packet};
+use crate::dice::Dice;
+use crate::disk::{Disk, Image};
+use crate::faults::{FaultEvent, Storm};
+use crate::network::Network;
+use crate::settings::Settings;
+use crate::trace::Trace;
+use crate::workloads::Workload;
+
+/// How long after the storm everyone must have been served and every copy must have caught up.
+const RECOVERY_BOUND: Duration = Duration::from_secs(20);
+/// How often that is looked into.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+/// Some hundred times what a run takes. More means that something is spinning.
+const MAX_EVENTS: u64 = 10_000_000;
+
+/// A cluster, its clients, its faults and its checks. Each part's file adds the methods for it.
+pub(crate) struct Simulation {
+    pub(crate) agenda: Agenda<Event>,
+    pub(crate) dice: Dice,
+    pub(crate) settings: Settings,
+    pub(crate) storm: Storm,
+    pub(crate) runtime: Arc<Runtime>,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) network: Network,
+    pub(crate) players: Vec<Player>,
+    pub(crate) sockets: Sockets,
+    pub(crate) callers: Vec<Caller>,
+    pub(crate) requests: Requests,
+    pub(crate) checker: Checker,
+    pub(crate) trace: Trace,
+    /// Once every client has been served: where each world was then, which every copy must reach.
+    finish_line: Option<Vec<Position>>,
+}
+
+pub(crate) enum Event {
+    Start(NodeId),
+    Internal(NodeId, Life, Internal),
+    Packet(Packet),
+    Socket(ConnectionId, SocketEvent),
+    Player(usize, PlayerEvent),
+    Caller(usize, CallerEvent),
+    Fault(FaultEvent),
+    /// See whether the run is over.
+    Review,
+}
+
+impl Simulation {
+    pub(crate) fn new(
+        seed: u64,
+        workloads: &[Arc<dyn Workload>],
+        runtime: Arc<Runtime>,
+        mut trace: Trace,
+    ) -> Self {
+        let mut dice = Dice::new(seed);
+        let (settings, storm) = (Settings::draw(&mut dice), Storm::draw(&mut dice));
+        trace.detail(Moment(0), || format!("{storm:?}"));
+        trace.detail(Moment(0), || format!("{settings:?}"));
+        trace.detail(Moment(0), || format!("{:?}", settings.tuning));
+
+        let game = |number| {
+            let workload = dice.pick(workloads);
+            (
+                format!("{}-{number}", workload.name()),
+                workload.deal(&mut dice),
+            )
+        };
+        let checker = Checker::new(&runtime, (1..=settings.worlds).map(game).collect());
+        let names: Vec<&str> = checker.histories[1..].iter().map(|it| &*it.name).collect();
+        let (nodes, players) = (settings.nodes, settings.players);
+        let text = format!("{nodes} nodes, {players} players, and {}", names.join(", "));
+        trace.note(Moment(0), &[], text);
+
+        let machine = |_| {
+            let disk = Disk::new(Image::default(), dice.fork());
+            Machine::new(disk, Clock::new(settings.drift_ppm, &mut dice))
+        };
+        let machines = settings.node_ids().map(machine).collect();
+        let player = |_| Player::new(dice.within(1..=settings.worlds), dice.one_in(8));
+        let players = (0..players).map(player).collect();
+        let callers = (1..=settings.worlds).flat_map(|realm| {
+            [true, false].map(|is_owner| Caller::new(realm, &checker.histories[realm], is_owner))
+        });
+        Self {
+            agenda: Agenda::new(),
+            network: Network::new(settings.weather, dice.fork()),
+            machines,
+            players,
+            sockets: Sockets::default(),
+            callers: callers.collect(),
+            requests: Requests::default(),
+            finish_line: None,
+            dice,
+            settings,
+            storm,
+            runtime,
+            checker,
+            trace,
+        }
+    }
+
+    pub(crate) fn now(&self) -> Moment {
+        self.agenda.now()
+    }
+
+    /// Whether every world has been published.
+    pub(crate) fn is_set_up(&self) -> bool {
+        (self.checker.histories[1..].iter()).all(|history| history.model().is_published())
+    }
+
+    /// Runs until all is well after the storm, or until a promise is broken.
+    pub(crate) fn run(&mut self) -> Checked {
+        self.fill_agenda();
+        for _ in 0..MAX_EVENTS {
+            match self.agenda.advance().expect("players never stop") {
+                Event::Start(node) => self.start(node)?,
+                Event::Internal(node, life, internal) => self.internal(node, life, internal)?,
+                Event::Packet(packet) => self.packet_arrives(packet),
+                Event::Socket(connection, event) => self.socket_event(connection, event),
+                Event::Player(player, event) => self.player_event(player, event)?,
+                Event::Caller(caller, event) => self.caller_event(caller, event)?,
+                Event::Fault(event) => self.fault_event(event)?,
+                Event::Review if self.has_recovered()? => return self.last_checks(),
+                Event::Review => self.agenda.after(REVIEW_INTERVAL, Event::Review),
+            }
+        }
+        Err(Promise::Progress.broken(format!("{MAX_EVENTS} events have led nowhere")))
+    }
+
+    fn fill_agenda(&mut self) {
+        for node in self.settings.node_ids() {
+            self.agenda
+                .after(self.dice.millis(1..=100), Event::Start(node));
+        }
+        for player in 0..self.players.len() {
+            self.agenda
+                .at(Moment(0), Event::Player(player, PlayerEvent::Act));
+        }
+        for caller in 0..self.callers.len() {
+            self.agenda
+                .at(Moment(0), Event::Caller(caller, CallerEvent::Act));
+        }
+        for (time, event) in self.storm.first_events(&mut self.dice) {
+            self.agenda.at(time, Event::Fault(event));
+        }
+        self.agenda.at(self.storm.ends, Event::Review);
+    }
+
+    /// Liveness.
+    fn has_recovered(&mut self) -> Checked<bool> {
+        let Some(debt) = self.owed_to_clients().or_else(|| self.owed_by_copies()) else {
+            return Ok(true);
+        };
+        require!(
+            Promise::Progress,
+            self.now() < self.storm.ends + RECOVERY_BOUND,
+            "{RECOVERY_BOUND:?} after the storm, {debt}"
+        );
+        Ok(false)
+    }
+
+    fn owed_to_clients(&self) -> Option<String> {
+        let players = self.players.iter().map(|it| (it.realm, it.is_owed()));
+        let callers = self.callers.iter().map(|it| (it.realm, it.is_owed()));
+        let players = players.enumerate().map(|it| ("player", it));
+        let mut all = players.chain(callers.enumerate().map(|it| ("caller", it)));
+        all.find_map(|(kind, (id, (realm, debt)))| {
+            let name = &self.checker.histories[realm].name;
+            debt.map(|debt| format!("{kind} {id} of {name} is still owed {debt}"))
+        })
+    }
+
+    /// Under a lasting fault, the two copies that can talk owe it; otherwise every copy does.
+    fn owed_by_copies(&mut self) -> Option<String> {
+        let positions = || self.checker.worlds().map(|(_, it)| it.position()).collect();
+        let finish_line = self.finish_line.get_or_insert_with(positions);
+
+        for ((world, history), finish) in self.checker.worlds().zip(finish_line) {
+            let is_behind = |(machine, node): &(&Machine, NodeId)| {
+                let executor = machine.process.as_ref().and_then(|it| it.executor(world));
+                executor.is_none_or(|it| it.world().position() < *finish)
+                    || self.checker.ledger.is_suspect(*node, world)
+            };
+            let copies = self.machines.iter().zip(self.settings.node_ids());
+            let behind: Vec<NodeId> = copies.filter(is_behind).map(|(_, node)| node).collect();
+            if !self.storm.excuses(&behind) {
+                let name = &history.name;
+                return Some(format!(
+                    "{behind:?} have not caught up with position {finish} of {name}"
+                ));
+            }
+        }
+        None
+    }
+
+    fn last_checks(&mut self) -> Checked {
+        let histories = &self.checker.histories;
+        (self.players.iter()).try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
+        (self.callers.iter()).try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
+        self.audit_disks()
+    }
+}

@@ -1,0 +1,274 @@
+//! A module that the simulator knows nothing about: a studio's own.
+//!
+//! Its calls are made up from its schema. With no plain model of its rules, each transaction is run
+//! again alone in a sandbox, and after each the module's invariant reducers are asked for their verdict.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use reprise_sandbox::{
+    CallContext, DEFAULT_BUDGET_US, Emitted, Instance, LoadError, METERING_VERSION, Module, Runtime,
+};
+use reprise_store::{Change, Store};
+use reprise_types::{
+    Bytes, Failure, FailureKind, Field, Identity, IndexId, Position, Reducer, ReducerId, Table,
+    TableId, TableKind, Timestamp, Trigger, Type, Value, Visibility,
+};
+
+use super::random::any_value;
+use super::{Game, Move, Question, Watch, Workload};
+use crate::checks::{Checked, Promise};
+use crate::dice::Dice;
+use crate::model::{State, Transaction, pack_all};
+
+/// Any module.
+pub struct Studio {
+    wasm: Bytes,
+    module: Arc<Module>,
+}
+
+struct StudioGame {
+    wasm: Bytes,
+    instance: Instance,
+    store: Store,
+    /// The model's tables when they were last the same as the store's.
+    mirror: State,
+    /// The latest transaction, if the invariants have not been asked about it.
+    uninspected: Option<(String, Position, Timestamp)>,
+}
+
+impl Studio {
+    /// Compiles a module, or says what is wrong with it.
+    pub fn new(runtime: &Runtime, wasm: Bytes) -> Result<Self, LoadError> {
+        let module = runtime.load(&wasm, METERING_VERSION)?;
+        let is_open = |it: &Reducer| it.trigger == Trigger::Anyone;
+        if !module.schema().reducers.iter().any(is_open) {
+            let problem = "the module has no reducer that a player can call";
+            return Err(LoadError::Invalid(problem.into()));
+        }
+        Ok(Self { wasm, module })
+    }
+}
+
+impl Workload for Studio {
+    fn name(&self) -> &'static str {
+        "studio"
+    }
+
+    fn deal(&self, _: &mut Dice) -> Box<dyn Game> {
+        let schema = self.module.schema();
+        Box::new(StudioGame {
+            wasm: self.wasm.clone(),
+            instance: Instance::new(&self.module).expect("there is memory for an instance"),
+            store: Store::new(schema.clone()),
+            mirror: State::default().migrate(schema.clone()),
+            uninspected: None,
+        })
+    }
+}
+
+impl StudioGame {
+    /// Copies to the store what the model has done on its own, which is to consume timers.
+    fn follow(&mut self, state: &State) {
+        for (table, declared) in tables(state).filter(|(it, _)| !state.shares(&self.mirror, *it)) {
+            for row in self.mirror.rows(table) {
+                match state.get(table, &state.key(table, row)) {
+                    Some(now) if Rc::ptr_eq(now, row) => {}
+                    Some(now) => drop(self.store.update(table, &state.pack(table, now))),
+                    None => {
+                        let mut key = Vec::new();
+                        declared.write_key(&mut key, IndexId::PRIMARY, &state.pack(table, row));
+                        self.store.delete(table, &key);
+                    }
+                }
+            }
+        }
+        self.store.commit(&mut Vec::new());
+        self.mirror = state.clone();
+    }
+
+    /// Copies a transaction's net changes to the model: the old rows out, and then the new ones in.
+    fn lead(&mut self, state: &mut State) {
+        let mut changes: Vec<Change> = Vec::new();
+        self.store.commit(&mut changes);
+        let mut last = BTreeMap::new();
+        for change in &changes {
+            if let Some(before) = &change.before {
+                let key = state.key(change.table, &unpack(state, change.table, before));
+                state.delete(change.table, &key);
+            }
+            last.insert((change.table, &change.key), &change.after);
+        }
+        for ((table, _), after) in last {
+            let inserted = after
+                .as_ref()
+                .map(|row| state.insert(table, unpack(state, table, row)));
+            inserted.transpose().expect("the store took the row");
+        }
+        self.mirror = state.clone();
+    }
+
+    fn call(&mut self, context: CallContext<'_>, emitted: &mut Emitted) -> Result<Bytes, Failure> {
+        let finished = self.instance.call(&mut self.store, context, emitted);
+        finished.expect("the host is sound").result
+    }
+}
+
+fn tables(state: &State) -> impl Iterator<Item = (TableId, &Table)> {
+    (0..).map(TableId).zip(&state.schema().tables)
+}
+
+fn unpack(state: &State, table: TableId, row: &[u8]) -> Vec<Value> {
+    let ty = Type::Struct(state.schema().table(table).columns.clone());
+    match Value::from_packed(&ty, row) {
+        Ok(Value::Struct(columns)) => columns,
+        _ => unreachable!("the sandbox checked the row"),
+    }
+}
+
+/// Often something that is in the world already, so that ids name things that exist.
+fn choose_argument(parameter: &Field, state: &State, caller: Identity, dice: &mut Dice) -> Value {
+    let mut columns = Vec::new();
+    for (id, table) in tables(state).filter(|(id, _)| !state.rows(*id).is_empty()) {
+        let fitting = table
+            .columns
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.ty == parameter.ty);
+        columns.extend(fitting.map(|(place, column)| {
+            let is_named = parameter.name == column.name
+                || (place == 0 && parameter.name.contains(&table.name));
+            ((id, place), if is_named { 10 } else { 1 })
+        }));
+    }
+    if columns.is_empty() || dice.one_in(3) {
+        return any_value(&parameter.ty, &[caller], dice);
+    }
+    let &(table, place) = dice.weighted(&columns);
+    dice.pick(state.rows(table))[place].clone()
+}
+
+/// A whole table that the viewer may see all of.
+fn choose_table(
+    state: &State,
+    viewer: Identity,
+    with_events: bool,
+    dice: &mut Dice,
+) -> Option<Watch> {
+    let is_visible = |it: &&Table| it.visibility == Visibility::Public || viewer == Identity::OWNER;
+    let visible = state.schema().tables.iter().filter(is_visible);
+    let tables: Vec<_> = visible
+        .filter(|it| with_events || it.kind != TableKind::Events)
+        .collect();
+    let table = dice.pick_any(&tables)?.name.clone();
+    Some(Watch {
+        sql: format!("SELECT * FROM \"{table}\""),
+        table,
+        wants: Rc::new(|_, _| true),
+    })
+}
+
+impl Game for StudioGame {
+    fn modules(&self) -> Vec<Bytes> {
+        vec![self.wasm.clone()]
+    }
+
+    fn choose_move(&self, state: &State, caller: Identity, dice: &mut Dice) -> Move {
+        let weight = |reducer: &Reducer| match reducer.trigger {
+            Trigger::Anyone => 4,
+            Trigger::Owner => u32::from(caller == Identity::OWNER),
+            _ => 0,
+        };
+        let reducers = state.schema().reducers.iter();
+        let reducer = *dice.weighted(&reducers.map(|it| (it, weight(it))).collect::<Vec<_>>());
+        let arguments =
+            (reducer.parameters.iter()).map(|it| choose_argument(it, state, caller, dice));
+        Move::new(&reducer.name, arguments.collect::<Vec<_>>())
+    }
+
+    fn choose_watch(&self, state: &State, viewer: Identity, dice: &mut Dice) -> Option<Watch> {
+        choose_table(state, viewer, true, dice)
+    }
+
+    fn choose_question(
+        &self,
+        state: &State,
+        viewer: Identity,
+        dice: &mut Dice,
+    ) -> Option<Question> {
+        choose_table(state, viewer, false, dice).map(Question::from)
+    }
+
+    fn run(
+        &mut self,
+        transaction: &mut Transaction,
+        reducer: &Reducer,
+        arguments: &[Value],
+    ) -> Result<Value, FailureKind> {
+        let Transaction {
+            state,
+            events,
+            caller,
+            time,
+            seed,
+            position,
+        } = transaction;
+        self.follow(state);
+        let context = CallContext {
+            reducer: (state.schema().reducer_id(&reducer.name)).expect("it is the schema's"),
+            arguments: &pack_all(reducer.parameters.iter().map(|it| &it.ty), arguments),
+            caller: *caller,
+            time: *time,
+            position: *position,
+            seed: *seed,
+            budget_us: reducer.budget_us.unwrap_or(DEFAULT_BUDGET_US),
+        };
+        let mut emitted = Emitted::default();
+        let packed = self.call(context, &mut emitted).map_err(|failure| {
+            self.store.rollback();
+            failure.kind
+        })?;
+
+        self.lead(state);
+        self.uninspected = Some((format!("{}{arguments:?}", reducer.name), *position, *time));
+        let unpacked = emitted
+            .events
+            .iter()
+            .map(|it| (it.table, unpack(state, it.table, &it.row).into()));
+        events.extend(unpacked);
+        Ok(Value::from_packed(&reducer.returns, &packed).expect("the sandbox checked the value"))
+    }
+
+    /// An invariant that runs out of budget has found nothing wrong.
+    fn inspect(&mut self, state: &State) -> Checked {
+        let Some((cause, position, time)) = self.uninspected.take() else {
+            return Ok(());
+        };
+        self.follow(state);
+        let reducers = (0..).map(ReducerId).zip(&state.schema().reducers);
+        for (id, reducer) in reducers.filter(|(_, it)| it.trigger == Trigger::Invariant) {
+            let context = CallContext {
+                reducer: id,
+                arguments: &[],
+                caller: Identity::OWNER,
+                time,
+                position,
+                seed: [0; 16],
+                budget_us: reducer.budget_us.unwrap_or(DEFAULT_BUDGET_US),
+            };
+            let result = self.call(context, &mut Emitted::default());
+            self.store.rollback();
+            if let Some(failure) = result
+                .err()
+                .filter(|it| it.kind != FailureKind::OutOfBudget)
+            {
+                let (name, message) = (&reducer.name, failure.message);
+                let detail =
+                    format!("`{name}` fails after {cause} at position {position}: {message}");
+                return Err(Promise::GameRules.broken(detail));
+            }
+        }
+        Ok(())
+    }
+}
