@@ -9,6 +9,7 @@ Usage: ./x COMMAND
 
   build         Build the one binary, target/release/reprise
   test          Check formatting and lints, and run every test
+  planted       Switch on each planted bug in turn, and see the simulator catch it
   demo          Run Lanternfall on three nodes, with simulated players (--seconds N ends it)
   bench NAME    Run a benchmark scenario (./x bench --help lists them)
 END
@@ -82,6 +83,11 @@ check() {
     cargo fmt --all --check
     cargo clippy --locked --workspace --all-targets -- -D warnings
     cargo test --locked --workspace --no-fail-fast "$@"
+    planted
+}
+
+planted() {
+    cargo run --locked --profile planted -p reprise-sim --features planted --bin planted -- "$@"
 }
 
 build() {
@@ -98,6 +104,7 @@ shift || true
 case $command in
     build) prepare; build "$@" ;;
     test) prepare; check "$@" ;;
+    planted) prepare; planted "$@" ;;
     demo) prepare; bench demo "$@" ;;
     bench) prepare; bench "$@" ;;
     help | -h | --help) usage ;;

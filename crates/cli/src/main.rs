@@ -49,6 +49,8 @@ enum Command {
     Status(requests::Status),
     /// Make another copy of a world its primary
     Failover(requests::Failover),
+    /// Run whole clusters through faults in simulated time, and check every promise
+    Sim(reprise_sim::Command),
 }
 
 impl Command {
@@ -63,6 +65,7 @@ impl Command {
             Self::Logs(logs) => logs.run(output),
             Self::Status(status) => status.run(output),
             Self::Failover(failover) => failover.run(output),
+            Self::Sim(sim) => sim.run(output.json),
         }
     }
 }
@@ -72,6 +75,8 @@ fn main() -> ExitCode {
     let output = Output { json };
     match command.run(output) {
         Ok(()) => ExitCode::SUCCESS,
+        // The seeds that failed have been told of already.
+        Err(error) if error.is::<reprise_sim::SeedsFailed>() => ExitCode::FAILURE,
         Err(error) => output.fail(&error),
     }
 }

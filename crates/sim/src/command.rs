@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use std::{fs, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use reprise_sandbox::{Compilation, Runtime};
 use serde_json::json;
@@ -52,6 +52,11 @@ pub struct Command {
     max_failures: usize,
 }
 
+/// Some seeds broke a promise.
+#[derive(Debug, thiserror::Error)]
+#[error("some seeds failed")]
+pub struct SeedsFailed;
+
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
     let ends = text.split_once("..");
     let range = ends.and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
@@ -60,8 +65,8 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 }
 
 impl Command {
-    /// Runs the seeds, prints what came of them, and says whether they all passed.
-    pub fn run(&self, in_json: bool) -> Result<bool> {
+    /// Runs the seeds, and prints what came of them. If any failed, the error is [`SeedsFailed`].
+    pub fn run(&self, in_json: bool) -> Result<()> {
         let runtime = Runtime::new(Compilation::Serial)?;
         let workloads = self.workloads(&runtime)?;
         let simulator = Simulator::new(runtime, workloads);
@@ -83,7 +88,8 @@ impl Command {
             false => self.in_words(&summary, wall_s)?,
         };
         writeln!(io::stdout(), "{text}")?;
-        Ok(summary.failures.is_empty())
+        ensure!(summary.failures.is_empty(), SeedsFailed);
+        Ok(())
     }
 
     fn workloads(&self, runtime: &Runtime) -> Result<Vec<Arc<dyn Workload>>> {

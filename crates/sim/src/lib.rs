@@ -33,5 +33,5 @@ pub mod workloads;
 
 pub use batch::{Failure, Run, Simulator, Summary};
 pub use checks::{Checked, Promise, Violation};
-pub use command::Command;
+pub use command::{Command, SeedsFailed};
 pub use trace::Trace;

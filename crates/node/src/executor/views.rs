@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use reprise_query::{Budget, FeedChanges, FeedId, Feeds, History, LiveQuery};
 use reprise_store::{Change, Tables};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Bytes, Error, ErrorCode, Position, TableId};
+use reprise_types::{Bytes, Error, ErrorCode, Position, TableId, TableKind};
 use reprise_world::{Event, Output};
 
 use super::reader::{Reader, is_too_costly};
@@ -28,6 +28,8 @@ pub(super) struct Views {
 /// Feeds whose first rows a job is reading.
 struct Loading {
     feeds: Vec<FeedId>,
+    /// Which of them carry events. Those start at the swap, however long the others take to load.
+    are_events: Vec<bool>,
     /// Each feed's operations since the job's view was frozen. `None` if there were too many.
     backlog: Option<Vec<Vec<u8>>>,
 }
@@ -97,6 +99,11 @@ impl Views {
             return self.finish(ticket, feeds, rows, false, reader);
         }
         let world = reader.world;
+        let kind = |query: &LiveQuery| &reader.tables.schema().table(query.table()).kind;
+        let are_events = queries
+            .iter()
+            .map(|it| *kind(it) == TableKind::Events)
+            .collect();
         let job = reader.elsewhere(viewer, move |tables, budget| {
             let rows = load(&queries, tables, budget);
             Effect::Executor(
@@ -107,7 +114,14 @@ impl Views {
         match job {
             Ok(job) => {
                 let backlog = Some(vec![Vec::new(); feeds.len()]);
-                self.loading.insert(ticket, Loading { feeds, backlog });
+                self.loading.insert(
+                    ticket,
+                    Loading {
+                        feeds,
+                        are_events,
+                        backlog,
+                    },
+                );
                 job
             }
             Err(error) => self.finish(ticket, feeds, Err(error), false, reader),
@@ -120,7 +134,7 @@ impl Views {
         rows: Result<Vec<Bytes>, Error>,
         reader: &Reader<'_>,
     ) -> Option<Effect> {
-        let Loading { feeds, backlog } = self.loading.remove(&ticket)?;
+        let Loading { feeds, backlog, .. } = self.loading.remove(&ticket)?;
         let operations = rows.and_then(|rows| {
             let too_busy = "the view changes faster than it can be loaded; watch less";
             let backlog = backlog.ok_or_else(|| ErrorCode::QueryTooCostly.because(too_busy))?;
@@ -171,7 +185,12 @@ impl Loading {
         let Some(backlog) = &mut self.backlog else {
             return;
         };
-        for (&feed, operations) in self.feeds.iter().zip(backlog.iter_mut()) {
+        let feeds = self
+            .feeds
+            .iter()
+            .zip(backlog.iter_mut())
+            .zip(&self.are_events);
+        for ((&feed, operations), _) in feeds.filter(|(_, is_events)| !**is_events) {
             operations.extend_from_slice(changes.get(feed).unwrap_or_default());
         }
         let is_overrun = changes

@@ -8,7 +8,7 @@ use std::process::{self, ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
-use reprise_sim::sources;
+use reprise_sim::{SeedsFailed, sources};
 use serde_json::Value as Json;
 
 #[global_allocator]
@@ -44,7 +44,10 @@ enum Hunt {
 fn main() -> Result<ExitCode> {
     let arguments = Arguments::parse();
     let is_well = match &arguments.hunt {
-        Some(Hunt::Sim { json, command }) => command.run(*json)?,
+        Some(Hunt::Sim { json, command }) => match command.run(*json) {
+            Err(error) if error.is::<SeedsFailed>() => false,
+            result => result.map(|()| true)?,
+        },
         None => hunt_all(&arguments)?,
     };
     Ok(ExitCode::from(u8::from(!is_well)))

@@ -248,6 +248,8 @@ fn shows(json: &Json, value: &Value) -> bool {
         (Value::Option(Some(inner)), _) => shows(json, inner),
         (Value::List(items), Json::Array(shown)) => all(items, shown.iter().collect()),
         (Value::Struct(fields), Json::Object(shown)) => all(fields, shown.values().collect()),
+        (Value::Struct(fields), _) => fields.is_empty() && json.is_null(),
+        (Value::List(_), _) => false,
         (Value::Enum(..), _) => json.is_string() || json.is_object(),
         _ => json::from_value(&Type::UNIT, value) == *json,
     }

@@ -187,9 +187,11 @@ impl Ledger {
         self.harmed
     }
 
-    /// The node's disk has lost something, while its process is down.
+    /// The node's disk has lost something, while its process is down. If that was a campaign which no
+    /// one had heard of, it is free to vote in that epoch after all.
     pub(crate) fn harm(&mut self, node: NodeId) {
         self.harmed = Some(node);
+        (self.votes).retain(|(voter, ..), vote| (*voter, *vote) != (node, node));
     }
 
     fn add(&mut self, node: NodeId, world: WorldId, first: LogIndex, entries: &[Entry]) {

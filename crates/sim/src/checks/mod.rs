@@ -87,25 +87,39 @@ impl Checker {
         Ok(())
     }
 
-    /// Promises 1 and 10, for something that is leaving a node and shows its world at `position`.
-    pub(crate) fn leaving(&self, node: NodeId, realm: Realm, position: Position) -> Checked {
-        let history = &self.histories[realm];
+    /// Promises 1 and 10, for something that is leaving a node and names the position `shown`, while
+    /// the node's own copy is at `reached`.
+    pub(crate) fn leaving(
+        &self,
+        node: NodeId,
+        world: WorldId,
+        shown: Position,
+        reached: Position,
+    ) -> Checked {
+        let history = self.history(world)?;
         let name = &history.name;
         require!(
             Promise::DurableFirst,
-            position <= history.position(),
-            "node {node} shows position {position} of {name}, which is not committed"
+            shown <= history.position(),
+            "node {node} shows position {shown} of {name}, which is not committed"
         );
 
-        let world = self.realms.iter().find(|(_, it)| **it == realm);
-        let owed = world.map(|(world, _)| self.ledger.owed_by(node, *world));
-        let owed = history.position_after(owed.unwrap_or_default());
+        let owed = history.position_after(self.ledger.owed_by(node, world));
         require!(
             Promise::CatchUpFirst,
-            position >= owed || self.ledger.harmed() != Some(node),
-            "node {node} answers from position {position} of {name}, and once held {owed}"
+            reached >= owed || self.ledger.harmed() != Some(node),
+            "node {node} answers from position {reached} of {name}, and once held {owed}"
         );
         Ok(())
+    }
+
+    /// The cluster's number for a world, which it must have before anything of it is shown.
+    pub(crate) fn world(&self, realm: Realm) -> Checked<WorldId> {
+        let found = self.realms.iter().find(|(_, it)| **it == realm);
+        let problem = "a world is shown before the directory has listed it";
+        Ok(*found
+            .ok_or_else(|| Promise::DurableFirst.broken(problem))?
+            .0)
     }
 
     fn realm(&self, world: WorldId) -> Checked<Realm> {

@@ -105,7 +105,7 @@ impl ViewCheck {
         Ok(())
     }
 
-    /// An event comes if a query wanted it all along, and at most once for each that might have.
+    /// An event comes if a query that was already there wants it, and at most once for each that might have.
     fn events_are_true(
         &self,
         position: Position,
@@ -132,9 +132,9 @@ impl ViewCheck {
                 let watch = &self.meanings[**sql];
                 watch.table == *table && (watch.wants)(state, row)
             });
-            let is_lasting = |sql: &&String| self.queries.contains(sql) && queries.contains(sql);
+            let was_there = |sql: &&String| self.queries.contains(sql);
             let tally = tallies.entry((table, packed)).or_default();
-            tally.least += usize::from(!missed_events && wanting.clone().any(is_lasting));
+            tally.least += usize::from(!missed_events && wanting.clone().any(was_there));
             tally.most += wanting.count();
         }
 

@@ -287,8 +287,7 @@ impl Simulation {
             .and_then(position)
             .filter(|_| taken.shows_world)
         {
-            (self.checker).leaving(node, self.callers[taken.caller].realm, position)?;
-            self.sample_disks()?;
+            self.watch_exit(node, self.callers[taken.caller].realm, position)?;
         }
 
         if self.is_calm() || !self.dice.one_in(self.settings.weather.loss_odds) {

@@ -142,8 +142,7 @@ impl Simulation {
                 format!("node {node} to player {player}: {message:?}")
             });
             if let Some(position) = shown_position(&message) {
-                (self.checker).leaving(node, self.players[player].realm, position)?;
-                self.sample_disks()?;
+                self.watch_exit(node, self.players[player].realm, position)?;
             }
         }
 

@@ -102,11 +102,9 @@ impl Simulation {
                     self.machine(node).disk.has_erred(),
                     "{text}"
                 );
-                self.schedule(node, at, Internal::Exit);
+                self.exit_at(node, at);
             }
-            Report::Drained => {
-                self.schedule(node, at + self.settings.weather.delay, Internal::Exit)
-            }
+            Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
             Report::Cleared { .. } => self.cue(Cue::Cleared, node),
             _ => {}
         }

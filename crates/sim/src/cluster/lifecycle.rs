@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use reprise_disk::{Log, Mark, OpenError, Owner, Recovered};
 use reprise_node::Node;
-use reprise_types::{NodeId, probe};
+use reprise_types::{Moment, NodeId, Position, probe};
 
-use super::Process;
-use crate::checks::{Checked, Promise, require};
+use super::{Internal, Process};
+use crate::checks::{Checked, Promise, Realm, require};
 use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::settings::CLUSTER;
@@ -123,8 +123,19 @@ impl Simulation {
         true
     }
 
-    /// Now and then, as something leaves a node, checks what a power cut would leave on every disk.
-    pub(crate) fn sample_disks(&mut self) -> Checked {
+    /// Has a process exit of its own accord.
+    pub(crate) fn exit_at(&mut self, node: NodeId, time: Moment) {
+        self.process(node).is_exiting = true;
+        self.schedule(node, time, Internal::Exit);
+    }
+
+    /// Something that names a position is leaving a node. Now and then, that is also the moment to
+    /// see what a power cut would leave on every disk.
+    pub(crate) fn watch_exit(&mut self, node: NodeId, realm: Realm, shown: Position) -> Checked {
+        let world = self.checker.world(realm)?;
+        let executor = self.process(node).executor(world);
+        let reached = executor.map(|it| it.world().position()).unwrap_or_default();
+        self.checker.leaving(node, world, shown, reached)?;
         match self.dice.one_in(EXITS_PER_AUDIT) {
             true => self.audit_disks(),
             false => Ok(()),

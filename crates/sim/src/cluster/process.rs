@@ -23,6 +23,7 @@ pub(crate) struct Process {
     channels: BTreeMap<(Address, Address), Fifo>,
     pub(super) writer: Writer,
     pub(crate) paused_until: Moment,
+    pub(crate) is_exiting: bool,
 }
 
 /// Which actor of a process.
@@ -111,6 +112,7 @@ impl Process {
             channels: BTreeMap::new(),
             writer: Writer::new(log),
             paused_until: Moment(0),
+            is_exiting: false,
         }
     }
 

@@ -31,10 +31,14 @@ impl Simulation {
         let now = self.now();
         self.trace.note(now, &[], "the storm is over".into());
         self.network.calm();
-        for machine in &mut self.machines {
+        for node in self.settings.node_ids() {
+            let machine = self.machine(node);
             machine.disk.disarm();
             machine.disk.set_full(false);
             machine.down_until = now;
+            if machine.process.as_ref().is_some_and(|it| it.is_exiting) {
+                self.stop(node, Ending::Crash);
+            }
         }
 
         let victim = self.choose_victim();

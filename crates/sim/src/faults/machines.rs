@@ -7,7 +7,7 @@ use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{Moment, NodeId};
 
 use super::{Blow, Fault, FaultEvent};
-use crate::cluster::{Ending, Internal, Mail};
+use crate::cluster::{Ending, Mail};
 use crate::disk::Image;
 use crate::simulation::{Event, Simulation};
 
@@ -59,8 +59,7 @@ impl Simulation {
         self.life(node)?;
         self.machine(node).down_until = until;
         self.deliver(node, Mail::Replicator(ReplicatorEvent::HandOver));
-        let deadline = self.storm.ends.min(self.now() + HAND_OVER_GRACE);
-        self.schedule(node, deadline, Internal::Exit);
+        self.exit_at(node, self.now() + HAND_OVER_GRACE);
         Blow::lasting([node], format!("node {node} hands over and exits"))
     }
 

@@ -247,10 +247,10 @@ impl View {
             true => Vec::new(),
             false => self.queries.keys().copied().collect(),
         };
-        probe::reached(match is_resumed {
-            true => "client: view resumed",
-            false => "client: view reloaded",
-        });
+        match is_resumed {
+            true => probe::reached("client: view resumed"),
+            false => probe::reached("client: view reloaded"),
+        }
 
         self.go_live();
         self.swap(&dropped, asked.add, swap)?;
