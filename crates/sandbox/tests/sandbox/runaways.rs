@@ -82,7 +82,7 @@ fn returning_gives_the_stack_back_by_every_way_out() {
         (br_if 0 (i32.eq (local.get 0) (i32.const 1))))";
     let body = "(loop (call $f (i32.rem_u (local.get $i) (i32.const 3)))
         (br_if 0 (i32.ne (i32.const 30000) (local.tee $i (i32.add (local.get $i) (i32.const 1))))))";
-    assert_eq!(Game::new(ways, body).value(&[]), []);
+    assert!(Game::new(ways, body).value(&[]).is_empty());
 }
 
 /// The optimiser keeps each product across the call instead of computing it again, so the native
