@@ -6,6 +6,7 @@
 mod log;
 mod record;
 mod seam;
+pub mod snapshot;
 
 pub use log::{Log, LogError, LogOptions, OpenError};
 pub use record::{Doubt, Entry, Owner, Record, RecordBody, Recovered, Standing, WorldLog};

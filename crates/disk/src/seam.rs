@@ -4,6 +4,7 @@
 //!   durable once the folder has been synced.
 //! - A power cut keeps any part of what was not durable. An overwritten byte is then old or new; a
 //!   byte beyond the old end of a file may be anything.
+//! - A write may start beyond the end of a file. The gap may then hold anything.
 //! - After a failed sync, what was written may still be read back, but will never become durable
 //!   unless it is written again.
 //! - A full disk fails with [`io::ErrorKind::StorageFull`], perhaps part way through a write.

@@ -6,6 +6,7 @@
 //! so copies that came to the same rows by different roads agree.
 
 mod audit;
+mod checkpoint;
 mod limits;
 mod migrate;
 mod plan;
@@ -19,6 +20,7 @@ mod tables;
 mod tree;
 
 pub use audit::Audit;
+pub use checkpoint::Checkpoint;
 pub use range::{Direction, KeyRange};
 pub use recount::{Corruption, Recount, Tally};
 pub use restore::{Assembly, Part};

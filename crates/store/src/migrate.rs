@@ -24,6 +24,7 @@ pub(crate) fn migrate(old: &Tables, schema: Arc<Schema>) -> Result<Tables, Strin
     Ok(Tables {
         tables: schema.tables.iter().map(carry).collect::<Result<_, _>>()?,
         schema,
+        lineage: old.lineage.clone(),
         generation: old.generation,
     })
 }
@@ -46,20 +47,16 @@ fn check_shape(old: &Table, new: Option<&Table>) -> Result<(), String> {
 
 fn carry_over(old: &Tables, id: TableId, definition: &Table) -> Result<StoredTable, String> {
     let (stored, plan) = (old.table(id), Plan::new(definition));
-    let tree = |(index, wanted): (IndexId, &Index)| {
-        // An index on the primary key's columns is still a tree of another kind.
-        let is_same = |(other, kept): (IndexId, &Index)| {
-            (other == IndexId::PRIMARY) == (index == IndexId::PRIMARY)
-                && (&kept.columns, kept.unique) == (&wanted.columns, wanted.unique)
-        };
-        let mut kept = stored.plan.indexes().zip(&stored.plan.definition.indexes);
-        match kept.position(is_same) {
-            Some(place) => Ok(stored.trees[place].clone()),
-            None => build_index(old, id, &plan, index).map_err(|problem| {
-                let (table, index) = (&definition.name, &wanted.name);
-                format!("table `{table}`: index `{index}` cannot be added: {problem}")
-            }),
-        }
+    let tree = |(index, wanted): (IndexId, &Index)| match stored
+        .plan
+        .definition
+        .index_like(definition, index)
+    {
+        Some(kept) => Ok(stored.trees[usize::from(kept.0)].clone()),
+        None => build_index(old, id, &plan, index).map_err(|problem| {
+            let (table, index) = (&definition.name, &wanted.name);
+            format!("table `{table}`: index `{index}` cannot be added: {problem}")
+        }),
     };
     let trees = plan.indexes().zip(&definition.indexes).map(tree);
     Ok(StoredTable {

@@ -77,6 +77,7 @@ impl Assembly {
         Ok(Tables {
             tables: tables.collect::<Result<_, _>>()?,
             schema: self.schema,
+            lineage: Arc::default(),
             generation: Generation::RESTORED,
         })
     }

@@ -45,6 +45,7 @@ impl Store {
         Self::holding(Tables {
             tables: schema.tables.iter().map(StoredTable::new).collect(),
             schema,
+            lineage: Arc::default(),
             generation: Generation::RESTORED,
         })
     }

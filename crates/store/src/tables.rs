@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use reprise_types::{Digest, IndexId, Schema, TableId};
 
+use crate::checkpoint::Lineage;
 use crate::table::StoredTable;
 use crate::tree::{Cursor, Generation, Layout, Tree};
 use crate::{Direction, KeyRange, Row, Sweep};
@@ -17,6 +18,7 @@ use crate::{Direction, KeyRange, Row, Sweep};
 pub struct Tables {
     pub(crate) schema: Arc<Schema>,
     pub(crate) tables: Vec<StoredTable>,
+    pub(crate) lineage: Lineage,
     pub(crate) generation: Generation,
 }
 
@@ -122,11 +124,6 @@ impl Tables {
             Direction::Backward => rest.upper = Some(key.into()),
         }
         rest
-    }
-
-    /// The generation of the newest writes that this view can hold.
-    pub fn generation(&self) -> Generation {
-        self.generation
     }
 
     /// Takes the view apart into one sweep for each index, in order of table and then index.

@@ -28,7 +28,7 @@ pub struct Generation(u32);
 
 impl Generation {
     /// The generation of everything that a store was restored with.
-    pub const RESTORED: Self = Self(0);
+    pub(crate) const RESTORED: Self = Self(0);
 
     pub(crate) fn next(self) -> Self {
         Self(self.0 + 1)

@@ -227,7 +227,7 @@ fn check_view(view: &Tables, model: &Model) {
 fn check_sweeps(earlier: &Tables, later: &Tables) {
     for id in (0..TABLES).map(TableId) {
         let old = primary_entries(earlier, id, None, &BTreeMap::new());
-        let patched = primary_entries(later, id, Some(earlier.generation()), &old);
+        let patched = primary_entries(later, id, later.generation_of(&earlier.moment()), &old);
         assert!(patched == primary_entries(later, id, None, &BTreeMap::new()));
     }
 }

@@ -120,7 +120,8 @@ fn leaves_are_joined_as_rows_go() {
 #[test]
 fn a_sweep_reports_only_the_rows_written_since_a_checkpoint() {
     let mut store = store_of_numbers(0..100_000);
-    let since = store.checkpoint().generation();
+    let moment = store.checkpoint().moment();
+    let since = store.tables().generation_of(&moment);
     store.update(FIRST, &[0, 0, 1, 9, 1, 1, 1, 1]).unwrap();
     store.delete(FIRST, &[0, 1, 0, 9]);
 
@@ -130,7 +131,7 @@ fn a_sweep_reports_only_the_rows_written_since_a_checkpoint() {
         Span::Written { key, .. } => written.push(key.to_vec()),
         Span::Unchanged { .. } => spans += 1,
     };
-    while sweep.advance(Some(since), None, &mut visit) {}
+    while sweep.advance(since, None, &mut visit) {}
 
     assert_eq!(written, [[0, 0, 1, 9], [0, 1, 0, 8]]);
     assert!(

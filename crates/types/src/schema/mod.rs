@@ -145,6 +145,17 @@ impl Table {
         Some(place as u16)
     }
 
+    /// Finds the index that holds the same entries as one of a later version of this table.
+    pub fn index_like(&self, later: &Self, index: IndexId) -> Option<IndexId> {
+        let wanted = &later.indexes[usize::from(index.0)];
+        let is_like = |(place, own): (usize, &Index)| {
+            (place == 0) == (index == IndexId::PRIMARY)
+                && (&own.columns, own.unique) == (&wanted.columns, wanted.unique)
+        };
+        let place = self.indexes.iter().enumerate().position(is_like)?;
+        Some(IndexId(place as u16))
+    }
+
     /// Appends a checked row's key in one of the indexes.
     #[inline]
     pub fn write_key(&self, out: &mut Vec<u8>, index: IndexId, row: &[u8]) {

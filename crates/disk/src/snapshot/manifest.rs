@@ -1,0 +1,141 @@
+//! The manifest: all that a snapshot is, apart from the bytes in its packs.
+
+use std::collections::BTreeMap;
+
+use reprise_types::{Bytes, Digest, Malformed, Position, Schema, Table, wire};
+use reprise_world::Hashes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::block::{Blob, Block, PackId};
+use super::limits::{MAX_BLOCK_BYTES, MAX_LAYERS, MAX_STORED_BYTES};
+use super::{Label, Result, SnapshotError};
+
+const MAGIC: &[u8; 8] = b"RPRSSNAP";
+const VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub(super) label: Label,
+    pub(super) position: Position,
+    pub(super) hashes: Hashes,
+    /// The world's clock, rules and sessions.
+    pub(super) header: Blob,
+    pub(super) module: Blob,
+    pub(super) module_hash: Digest,
+    /// The game's tables, and the receipts.
+    pub(super) stores: [StoreRecord; 2],
+    /// The size of every pack that has a block of this snapshot.
+    pub(super) packs: BTreeMap<PackId, u64>,
+    /// How much this snapshot wrote as patches.
+    pub(super) patch_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoreRecord {
+    pub(super) schema: Schema,
+    pub(super) tables: Vec<TableRecord>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct TableRecord {
+    pub(super) rows: u64,
+    pub(super) counter: u64,
+    /// What the living table said.
+    pub(super) hash: Digest,
+    /// Each index's shards, in order.
+    pub(super) indexes: Vec<Vec<Shard>>,
+}
+
+/// A run of an index's entries. It is never empty.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Shard {
+    pub(super) first_key: Vec<u8>,
+    pub(super) last_key: Vec<u8>,
+    pub(super) base_entries: u64,
+    /// The base, then the patches from the oldest on.
+    pub(super) layers: Vec<Blob>,
+}
+
+impl Manifest {
+    pub(super) fn encode(&self) -> Bytes {
+        let mut bytes = [&MAGIC[..], &VERSION.to_be_bytes()].concat();
+        wire::write(&mut bytes, self);
+        bytes.extend(xxh3_128(&bytes).to_be_bytes());
+        bytes.into()
+    }
+
+    pub(super) fn decode(name: &str, bytes: &[u8]) -> Result<Self> {
+        let damaged = |problem| SnapshotError::damaged(name, problem);
+        let (version, body) = unwrap(bytes).map_err(damaged)?;
+        if version > VERSION {
+            let file = name.into();
+            return Err(SnapshotError::Newer { file, version });
+        }
+        let manifest: Self = wire::decode(body).map_err(damaged)?;
+        match manifest.is_sound() {
+            true => Ok(manifest),
+            false => Err(damaged(Malformed("it contradicts itself"))),
+        }
+    }
+
+    pub(super) fn blocks(&self) -> impl Iterator<Item = &Block> {
+        let tables = self.stores.iter().flat_map(|store| &store.tables);
+        let shards = tables.flat_map(|table| table.indexes.iter().flatten());
+        let layers = shards.flat_map(|shard| &shard.layers);
+        layers.chain([&self.header, &self.module]).flatten()
+    }
+
+    pub(super) fn blocks_mut(&mut self) -> impl Iterator<Item = &mut Block> {
+        let tables = self.stores.iter_mut().flat_map(|store| &mut store.tables);
+        let shards = tables.flat_map(|table| table.indexes.iter_mut().flatten());
+        let layers = shards.flat_map(|shard| &mut shard.layers);
+        layers.chain([&mut self.header, &mut self.module]).flatten()
+    }
+
+    /// How much of each pack this snapshot uses.
+    pub(super) fn live_bytes(&self) -> BTreeMap<PackId, u64> {
+        let mut live = BTreeMap::new();
+        for block in self.blocks() {
+            *live.entry(block.pack).or_default() += u64::from(block.stored_bytes);
+        }
+        live
+    }
+
+    /// Checks what readers take for granted.
+    fn is_sound(&self) -> bool {
+        let is_sound = |block: &Block| {
+            block.raw_bytes as usize <= MAX_BLOCK_BYTES
+                && block.stored_bytes as usize <= MAX_STORED_BYTES
+                && (self.packs.get(&block.pack)).is_some_and(|&size| block.end() <= size)
+        };
+        self.blocks().all(is_sound) && self.stores.iter().all(StoreRecord::is_sound)
+    }
+}
+
+impl StoreRecord {
+    fn is_sound(&self) -> bool {
+        let has_layers = |shard: &Shard| (1..=MAX_LAYERS).contains(&shard.layers.len());
+        let fits = |(record, table): (&TableRecord, &Table)| {
+            record.indexes.len() == table.indexes.len()
+                && record.indexes.iter().flatten().all(has_layers)
+        };
+        self.schema.check().is_ok()
+            && self.tables.len() == self.schema.tables.len()
+            && self.tables.iter().zip(&self.schema.tables).all(fits)
+    }
+}
+
+/// Every version has this envelope, so a newer manifest can be told from a damaged one.
+fn unwrap(bytes: &[u8]) -> Result<(u32, &[u8]), Malformed> {
+    const SHORT: Malformed = Malformed("it is cut short");
+    let (covered, checksum) = bytes.split_last_chunk().ok_or(SHORT)?;
+    if xxh3_128(covered) != u128::from_be_bytes(*checksum) {
+        return Err(Malformed("its checksum is wrong"));
+    }
+    let rest = covered
+        .strip_prefix(MAGIC)
+        .ok_or(Malformed("it is not a manifest"))?;
+    let (version, body) = rest.split_first_chunk().ok_or(SHORT)?;
+    Ok((u32::from_be_bytes(*version), body))
+}

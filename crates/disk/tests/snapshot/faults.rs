@@ -1,0 +1,184 @@
+//! A power cut at every step, and damage in every place.
+
+use reprise_disk::Folder;
+use reprise_disk::snapshot::*;
+use reprise_types::probe;
+
+use crate::disk::Disk;
+use crate::rig::*;
+
+fn churn(rig: &mut Rig, round: u32) {
+    rig.put("item", (round..300).step_by(11), round);
+    rig.put("item", 300 + 20 * round..320 + 20 * round, round);
+    rig.delete("item", (round..300).step_by(37));
+}
+
+/// A world that has had some snapshots, and has changed since the last.
+fn seasoned(snapshots: u32) -> Rig {
+    let mut rig = Rig::with_items(300);
+    for round in 0..snapshots {
+        rig.snapshot();
+        churn(&mut rig, round);
+    }
+    rig
+}
+
+fn copy_of(disk: &Disk) -> Disk {
+    let copy = Disk::default();
+    copy.restore(&disk.state());
+    copy
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_writing_leaves_the_old_snapshot_or_the_new() {
+    let paths: Vec<_> = (1..=12).flat_map(cut_power_at_each_step).collect();
+    assert!(paths.contains(&"snapshot: a block was moved out of a mostly dead pack"));
+}
+
+/// Gives the rare paths that the snapshot takes when it is left to finish.
+fn cut_power_at_each_step(earlier_snapshots: u32) -> Vec<&'static str> {
+    let next = label(u64::from(earlier_snapshots) + 1);
+    let mut steps = 0;
+    loop {
+        let mut rig = seasoned(earlier_snapshots);
+        let (old, _) = load_newest(&rig.disk).unwrap().unwrap();
+        let (writer, new) = rig.writer();
+        rig.disk.state().steps_left = Some(steps);
+        let (result, reached) = probe::count_reached(|| rig.complete(writer));
+        let is_durable = rig.previous.unwrap().label() == next;
+
+        for seed in 0..4 {
+            let disk = copy_of(&rig.disk);
+            disk.cut_power(seed * 1000 + u64::from(steps));
+            let (tables, snapshot) = load_newest(&disk).unwrap().unwrap();
+            let is_new = snapshot.label() == next;
+            assert_same(&tables, if is_new { &new } else { &old });
+            assert!(is_new || !is_durable);
+            for &index in &list(&disk).unwrap()[&WORLD] {
+                Check::run(folder(&disk), Snapshot::open(&disk, WORLD, index).unwrap()).unwrap();
+            }
+        }
+        if result.is_ok() {
+            return reached.into_keys().collect();
+        }
+        steps += 1;
+    }
+}
+
+#[test]
+fn a_transfer_resumes_after_a_failure_at_any_step() {
+    let mut rig = seasoned(6);
+    let snapshot = rig.snapshot();
+    let mut least_fetched = snapshot.piece_count();
+    for steps in 0.. {
+        let peer = Disk::default();
+        peer.state().steps_left = Some(steps);
+        if transfer(&snapshot, &rig.disk, &peer).is_ok() {
+            break;
+        }
+        peer.state().steps_left = None;
+
+        // Without a power cut, what a failed sync lost can still be read.
+        for (peer, is_cut) in [(copy_of(&peer), true), (peer, false)] {
+            if is_cut {
+                peer.cut_power(steps.into());
+                load_newest(&peer).unwrap();
+            }
+            least_fetched = least_fetched.min(transfer(&snapshot, &rig.disk, &peer).unwrap());
+            peer.cut_power(steps.into());
+            assert_same(&load_newest(&peer).unwrap().unwrap().0, rig.store.tables());
+        }
+    }
+    assert_eq!(least_fetched, 0);
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_blamed_on_its_file() {
+    let mut rig = Rig::with_items(150);
+    rig.snapshot();
+    rig.put("item", (0..150).step_by(40), 1);
+    let snapshot = rig.snapshot();
+    let pieces = (0..snapshot.piece_count()).map(|it| snapshot.read_piece(&rig.disk, it).unwrap());
+    let live_bytes = snapshot.manifest().len() + pieces.map(|piece| piece.len()).sum::<usize>();
+
+    let mut noticed = 0;
+    for (name, size) in rig.disk.files("snapshot-") {
+        for bit in (0..size).map(|byte| 8 * byte + byte % 8) {
+            rig.disk.flip(&name, bit);
+            match load_newest(&rig.disk) {
+                Err(SnapshotError::Damaged { file, .. }) if file == name => noticed += 1,
+                other => assert_same(&other.unwrap().unwrap().0, rig.store.tables()),
+            }
+            rig.disk.flip(&name, bit);
+        }
+    }
+    assert_eq!(noticed, live_bytes);
+}
+
+#[test]
+fn a_lost_or_emptied_file_is_named_and_a_peer_repairs_it() {
+    let mut rig = seasoned(6);
+    let snapshot = rig.snapshot();
+    for (name, _) in rig.disk.files("snapshot-") {
+        for is_lost in [false, true] {
+            let disk = copy_of(&rig.disk);
+            match is_lost {
+                true => disk.remove(&name).unwrap(),
+                false => drop(disk.create(&name).unwrap()),
+            }
+            let opened = Snapshot::open(&disk, WORLD, snapshot.label().index);
+            let error = opened
+                .and_then(|it| Check::run(folder(&disk), it))
+                .unwrap_err();
+            assert!(error.to_string().starts_with(&format!("{name} is damaged")));
+
+            assert!(transfer(&snapshot, &rig.disk, &disk).unwrap() < snapshot.piece_count());
+            assert_same(&load_newest(&disk).unwrap().unwrap().0, rig.store.tables());
+        }
+    }
+}
+
+#[test]
+fn a_receiver_refuses_what_the_manifest_does_not_vouch_for() {
+    let mut rig = Rig::with_items(300);
+    let (snapshot, peer) = (rig.snapshot(), Disk::default());
+    let mut receiver = Receiver::new(folder(&peer), snapshot.manifest().clone()).unwrap();
+    assert_eq!(receiver.next_need().unwrap(), Need::Fetch(0));
+    let piece = snapshot.read_piece(&rig.disk, 0).unwrap();
+
+    assert!(receiver.accept(0, &piece[1..]).is_err());
+    assert!(receiver.accept(0, &[&piece[..], &[0]].concat()).is_err());
+    assert!(receiver.accept(1, &piece).is_err());
+    assert!(receiver.accept(u32::MAX, &piece).is_err());
+    assert!(receiver.outstanding().eq([0]) && disk_bytes(&peer) == 0);
+    assert!(Receiver::new(folder(&peer), snapshot.manifest().slice(1..)).is_err());
+}
+
+#[test]
+fn a_full_disk_costs_only_the_snapshot_that_met_it() {
+    let mut rig = seasoned(6);
+    rig.disk.state().room = Some(3000);
+    let (writer, _) = rig.writer();
+    assert!(rig.complete(writer).unwrap_err().is_disk_full());
+
+    rig.disk.state().room = None;
+    churn(&mut rig, 7);
+    let snapshot = rig.snapshot();
+    assert_same(
+        &load_newest(&rig.disk).unwrap().unwrap().0,
+        rig.store.tables(),
+    );
+    assert_eq!(disk_bytes(&rig.disk) as u64, snapshot.disk_bytes());
+}
+
+#[test]
+fn a_manifest_from_a_later_release_is_not_called_damaged() {
+    let mut bytes = [&b"RPRSSNAP"[..], &2u32.to_be_bytes(), b"who knows"].concat();
+    bytes.extend(xxhash_rust::xxh3::xxh3_128(&bytes).to_be_bytes());
+
+    let error = Receiver::new(folder(&Disk::default()), bytes.into()).err();
+    assert!(matches!(
+        error,
+        Some(SnapshotError::Newer { version: 2, .. })
+    ));
+}

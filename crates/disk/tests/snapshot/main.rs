@@ -1,0 +1,8 @@
+//! Snapshots, on a disk that misbehaves.
+
+#[path = "../log/disk.rs"]
+mod disk;
+mod faults;
+mod model;
+mod rig;
+mod stories;
