@@ -14,7 +14,7 @@ use reprise_world::{Event, Output};
 use super::reader::{Reader, is_too_costly};
 use super::{ExecutorEvent, ToExecutor, Watch};
 use crate::gateway::{Done, Ticket, Watching};
-use crate::limits::{MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES};
+use crate::limits::{MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES, RESUME_ROWS_FACTOR};
 use crate::{Config, Effect, GatewayId};
 
 pub(super) struct Views {
@@ -85,10 +85,11 @@ impl Views {
             Err(error) => return ticket.done(reader.world, Done::Watching(Err(error))),
         };
 
-        let resume = |from| {
-            self.history
-                .resume(reader.tables, from, &queries, reader.inline)
+        let budget = Budget {
+            rows: reader.inline.rows * RESUME_ROWS_FACTOR,
+            ..reader.inline
         };
+        let resume = |from| self.history.resume(reader.tables, from, &queries, budget);
         if let Some(missed) = resume_from.and_then(resume) {
             reached("node: a view is resumed");
             return self.finish(ticket, feeds, Ok(missed), true, reader);

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use reprise_store::{Change, Tables};
-use reprise_types::{Bytes, Error, Position, TableId, TableKind, probe};
+use reprise_types::{Bytes, Error, Position, TableId, probe};
 
 use super::anchor::{Anchor, Detail};
 use super::query::{OUTPUT, PARTNER};
@@ -129,32 +129,39 @@ impl History {
         } = search;
         found.sort_unstable();
         found.dedup();
+        self.replay(tables, &found, queries, budget)
+    }
 
-        let mut feeds = Feeds::with_ceiling(from.0, budget);
+    /// Advances feeds of the client's own over the changes that were found.
+    fn replay(
+        &self,
+        tables: &Tables,
+        found: &[Place],
+        queries: &[LiveQuery],
+        mut budget: Budget,
+    ) -> Option<Vec<Bytes>> {
+        // The budget has paid for every anchor, so there are too few for collisions to matter.
+        let mut feeds = Feeds::with_ceiling(0, budget);
         let ids = queries.iter().map(|query| feeds.open(query.clone()).ok());
         let ids: Vec<_> = ids.collect::<Option<_>>()?;
 
-        let is_event =
-            |step: &Step<'_>| tables.schema().table(step.table).kind == TableKind::Events;
         let steps = found.iter().map(|&place| self.step(place));
-        let steps =
-            steps.filter(|it| it.after.is_some() || !probe::planted("resume-misses-removals"));
-        let events = steps
-            .clone()
-            .filter(is_event)
-            .filter_map(|step| Some((step.table, step.after?)));
-        let changes = feeds.follow(tables, steps.filter(|step| !is_event(step)), events);
+        let (events, mut steps): (Vec<_>, Vec<_>) = steps.partition(|step| step.key.is_empty());
+        if probe::planted("resume-misses-removals") {
+            steps.retain(|step| step.after.is_some());
+        }
+        let events = events.iter().filter_map(|it| Some((it.table, it.after?)));
+        let changes = feeds.follow(tables, steps.into_iter(), events);
+        if !changes.overrun().is_empty() {
+            return None;
+        }
 
-        let mut budget = budget;
         let copy = |&id| {
             let section = changes.get(id).unwrap_or_default();
             budget.spend_bytes(section.len()).ok()?;
             Some(Bytes::copy_from_slice(section))
         };
-        changes
-            .overrun()
-            .is_empty()
-            .then(|| ids.iter().map(copy).collect())?
+        ids.iter().map(copy).collect()
     }
 
     fn step(
@@ -221,11 +228,10 @@ impl Search<'_> {
     fn gather(&mut self, query: &LiveQuery) -> Result<(), Error> {
         let anchors = query.anchors(Detail::Combined);
         let near = anchors.as_ref().map_or(OUTPUT, |anchors| anchors.side);
+        let list = anchors.as_ref().map(|anchors| &anchors.list[..]);
+        self.budget.spend_rows(list.map_or(0, <[_]>::len))?;
         let start = self.found.len();
-        self.search(
-            query.side(near).table,
-            anchors.as_ref().map(|anchors| &anchors.list[..]),
-        )?;
+        self.search(query.side(near).table, list)?;
 
         let far = if near == OUTPUT { PARTNER } else { OUTPUT };
         let Some(link) = query
