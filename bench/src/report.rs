@@ -1,6 +1,6 @@
 //! A scenario's figures, as a table for people and as JSON.
 
-use std::fmt::Write;
+use std::collections::BTreeMap;
 
 use serde_json::{Map, Value as Json, json};
 
@@ -12,6 +12,8 @@ pub(crate) struct Report {
     title: String,
     lines: Vec<Line>,
     findings: Findings,
+    /// What went badly without being wrong, and how often.
+    troubles: BTreeMap<String, u64>,
     /// Of several runs, the one with the most of this is the worst.
     badness: f64,
 }
@@ -31,6 +33,7 @@ impl Report {
             title,
             lines: Vec::new(),
             findings,
+            troubles: BTreeMap::new(),
             badness,
         };
         report.add("seed", seed, "");
@@ -54,6 +57,10 @@ impl Report {
             value,
             meaning,
         });
+    }
+
+    pub(crate) fn trouble(&mut self, what: String) {
+        *self.troubles.entry(what).or_default() += 1;
     }
 
     pub(crate) fn is_right(&self) -> bool {
@@ -82,21 +89,23 @@ pub(crate) fn table(runs: &[Report]) -> String {
         value => format!("{:>12}", value.to_string().trim_end_matches(".0")),
     };
 
-    let mut table = format!("\n{}\n\n", runs[0].title);
-    for line in &runs[0].lines {
-        let line = match line {
-            Line::Heading(heading) => format!("\n{heading}"),
-            Line::Figure { key, meaning, .. } => {
-                let cells: String = columns.iter().map(|run| cell(&run[*key])).collect();
-                format!("  {key:<24}{cells}   {meaning}")
-            }
-        };
-        writeln!(table, "{}", line.trim_end()).expect("a string can be written to");
-    }
-    for example in runs.iter().flat_map(|run| &run.findings.examples) {
-        write!(table, "\nWRONG: {example}").expect("a string can be written to");
-    }
-    table
+    let figures = runs[0].lines.iter().map(|line| match line {
+        Line::Heading(heading) => format!("\n{heading}"),
+        Line::Figure { key, meaning, .. } => {
+            let cells: String = columns.iter().map(|run| cell(&run[*key])).collect();
+            format!("  {key:<24}{cells}   {meaning}")
+        }
+    });
+    let troubles = runs.iter().flat_map(|run| &run.troubles);
+    let wrongs = runs.iter().flat_map(|run| &run.findings.examples);
+
+    let mut lines = vec![format!("\n{}", runs[0].title), String::new()];
+    lines.extend(figures);
+    lines.push(String::new());
+    lines.extend(troubles.map(|(what, count)| format!("{count} times, {what}")));
+    lines.extend(wrongs.map(|what| format!("WRONG: {what}")));
+    let lines: Vec<_> = lines.iter().map(|line| line.trim_end()).collect();
+    lines.join("\n")
 }
 
 pub(crate) fn json(runs: &[Report]) -> Json {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use reprise_client::Verdict;
 use reprise_types::Moment;
 
 use super::Size;
@@ -88,7 +89,7 @@ impl History {
         report.add("longest_stall_ms", stall, "between two replies to anyone");
         let lag = replies.lags.percentile_ms(99.0);
         report.add("generator_lag_p99_ms", lag, "until it was sent");
-        let moves = count_in(window, self.notes.disconnections.iter().copied());
+        let moves = count_in(window, self.notes.disconnections.iter().map(|it| it.0));
         report.add("reconnections", moves, "players who lost their node");
 
         costs.report(&mut report);
@@ -104,7 +105,20 @@ impl History {
         self.report_churn(window, &mut report);
         report_work(&deeds, &mut report);
         report.add("views_checked", self.notes.samples.len(), "");
+        self.report_troubles(&mut report);
         report
+    }
+
+    /// Why calls were refused and nodes were lost, the warm-up included.
+    fn report_troubles(&self, report: &mut Report) {
+        for deed in &self.notes.deeds {
+            if let Verdict::Refused(error) = &deed.verdict {
+                report.trouble(format!("a call was refused: {error}"));
+            }
+        }
+        for (_, reason) in &self.notes.disconnections {
+            report.trouble(format!("a player lost their node: {reason}"));
+        }
     }
 
     fn longest_stall(&self, window: &Window) -> Duration {

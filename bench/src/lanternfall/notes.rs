@@ -1,7 +1,7 @@
 //! What the players write down as they play.
 
 use reprise_client::{Cache, Verdict};
-use reprise_types::{Data, Identity, Malformed, Moment, Position};
+use reprise_types::{Data, Error, Identity, Malformed, Moment, Position};
 
 use super::action::Action;
 use super::map::Chunk;
@@ -22,8 +22,8 @@ pub(crate) struct Notes {
     pub(super) turns: Vec<Turn>,
     pub(super) sightings: Vec<Sighting>,
     pub(super) samples: Vec<Sample>,
-    /// When players lost their node.
-    pub(super) disconnections: Vec<Moment>,
+    /// When players lost their node, and why.
+    pub(super) disconnections: Vec<(Moment, Error)>,
     /// Changes to rows, and events, that players have decoded.
     pub(crate) rows_seen: u64,
     /// What is wrong whatever the model says.

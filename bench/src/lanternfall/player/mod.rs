@@ -263,7 +263,7 @@ impl Bot for Player {
             }
             Event::ViewChanged { result, .. } => self.view_changed(result, notes, now),
             Event::ViewLost(error) => notes.faults.push(format!("a view was lost: {error}")),
-            Event::Disconnected(_) => notes.disconnections.push(now),
+            Event::Disconnected(reason) => notes.disconnections.push((now, reason)),
             Event::Closed(error) => self.closed(error, core, notes, now),
             Event::Connected { .. } | Event::Rows { .. } => {}
         }

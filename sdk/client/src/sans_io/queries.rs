@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reprise_types::limits::MAX_SQL_BYTES;
+use reprise_types::limits::{MAX_QUERIES_IN_FLIGHT, MAX_SQL_BYTES};
 use reprise_types::protocol::{ClientMessage, Freshness, Rows};
 use reprise_types::{Error, ErrorCode, RequestId};
 
@@ -37,8 +37,8 @@ impl Queries {
     }
 
     pub(super) fn next_message(&mut self) -> Option<ClientMessage> {
-        let mut unsent = self.unanswered.range(RequestId(self.sent.0 + 1)..);
-        let (&request, (sql, freshness)) = unsent.next()?;
+        let mut window = self.unanswered.iter().take(MAX_QUERIES_IN_FLIGHT);
+        let (&request, (sql, freshness)) = window.find(|(request, _)| **request > self.sent)?;
         self.sent = request;
         Some(ClientMessage::Query {
             request,
