@@ -23,8 +23,6 @@ pub(crate) const MAX_CALLS_IN_FLIGHT: usize = 1 << 15;
 pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
 /// A gateway's unanswered HTTP requests and queries.
 pub(crate) const MAX_ERRANDS: usize = 1 << 13;
-/// One connection's unanswered queries.
-pub(crate) const MAX_QUERIES_IN_FLIGHT: usize = 32;
 /// One connection's unanswered changes of view.
 pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
 /// How long a publish may take, compiling included.

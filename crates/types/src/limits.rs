@@ -33,6 +33,8 @@ pub const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
 pub const MAX_SQL_BYTES: usize = 16 << 10;
 /// Live queries on one connection.
 pub const MAX_LIVE_QUERIES: usize = 1024;
+/// One-off queries that are unanswered on one connection.
+pub const MAX_QUERIES_IN_FLIGHT: usize = 32;
 /// How far a session's newest call may be ahead of those that the client has seen settled.
 pub const MAX_UNSETTLED_CALLS: u64 = 4096;
 

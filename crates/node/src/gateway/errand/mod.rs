@@ -6,12 +6,13 @@
 mod steps;
 
 use reprise_types::input::Input;
+use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
 use reprise_types::{Answer, Epoch, Error, ErrorCode, Identity, Moment, RequestId, Type, WorldId};
 use serde_json::Value as Json;
 
 use super::{Done, Gateway, Request, RequestKind, Ticket, describe};
-use crate::limits::{MAX_ERRANDS, MAX_QUERIES_IN_FLIGHT, PUBLISH_TIMEOUT};
+use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};
 use crate::{Effect, token};
 
 /// An errand that has changed nothing gives up this many times sooner on a copy that is not serving.
