@@ -7,6 +7,7 @@
 // fsync, fdatasync and writes to O_SYNC or O_DSYNC files still happen, then take at least
 // FLUSH_US microseconds in all. While the file named by FLUSH_STALL exists, none of them starts.
 // That name with a dot and a process id after it stalls only that process.
+// DISK_FULL names a file in the same way: while it exists, no pwrite can make a file longer.
 // Flushes submitted through io_uring or raw system calls pass unseen.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -17,6 +18,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
@@ -28,15 +30,21 @@ static char writes_through[FDS];
   static __typeof__(name) *real; \
   if (!real) real = dlsym(RTLD_NEXT, #name)
 
-static int is_stalled(const char *stall) {
+static int is_raised(const char *flag) {
+  if (!flag) return 0;
   char own[PATH_MAX];
-  snprintf(own, sizeof own, "%s.%d", stall, getpid());
-  return access(stall, F_OK) == 0 || access(own, F_OK) == 0;
+  snprintf(own, sizeof own, "%s.%d", flag, getpid());
+  return access(flag, F_OK) == 0 || access(own, F_OK) == 0;
+}
+
+static int has_room(int fd, off64_t end) {
+  struct stat file;
+  return !is_raised(getenv("DISK_FULL")) || fstat(fd, &file) != 0 || end <= file.st_size;
 }
 
 static struct timespec begin_flush(void) {
   const char *stall = getenv("FLUSH_STALL"), *floor_us = getenv("FLUSH_US");
-  while (stall && is_stalled(stall)) usleep(1000);
+  while (is_raised(stall)) usleep(1000);
   struct timespec end;
   clock_gettime(CLOCK_MONOTONIC, &end);
   long ns = end.tv_nsec + (floor_us ? atol(floor_us) : 2000) * 1000;
@@ -60,17 +68,20 @@ static long end_flush(struct timespec end, long result) {
 FLUSH(fsync)
 FLUSH(fdatasync)
 
-#define WRITE(name, parameters, arguments) \
+#define WRITE(name, parameters, arguments, fits) \
   ssize_t name parameters { \
     REAL(name); \
+    if (!(fits)) return errno = ENOSPC, -1; \
     if (fd < 0 || fd >= FDS || !writes_through[fd]) return real arguments; \
     struct timespec end = begin_flush(); \
     return end_flush(end, real arguments); \
   }
-WRITE(write, (int fd, const void *data, size_t size), (fd, data, size))
-WRITE(writev, (int fd, const struct iovec *parts, int count), (fd, parts, count))
-WRITE(pwrite, (int fd, const void *data, size_t size, off_t at), (fd, data, size, at))
-WRITE(pwrite64, (int fd, const void *data, size_t size, off64_t at), (fd, data, size, at))
+WRITE(write, (int fd, const void *data, size_t size), (fd, data, size), 1)
+WRITE(writev, (int fd, const struct iovec *parts, int count), (fd, parts, count), 1)
+WRITE(pwrite, (int fd, const void *data, size_t size, off_t at), (fd, data, size, at),
+      has_room(fd, at + size))
+WRITE(pwrite64, (int fd, const void *data, size_t size, off64_t at), (fd, data, size, at),
+      has_room(fd, at + size))
 
 #define OPEN(name) \
   int name(const char *path, int flags, ...) { \

@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use serde_json::Value as Json;
 use ureq::Agent;
 use ureq::http::Request;
+use ureq::http::request::Builder;
 
 use crate::{run, wait_for};
 
@@ -92,6 +93,19 @@ impl Cluster {
         send(request.body(())?, STATUS_TIMEOUT)?.success()
     }
 
+    /// Sends any request, with any token. The path is what follows `/v1/`.
+    pub fn http(
+        &self,
+        node: usize,
+        method: &str,
+        path: &str,
+        token: &str,
+        body: &[u8],
+    ) -> Result<Response> {
+        let request = self.request_as(token, method, node, path);
+        send(request.body(body)?, REQUEST_TIMEOUT)
+    }
+
     /// Waits for a node to call itself primary. If several do, it is the one of the latest epoch.
     pub fn primary(&self, world: &str) -> Result<usize> {
         let epoch_as_primary = |node| {
@@ -112,17 +126,15 @@ impl Cluster {
         })
     }
 
-    fn request(
-        &self,
-        method: &str,
-        node: usize,
-        world: &str,
-        path: &str,
-    ) -> ureq::http::request::Builder {
+    fn request(&self, method: &str, node: usize, world: &str, path: &str) -> Builder {
+        self.request_as(&self.token, method, node, &format!("worlds/{world}/{path}"))
+    }
+
+    fn request_as(&self, token: &str, method: &str, node: usize, path: &str) -> Builder {
         Request::builder()
             .method(method)
-            .uri(format!("{}/v1/worlds/{world}/{path}", self.urls[node]))
-            .header("Authorization", format!("Bearer {}", self.token))
+            .uri(format!("{}/v1/{path}", self.urls[node]))
+            .header("Authorization", format!("Bearer {token}"))
     }
 }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
+use tempfile::TempDir;
 
 use crate::janitor::Janitor;
 use crate::slow_disk::SlowDisk;
@@ -44,6 +45,8 @@ struct Node {
     url: String,
     pid: Option<u32>,
     data: PathBuf,
+    log: PathBuf,
+    mark: Option<PathBuf>,
     command: Vec<String>,
 }
 
@@ -52,6 +55,16 @@ impl LocalCluster {
     ///
     /// Their files are kept beside the binary, since a temporary folder may not be on a disk.
     pub fn start(binary: impl Into<PathBuf>, nodes: usize, flush: Duration) -> Result<Self> {
+        Self::start_with(binary, nodes, flush, &[])
+    }
+
+    /// The same, with more arguments for each `reprise node`.
+    pub fn start_with(
+        binary: impl Into<PathBuf>,
+        nodes: usize,
+        flush: Duration,
+        node_arguments: &[&str],
+    ) -> Result<Self> {
         let binary = binary.into();
         let binary = (binary.canonicalize())
             .with_context(|| format!("{} is not built", binary.display()))?;
@@ -67,7 +80,7 @@ impl LocalCluster {
         let mut up = Command::new(&binary);
         disk.mount(&mut up);
         up.args(["cluster", "up", "--nodes", &nodes.to_string(), "--data"]);
-        run(up.arg(&data))?;
+        run(up.arg(&data).arg("--").args(node_arguments))?;
 
         let manifest = fs::read(data.join("cluster.json"))?;
         let Manifest { token, nodes } = serde_json::from_slice(&manifest)?;
@@ -89,6 +102,20 @@ impl LocalCluster {
     /// A node's data folder.
     pub fn data(&self, node: usize) -> &Path {
         &self.nodes[node].data
+    }
+
+    /// Everything that a node has printed, over all its runs.
+    pub fn log(&self, node: usize) -> Result<String> {
+        Ok(fs::read_to_string(&self.nodes[node].log)?)
+    }
+
+    /// What `cluster.json` says will start a node again.
+    pub fn node_command(&self, node: usize) -> Command {
+        let words = &self.nodes[node].command;
+        let mut command = Command::new(&words[0]);
+        self.disk.mount(&mut command);
+        command.args(&words[1..]);
+        command
     }
 
     /// A node's process, unless it has been ended.
@@ -118,14 +145,15 @@ impl LocalCluster {
 
     /// Starts a node that was ended, and waits until it listens.
     pub fn restart(&mut self, node: usize) -> Result<()> {
-        ensure!(self.nodes[node].pid.is_none(), "node {node} is running");
-        let log = self.folder.join(format!("restarted-{node}.log"));
-        let log = File::options().create(true).append(true).open(log)?;
+        self.restart_with(node, &[])
+    }
 
-        let words = &self.nodes[node].command;
-        let mut command = Command::new(&words[0]);
-        self.disk.mount(&mut command);
-        command.args(&words[1..]).process_group(0);
+    /// The same, with more arguments for this one run.
+    pub fn restart_with(&mut self, node: usize, arguments: &[&str]) -> Result<()> {
+        let log = File::options().append(true).open(&self.ended(node)?.log)?;
+
+        let mut command = self.node_command(node);
+        command.args(arguments).process_group(0);
         command.stdin(Stdio::null()).stdout(log.try_clone()?);
         let mut process = command.stderr(log).spawn()?;
         self.set_pid(node, Some(process.id()))?;
@@ -156,6 +184,49 @@ impl LocalCluster {
         Ok(fs::remove_file(self.disk.stall_file(self.pid(node)?))?)
     }
 
+    /// Leaves no room for a node's files to grow.
+    pub fn fill_disk(&self, node: usize) -> Result<()> {
+        Ok(fs::write(self.disk.full_file(self.pid(node)?), "")?)
+    }
+
+    /// Makes room again.
+    pub fn free_disk(&self, node: usize) -> Result<()> {
+        Ok(fs::remove_file(self.disk.full_file(self.pid(node)?))?)
+    }
+
+    /// Takes from an ended node what a reboot would: the mark that vouches for its disk.
+    pub fn erase_mark(&self, node: usize) -> Result<()> {
+        match &self.ended(node)?.mark {
+            Some(mark) if mark.exists() => Ok(fs::remove_file(mark)?),
+            _ => Ok(()),
+        }
+    }
+
+    /// Gives an ended node an empty disk.
+    pub fn wipe(&self, node: usize) -> Result<()> {
+        let data = &self.ended(node)?.data;
+        fs::remove_dir_all(data)?;
+        Ok(fs::create_dir(data)?)
+    }
+
+    /// Copies an ended node's data folder.
+    pub fn back_up(&self, node: usize) -> Result<TempDir> {
+        let backup = TempDir::new_in(&self.folder)?;
+        copy_files(&self.ended(node)?.data, backup.path())?;
+        Ok(backup)
+    }
+
+    /// Puts a copy in place of an ended node's data folder.
+    pub fn restore(&self, node: usize, backup: impl AsRef<Path>) -> Result<()> {
+        self.wipe(node)?;
+        copy_files(backup.as_ref(), self.data(node))
+    }
+
+    fn ended(&self, node: usize) -> Result<&Node> {
+        ensure!(self.nodes[node].pid.is_none(), "node {node} is running");
+        Ok(&self.nodes[node])
+    }
+
     fn end(&mut self, node: usize, signal: Signal) -> Result<()> {
         let pid = self.pid(node)?;
         self.signal(node, signal)?;
@@ -173,6 +244,10 @@ impl LocalCluster {
         self.nodes[node].pid = pid;
         (self.janitor).mind(self.nodes.iter().filter_map(|node| node.pid))
     }
+}
+
+fn copy_files(from: &Path, to: &Path) -> Result<()> {
+    run(Command::new("cp").arg("-R").arg(from.join(".")).arg(to))
 }
 
 impl Deref for LocalCluster {

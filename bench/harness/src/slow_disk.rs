@@ -13,6 +13,7 @@ use crate::run;
 pub(crate) struct SlowDisk {
     library: PathBuf,
     stall: PathBuf,
+    full: PathBuf,
     flush: Duration,
 }
 
@@ -27,6 +28,7 @@ impl SlowDisk {
         Ok(Self {
             library,
             stall: folder.join("stall"),
+            full: folder.join("full"),
             flush,
         })
     }
@@ -36,10 +38,16 @@ impl SlowDisk {
         command.env("LD_PRELOAD", &self.library);
         command.env("FLUSH_US", self.flush.as_micros().to_string());
         command.env("FLUSH_STALL", &self.stall);
+        command.env("DISK_FULL", &self.full);
     }
 
     /// While this file exists, none of the process's flushes starts.
     pub(crate) fn stall_file(&self, pid: u32) -> PathBuf {
         self.stall.with_extension(pid.to_string())
+    }
+
+    /// While this file exists, the process's data files cannot grow.
+    pub(crate) fn full_file(&self, pid: u32) -> PathBuf {
+        self.full.with_extension(pid.to_string())
     }
 }
