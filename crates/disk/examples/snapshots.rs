@@ -47,44 +47,6 @@ fn main() {
     let folder: Arc<dyn Folder> = Arc::new(Directory(directory.path().into()));
     let mut game = Game::with_sleepers(gigabytes * SLEEPERS_PER_GB);
     println!("{} MB resident", resident_megabytes());
-    // CODECS
-    let tables = game.store.tables();
-    let mut sample = Vec::new();
-    for name in ["player", "item", "terrain"] {
-        tables
-            .rows(tables.schema().table_id(name).unwrap())
-            .take(300_000)
-            .for_each(|row| sample.extend(row));
-    }
-    for level in [0, -1, 1, 3] {
-        let start = Instant::now();
-        let blocks: Vec<_> = sample
-            .chunks(512 << 10)
-            .map(|raw| {
-                if level == 0 {
-                    lz4_flex::compress(raw)
-                } else {
-                    zstd::bulk::compress(raw, level).unwrap()
-                }
-            })
-            .collect();
-        let (packed, mut out) = (start.elapsed(), vec![0; 512 << 10]);
-        for block in &blocks {
-            if level == 0 {
-                lz4_flex::decompress_into(block, &mut out).unwrap()
-            } else {
-                zstd::bulk::decompress_to_buffer(block, &mut out).unwrap()
-            };
-        }
-        let rate = |time: Duration| sample.len() as u128 / time.as_micros();
-        println!(
-            "level {level} (0 is lz4): {:.2}x, {} MB/s in, {} MB/s out",
-            sample.len() as f64 / blocks.iter().map(Vec::len).sum::<usize>() as f64,
-            rate(packed),
-            rate(start.elapsed() - packed)
-        );
-    }
-    // END
 
     let mut snapshot = write(&folder, &mut game, None);
     for _ in 0..rounds {
@@ -178,6 +140,7 @@ impl Game {
             runtime,
             position: 0,
         };
+        println!("{} MB resident when empty", resident_megabytes());
         for first in (0..count).step_by(SLEEPERS_PER_CALL as usize) {
             let mut arguments = Vec::new();
             first.pack(&mut arguments);
