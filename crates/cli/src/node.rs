@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -49,6 +50,14 @@ pub(crate) struct Node {
     /// check with its peers. If that is untrue, acknowledged writes can be lost
     #[arg(long)]
     vouch: bool,
+    /// Take a snapshot when the log since the last would take about this long to replay
+    /// [default: 10000]
+    #[arg(long, value_name = "MS", env = "REPRISE_SNAPSHOT_REPLAY_MS")]
+    snapshot_replay_ms: Option<u64>,
+    /// Take one when that log has this many bytes, too, unless the world is much larger. Three times
+    /// as much is kept for a copy that falls behind [default: 16777216]
+    #[arg(long, value_name = "BYTES", env = "REPRISE_SNAPSHOT_LOG_BYTES")]
+    snapshot_log_bytes: Option<u64>,
 }
 
 /// A `--member`.
@@ -126,8 +135,18 @@ impl Node {
             admin_token: secrets.token,
             gateways: self.gateways.unwrap_or(gateways),
             vouched: self.vouch,
-            tuning: Tuning::default(),
+            tuning: self.tuning(),
         })
+    }
+
+    fn tuning(&self) -> Tuning {
+        let usual = Tuning::default();
+        Tuning {
+            snapshot_replay: (self.snapshot_replay_ms)
+                .map_or(usual.snapshot_replay, Duration::from_millis),
+            snapshot_log_bytes: self.snapshot_log_bytes.unwrap_or(usual.snapshot_log_bytes),
+            ..usual
+        }
     }
 
     fn mark_folder(&self, config: &Config) -> Option<PathBuf> {

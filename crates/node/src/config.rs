@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use reprise_disk::snapshot::SnapshotOptions;
 use reprise_types::{ClusterId, NodeId};
 
 use crate::GatewayId;
@@ -74,6 +75,18 @@ pub struct Tuning {
     pub merge_bytes: usize,
     /// How much is kept for it before it is disconnected.
     pub client_backlog_bytes: usize,
+    /// How often a world that is changing has its copies' hashes compared.
+    pub check_interval: Duration,
+    /// How often a copy recomputes its hash from its rows.
+    pub audit_interval: Duration,
+    /// A snapshot is taken when the log since the last would take about this long to replay...
+    pub snapshot_replay: Duration,
+    /// ...or when it has this many bytes, and is large beside the snapshot.
+    pub snapshot_log_bytes: u64,
+    /// The sizes of a snapshot's parts.
+    pub snapshots: SnapshotOptions,
+    /// How many jobs load one snapshot at once.
+    pub load_jobs: usize,
 }
 
 impl Default for Tuning {
@@ -94,6 +107,12 @@ impl Default for Tuning {
             inline_rows: 2000,
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
+            check_interval: Duration::from_millis(250),
+            audit_interval: Duration::from_secs(300),
+            snapshot_replay: Duration::from_secs(10),
+            snapshot_log_bytes: 16 << 20,
+            snapshots: SnapshotOptions::default(),
+            load_jobs: 8,
         }
     }
 }

@@ -74,19 +74,52 @@ pub enum Effect {
 pub struct Job {
     /// What kind of work it is.
     pub name: &'static str,
-    work: Box<dyn FnOnce() -> Effect + Send>,
+    /// The world that cannot go on without its result. If such a job panics, the shell reports
+    /// [`ReplicatorEvent::Panicked`].
+    pub vital_to: Option<WorldId>,
+    work: Box<dyn FnOnce() -> Vec<Effect> + Send>,
 }
 
 impl Job {
     /// Does the work.
     pub fn run(self) -> Vec<Effect> {
-        vec![(self.work)()]
+        (self.work)()
     }
 }
 
 impl Effect {
     pub(crate) fn job(name: &'static str, work: impl FnOnce() -> Effect + Send + 'static) -> Self {
-        let work = Box::new(work);
-        Self::Run(Job { name, work })
+        let work = Box::new(|| vec![work()]);
+        Self::Run(Job {
+            name,
+            vital_to: None,
+            work,
+        })
+    }
+
+    pub(crate) fn vital_job(
+        world: WorldId,
+        name: &'static str,
+        work: impl FnOnce() -> Effect + Send + 'static,
+    ) -> Self {
+        let work = Box::new(|| vec![work()]);
+        Self::Run(Job {
+            name,
+            vital_to: Some(world),
+            work,
+        })
+    }
+
+    /// Drops something on another thread, since freeing a world takes seconds.
+    pub(crate) fn discard(large: impl Send + 'static) -> Self {
+        let work = Box::new(|| {
+            drop(large);
+            Vec::new()
+        });
+        Self::Run(Job {
+            name: "discard",
+            vital_to: None,
+            work,
+        })
     }
 }

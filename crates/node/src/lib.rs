@@ -15,6 +15,7 @@ mod effect;
 mod executor;
 mod gateway;
 mod limits;
+mod pending;
 mod replicator;
 mod report;
 mod status;
@@ -27,6 +28,7 @@ use rand_chacha::ChaCha12Rng;
 use reprise_disk::{Folder, Recovered};
 use reprise_sandbox::Runtime;
 use reprise_types::{BootId, WorldId};
+use reprise_world::World;
 
 pub use config::{Config, Member, Tuning};
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
@@ -49,9 +51,17 @@ pub(crate) struct Process {
     config: Config,
     boot: BootId,
     runtime: Arc<Runtime>,
+    folder: Arc<dyn Folder>,
 }
 
 impl Process {
+    fn empty_world(&self, id: WorldId) -> World {
+        match id {
+            WorldId::DIRECTORY => World::directory(self.runtime.clone()),
+            _ => World::new(self.runtime.clone()),
+        }
+    }
+
     fn tell_gateways(
         &self,
         world: WorldId,
@@ -70,7 +80,7 @@ impl Node {
         config: Config,
         recovered: Recovered,
         runtime: Arc<Runtime>,
-        _folder: Arc<dyn Folder>,
+        folder: Arc<dyn Folder>,
         seed: [u8; 32],
         now: Now,
     ) -> Self {
@@ -80,6 +90,7 @@ impl Node {
             config,
             boot,
             runtime,
+            folder,
         });
 
         let gateway = |id| Gateway::new(id, process.clone(), ChaCha12Rng::from_rng(&mut random));

@@ -54,3 +54,27 @@ pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
 pub(crate) const RESUME_ROWS_FACTOR: usize = 10;
 /// How often a gateway tells a world of a closed connection without hearing that it was heard.
 pub(crate) const MAX_DETACH_TRIES: u8 = 100;
+
+/// What replaying one transaction is taken to cost, unless it was a costly one.
+pub(crate) const REPLAY_US_PER_POSITION: u64 = 4;
+/// However large a world is, it is saved once its log has grown by this much.
+pub(crate) const MAX_SNAPSHOT_LOG_BYTES: u64 = 256 << 20;
+/// The entries that one step of trimming drops, and the pause between steps.
+pub(crate) const TRIM_ENTRIES: u64 = 512;
+pub(crate) const TRIM_PAUSE: Duration = Duration::from_millis(4);
+/// The pieces of a snapshot that one peer may have asked for and not had.
+pub(crate) const PIECES_IN_FLIGHT: usize = 8;
+/// The pieces that one job looks for on disk, when a transfer resumes.
+pub(crate) const PIECES_SOUGHT_AT_ONCE: usize = 64;
+/// How long a snapshot is kept for a peer that has stopped asking for it.
+pub(crate) const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
+/// The rows that one job of an audit reads.
+pub(crate) const AUDIT_STEP_BYTES: usize = 16 << 20;
+/// The rounds of hash checks that a late attestation can still count in.
+pub(crate) const MAX_OPEN_ROUNDS: usize = 16;
+/// The writes that a copy remembers since its hashes were last borne out, as evidence.
+pub(crate) const MAX_TRAIL: usize = 1 << 20;
+/// The files of evidence that a copy keeps.
+pub(crate) const EVIDENCE_FILES: u32 = 4;
+/// A copy that has been rebuilt this often by one process has something wrong with its machine.
+pub(crate) const MAX_REBUILDS: u32 = 16;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use reprise_types::{Epoch, LogIndex, WorldId};
+use reprise_types::{Epoch, LogIndex, Position, WorldId};
 
 use crate::Role;
 
@@ -27,7 +27,23 @@ pub enum Report {
     },
     /// A suspect copy has caught up, durably, and takes part again.
     Cleared { world: WorldId, through: LogIndex },
-    /// A copy can go no further.
+    /// A snapshot is durable, and a majority has borne out its hashes.
+    Saved {
+        world: WorldId,
+        position: Position,
+        bytes: u64,
+    },
+    /// A snapshot could not be written, read or received. The copy tries again, or tries another.
+    SnapshotFailed { world: WorldId, problem: String },
+    /// A copy has given up its state, and is making it again.
+    Rebuilding { world: WorldId, reason: String },
+    /// A rebuilt copy has found the first write that it had got wrong.
+    FirstDifference {
+        world: WorldId,
+        position: Position,
+        table: String,
+    },
+    /// A copy can go no further without a peer's snapshot or an operator.
     Stopped { world: WorldId, reason: String },
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
@@ -46,7 +62,10 @@ impl Report {
     /// How much it matters.
     pub fn severity(&self) -> Severity {
         match self {
-            Self::Stopped { .. } => Severity::Error,
+            Self::Stopped { .. } | Self::Rebuilding { .. } | Self::FirstDifference { .. } => {
+                Severity::Error
+            }
+            Self::SnapshotFailed { .. } => Severity::Warning,
             Self::Link { up: false, .. } => Severity::Warning,
             Self::Serving {
                 refusal: Some(_), ..
@@ -78,6 +97,28 @@ impl fmt::Display for Report {
             Self::Cleared { world, through } => {
                 write!(out, "world {world}: caught up through entry {through}")
             }
+            Self::Saved {
+                world,
+                position,
+                bytes,
+            } => write!(
+                out,
+                "world {world}: snapshot at position {position}, {bytes} bytes"
+            ),
+            Self::SnapshotFailed { world, problem } => {
+                write!(out, "world {world}: snapshot failed: {problem}")
+            }
+            Self::Rebuilding { world, reason } => {
+                write!(out, "world {world}: rebuilding: {reason}")
+            }
+            Self::FirstDifference {
+                world,
+                position,
+                table,
+            } => write!(
+                out,
+                "world {world}: this copy first differed at position {position}, in table `{table}`"
+            ),
             Self::Stopped { world, reason } => write!(out, "world {world}: stopped: {reason}"),
             Self::Drained => write!(out, "every world has been handed over"),
         }

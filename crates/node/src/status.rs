@@ -35,5 +35,7 @@ pub struct Status {
     pub(crate) primary: Option<NodeId>,
     /// Why clients should go elsewhere, if they should.
     pub(crate) refusal: Option<Error>,
+    /// Whether its executor has a world to read.
+    pub(crate) has_state: bool,
     pub(crate) is_disk_full: bool,
 }

@@ -90,7 +90,7 @@ impl Slot {
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| running.run())) {
             self.end();
             let (world, reason) = (self.world, panic_message(&*panic));
-            let failed = ReplicatorEvent::ExecutorFailed { world, reason };
+            let failed = ReplicatorEvent::Panicked { world, reason };
             running.router.deliver([Effect::Replicator(failed)]);
             return None;
         }

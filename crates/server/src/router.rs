@@ -101,11 +101,13 @@ impl Router {
     }
 }
 
-/// A job only reads, so if it panics, only the request that it served is lost.
 fn run_job(job: Job, addresses: Arc<Addresses>) {
-    let name = job.name;
-    match catch_unwind(AssertUnwindSafe(|| job.run())) {
-        Ok(effects) => Router::new(addresses).deliver(effects),
-        Err(panic) => tracing::error!("a {name} job failed: {}", panic_message(&*panic)),
-    }
+    let (name, vital_to) = (job.name, job.vital_to);
+    let effects = catch_unwind(AssertUnwindSafe(|| job.run())).unwrap_or_else(|panic| {
+        let reason = format!("the job to {name} failed: {}", panic_message(&*panic));
+        tracing::error!("{reason}");
+        let panicked = |world| Effect::Replicator(ReplicatorEvent::Panicked { world, reason });
+        vital_to.map(panicked).into_iter().collect()
+    });
+    Router::new(addresses).deliver(effects);
 }

@@ -109,6 +109,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         inline_rows: dice.magnitude(1..=200) as usize,
         merge_bytes: dice.magnitude(16..=4096) as usize,
         client_backlog_bytes: dice.magnitude(16 << 10..=1 << 20) as usize,
+        ..usual
     }
 }
 

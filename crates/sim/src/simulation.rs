@@ -191,7 +191,9 @@ impl Simulation {
         for ((world, history), finish) in self.checker.worlds().zip(finish_line) {
             let is_behind = |(machine, node): &(&Machine, NodeId)| {
                 let executor = machine.process.as_ref().and_then(|it| it.executor(world));
-                executor.is_none_or(|it| it.world().position() < *finish)
+                executor
+                    .and_then(|it| it.world())
+                    .is_none_or(|it| it.position() < *finish)
                     || self.checker.ledger.is_suspect(*node, world)
             };
             let copies = self.machines.iter().zip(self.settings.node_ids());

@@ -49,6 +49,12 @@ impl Tables {
         self.table(table).hash()
     }
 
+    /// A few bits of the sum of one table's row hashes, which cost nothing to read.
+    #[inline]
+    pub fn quick_hash(&self, table: TableId) -> u32 {
+        self.table(table).totals.hashes as u32
+    }
+
     /// The size of all the rows, packed. Unlike the memory in use, it is the same on every copy.
     pub fn logical_bytes(&self) -> u64 {
         self.tables.iter().map(|table| table.totals.bytes).sum()

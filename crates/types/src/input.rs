@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, Identity, NodeId, Sequence, SessionId, Timestamp};
+use crate::{BootId, Digest, Identity, LogIndex, NodeId, Sequence, SessionId, Timestamp};
 
 /// One log entry: inputs, with the time and the seed that the primary gave them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,45 @@ pub struct Batch {
     pub seed: [u8; 16],
     /// Run in order.
     pub inputs: Vec<Input>,
+    /// For the copies to compare themselves by, after the inputs. The world never sees these.
+    pub checks: Vec<Check>,
+}
+
+impl Batch {
+    /// A batch with no checks.
+    pub fn new(time: Timestamp, seed: [u8; 16], inputs: Vec<Input>) -> Self {
+        let checks = Vec::new();
+        Self {
+            time,
+            seed,
+            inputs,
+            checks,
+        }
+    }
+}
+
+/// A step in comparing the copies' hashes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Check {
+    /// Each copy notes its hashes here.
+    Round,
+    /// One copy says what they were.
+    Attest(Attestation),
+}
+
+/// A copy's hashes at a round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    /// Whose copy.
+    pub node: NodeId,
+    /// The entry that opened the round.
+    pub round: LogIndex,
+    /// The state hash.
+    pub state: Digest,
+    /// The hash of the sessions and receipts.
+    pub receipts: Digest,
+    /// The low bits of each table's hash, to say where a difference lies.
+    pub tables: Vec<u32>,
 }
 
 /// Where an input came in, and so where its result is awaited.

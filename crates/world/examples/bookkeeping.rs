@@ -110,11 +110,7 @@ fn open(runtime: &Arc<Runtime>, bank: &Bytes, sessions: u64) -> (World, SessionI
 fn apply(world: &mut World, inputs: impl Iterator<Item = Input>) -> Duration {
     let mut out = Output::default();
     in_batches(inputs, |inputs| {
-        let batch = Batch {
-            time: Timestamp(0),
-            seed: [0; 16],
-            inputs,
-        };
+        let batch = Batch::new(Timestamp(0), [0; 16], inputs);
         let ((), took) = timed(|| {
             out.clear();
             world.apply(&batch, &mut out).unwrap();

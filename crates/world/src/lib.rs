@@ -21,6 +21,6 @@ mod sessions;
 mod world;
 
 pub use frozen::{Frozen, Header, RestoreError};
-pub use output::{Cost, Notice, NoticeBody, Output};
+pub use output::{Cost, Footprint, Notice, NoticeBody, Output};
 pub use reprise_sandbox::{Event, HostFault};
 pub use world::{Hashes, World};

@@ -3,13 +3,17 @@
 use reprise_sandbox::Event;
 use reprise_store::Change;
 use reprise_types::input::Origin;
-use reprise_types::{Answer, Error, Identity, LogLine, Position, ReducerId, Sequence, SessionId};
+use reprise_types::{
+    Answer, Error, Identity, LogLine, Position, ReducerId, Sequence, SessionId, TableId,
+};
 
 /// What some batches did, in order. [`World::apply`](crate::World::apply) appends to it.
 #[derive(Debug, Default)]
 pub struct Output {
     /// The rows that changed.
     pub changes: Vec<Change>,
+    /// A trace of each write that a reducer made.
+    pub footprints: Vec<Footprint>,
     /// The events of the transactions that committed.
     pub events: Vec<Event>,
     /// Lines logged by reducers or about them, whether or not they committed.
@@ -61,6 +65,17 @@ pub enum NoticeBody {
     Detached(Error),
 }
 
+/// How a transaction left a table. Where two copies' footprints first differ, they first split.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Footprint {
+    /// Which transaction.
+    pub position: Position,
+    /// Which table.
+    pub table: TableId,
+    /// A few bits of the hash of its rows.
+    pub hash: u32,
+}
+
 /// A transaction that did enough work to be worth throttling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cost {
@@ -78,6 +93,7 @@ impl Output {
     /// Empties this, keeping its memory for the next batches.
     pub fn clear(&mut self) {
         self.forget_schema();
+        self.footprints.clear();
         self.logs.clear();
         self.notices.clear();
         self.timers_fired = 0;

@@ -206,11 +206,7 @@ impl TestWorld {
     }
 
     fn apply(&mut self, input: Input) {
-        let batch = Batch {
-            time: self.now,
-            seed: self.seed.to_le_bytes(),
-            inputs: vec![input],
-        };
+        let batch = Batch::new(self.now, self.seed.to_le_bytes(), vec![input]);
         let applied = self.world.apply(&batch, &mut self.output);
         applied.expect("this machine can run the module");
     }

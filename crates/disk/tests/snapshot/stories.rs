@@ -50,11 +50,7 @@ fn a_world_comes_back_with_its_receipts_and_carries_on() {
             action: Action::Invoke(directory::create_world(name, &[BootId(1)])),
         };
         let inputs = vec![Input::Keyed(Box::new(keyed))];
-        let batch = Batch {
-            time: Timestamp(1),
-            seed: [0; 16],
-            inputs,
-        };
+        let batch = Batch::new(Timestamp(1), [0; 16], inputs);
         world.apply(&batch, &mut Output::default()).unwrap();
     };
     let disk = Disk::default();

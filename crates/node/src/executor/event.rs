@@ -3,10 +3,15 @@
 use std::sync::Arc;
 
 use reprise_disk::Entry;
+use reprise_disk::snapshot::Label;
 use reprise_query::{FeedId, LiveQuery, Query};
-use reprise_types::{Bytes, Error, Identity, LogIndex, Position};
+use reprise_store::Tables;
+use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Position};
+use reprise_world::{Frozen, World};
 
+use super::Divergence;
 use crate::gateway::Ticket;
+use crate::pending::Promise;
 
 /// An event for an [`Executor`](super::Executor).
 pub enum ExecutorEvent {
@@ -18,6 +23,10 @@ pub enum ExecutorEvent {
         /// In order.
         entries: Vec<Entry>,
     },
+    /// The world as of some entry, in place of any that it has. Entries go on from there.
+    Restore(Box<State>),
+    /// Gives up the world, and ignores everything until the next `Restore`.
+    Retire,
     /// Another actor of this node wants something read.
     Local(ToExecutor),
 }
@@ -46,6 +55,10 @@ pub enum ToExecutor {
         edition: Edition,
         feeds: Vec<FeedId>,
     },
+    /// Freezes the world for a snapshot.
+    Freeze(Promise<(Label, Frozen)>),
+    /// Freezes its tables for an audit.
+    Lend(Promise<Tables>),
     /// Asks for the position and the hashes.
     Inspect(Ticket),
     /// Asks for the module's recent log lines.
@@ -61,6 +74,24 @@ pub struct Watch {
     pub(crate) resume_from: Option<Position>,
 }
 
-/// Counts the times that a copy's plans and feeds became void, as they do when its schema changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Edition(pub(crate) u64);
+/// A world, ready to run.
+pub struct State {
+    pub(crate) incarnation: Incarnation,
+    pub(crate) world: Box<World>,
+    /// The last entry that it has run.
+    pub index: LogIndex,
+    pub(crate) epoch: Epoch,
+    /// How the state that it replaces went astray.
+    pub(crate) suspicion: Option<Divergence>,
+}
+
+/// Counts the states that a copy has had in this process, so that news of an old one is ignored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Incarnation(pub(crate) u32);
+
+/// Rises whenever a copy's plans and feeds become void.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Edition {
+    pub(crate) incarnation: Incarnation,
+    pub(crate) publishes: u32,
+}

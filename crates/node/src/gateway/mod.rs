@@ -141,6 +141,7 @@ impl Gateway {
             ToGateway::Named(name) => drop(self.names.insert(name, world)),
             ToGateway::Boots(boots) => self.boots = boots,
             ToGateway::Status(status) => self.on_status(world, status),
+            ToGateway::Catalog(edition, _) if edition < self.venues.get(world).edition => {}
             ToGateway::Catalog(edition, catalog) => {
                 let error = ErrorCode::Unavailable.because("the world has a new module; reconnect");
                 self.close_all(world, &error, Connection::is_playing);
@@ -164,6 +165,9 @@ impl Gateway {
 
         if let Some(refusal) = &status.refusal {
             self.close_all(world, refusal, |_| true);
+            if !status.has_state {
+                self.abandon_reads(world, refusal);
+            }
         }
         if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
             self.on_new_primary(world);

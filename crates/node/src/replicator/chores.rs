@@ -1,14 +1,15 @@
-//! The inputs that a primary logs on the world's own behalf: timers, and the loss of a node.
+//! What a copy has logged on the world's own behalf: timers, the loss of a node, and hash checks.
 
 use std::time::Duration;
 
-use reprise_types::input::Input;
+use reprise_types::input::{Check, Input};
 use reprise_types::probe::reached;
-use reprise_types::{BootId, Epoch, LogIndex, NodeId};
+use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position};
 
+use super::Progress;
 use super::delivery::Delivery;
 use super::group::Group;
-use super::intake::stamp;
+use super::intake::{Intake, stamp};
 use super::turn::Turn;
 
 /// The calendar can jump, so a distant timer is looked at again this often.
@@ -16,19 +17,71 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Chores {
-    /// The last chores that were logged. Until they have run, what the executor says is stale.
+    /// The primary's last chores. Until they have run, what the executor says is stale.
     logged: (Epoch, LogIndex),
+    next_round_at: Moment,
+    /// The round that was last attested, and when to do so again if that is not seen in the log.
+    attested: (LogIndex, Moment),
 }
 
 impl Chores {
-    pub(super) fn propose(&mut self, group: &mut Group, delivery: &Delivery, turn: &mut Turn<'_>) {
-        if !group.is_primary() {
+    pub(super) fn propose(
+        &mut self,
+        group: &mut Group,
+        delivery: &Delivery,
+        intake: &mut Intake,
+        turn: &mut Turn<'_>,
+    ) {
+        if !delivery.is_running() || group.primary().is_none() {
             return;
         }
+        let progress = delivery.progress();
+        let round = self
+            .is_round_due(group, progress, turn)
+            .then_some(Check::Round);
+        let checks = round.into_iter().chain(self.attestation(progress, turn));
+        intake.add(Vec::new(), checks.collect());
+
+        if group.is_primary() && !progress.checks.is_disputed {
+            self.lead(group, progress, turn);
+        }
+    }
+
+    /// The primary starts a round whenever the world has moved. So does a copy that has only just
+    /// got its state, since it cannot take part in a round that began before.
+    fn is_round_due(&mut self, group: &Group, progress: &Progress, turn: &mut Turn<'_>) -> bool {
+        let is_wanted = match progress.checks.checked {
+            Some(checked) => group.is_primary() && checked < progress.position,
+            None => progress.position > Position(0) && progress.index >= group.commit(),
+        };
+        let is_due = is_wanted && turn.has_come(self.next_round_at);
+        if is_due {
+            self.next_round_at = turn.wake_after(turn.tuning().check_interval);
+        }
+        is_due
+    }
+
+    fn attestation(&mut self, progress: &Progress, turn: &mut Turn<'_>) -> Option<Check> {
+        let owed = progress.checks.owed.as_ref()?;
+        // A copy that is replaying passes many rounds, and only its latest matters.
+        let is_new = owed.round != self.attested.0;
+        let wait = if is_new {
+            turn.tuning().peer_retry
+        } else {
+            turn.tuning().input_retry
+        };
+        if !turn.has_come(self.attested.1 + wait) {
+            return None;
+        }
+        self.attested = (owed.round, turn.now());
+        turn.wake_after(turn.tuning().input_retry);
+        Some(Check::Attest(owed.clone()))
+    }
+
+    fn lead(&mut self, group: &mut Group, progress: &Progress, turn: &mut Turn<'_>) {
         if self.logged.0 != group.epoch() {
             self.logged = (group.epoch(), group.last_index());
         }
-        let progress = delivery.progress();
         if progress.index < self.logged.1 {
             return;
         }
@@ -45,7 +98,7 @@ impl Chores {
             inputs.extend(turn.has_come(turn.now() + wait).then_some(Input::Tick));
         }
 
-        if !inputs.is_empty() && group.propose(stamp(inputs, turn)) {
+        if !inputs.is_empty() && group.propose(stamp(inputs, Vec::new(), turn)) {
             self.logged.1 = group.last_index();
         }
     }

@@ -1,53 +1,37 @@
 //! One world's copy on this node: where its parts meet, in the order that an input passes them.
 
 use rand::Rng;
-use reprise_disk::{Standing, WorldLog};
-use reprise_types::{Epoch, LogIndex, NodeId};
+use reprise_disk::WorldLog;
+use reprise_types::NodeId;
 
-use super::ToReplicator;
 use super::chores::Chores;
 use super::delivery::Delivery;
 use super::entries::{Entries, Tip};
-use super::group::Group;
+use super::event::{Fault, ToReplicator};
 use super::intake::Intake;
+use super::keeper::Keeper;
 use super::message::Message;
 use super::reads::Reads;
 use super::service::Service;
-use super::suspect::Suspect;
+use super::stage::{Ledger, Stage};
 use super::turn::Turn;
-use crate::{Effect, Executor, Report};
+use crate::{Effect, Executor};
 
 pub(super) struct WorldCopy {
     stage: Stage,
     intake: Intake,
     chores: Chores,
     delivery: Delivery,
+    keeper: Keeper,
     reads: Reads,
     service: Service,
-}
-
-pub(super) enum Stage {
-    Suspect(Box<Suspect>),
-    Member(Box<Group>),
-}
-
-/// What a copy keeps on disk, and carries from one stage to the next.
-#[derive(Default)]
-pub(super) struct Ledger {
-    pub standing: Standing,
-    pub entries: Entries,
-    pub commit: LogIndex,
+    /// Whoever last sent it entries. Even a suspect hears from the primary.
+    last_primary: Option<NodeId>,
 }
 
 impl WorldCopy {
     pub(super) fn new(log: WorldLog, turn: &mut Turn<'_>) -> Self {
-        let executor = Executor::new(
-            turn.world,
-            turn.host.process.clone(),
-            turn.host.random.random(),
-        );
-        turn.effects
-            .push(Effect::StartExecutor(turn.world, Box::new(executor)));
+        start_executor(turn);
 
         let (index, epoch) = log.base;
         let entries = Entries::new(Tip { epoch, index }, log.entries);
@@ -56,37 +40,52 @@ impl WorldCopy {
             entries,
             commit: log.commit,
         };
-
-        // No one relies on what a copy without a vote remembers.
-        let stage = match ledger.standing.suspect && turn.config().is_voter(turn.config().node) {
-            true => Stage::Suspect(Box::new(Suspect::new(ledger, turn))),
-            false => Stage::Member(Box::new(Group::new(ledger, turn))),
-        };
         Self {
-            stage,
+            stage: Stage::new(ledger, 0, turn),
             intake: Intake::default(),
             chores: Chores::default(),
             delivery: Delivery::default(),
+            keeper: Keeper::new(index),
             reads: Reads::default(),
             service: Service::default(),
+            last_primary: None,
         }
     }
 
     pub(super) fn on_local(&mut self, message: ToReplicator, turn: &mut Turn<'_>) {
         match message {
-            ToReplicator::Propose(inputs) => self.intake.add(inputs),
+            ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Sync(ticket) => self.reads.add(ticket),
-            ToReplicator::Executed(progress) => self.delivery.on_executed(progress),
-            ToReplicator::Failover => {
-                if let Stage::Member(group) = &mut self.stage {
-                    group.request_failover(turn);
-                }
+            ToReplicator::Failover => self
+                .stage
+                .group()
+                .into_iter()
+                .for_each(|it| it.request_failover(turn)),
+            ToReplicator::Executed(progress) => self.delivery.on_executed(*progress),
+            ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
+                self.keeper
+                    .on_fault(*fault, self.stage.entries(), &mut self.delivery, turn);
             }
-            ToReplicator::Listed(_) => {}
+            ToReplicator::Faulted(..) | ToReplicator::Listed(_) | ToReplicator::Stir => {}
         }
     }
 
+    /// Our own code panicked over this world's state, so the state is not to be trusted.
+    pub(super) fn on_panic(&mut self, reason: String, turn: &mut Turn<'_>) {
+        start_executor(turn);
+        let fault = Fault {
+            reason,
+            through: self.delivery.delivered(),
+            divergence: None,
+        };
+        self.keeper
+            .on_fault(fault, self.stage.entries(), &mut self.delivery, turn);
+    }
+
     pub(super) fn on_message(&mut self, from: NodeId, message: Message, turn: &mut Turn<'_>) {
+        if message.is_from_primary() {
+            self.last_primary = Some(from);
+        }
         match (message, &mut self.stage) {
             (Message::Inquire { nonce }, stage) => {
                 let (epoch, tip) = (stage.epoch(), stage.entries().tip());
@@ -96,110 +95,94 @@ impl WorldCopy {
                 let fetched = stage.fetch(nonce, after, turn.tuning().message_bytes);
                 turn.send(from, fetched);
             }
-            (Message::Forward(inputs), Stage::Member(group)) if group.is_primary() => {
-                self.intake.add(inputs);
+            (Message::Behind { base, .. } | Message::Trimmed { base }, stage)
+                if !stage.entries().reaches(base) =>
+            {
+                self.keeper.on_behind(base.index, &mut self.delivery, turn);
+            }
+            (Message::Snapshot(message), _) => self.keeper.on_message(from, message, turn),
+            (Message::Forward { inputs, checks }, Stage::Member(group)) if group.is_primary() => {
+                self.intake.add(inputs, checks);
             }
             (message, Stage::Member(group)) => group.on_message(from, message, turn),
             (message, Stage::Suspect(suspect)) => suspect.on_message(from, message, turn),
+            (_, Stage::Joining { .. }) => {}
         }
     }
 
     pub(super) fn on_peer_restarted(&mut self, peer: NodeId) {
-        if let Stage::Member(group) = &mut self.stage {
+        if let Some(group) = self.stage.group() {
             group.forget(peer);
         }
     }
 
-    /// The executor is gone. The copy still logs and votes, since the others may need it to.
-    pub(super) fn stop(&mut self, reason: String, turn: &mut Turn<'_>) {
-        turn.report(Report::Stopped {
-            world: turn.world,
-            reason: reason.clone(),
-        });
-        self.delivery.stop(reason);
-    }
-
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
-        if let Stage::Suspect(suspect) = &mut self.stage
-            && let Some(ledger) = suspect.advance(turn)
+        self.stage.advance(turn);
+        self.replicate(turn);
+
+        let log = self.stage.entries();
+        if let Some(snapshot) =
+            self.keeper
+                .advance(log, self.last_primary, &mut self.delivery, turn)
         {
-            self.stage = Stage::Member(Box::new(Group::new(ledger, turn)));
+            self.stage.go_on_from(snapshot, turn);
         }
-
-        match &mut self.stage {
-            Stage::Suspect(_) => self.intake.clear(),
-            Stage::Member(group) => {
-                let is_willing = turn.host.is_willing_to_lead() && self.delivery.is_running();
-                group.keep_a_primary(is_willing, turn);
-
-                self.chores.propose(group, &self.delivery, turn);
-                self.intake.submit(group, turn);
-                self.reads.ask(group, turn);
-                group.advance(turn);
-                self.reads.on_answers(group, turn);
-            }
-        }
-
         self.delivery
             .deliver(self.stage.entries(), self.stage.commit(), turn);
         self.reads.release(&self.delivery, turn);
-        self.service
-            .review(&self.stage, &self.delivery, &mut self.reads, turn);
+
+        let dispensable = self
+            .keeper
+            .dispensable(self.stage.entries(), &self.delivery, turn);
+        self.stage
+            .trim(dispensable.min(self.delivery.delivered()), turn);
+        self.service.review(
+            &self.stage,
+            &self.keeper,
+            &self.delivery,
+            &mut self.reads,
+            turn,
+        );
+    }
+
+    fn replicate(&mut self, turn: &mut Turn<'_>) {
+        let Some(group) = self.stage.group() else {
+            return self.intake.clear();
+        };
+        // A copy without a state still logs and votes, since the others may need it to.
+        let is_willing = turn.host.is_willing_to_lead() && self.delivery.is_running();
+        group.keep_a_primary(is_willing, turn);
+
+        self.chores
+            .propose(group, &self.delivery, &mut self.intake, turn);
+        self.intake.submit(group, turn);
+        self.reads.ask(group, turn);
+        group.advance(turn);
+        self.reads.on_answers(group, turn);
     }
 
     pub(super) fn awaits_flush(&self) -> bool {
         match &self.stage {
-            Stage::Suspect(_) => true,
             Stage::Member(group) => group.awaits_flush(),
+            _ => true,
         }
     }
 
     /// Whether the world would carry on as it is without this copy.
     pub(super) fn follows_another(&self) -> bool {
         match &self.stage {
-            Stage::Suspect(_) => true,
             Stage::Member(group) => group.primary().is_some() && !group.is_primary(),
+            _ => true,
         }
     }
 }
 
-impl Stage {
-    pub(super) fn epoch(&self) -> Epoch {
-        match self {
-            Self::Suspect(suspect) => suspect.ledger().standing.epoch,
-            Self::Member(group) => group.epoch(),
-        }
-    }
-
-    fn entries(&self) -> &Entries {
-        match self {
-            Self::Suspect(suspect) => &suspect.ledger().entries,
-            Self::Member(group) => group.entries(),
-        }
-    }
-
-    fn commit(&self) -> LogIndex {
-        match self {
-            Self::Suspect(suspect) => suspect.ledger().commit,
-            Self::Member(group) => group.commit(),
-        }
-    }
-
-    fn fetch(&self, nonce: u64, after: Tip, max_bytes: usize) -> Message {
-        let log = self.entries();
-        let entries = match log.contains(after) {
-            true => log
-                .between(after.index, log.tip().index, max_bytes)
-                .cloned()
-                .collect(),
-            false => Vec::new(),
-        };
-        Message::Fetched {
-            nonce,
-            epoch: self.epoch(),
-            after,
-            entries,
-            commit: self.commit(),
-        }
-    }
+fn start_executor(turn: &mut Turn<'_>) {
+    let executor = Executor::new(
+        turn.world,
+        turn.host.process.clone(),
+        turn.host.random.random(),
+    );
+    turn.effects
+        .push(Effect::StartExecutor(turn.world, Box::new(executor)));
 }

@@ -2,11 +2,14 @@
 
 use std::collections::VecDeque;
 
+use reprise_disk::snapshot::Label;
 use reprise_types::{LogIndex, Moment};
+use reprise_world::World;
 
 use super::Progress;
 use super::entries::Entries;
 use super::turn::Turn;
+use crate::executor::{Divergence, Incarnation, State};
 use crate::limits::{MAX_DELIVERY_BYTES, MAX_UNEXECUTED_ENTRIES};
 use crate::{Effect, ExecutorEvent};
 
@@ -16,8 +19,8 @@ pub(super) struct Delivery {
     progress: Progress,
     /// The last entry of each delivery that has not been run, and when it was made.
     unexecuted: VecDeque<(LogIndex, Moment)>,
-    /// Why there is no executor any more.
-    stopped: Option<String>,
+    /// Whether the executor has a state, which is then that of `progress.incarnation`.
+    is_running: bool,
 }
 
 impl Delivery {
@@ -38,24 +41,65 @@ impl Delivery {
     }
 
     pub(super) fn on_executed(&mut self, progress: Progress) {
-        while self
-            .unexecuted
-            .pop_front_if(|(index, _)| *index <= progress.index)
-            .is_some()
-        {}
-        self.progress = progress;
+        if self.is_current(progress.incarnation) {
+            while self
+                .unexecuted
+                .pop_front_if(|(index, _)| *index <= progress.index)
+                .is_some()
+            {}
+            self.progress = progress;
+        }
     }
 
-    pub(super) fn stop(&mut self, reason: String) {
-        self.stopped = Some(reason);
+    /// Gives the executor a world, which is either empty or from the snapshot `at`.
+    pub(super) fn restore(
+        &mut self,
+        world: Box<World>,
+        at: Option<Label>,
+        suspicion: Option<Divergence>,
+        turn: &mut Turn<'_>,
+    ) {
+        let (index, epoch) = at.map(|at| (at.index, at.epoch)).unwrap_or_default();
+        let incarnation = Incarnation(self.progress.incarnation.0 + 1);
+        *self = Self {
+            delivered: index,
+            progress: Progress {
+                incarnation,
+                ..Progress::default()
+            },
+            unexecuted: VecDeque::new(),
+            is_running: true,
+        };
+        let state = Box::new(State {
+            incarnation,
+            world,
+            index,
+            epoch,
+            suspicion,
+        });
+        turn.effects
+            .push(Effect::Executor(turn.world, ExecutorEvent::Restore(state)));
     }
 
-    pub(super) fn stopped(&self) -> Option<&str> {
-        self.stopped.as_deref()
+    pub(super) fn retire(&mut self, turn: &mut Turn<'_>) {
+        let progress = Progress {
+            incarnation: self.progress.incarnation,
+            ..Progress::default()
+        };
+        *self = Self {
+            progress,
+            ..Self::default()
+        };
+        turn.effects
+            .push(Effect::Executor(turn.world, ExecutorEvent::Retire));
     }
 
     pub(super) fn is_running(&self) -> bool {
-        self.stopped.is_none()
+        self.is_running
+    }
+
+    pub(super) fn is_current(&self, incarnation: Incarnation) -> bool {
+        self.is_running && incarnation == self.progress.incarnation
     }
 
     pub(super) fn delivered(&self) -> LogIndex {

@@ -17,12 +17,14 @@ pub(super) struct Tip {
 pub(super) struct Entries {
     base: Tip,
     entries: VecDeque<Entry>,
+    bytes: u64,
 }
 
 impl Entries {
     pub(super) fn new(base: Tip, entries: Vec<Entry>) -> Self {
         Self {
             base,
+            bytes: bytes_of(entries.iter()),
             entries: entries.into(),
         }
     }
@@ -54,6 +56,11 @@ impl Entries {
         self.at(tip.index) == Some(tip)
     }
 
+    /// Whether it holds, or has trimmed, an entry that is known to be committed.
+    pub(super) fn reaches(&self, committed: Tip) -> bool {
+        self.contains(committed) || self.base.index > committed.index
+    }
+
     /// The entries in `(after, through]`, cut short once they pass `max_bytes`.
     pub(super) fn between(
         &self,
@@ -78,12 +85,33 @@ impl Entries {
     /// Replaces everything from `first` on.
     pub(super) fn replace(&mut self, first: LogIndex, entries: &[Entry]) {
         let kept = self.count_through(LogIndex(first.0 - 1));
-        self.entries.truncate(kept.expect("a log has no gaps"));
+        let kept = kept.expect("a log has no gaps");
+        self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(self.entries.range(kept..));
+        self.entries.truncate(kept);
         self.entries.extend(entries.iter().cloned());
+    }
+
+    /// Drops the entries up to `through`, which becomes the base.
+    pub(super) fn trim(&mut self, through: LogIndex) -> Tip {
+        let count = self
+            .count_through(through)
+            .expect("only what is held is trimmed");
+        self.base = self.at(through).expect("it was just counted");
+        self.bytes -= bytes_of(self.entries.range(..count));
+        self.entries.drain(..count);
+        self.base
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     fn count_through(&self, index: LogIndex) -> Option<usize> {
         let count = usize::try_from(index.0.checked_sub(self.base.index.0)?).ok()?;
         (count <= self.entries.len()).then_some(count)
     }
+}
+
+fn bytes_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {
+    entries.map(|entry| entry.data.len() as u64).sum()
 }

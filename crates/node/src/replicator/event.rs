@@ -1,8 +1,9 @@
 //! What can happen to the replicator.
 
 use reprise_types::input::Input;
-use reprise_types::{BootId, LogIndex, NodeId, Timestamp, WorldId};
+use reprise_types::{BootId, LogIndex, NodeId, Position, Timestamp, WorldId};
 
+use crate::executor::{CheckProgress, Divergence, Incarnation};
 use crate::gateway::Ticket;
 
 /// An event for the [`Replicator`](super::Replicator).
@@ -21,8 +22,8 @@ pub enum ReplicatorEvent {
     /// The process is about to exit: pass every world and client on, then report
     /// [`Drained`](crate::Report::Drained).
     HandOver,
-    /// A world's executor panicked, and the shell has dropped it.
-    ExecutorFailed {
+    /// A world's executor panicked and has been dropped, or a job that was vital to it panicked.
+    Panicked {
         /// Whose.
         world: WorldId,
         /// The panic's message.
@@ -41,7 +42,11 @@ pub enum ToReplicator {
     /// Makes another copy the primary, if this one is.
     Failover,
     /// The executor has caught up with some of what it was given.
-    Executed(Progress),
+    Executed(Box<Progress>),
+    /// The executor has given up its state.
+    Faulted(Incarnation, Box<Fault>),
+    /// A job has a result for the copy.
+    Stir,
     /// The directory lists this world. The boots are those of the processes that saw it created.
     Listed(Vec<BootId>),
 }
@@ -49,8 +54,27 @@ pub enum ToReplicator {
 /// How far an executor has come, and what the primary should log on the world's behalf.
 #[derive(Clone, Debug, Default)]
 pub struct Progress {
+    pub(crate) incarnation: Incarnation,
     pub(crate) index: LogIndex,
+    pub(crate) position: Position,
     pub(crate) next_due: Option<Timestamp>,
     /// The processes that have sessions attached.
     pub(crate) processes: Vec<(NodeId, BootId)>,
+    pub(crate) effort: Effort,
+    pub(crate) checks: CheckProgress,
+}
+
+/// What it would take to replay all that a state has run since it was loaded.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Effort {
+    pub replay_us: u64,
+    pub log_bytes: u64,
+}
+
+/// Why a state cannot be trusted or cannot go on.
+pub struct Fault {
+    pub(crate) reason: String,
+    /// The fault lies at or before this entry.
+    pub(crate) through: LogIndex,
+    pub(crate) divergence: Option<Divergence>,
 }

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use rand::Rng;
-use reprise_types::input::{Action, Batch, Input};
+use reprise_types::input::{Action, Batch, Check, Input};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, wire};
 
@@ -17,18 +17,25 @@ use crate::limits::MAX_WAITING_INPUTS;
 #[derive(Default)]
 pub(super) struct Intake {
     inputs: VecDeque<Input>,
+    checks: Vec<Check>,
     next_batch_at: Moment,
 }
 
 impl Intake {
-    pub(super) fn add(&mut self, inputs: Vec<Input>) {
+    pub(super) fn add(&mut self, inputs: Vec<Input>, checks: Vec<Check>) {
         if self.inputs.len() < MAX_WAITING_INPUTS {
             self.inputs.extend(inputs);
         }
+        self.checks.extend(checks);
     }
 
     pub(super) fn clear(&mut self) {
         self.inputs.clear();
+        self.checks.clear();
+    }
+
+    fn is_empty(&self) -> bool {
+        self.inputs.is_empty() && self.checks.is_empty()
     }
 
     pub(super) fn submit(&mut self, group: &mut Group, turn: &mut Turn<'_>) {
@@ -36,16 +43,16 @@ impl Intake {
             return self.clear();
         };
         let is_handing_over = group.is_primary() && !group.takes_entries();
-        if self.inputs.is_empty() || is_handing_over || !turn.has_come(self.next_batch_at) {
+        if self.is_empty() || is_handing_over || !turn.has_come(self.next_batch_at) {
             return;
         }
         self.next_batch_at = turn.now() + turn.tuning().entry_gap;
 
-        while !self.inputs.is_empty() {
-            let inputs = self.take_batch(turn);
+        while !self.is_empty() {
+            let (inputs, checks) = (self.take_batch(turn), std::mem::take(&mut self.checks));
             if !group.is_primary() {
-                turn.send(primary, Message::Forward(inputs));
-            } else if !group.propose(stamp(inputs, turn)) {
+                turn.send(primary, Message::Forward { inputs, checks });
+            } else if !group.propose(stamp(inputs, checks, turn)) {
                 reached("node: the primary has no room for inputs");
                 self.clear();
             }
@@ -69,11 +76,12 @@ impl Intake {
     }
 }
 
-pub(super) fn stamp(inputs: Vec<Input>, turn: &mut Turn<'_>) -> Vec<u8> {
+pub(super) fn stamp(inputs: Vec<Input>, checks: Vec<Check>, turn: &mut Turn<'_>) -> Vec<u8> {
     let batch = Batch {
         time: turn.agreed_time(),
         seed: turn.host.random.random(),
         inputs,
+        checks,
     };
     let mut entry = wire::encode(&batch);
     // It stays in memory until the next snapshot.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reprise_disk::Entry;
-use reprise_types::input::Input;
+use reprise_types::input::{Check, Input};
 use reprise_types::{BootId, Bytes, Epoch, LogIndex, NodeId, Timestamp, WorldId};
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +51,16 @@ pub(super) struct Health {
 pub(super) enum Message {
     Raft(RaftMessage),
     /// Inputs for the primary to log.
-    Forward(Vec<Input>),
+    Forward {
+        inputs: Vec<Input>,
+        checks: Vec<Check>,
+    },
+    /// The primary would have sent entries that it has trimmed. Its log goes on after `base`.
+    Behind {
+        epoch: Epoch,
+        base: Tip,
+    },
+    Snapshot(SnapshotMessage),
     /// The sender knows of no primary, so it is not one either.
     Leaderless,
     /// Asks the primary to hand over.
@@ -79,6 +88,42 @@ pub(super) enum Message {
         entries: Vec<Entry>,
         commit: LogIndex,
     },
+    /// Those entries have been trimmed, up to `base`.
+    Trimmed {
+        base: Tip,
+    },
+}
+
+/// A snapshot's transfer. Snapshots are named by their last entry.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum SnapshotMessage {
+    /// Asks for one from this entry or later, to be taken if there is none.
+    Want {
+        first: LogIndex,
+    },
+    Offer {
+        index: LogIndex,
+        manifest: Bytes,
+    },
+    WantPiece {
+        index: LogIndex,
+        number: u32,
+    },
+    Piece {
+        index: LogIndex,
+        number: u32,
+        bytes: Bytes,
+    },
+    /// It is no longer there to be fetched.
+    Withdrawn {
+        index: LogIndex,
+    },
+}
+
+impl Message {
+    pub(super) fn is_from_primary(&self) -> bool {
+        matches!(self, Self::Raft(message) if super::group::is_from_primary(message))
+    }
 }
 
 /// The parts of the `raft` crate's message that we use, so that its protobuf parser never sees

@@ -11,10 +11,12 @@ mod entries;
 mod event;
 mod group;
 mod intake;
+mod keeper;
 mod message;
 mod peers;
 mod reads;
 mod service;
+mod stage;
 mod suspect;
 mod turn;
 mod writes;
@@ -28,7 +30,7 @@ use reprise_types::{BootId, Moment, WorldId};
 
 use self::copy::WorldCopy;
 pub use self::event::ReplicatorEvent;
-pub(crate) use self::event::{Progress, ToReplicator};
+pub(crate) use self::event::{Effort, Fault, Progress, ToReplicator};
 use self::message::Health;
 use self::peers::Peers;
 use self::turn::{Host, Turn};
@@ -74,8 +76,10 @@ impl Actor for Replicator {
                 self.host.is_leaving = true;
                 self.stir_all();
             }
-            ReplicatorEvent::ExecutorFailed { world, reason } => {
-                self.with_copy(world, now, effects, |copy, turn| copy.stop(reason, turn));
+            ReplicatorEvent::Panicked { world, reason } => {
+                self.with_copy(world, now, effects, |copy, turn| {
+                    copy.on_panic(reason, turn)
+                });
             }
             ReplicatorEvent::Local(world, ToReplicator::Listed(boots)) => {
                 self.on_listed(world, &boots, now, effects);
@@ -138,6 +142,7 @@ impl Replicator {
                 writes: Writes::default(),
                 random,
                 is_leaving: false,
+                next_trim_at: now.steady,
             },
             recovered: Some(recovered),
             copies: BTreeMap::new(),

@@ -4,7 +4,6 @@
 //! copy has executed that far, it may answer. One such round serves all who were waiting for it.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use reprise_types::probe::planted;
 use reprise_types::{BootId, LogIndex, Moment, wire};
@@ -47,7 +46,7 @@ impl Reads {
     pub(super) fn is_current(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
         if self.current_at.is_none() && !std::mem::replace(&mut self.is_service_waiting, true) {
             self.waiting.push_back((self.round + 1, Reader::Service));
-            turn.wake_after(Duration::ZERO);
+            turn.again();
         }
         self.current_at
             .is_some_and(|index| delivery.progress().index >= index)
@@ -88,7 +87,7 @@ impl Reads {
         }
         self.ask_at = turn.now();
         if !self.waiting.is_empty() {
-            turn.wake_after(Duration::ZERO);
+            turn.again();
         }
     }
 

@@ -5,10 +5,11 @@
 
 use reprise_types::{ErrorCode, Moment};
 
-use super::copy::Stage;
 use super::delivery::Delivery;
 use super::group::Group;
+use super::keeper::Keeper;
 use super::reads::Reads;
+use super::stage::Stage;
 use super::turn::Turn;
 use crate::gateway::ToGateway;
 use crate::status::Status;
@@ -21,20 +22,31 @@ const LAG_TIMEOUTS: u32 = 3;
 pub(super) struct Service {
     status: Option<Status>,
     leaderless_since: Option<Moment>,
+    disputed_since: Option<Moment>,
 }
 
 impl Service {
     pub(super) fn review(
         &mut self,
         stage: &Stage,
+        keeper: &Keeper,
         delivery: &Delivery,
         reads: &mut Reads,
         turn: &mut Turn<'_>,
     ) {
-        let (role, primary, trouble) = match (stage, delivery.stopped()) {
-            (_, Some(reason)) => (Role::Stopped, None, Some(reason.to_owned())),
-            (Stage::Suspect(suspect), _) => {
-                (Role::Suspect, None, Some(suspect.explain(turn.config())))
+        let (role, trouble) = match (stage, keeper.stopped()) {
+            (_, Some(reason)) => (
+                Role::Stopped,
+                Some(format!("this copy has stopped: {reason}")),
+            ),
+            (Stage::Suspect(suspect), _) => (Role::Suspect, Some(suspect.explain(turn.config()))),
+            (Stage::Joining { was_suspect, .. }, _) => {
+                let role = if *was_suspect {
+                    Role::Suspect
+                } else {
+                    Role::Replica
+                };
+                (role, Some("this copy is joining its peers".to_owned()))
             }
             (Stage::Member(group), _) => {
                 let role = if group.is_primary() {
@@ -43,7 +55,7 @@ impl Service {
                     Role::Replica
                 };
                 let trouble = self.trouble(group, delivery, turn);
-                (role, group.primary(), trouble.map(str::to_owned))
+                (role, keeper.explain().or(trouble).map(str::to_owned))
             }
         };
 
@@ -56,17 +68,15 @@ impl Service {
             None => Some("this copy is catching up".to_owned()),
         };
         let refusal = refusal.map(|reason| ErrorCode::Unavailable.because(reason));
-        let is_disk_full = turn.host.writes.is_full();
-        self.announce(
-            Status {
-                role,
-                epoch: stage.epoch(),
-                primary,
-                refusal,
-                is_disk_full,
-            },
-            turn,
-        );
+        let status = Status {
+            role,
+            epoch: stage.epoch(),
+            primary: stage.primary(),
+            refusal,
+            has_state: delivery.is_running(),
+            is_disk_full: turn.host.writes.is_full(),
+        };
+        self.announce(status, turn);
     }
 
     fn trouble(
@@ -79,6 +89,10 @@ impl Service {
         let since = self.leaderless_since.unwrap_or(turn.now());
         self.leaderless_since = group.primary().is_none().then_some(since);
 
+        // The third copy usually settles a dispute within a flush or two.
+        let since = self.disputed_since.unwrap_or(turn.now());
+        self.disputed_since = delivery.progress().checks.is_disputed.then_some(since);
+
         // A replica that lags has clients who would be better off elsewhere. The primary's would not.
         let behind_since = delivery.behind_since().filter(|_| !group.is_primary());
 
@@ -86,6 +100,11 @@ impl Service {
             Some("this node is shutting down")
         } else if !turn.host.peers.reaches_majority() {
             Some("this node cannot reach its peers")
+        } else if self
+            .disputed_since
+            .is_some_and(|since| turn.has_come(since + timeout * 2))
+        {
+            Some("the world has stopped: its copies' hashes differ, and no two agree")
         } else if turn.host.writes.is_stalled() {
             Some("this node's disk is stalled or full")
         } else if self

@@ -14,12 +14,12 @@ use reprise_disk::{Entry, RecordBody, Standing};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, Moment, NodeId};
 
-use super::copy::Ledger;
 use super::entries::Tip;
 use super::message::Message;
+use super::stage::Ledger;
 use super::turn::Turn;
+use crate::Config;
 use crate::limits::{MAX_RETRY_WAIT, MAX_UNFLUSHED_BYTES};
-use crate::{Config, Report};
 
 pub(super) struct Suspect {
     ledger: Ledger,
@@ -39,8 +39,6 @@ enum Step {
         matched: Tip,
         goal: Tip,
     },
-    /// This write makes it all durable.
-    Clearing { write: u64 },
 }
 
 impl Suspect {
@@ -108,6 +106,12 @@ impl Suspect {
                 self.ledger.commit = self.ledger.commit.max(commit.min(index));
                 self.ask_now(turn);
             }
+            (Message::Trimmed { base }, Step::Fetching { matched, .. })
+                if base.index > matched.index =>
+            {
+                (*matched, self.ledger.commit) = (base, self.ledger.commit.max(base.index));
+                self.ask_now(turn);
+            }
             _ => {}
         }
     }
@@ -135,23 +139,9 @@ impl Suspect {
         {
             self.ledger.standing.vote = Some(turn.config().node);
             self.ledger.standing.suspect = false;
-            turn.write(RecordBody::Commit(self.ledger.commit));
-            let write = turn.write(RecordBody::Standing(self.ledger.standing));
-            self.step = Step::Clearing { write };
+            return Some(std::mem::take(&mut self.ledger));
         }
-
-        match self.step {
-            Step::Clearing { write } if turn.is_flushed(write) => {
-                let through = self.ledger.entries.tip().index;
-                turn.report(Report::Cleared {
-                    world: turn.world,
-                    through,
-                });
-                return Some(std::mem::take(&mut self.ledger));
-            }
-            Step::Clearing { .. } => {}
-            _ => self.ask(turn),
-        }
+        self.ask(turn);
         None
     }
 
@@ -187,7 +177,6 @@ impl Suspect {
                 );
                 self.patience = MAX_RETRY_WAIT.min(self.patience * 2);
             }
-            Step::Clearing { .. } => return,
         }
         self.ask_at = turn.wake_after(self.patience);
     }

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_chacha::ChaCha12Rng;
-use reprise_disk::RecordBody;
+use reprise_disk::{Folder, RecordBody};
 use reprise_types::{Moment, NodeId, Timestamp, WorldId};
 
 use super::message::{Body, Message};
 use super::peers::Peers;
 use super::writes::Writes;
 use crate::executor::ToExecutor;
+use crate::pending::Pending;
 use crate::{Config, Effect, ExecutorEvent, Now, Process, Report, Tuning};
 
 /// What a node's copies share.
@@ -22,6 +23,7 @@ pub(super) struct Host {
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
+    pub next_trim_at: Moment,
 }
 
 impl Host {
@@ -72,6 +74,11 @@ impl Turn<'_> {
         moment
     }
 
+    /// Asks for another turn straight after this one.
+    pub(super) fn again(&mut self) {
+        self.wake_at(self.now());
+    }
+
     fn wake_at(&mut self, moment: Moment) {
         self.alarm = Some(self.alarm.map_or(moment, |alarm| alarm.min(moment)));
     }
@@ -94,6 +101,28 @@ impl Turn<'_> {
 
     pub(super) fn is_flushed(&self, write: u64) -> bool {
         write <= self.host.writes.flushed()
+    }
+
+    pub(super) fn folder(&self) -> Arc<dyn Folder> {
+        self.host.process.folder.clone()
+    }
+
+    /// Starts a job. The copy gets a turn when it ends.
+    pub(super) fn spawn<T: Send + 'static>(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Pending<T> {
+        let (pending, promise) = Pending::new(self.world);
+        self.effects
+            .push(Effect::vital_job(self.world, name, move || {
+                promise.keep(work())
+            }));
+        pending
+    }
+
+    pub(super) fn discard(&mut self, large: impl Send + 'static) {
+        self.effects.push(Effect::discard(large));
     }
 
     pub(super) fn tell_executor(&mut self, message: ToExecutor) {

@@ -156,11 +156,13 @@ impl History {
     pub(super) fn extend(&mut self, entry: &Entry) -> Checked {
         if !entry.data.is_empty() {
             let batch = wire::decode::<Batch>(&entry.data);
-            let Batch { time, seed, inputs } = batch
+            let Batch {
+                time, seed, inputs, ..
+            } = batch
                 .map_err(|problem| Survival.broken(format!("an entry is garbled: {problem}")))?;
             for input in inputs {
                 let inputs = vec![input];
-                self.replay_one(&Batch { time, seed, inputs })?;
+                self.replay_one(&Batch::new(time, seed, inputs))?;
             }
         }
         self.entries.push((entry.clone(), self.position()));

@@ -134,7 +134,10 @@ impl Simulation {
     pub(crate) fn watch_exit(&mut self, node: NodeId, realm: Realm, shown: Position) -> Checked {
         let world = self.checker.world(realm)?;
         let executor = self.process(node).executor(world);
-        let reached = executor.map(|it| it.world().position()).unwrap_or_default();
+        let reached = executor
+            .and_then(|it| it.world())
+            .map(|it| it.position())
+            .unwrap_or_default();
         self.checker.leaving(node, world, shown, reached)?;
         match self.dice.one_in(EXITS_PER_AUDIT) {
             true => self.audit_disks(),

@@ -205,9 +205,9 @@ impl Simulation {
         self.process(node).run(address, now, &mut effects);
 
         if let Address::Executor(world) = address
-            && let Some(executor) = self.process(node).executor(world)
+            && let Some(copy) = self.process(node).executor(world).and_then(|it| it.world())
         {
-            let (position, hashes) = (executor.world().position(), executor.world().hashes());
+            let (position, hashes) = (copy.position(), copy.hashes());
             (self.checker.history(world)?).copy_matches(node, position, hashes)?;
         }
         self.set_alarm(node, address);

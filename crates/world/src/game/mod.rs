@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Clock;
 use crate::fingerprint::Fingerprint;
 use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
-use crate::{Cost, Output, directory};
+use crate::{Cost, Footprint, Output, directory};
 
 pub(crate) struct Game {
     runtime: Arc<Runtime>,
@@ -176,7 +176,15 @@ impl Game {
         out.events.append(&mut self.emitted.events);
         out.logs.append(&mut self.emitted.logs);
         match &finished.result {
-            Ok(_) => self.store.commit(&mut out.changes),
+            Ok(_) => {
+                out.footprints
+                    .extend(self.store.pending().iter().map(|change| Footprint {
+                        position: clock.position,
+                        table: change.table,
+                        hash: self.tables().quick_hash(change.table),
+                    }));
+                self.store.commit(&mut out.changes);
+            }
             Err(failure) => {
                 self.store.rollback();
                 out.logs.extend(self.obituary(reducer, failure, clock));

@@ -27,11 +27,7 @@ fn every_input_takes_a_position_and_time_never_goes_back() {
 fn random_numbers_depend_on_the_seed_and_the_position_alone() {
     let rolls = |seed| {
         let roll = |key| keyed(Identity(2), key, invoke("roll", ()));
-        let batch = Batch {
-            time: START,
-            seed: [seed; 16],
-            inputs: vec![roll(1), roll(2)],
-        };
+        let batch = Batch::new(START, [seed; 16], vec![roll(1), roll(2)]);
         let mut out = Output::default();
         Stage::new().world.apply(&batch, &mut out).unwrap();
         Vec::from_iter(out.notices.into_iter().map(|notice| match notice.body {

@@ -52,11 +52,7 @@ impl Stage {
 
     /// Applies one batch, and returns its notices as tickets and bodies.
     pub(crate) fn apply(&mut self, inputs: impl Into<Vec<Input>>) -> Vec<(u64, NoticeBody)> {
-        let batch = Batch {
-            time: self.now,
-            seed: [7; 16],
-            inputs: inputs.into(),
-        };
+        let batch = Batch::new(self.now, [7; 16], inputs.into());
         self.out.clear();
         self.world.apply(&batch, &mut self.out).unwrap();
         let notices = self.out.notices.iter();

@@ -204,6 +204,15 @@ impl Gateway {
             .for_each(|ticket| self.proceed_with(ticket));
     }
 
+    /// The world's executor has no state, and will not answer what it was asked.
+    pub(super) fn abandon_reads(&mut self, world: WorldId, error: &Error) {
+        let is_read =
+            |_: &_, it: &mut Errand| it.world == Some(world) && matches!(it.wait, Wait::Result);
+        for (_, errand) in self.errands.extract_if(.., is_read).collect::<Vec<_>>() {
+            self.fail(errand.asker, error.clone());
+        }
+    }
+
     fn proceed_with(&mut self, ticket: Ticket) {
         if let Some(errand) = self.errands.remove(&ticket) {
             self.proceed(ticket, errand);

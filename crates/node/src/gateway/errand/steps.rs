@@ -19,7 +19,7 @@ use super::{Errand, Step, Wait};
 use crate::executor::ToExecutor;
 use crate::gateway::{Done, Gateway, RequestKind, Ticket, describe, unknown_world};
 use crate::replicator::ToReplicator;
-use crate::{Effect, Process, Role, token};
+use crate::{Effect, Process, token};
 
 type Stepped = Result<Step, Error>;
 
@@ -68,9 +68,9 @@ impl Gateway {
 
     fn step_in(&mut self, world: WorldId, ticket: Ticket, errand: &Errand) -> Stepped {
         let status = self.venues.get(world).status.as_ref();
-        let is_running = status.is_some_and(|status| status.role != Role::Stopped);
+        let is_running = status.is_some_and(|status| status.has_state);
         let is_serving = status.is_some_and(|status| status.refusal.is_none());
-        let is_synced = errand.synced == Some(world);
+        let is_synced = errand.synced == Some(world) && is_running;
 
         let step = match &errand.kind {
             RequestKind::Status if is_running => Ok(self.ask(world, ToExecutor::Inspect(ticket))),

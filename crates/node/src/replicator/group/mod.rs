@@ -18,9 +18,10 @@ use reprise_types::{Epoch, LogIndex, NodeId};
 use self::election::Election;
 use self::primary::Reign;
 use self::translate::Storage;
-use super::copy::Ledger;
-use super::entries::Entries;
+pub(super) use self::translate::is_from_primary;
+use super::entries::{Entries, Tip};
 use super::message::Message;
+use super::stage::Ledger;
 use super::turn::Turn;
 use crate::limits::{MAX_UNCOMMITTED_BYTES, MAX_UNFLUSHED_BYTES};
 
@@ -72,6 +73,15 @@ impl Group {
         Epoch(self.node.raft.term)
     }
 
+    pub(super) fn standing(&self) -> Standing {
+        let vote = translate::node(self.node.raft.vote);
+        Standing {
+            epoch: self.epoch(),
+            vote,
+            suspect: false,
+        }
+    }
+
     pub(super) fn primary(&self) -> Option<NodeId> {
         translate::node(self.node.raft.leader_id)
     }
@@ -88,6 +98,28 @@ impl Group {
     /// How much of [`Self::entries`] is durable on the primary and a replica.
     pub(super) fn commit(&self) -> LogIndex {
         self.node.store().commit
+    }
+
+    /// How much is committed and on this node's own disk. Raft may still need the rest.
+    pub(super) fn durably_committed(&self) -> LogIndex {
+        LogIndex(self.node.raft.raft_log.applied)
+    }
+
+    pub(super) fn trim(&mut self, through: LogIndex) -> Tip {
+        self.node.mut_store().entries.trim(through)
+    }
+
+    /// The primary's log begins after an entry that ours has, so this is as good as an empty append.
+    fn go_on_after(&mut self, primary: NodeId, epoch: Epoch, base: Tip) {
+        self.step(eraftpb::Message {
+            msg_type: MessageType::MsgAppend,
+            from: primary.0,
+            term: epoch.0,
+            index: base.index.0,
+            log_term: base.epoch.0,
+            commit: base.index.0,
+            ..Default::default()
+        });
     }
 
     pub(super) fn last_index(&self) -> LogIndex {
@@ -114,6 +146,7 @@ impl Group {
     pub(super) fn on_message(&mut self, from: NodeId, message: Message, turn: &mut Turn<'_>) {
         match message {
             Message::Leaderless => self.on_leaderless(from),
+            Message::Behind { epoch, base } => self.go_on_after(from, epoch, base),
             Message::Failover if self.is_primary() => self.request_failover(turn),
             Message::Raft(message) => {
                 if let Some(message) = translate::from_wire(message, from, turn.config().node) {
@@ -194,14 +227,9 @@ impl Group {
     /// Logs what has changed. Returns the number of the write, or 0 if nothing has.
     fn write(&mut self, entries: &[eraftpb::Entry], turn: &mut Turn<'_>) -> u64 {
         let mut write = 0;
-        let vote = translate::node(self.node.raft.vote);
-        let standing = Standing {
-            epoch: self.epoch(),
-            vote,
-            suspect: false,
-        };
+        let standing = self.standing();
         if std::mem::replace(&mut self.standing, standing) != standing {
-            let vote = vote.filter(|_| !planted("forget-vote"));
+            let vote = standing.vote.filter(|_| !planted("forget-vote"));
             write = turn.write(RecordBody::Standing(Standing { vote, ..standing }));
         }
 

@@ -137,10 +137,21 @@ impl Group {
             None
         } else if turn.has_come(due) {
             self.node.ping();
+            self.tell_stragglers(turn);
             Some(turn.wake_after(retry))
         } else {
             Some(due)
         };
+    }
+
+    /// Raft has nothing to send to a replica whose next entry has been trimmed.
+    fn tell_stragglers(&self, turn: &mut Turn<'_>) {
+        let (epoch, base) = (self.epoch(), self.entries().base());
+        for (&id, progress) in self.node.raft.prs().iter() {
+            if id != self.node.raft.id && progress.next_idx <= base.index.0 {
+                turn.send(NodeId(id), Message::Behind { epoch, base });
+            }
+        }
     }
 
     /// Starts to hand over, or asks the primary to.

@@ -6,9 +6,9 @@ use reprise_disk::Entry;
 use reprise_types::{Epoch, LogIndex, NodeId};
 
 use crate::Config;
-use crate::replicator::copy::Ledger;
 use crate::replicator::entries::Entries;
 use crate::replicator::message::{Message, RaftMessage};
+use crate::replicator::stage::Ledger;
 use crate::replicator::turn::Turn;
 
 /// The kinds of message that cross between nodes, by their number on the wire.
@@ -25,6 +25,14 @@ const KINDS: [MessageType; 11] = [
     MessageType::MsgReadIndex,
     MessageType::MsgReadIndexResp,
 ];
+
+pub(in crate::replicator) fn is_from_primary(message: &RaftMessage) -> bool {
+    let kind = KINDS.get(usize::from(message.kind));
+    matches!(
+        kind,
+        Some(MessageType::MsgAppend | MessageType::MsgHeartbeat)
+    )
+}
 
 pub(super) fn node(id: u64) -> Option<NodeId> {
     (id != raft::INVALID_ID).then_some(NodeId(id))

@@ -199,11 +199,7 @@ impl Pair {
     }
 
     fn apply(&mut self, input: Input) {
-        let batch = Batch {
-            time: NOW,
-            seed: [0; 16],
-            inputs: vec![input],
-        };
+        let batch = Batch::new(NOW, [0; 16], vec![input]);
         self.world.apply(&batch, &mut self.out).unwrap();
     }
 

@@ -1,0 +1,252 @@
+//! Comparing hashes with the other copies (promise 4).
+//!
+//! The comparison goes through the log. A `Round` marks a position; each copy notes its hashes there
+//! and logs them as an `Attest`. So every copy sees the same testimony and reaches the same verdict,
+//! whether it is live, lagging, or replaying a week later.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use reprise_types::input::{Attestation, Check};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
+use reprise_world::{Footprint, World};
+
+use crate::Config;
+use crate::limits::{MAX_OPEN_ROUNDS, MAX_TRAIL};
+
+#[derive(Default)]
+pub(super) struct Checks {
+    /// The latest rounds, oldest first.
+    rounds: VecDeque<Round>,
+    /// The last position at which a majority had our hashes.
+    agreed: Option<Position>,
+    /// Every write since then.
+    trail: VecDeque<Footprint>,
+    /// The latest round that each node has attested.
+    attested: BTreeMap<NodeId, LogIndex>,
+    /// What this copy did before it was rebuilt, until the replay has passed that.
+    suspicion: Option<Divergence>,
+}
+
+struct Round {
+    position: Position,
+    own: Attestation,
+    testimony: BTreeMap<NodeId, Attestation>,
+}
+
+/// What the replicator needs to know of the checks.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct CheckProgress {
+    /// Where the latest round was.
+    pub checked: Option<Position>,
+    pub agreed: Option<Position>,
+    /// Ours for the latest round, until it is in the log.
+    pub owed: Option<Attestation>,
+    /// Another copy has other hashes, and there is no majority to say who is right.
+    pub is_disputed: bool,
+    /// Every other node has the log up to here.
+    pub held_by_all: LogIndex,
+}
+
+/// The evidence that a copy is the odd one out.
+#[derive(Clone, Debug)]
+pub(crate) struct Divergence {
+    pub(crate) agreed: Option<Position>,
+    pub(crate) position: Position,
+    pub(crate) tables: Vec<String>,
+    pub(crate) trail: Vec<Footprint>,
+}
+
+impl Checks {
+    pub(super) fn after(suspicion: Option<Divergence>) -> Self {
+        Self {
+            suspicion,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn follow(&mut self, footprints: &mut Vec<Footprint>) {
+        let room = MAX_TRAIL.saturating_sub(self.trail.len());
+        self.trail.extend(footprints.drain(..).take(room));
+    }
+
+    /// Takes a check from the entry at `index`, after that entry's inputs have run.
+    pub(super) fn apply(
+        &mut self,
+        check: Check,
+        index: LogIndex,
+        world: &World,
+        config: &Config,
+    ) -> Result<(), Divergence> {
+        let Check::Attest(attestation) = check else {
+            self.open_round(index, world, config.node);
+            return Ok(());
+        };
+        let attested = self.attested.entry(attestation.node).or_default();
+        *attested = attestation.round.max(*attested);
+
+        let Some(round) = self
+            .rounds
+            .iter_mut()
+            .find(|it| it.own.round == attestation.round)
+        else {
+            return Ok(());
+        };
+        round.testimony.insert(attestation.node, attestation);
+        match round.majority(config) {
+            Some(majority) if !agree(majority, &round.own) && !planted("ignore-divergence") => {
+                reached("node: a copy is the odd one out");
+                Err(Divergence {
+                    agreed: self.agreed,
+                    position: round.position,
+                    tables: differing_tables(majority, &round.own, world.tables().schema()),
+                    trail: std::mem::take(&mut self.trail).into(),
+                })
+            }
+            Some(_) => {
+                self.agreed = self.agreed.max(Some(round.position));
+                Ok(())
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn open_round(&mut self, round: LogIndex, world: &World, node: NodeId) {
+        if self
+            .rounds
+            .back()
+            .is_some_and(|last| last.own.round == round)
+        {
+            return;
+        }
+        let (tables, hashes) = (world.tables(), world.hashes());
+        let ids = (0..tables.schema().tables.len() as u16).map(TableId);
+        let tables = ids.map(|table| tables.table_hash(table).0 as u32).collect();
+        let own = Attestation {
+            node,
+            round,
+            state: hashes.state,
+            receipts: hashes.receipts,
+            tables,
+        };
+
+        self.rounds
+            .drain(..(self.rounds.len() + 1).saturating_sub(MAX_OPEN_ROUNDS));
+        self.rounds.push_back(Round {
+            position: world.position(),
+            own,
+            testimony: BTreeMap::new(),
+        });
+    }
+
+    /// Forgets the writes that have been agreed on. If they cover the place where this copy once
+    /// went astray, returns the first that it then did differently.
+    pub(super) fn settle(&mut self) -> Option<Footprint> {
+        let agreed = self.agreed?;
+        let old = self.suspicion.take_if(|old| old.position <= agreed);
+        let first = old.and_then(|old| old.first_difference(self.trail.make_contiguous()));
+
+        let needed = self
+            .suspicion
+            .as_ref()
+            .map_or(Some(agreed), |old| old.agreed);
+        let done = self
+            .trail
+            .partition_point(|it| Some(it.position) <= needed.min(Some(agreed)));
+        self.trail.drain(..done);
+        first
+    }
+
+    pub(super) fn progress(&self, config: &Config) -> CheckProgress {
+        let latest = self.rounds.back();
+        let is_owed = |round: &&Round| round.testimony.get(&config.node) != Some(&round.own);
+        let mut unsettled = self
+            .rounds
+            .iter()
+            .filter(|it| Some(it.position) > self.agreed);
+
+        let others = config
+            .members
+            .iter()
+            .filter(|member| member.id != config.node);
+        let held = others.map(|member| self.attested.get(&member.id).copied().unwrap_or_default());
+        CheckProgress {
+            checked: latest.map(|round| round.position),
+            agreed: self.agreed,
+            owed: latest.filter(is_owed).map(|round| round.own.clone()),
+            is_disputed: unsettled.any(|round| round.has_dissent(config)),
+            held_by_all: held.min().unwrap_or(LogIndex(u64::MAX)),
+        }
+    }
+}
+
+impl Round {
+    fn voters<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = &'a Attestation> {
+        self.testimony
+            .values()
+            .filter(|it| config.is_voter(it.node))
+    }
+
+    fn majority<'a>(&'a self, config: &'a Config) -> Option<&'a Attestation> {
+        let backers =
+            |claim: &Attestation| self.voters(config).filter(|it| agree(it, claim)).count();
+        self.voters(config)
+            .find(|claim| backers(claim) > config.voters().count() / 2)
+    }
+
+    fn has_dissent(&self, config: &Config) -> bool {
+        self.voters(config)
+            .any(|it| it.node != config.node && !agree(it, &self.own))
+    }
+}
+
+impl Divergence {
+    fn first_difference(&self, right: &[Footprint]) -> Option<Footprint> {
+        let is_within =
+            |it: &&Footprint| Some(it.position) > self.agreed && it.position <= self.position;
+        let mut right = right.iter().filter(is_within).peekable();
+        // A replay that began at a peer's later snapshot has nothing to compare.
+        right.peek()?;
+
+        let mut wrong = self.trail.iter().filter(is_within);
+        let mut pairs = std::iter::repeat_with(|| (wrong.next(), right.next()));
+        let (wrong, right) = pairs.find(|pair| pair.0 != pair.1 || pair.0.is_none())?;
+        wrong
+            .into_iter()
+            .chain(right)
+            .min_by_key(|it| it.position)
+            .copied()
+    }
+}
+
+fn agree(one: &Attestation, other: &Attestation) -> bool {
+    (one.state, one.receipts) == (other.state, other.receipts)
+}
+
+fn differing_tables(theirs: &Attestation, ours: &Attestation, schema: &Schema) -> Vec<String> {
+    let hashes = theirs.tables.iter().zip(&ours.tables).zip(&schema.tables);
+    let differing = hashes.filter(|((theirs, ours), _)| theirs != ours);
+    let mut names: Vec<_> = differing
+        .map(|(_, table)| format!("table `{}`", table.name))
+        .collect();
+    if theirs.receipts != ours.receipts {
+        names.push("the receipts".to_owned());
+    }
+    if names.is_empty() {
+        names.push("the module".to_owned());
+    }
+    names
+}
+
+impl std::fmt::Display for Divergence {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (position, tables) = (self.position, self.tables.join(" and "));
+        write!(
+            out,
+            "at position {position} this copy differs from the majority in {tables}"
+        )?;
+        self.agreed
+            .iter()
+            .try_for_each(|agreed| write!(out, "; they last agreed at {agreed}"))
+    }
+}

@@ -1,0 +1,330 @@
+//! An executor that has a state.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use reprise_disk::Entry;
+use reprise_disk::snapshot::Label;
+use reprise_query::{Budget, Catalog};
+use reprise_types::input::Batch;
+use reprise_types::{LogIndex, LogLine, WorldId, wire};
+use reprise_world::{Output, World};
+
+use super::checks::{Checks, Divergence};
+use super::listing::Listing;
+use super::reader::Reader;
+use super::views::Views;
+use super::{Edition, Incarnation, State, ToExecutor};
+use crate::gateway::{Advance, Done, Ticket, ToGateway};
+use crate::limits::{MAX_INLINE_BYTES, MAX_LOG_LINES, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
+use crate::replicator::{Effort, Fault, Progress, ToReplicator};
+use crate::{Effect, GatewayEvent, Process, ReplicatorEvent, Report};
+
+pub(super) struct Running {
+    pub world: World,
+    /// The world, and the last entry that it has run.
+    applied: Label,
+    process: Arc<Process>,
+    seed: u64,
+    /// What the entries after `announced` did.
+    output: Output,
+    announced: Option<LogIndex>,
+    effort: Effort,
+    checks: Checks,
+    /// `None` until the world has a module.
+    views: Option<Views>,
+    edition: Edition,
+    listing: Listing,
+    logs: VecDeque<LogLine>,
+    /// Held by each job that reads a frozen view, so that they can be counted.
+    readers: Arc<()>,
+}
+
+impl Running {
+    pub(super) fn new(id: WorldId, process: Arc<Process>, seed: u64, state: State) -> Self {
+        let State {
+            incarnation,
+            world,
+            index,
+            epoch,
+            suspicion,
+        } = state;
+        Self {
+            world: *world,
+            applied: Label {
+                world: id,
+                index,
+                epoch,
+            },
+            process,
+            seed,
+            output: Output::default(),
+            announced: None,
+            effort: Effort::default(),
+            checks: Checks::after(suspicion),
+            views: None,
+            edition: Edition {
+                incarnation,
+                publishes: 0,
+            },
+            listing: Listing::default(),
+            logs: VecDeque::new(),
+            readers: Arc::new(()),
+        }
+    }
+
+    pub(super) fn incarnation(&self) -> Incarnation {
+        self.edition.incarnation
+    }
+
+    pub(super) fn begin(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
+        match self.world.is_published() {
+            true => self.replan(effects),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn apply(
+        &mut self,
+        first: LogIndex,
+        entries: &[Entry],
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Fault> {
+        assert_eq!(first.0, self.applied.index.0 + 1, "entries arrive in order");
+        for entry in entries {
+            self.applied.index.0 += 1;
+            self.applied.epoch = entry.epoch;
+            if !entry.data.is_empty() {
+                let batch = wire::decode(&entry.data).map_err(|error| self.fault(error))?;
+                self.effort.log_bytes += entry.data.len() as u64;
+                self.run(batch, effects)?;
+            }
+            if self.output.changes.len() + self.output.notices.len() > MAX_UNANNOUNCED {
+                self.announce(effects);
+            }
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, batch: Batch, effects: &mut Vec<Effect>) -> Result<(), Fault> {
+        let from = self.world.position();
+        let (changes, events) = (self.output.changes.len(), self.output.events.len());
+        self.world
+            .apply(&batch, &mut self.output)
+            .map_err(|fault| self.fault(fault))?;
+        let to = self.world.position();
+        self.effort.replay_us += (to.0 - from.0) * REPLAY_US_PER_POSITION;
+
+        if std::mem::take(&mut self.output.published) {
+            self.replan(effects)?;
+        } else if let Some(views) = &mut self.views {
+            views.remember(
+                from,
+                to,
+                &self.output.changes[changes..],
+                &self.output.events[events..],
+            );
+        }
+
+        self.checks.follow(&mut self.output.footprints);
+        for check in batch.checks {
+            let checked =
+                self.checks
+                    .apply(check, self.applied.index, &self.world, &self.process.config);
+            checked.map_err(|divergence| self.diverged(divergence))?;
+            self.settle_checks(effects);
+        }
+        Ok(())
+    }
+
+    fn settle_checks(&mut self, effects: &mut Vec<Effect>) {
+        if let Some(first) = self.checks.settle() {
+            let table = self
+                .world
+                .tables()
+                .schema()
+                .tables
+                .get(usize::from(first.table.0));
+            effects.push(Effect::Report(Report::FirstDifference {
+                world: self.applied.world,
+                position: first.position,
+                table: table.map_or_else(|| first.table.to_string(), |table| table.name.clone()),
+            }));
+        }
+    }
+
+    fn fault(&self, problem: impl std::fmt::Display) -> Fault {
+        let through = self.applied.index;
+        Fault {
+            reason: format!("entry {through} cannot be run: {problem}"),
+            through,
+            divergence: None,
+        }
+    }
+
+    fn diverged(&self, divergence: Divergence) -> Fault {
+        Fault {
+            reason: divergence.to_string(),
+            through: self.applied.index,
+            divergence: Some(divergence),
+        }
+    }
+
+    /// Ends every feed, and gives the gateways the world's present schema.
+    fn replan(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
+        let catalog = Catalog::new(self.world.tables().schema().clone());
+        let catalog = Arc::new(catalog.map_err(|error| self.fault(error))?);
+        self.edition.publishes += 1;
+        self.views = Some(Views::new(
+            self.world.position(),
+            &self.process.config,
+            self.seed,
+        ));
+        self.output.changes.clear();
+        self.output.events.clear();
+
+        let news = || ToGateway::Catalog(self.edition, catalog.clone());
+        self.process
+            .tell_gateways(self.applied.world, effects, news);
+        Ok(())
+    }
+
+    /// Tells the gateways and the replicator what the latest entries did.
+    pub(super) fn announce(&mut self, effects: &mut Vec<Effect>) {
+        let Label { world, index, .. } = self.applied;
+        if self.announced.replace(index) == Some(index) {
+            return;
+        }
+        if world == WorldId::DIRECTORY {
+            self.listing
+                .announce(self.world.tables(), &self.process, effects);
+        }
+        self.fan_out(effects);
+
+        self.effort.replay_us += self
+            .output
+            .costs
+            .iter()
+            .map(|it| u64::from(it.work_us))
+            .sum::<u64>();
+        self.logs.extend(self.output.logs.drain(..));
+        self.logs
+            .drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
+        self.output.clear();
+
+        let progress = ToReplicator::Executed(Box::new(Progress {
+            incarnation: self.incarnation(),
+            index,
+            position: self.world.position(),
+            next_due: self.world.next_due(),
+            processes: self.world.attached_processes().collect(),
+            effort: self.effort,
+            checks: self.checks.progress(&self.process.config),
+        }));
+        effects.push(Effect::Replicator(ReplicatorEvent::Local(world, progress)));
+    }
+
+    fn fan_out(&mut self, effects: &mut Vec<Effect>) {
+        let Process { config, boot, .. } = &*self.process;
+        let notices = self.output.notices.drain(..);
+        let notices = notices.filter(|it| (it.to.node, it.to.boot) == (config.node, *boot));
+        let notices: Vec<_> = notices.collect();
+
+        let views = self.views.as_mut();
+        let changes = views.map(|views| views.advance(self.world.tables(), &self.output));
+        let changes = changes.unwrap_or_default();
+        let has_changes = changes.iter().next().is_some() || !changes.overrun().is_empty();
+        let advance = Arc::new(Advance {
+            position: self.world.position(),
+            changes,
+            notices,
+        });
+
+        for gateway in config.gateway_ids() {
+            let is_watching = self
+                .views
+                .as_ref()
+                .is_some_and(|it| it.is_watched_by(gateway));
+            let mut tickets = advance
+                .notices
+                .iter()
+                .map(|notice| Ticket(notice.to.ticket));
+            if has_changes && is_watching || tickets.any(|it| it.gateway() == gateway) {
+                let news = ToGateway::Advanced(advance.clone());
+                effects.push(Effect::Gateway(
+                    gateway,
+                    GatewayEvent::Local(self.applied.world, news),
+                ));
+            }
+        }
+    }
+
+    pub(super) fn serve(&mut self, request: ToExecutor, effects: &mut Vec<Effect>) {
+        self.announce(effects);
+
+        let (world, position) = (self.applied.world, self.world.position());
+        let effect = match request {
+            ToExecutor::Freeze(promise) => Some(promise.keep((self.applied, self.world.freeze()))),
+            ToExecutor::Lend(promise) => Some(promise.keep(self.world.tables().clone())),
+            ToExecutor::Sync(ticket) => Some(ticket.done(world, Done::Synced)),
+            ToExecutor::Inspect(ticket) => {
+                Some(ticket.done(world, Done::Inspected(position, self.world.hashes())))
+            }
+            ToExecutor::Logs { ticket, after } => {
+                let lines = self
+                    .logs
+                    .iter()
+                    .filter(|line| line.position > after)
+                    .cloned();
+                Some(ticket.done(world, Done::Logs(position, lines.collect())))
+            }
+            request => self.read(request),
+        };
+        effects.extend(effect);
+    }
+
+    fn read(&mut self, request: ToExecutor) -> Option<Effect> {
+        let rows = self.process.config.tuning.inline_rows;
+        let reader = Reader {
+            world: self.applied.world,
+            tables: self.world.tables(),
+            position: self.world.position(),
+            edition: self.edition,
+            inline: Budget {
+                rows,
+                bytes: MAX_INLINE_BYTES,
+            },
+            readers: &self.readers,
+        };
+        match (request, &mut self.views) {
+            (
+                ToExecutor::Query {
+                    ticket,
+                    edition,
+                    viewer,
+                    query,
+                },
+                _,
+            ) => Some(reader.query(ticket, edition, viewer, *query)),
+            (ToExecutor::Watch(watch), Some(views)) if watch.edition == self.edition => {
+                Some(views.watch(watch, &reader))
+            }
+            (ToExecutor::Loaded { ticket, rows }, Some(views)) => {
+                views.on_loaded(ticket, rows, &reader)
+            }
+            (
+                ToExecutor::Release {
+                    ticket,
+                    edition,
+                    feeds,
+                },
+                Some(views),
+            ) if edition == self.edition => {
+                views.release(ticket.gateway(), &feeds);
+                None
+            }
+            // The rest is about feeds that have ended, and whose connections have been closed.
+            _ => None,
+        }
+    }
+}

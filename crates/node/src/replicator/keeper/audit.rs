@@ -1,0 +1,80 @@
+//! Recomputing the state's hash from its rows, now and then.
+//!
+//! The hash that copies compare is kept up to date by each write, so a bit that flips in a row
+//! which no one writes would never change it.
+
+use reprise_store::{Audit, Corruption, Tables};
+use reprise_types::Moment;
+use reprise_types::probe::reached;
+
+use crate::executor::ToExecutor;
+use crate::limits::AUDIT_STEP_BYTES;
+use crate::pending::Pending;
+use crate::replicator::turn::Turn;
+
+#[derive(Default)]
+pub(super) struct Auditor {
+    step: Step,
+    resume_at: Option<Moment>,
+    /// When the present pass began.
+    began_at: Moment,
+}
+
+#[derive(Default)]
+enum Step {
+    #[default]
+    Idle,
+    Freezing(Pending<Tables>),
+    Reading(Pending<Result<Option<Box<Audit>>, Corruption>>, Moment),
+    Resting(Box<Audit>),
+}
+
+impl Auditor {
+    /// Returns what is wrong with the state, if it finds anything.
+    pub(super) fn advance(&mut self, is_urgent: bool, turn: &mut Turn<'_>) -> Option<String> {
+        let interval = turn.tuning().audit_interval;
+        let resume_at = *self
+            .resume_at
+            .get_or_insert_with(|| turn.now() + turn.jitter(interval / 2));
+        if !is_urgent && !turn.has_come(resume_at) {
+            return None;
+        }
+        self.resume_at = Some(turn.now());
+
+        self.step = match std::mem::take(&mut self.step) {
+            Step::Idle => {
+                let (tables, promise) = Pending::new(turn.world);
+                turn.tell_executor(ToExecutor::Lend(promise));
+                self.began_at = turn.now();
+                Step::Freezing(tables)
+            }
+            Step::Freezing(tables) => match tables.take() {
+                Some(tables) => read(Box::new(Audit::new(tables)), turn),
+                None => Step::Freezing(tables),
+            },
+            Step::Resting(audit) => read(audit, turn),
+            Step::Reading(result, since) => match result.take() {
+                None => Step::Reading(result, since),
+                Some(Ok(Some(audit))) => {
+                    self.resume_at = Some(turn.wake_after(turn.now().since(since)));
+                    Step::Resting(audit)
+                }
+                Some(Ok(None)) => {
+                    let rest = (self.began_at + interval).since(turn.now());
+                    self.resume_at = Some(turn.wake_after(rest));
+                    Step::Idle
+                }
+                Some(Err(corruption)) => {
+                    reached("node: an audit finds corruption");
+                    return Some(format!("the audit found memory corrupted: {corruption}"));
+                }
+            },
+        };
+        None
+    }
+}
+
+fn read(mut audit: Box<Audit>, turn: &mut Turn<'_>) -> Step {
+    let step = move || Ok(audit.step(AUDIT_STEP_BYTES)?.is_none().then_some(audit));
+    Step::Reading(turn.spawn("audit", step), turn.now())
+}

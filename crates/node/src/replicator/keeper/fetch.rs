@@ -1,0 +1,204 @@
+//! Fetching a peer's snapshot, a few pieces at a time.
+//!
+//! The receiver asks for everything, so the sender keeps no state but a lease. What has arrived is
+//! on disk under the names that it will keep, so a transfer that starts again finds it there.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use reprise_disk::snapshot::{Need, Receiver, Snapshot, SnapshotError};
+use reprise_types::probe::reached;
+use reprise_types::{Bytes, LogIndex, Moment, NodeId};
+
+use crate::Report;
+use crate::limits::{MAX_RETRY_WAIT, PIECES_IN_FLIGHT, PIECES_SOUGHT_AT_ONCE};
+use crate::pending::Pending;
+use crate::replicator::message::{Message, SnapshotMessage};
+use crate::replicator::turn::Turn;
+
+/// How many rounds of asking go to replicas alone, to spare the primary.
+const ROUNDS_WITHOUT_PRIMARY: u32 = 3;
+
+pub(super) struct Fetch {
+    first: LogIndex,
+    transfer: Option<Transfer>,
+    /// The job that has the receiver. It outlives its transfer, so that two never write at once.
+    storing: Option<Pending<Result<Stored, SnapshotError>>>,
+    ask_at: Moment,
+    /// How often in a row we have asked and heard nothing.
+    silences: u32,
+}
+
+struct Transfer {
+    source: NodeId,
+    index: LogIndex,
+    /// `None` while a job has it.
+    receiver: Option<Box<Receiver>>,
+    asked: BTreeSet<u32>,
+    arrived: Vec<(u32, Bytes)>,
+}
+
+enum Stored {
+    More(Box<Receiver>),
+    Done(Snapshot),
+}
+
+impl Fetch {
+    pub(super) fn new(first: LogIndex, turn: &Turn<'_>) -> Self {
+        Self {
+            first,
+            transfer: None,
+            storing: None,
+            ask_at: turn.now(),
+            silences: 0,
+        }
+    }
+
+    pub(super) fn on_message(
+        &mut self,
+        from: NodeId,
+        message: SnapshotMessage,
+        turn: &mut Turn<'_>,
+    ) {
+        let is_ours = |it: &Transfer, index| (it.source, it.index) == (from, index);
+        match (message, &mut self.transfer) {
+            (SnapshotMessage::Offer { index, manifest }, None)
+                if index >= self.first && self.storing.is_none() =>
+            {
+                let folder = turn.folder();
+                let begin = move || store(Box::new(Receiver::new(folder, manifest)?), Vec::new());
+                self.storing = Some(turn.spawn("receive a snapshot", begin));
+                let (asked, arrived) = Default::default();
+                self.transfer = Some(Transfer {
+                    source: from,
+                    index,
+                    receiver: None,
+                    asked,
+                    arrived,
+                });
+            }
+            (
+                SnapshotMessage::Piece {
+                    index,
+                    number,
+                    bytes,
+                },
+                Some(transfer),
+            ) if is_ours(transfer, index) => {
+                if !transfer.asked.remove(&number) {
+                    return;
+                }
+                transfer.arrived.push((number, bytes));
+            }
+            (SnapshotMessage::Withdrawn { index }, Some(transfer)) if is_ours(transfer, index) => {
+                reached("node: a snapshot is withdrawn during its transfer");
+                self.transfer = None;
+            }
+            _ => return,
+        }
+        self.silences = 0;
+        self.ask_at = turn.now() + self.patience(turn);
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        primary: Option<NodeId>,
+        turn: &mut Turn<'_>,
+    ) -> Option<Snapshot> {
+        if let Some(stored) = self.storing.as_ref().and_then(Pending::take) {
+            self.storing = None;
+            match (stored, &mut self.transfer) {
+                (Ok(Stored::Done(snapshot)), _) => return Some(snapshot),
+                (Ok(Stored::More(receiver)), Some(transfer)) => transfer.take_back(receiver, turn),
+                (Ok(Stored::More(_)), None) => {}
+                (Err(error), _) => {
+                    turn.report(Report::SnapshotFailed {
+                        world: turn.world,
+                        problem: error.to_string(),
+                    });
+                    (self.transfer, self.ask_at) = (None, turn.now() + MAX_RETRY_WAIT);
+                }
+            }
+        }
+
+        self.transfer
+            .take_if(|transfer| !turn.host.peers.is_up(transfer.source));
+        if let Some(transfer) = &mut self.transfer
+            && (!transfer.arrived.is_empty() || transfer.asked.is_empty())
+            && let Some(receiver) = transfer.receiver.take()
+        {
+            let arrived = std::mem::take(&mut transfer.arrived);
+            self.storing = Some(turn.spawn("receive a snapshot", move || store(receiver, arrived)));
+        }
+
+        if turn.has_come(self.ask_at) {
+            self.ask_again(primary, turn);
+        }
+        None
+    }
+
+    fn ask_again(&mut self, primary: Option<NodeId>, turn: &mut Turn<'_>) {
+        if let Some(transfer) = &self.transfer {
+            transfer
+                .asked
+                .iter()
+                .for_each(|&number| transfer.ask(number, turn));
+        } else {
+            let spared = primary.filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
+            let peers = turn
+                .config()
+                .other_voters()
+                .filter(|&peer| Some(peer) != spared);
+            for peer in peers.collect::<Vec<_>>() {
+                turn.send(
+                    peer,
+                    Message::Snapshot(SnapshotMessage::Want { first: self.first }),
+                );
+            }
+        }
+        self.silences += 1;
+        self.ask_at = turn.wake_after(self.patience(turn));
+    }
+
+    fn patience(&self, turn: &Turn<'_>) -> Duration {
+        MAX_RETRY_WAIT.min(turn.tuning().peer_timeout * self.silences.max(1))
+    }
+}
+
+impl Transfer {
+    fn take_back(&mut self, receiver: Box<Receiver>, turn: &mut Turn<'_>) {
+        for number in receiver.outstanding() {
+            let has_arrived = self.arrived.iter().any(|(arrived, _)| *arrived == number);
+            if !has_arrived && self.asked.insert(number) {
+                self.ask(number, turn);
+            }
+        }
+        self.receiver = Some(receiver);
+    }
+
+    fn ask(&self, number: u32, turn: &mut Turn<'_>) {
+        let request = SnapshotMessage::WantPiece {
+            index: self.index,
+            number,
+        };
+        turn.send(self.source, Message::Snapshot(request));
+    }
+}
+
+/// Writes the pieces that have come, and works out which to ask for next.
+fn store(mut receiver: Box<Receiver>, pieces: Vec<(u32, Bytes)>) -> Result<Stored, SnapshotError> {
+    pieces
+        .iter()
+        .try_for_each(|(number, bytes)| receiver.accept(*number, bytes))?;
+    for _ in 0..PIECES_SOUGHT_AT_ONCE {
+        if receiver.outstanding().count() >= PIECES_IN_FLIGHT
+            || receiver.next_need()? == Need::Nothing
+        {
+            break;
+        }
+    }
+    match receiver.is_complete() {
+        true => receiver.finish().map(Stored::Done),
+        false => Ok(Stored::More(receiver)),
+    }
+}

@@ -1,0 +1,239 @@
+//! Where a copy's state comes from, and how it is kept: snapshots, audits and rebuilds.
+//!
+//! A copy is either getting a state ([`restore`]) or has one, which it now and then saves
+//! ([`save`]) and audits ([`audit`]). Anything that throws doubt on the state leads back to the
+//! first. All the slow work is in jobs, and none of it touches the copy's part in Raft.
+
+mod audit;
+mod fetch;
+mod restore;
+mod save;
+mod shards;
+mod shelf;
+
+use reprise_disk::snapshot::Label;
+use reprise_types::probe::reached;
+use reprise_types::{LogIndex, NodeId, Position};
+
+use self::audit::Auditor;
+use self::restore::{Bounds, Restore, Restored};
+use self::save::Saver;
+use self::shelf::Shelf;
+use super::delivery::Delivery;
+use super::entries::Entries;
+use super::event::Fault;
+use super::message::SnapshotMessage;
+use super::turn::Turn;
+use crate::Report;
+use crate::executor::Divergence;
+use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
+
+pub(super) struct Keeper {
+    /// `None` while the executor has a state.
+    restore: Option<Restore>,
+    saver: Saver,
+    auditor: Auditor,
+    shelf: Shelf,
+    /// The entry that a rebuilt state must get past to have outlived the last fault.
+    strike: Option<LogIndex>,
+    rebuilds: u32,
+    /// Why there is no state, if only a peer or an operator can help.
+    stopped: Option<String>,
+    suspicion: Option<Divergence>,
+}
+
+impl Keeper {
+    pub(super) fn new(base: LogIndex) -> Self {
+        Self {
+            restore: Some(Restore::new(Bounds::from(base))),
+            saver: Saver::default(),
+            auditor: Auditor::default(),
+            shelf: Shelf::default(),
+            strike: None,
+            rebuilds: 0,
+            stopped: None,
+            suspicion: None,
+        }
+    }
+
+    pub(super) fn stopped(&self) -> Option<&str> {
+        self.stopped.as_deref()
+    }
+
+    /// What it is doing to get a state, if it has none.
+    pub(super) fn explain(&self) -> Option<&'static str> {
+        self.restore.as_ref().map(Restore::explain)
+    }
+
+    /// A peer's log begins after `base`, and ours does not reach it.
+    pub(super) fn on_behind(
+        &mut self,
+        base: LogIndex,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        if self
+            .restore
+            .as_ref()
+            .is_none_or(|restore| !restore.will_reach(base))
+        {
+            reached("node: a copy is too far behind for the log");
+            self.rebuild(Bounds::from(base), delivery, turn);
+        }
+    }
+
+    /// The state is wrong or lost. The first remedy is this node's own snapshot and log. If that
+    /// leads to the same place, only a peer's snapshot from beyond it can help.
+    pub(super) fn on_fault(
+        &mut self,
+        fault: Fault,
+        log: &Entries,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        let Fault {
+            reason,
+            through,
+            divergence,
+        } = fault;
+        let is_repeat = self.strike.is_some_and(|at| delivery.progress().index < at);
+        self.rebuilds += 1;
+        self.keep_evidence(&reason, divergence.as_ref(), turn);
+
+        let mut bounds = Bounds::from(log.base().index);
+        if let Some(divergence) = &divergence {
+            bounds.last_position = divergence.agreed.unwrap_or(Position(0));
+        }
+        if is_repeat || self.rebuilds > MAX_REBUILDS {
+            reached("node: a rebuilt copy fails at the same place");
+            let first = if is_repeat {
+                through
+            } else {
+                LogIndex(u64::MAX)
+            };
+            bounds.first = bounds.first.max(first);
+            self.stopped = Some(reason.clone());
+            turn.report(Report::Stopped {
+                world: turn.world,
+                reason,
+            });
+        } else {
+            turn.report(Report::Rebuilding {
+                world: turn.world,
+                reason,
+            });
+        }
+
+        self.strike = Some(through);
+        self.suspicion = divergence;
+        self.shelf.distrust();
+        self.rebuild(bounds, delivery, turn);
+    }
+
+    fn rebuild(&mut self, bounds: Bounds, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+        delivery.retire(turn);
+        self.saver.cancel();
+        turn.discard((
+            std::mem::take(&mut self.auditor),
+            self.restore.replace(Restore::new(bounds)),
+        ));
+    }
+
+    fn keep_evidence(&self, reason: &str, divergence: Option<&Divergence>, turn: &mut Turn<'_>) {
+        let name = format!(
+            "evidence-{}-{}.txt",
+            turn.world,
+            self.rebuilds % EVIDENCE_FILES
+        );
+        let (folder, reason, divergence) = (turn.folder(), reason.to_owned(), divergence.cloned());
+        turn.spawn("keep evidence", move || {
+            let trail = divergence
+                .into_iter()
+                .flat_map(|divergence| divergence.trail);
+            let lines = trail.map(|it| format!("{} {} {:08x}\n", it.position, it.table, it.hash));
+            let text = format!("{reason}\nposition, table, hash after each write:\n");
+            let text = text + &lines.collect::<String>();
+            // Repair matters more than evidence, so a failure here is let pass.
+            folder
+                .create(&name)
+                .and_then(|file| file.write_at(0, text.as_bytes()))
+                .ok()
+        });
+    }
+
+    pub(super) fn on_message(
+        &mut self,
+        from: NodeId,
+        message: SnapshotMessage,
+        turn: &mut Turn<'_>,
+    ) {
+        match (message, &mut self.restore) {
+            (SnapshotMessage::Want { first }, _) => {
+                if !self.shelf.offer(from, first, turn) {
+                    self.saver.want(first);
+                }
+            }
+            (SnapshotMessage::WantPiece { index, number }, _) => {
+                self.shelf.lend(from, index, number, turn)
+            }
+            (message, Some(restore)) => restore.on_message(from, message, turn),
+            (_, None) => {}
+        }
+    }
+
+    /// Returns the place of a snapshot that the log must now go on from, if there is a new one.
+    pub(super) fn advance(
+        &mut self,
+        log: &Entries,
+        primary: Option<NodeId>,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) -> Option<Label> {
+        self.shelf.advance(delivery.progress(), turn);
+        self.saver.advance(&mut self.shelf, delivery, turn);
+
+        let Some(restore) = &mut self.restore else {
+            if let Some(reason) = self.auditor.advance(self.saver.take_doubt(), turn) {
+                let fault = Fault {
+                    reason,
+                    through: delivery.delivered(),
+                    divergence: None,
+                };
+                self.on_fault(fault, log, delivery, turn);
+            }
+            return None;
+        };
+        // The saver's last job may still be writing or removing files.
+        if self.saver.is_busy() {
+            return None;
+        }
+
+        restore.rebase(log.base().index);
+        match restore.advance(primary, turn)? {
+            Restored::Found(label) => return Some(label),
+            Restored::Loaded(world, snapshot) => {
+                let at = snapshot.as_ref().map(|snapshot| snapshot.label());
+                delivery.restore(world, at, self.suspicion.take(), turn);
+                self.saver = Saver::from(snapshot.clone());
+                self.shelf.replace(snapshot);
+                (self.restore, self.stopped) = (None, None);
+            }
+        }
+        None
+    }
+
+    /// The last entry that the log can do without.
+    pub(super) fn dispensable(
+        &self,
+        log: &Entries,
+        delivery: &Delivery,
+        turn: &Turn<'_>,
+    ) -> LogIndex {
+        let is_too_long = log.bytes() > self.saver.longest_log(turn.tuning());
+        let needed = self.shelf.dispensable().filter(|_| self.restore.is_none());
+        // A peer that is a little behind would rather have entries than a whole snapshot.
+        let is_unwanted =
+            |index: &_| is_too_long || *index <= delivery.progress().checks.held_by_all;
+        needed.filter(is_unwanted).unwrap_or_default()
+    }
+}

@@ -1,0 +1,202 @@
+//! Getting a state: from this node's newest snapshot that will do, or else from a peer's.
+
+use reprise_disk::Folder;
+use reprise_disk::snapshot::{self, Label, Load, Snapshot, SnapshotError};
+use reprise_types::probe::reached;
+use reprise_types::{LogIndex, Moment, NodeId, Position, WorldId};
+use reprise_world::World;
+
+use super::fetch::Fetch;
+use super::shards::Shards;
+use crate::Report;
+use crate::limits::MAX_RETRY_WAIT;
+use crate::pending::Pending;
+use crate::replicator::message::SnapshotMessage;
+use crate::replicator::turn::Turn;
+
+pub(super) struct Restore {
+    bounds: Bounds,
+    step: Step,
+}
+
+/// Which snapshots will do.
+#[derive(Clone, Copy)]
+pub(super) struct Bounds {
+    /// The log cannot lead on from an earlier one.
+    pub first: LogIndex,
+    /// Of our own, any from here on has failed to load...
+    before: LogIndex,
+    /// ...and any after this position may be wrong.
+    pub last_position: Position,
+}
+
+enum Step {
+    Waiting(Moment),
+    Opening(Pending<Result<Option<Snapshot>, SnapshotError>>),
+    Fetching(Box<Fetch>),
+    Reading(LogIndex, Option<Box<Load>>, Shards),
+    Assembling(LogIndex, Pending<Result<(Box<World>, Snapshot), String>>),
+}
+
+pub(super) enum Restored {
+    /// This snapshot is durable here, and is being loaded.
+    Found(Label),
+    /// Without a snapshot, the world is the empty one that the log starts from.
+    Loaded(Box<World>, Option<Snapshot>),
+}
+
+impl From<LogIndex> for Bounds {
+    fn from(first: LogIndex) -> Self {
+        Self {
+            first,
+            before: LogIndex(u64::MAX),
+            last_position: Position(u64::MAX),
+        }
+    }
+}
+
+impl Restore {
+    pub(super) fn new(bounds: Bounds) -> Self {
+        Self {
+            bounds,
+            step: Step::Waiting(Moment(i64::MIN)),
+        }
+    }
+
+    pub(super) fn explain(&self) -> &'static str {
+        match self.step {
+            Step::Fetching(_) => "this copy is fetching a snapshot from a peer",
+            _ => "this copy is loading its snapshot",
+        }
+    }
+
+    /// Whether it is best left alone by someone who needs a state from `index` or later. A transfer
+    /// always is: even if it falls short, most of what it brings will not have to come again.
+    pub(super) fn will_reach(&self, index: LogIndex) -> bool {
+        matches!(self.step, Step::Fetching(_)) || self.bounds.first >= index
+    }
+
+    pub(super) fn on_message(
+        &mut self,
+        from: NodeId,
+        message: SnapshotMessage,
+        turn: &mut Turn<'_>,
+    ) {
+        if let Step::Fetching(fetch) = &mut self.step {
+            fetch.on_message(from, message, turn);
+        }
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        primary: Option<NodeId>,
+        turn: &mut Turn<'_>,
+    ) -> Option<Restored> {
+        match &mut self.step {
+            Step::Waiting(until) if turn.has_come(*until) => {
+                let (folder, world, bounds) = (turn.folder(), turn.world, self.bounds);
+                self.step = Step::Opening(
+                    turn.spawn("find a snapshot", move || find(&*folder, world, bounds)),
+                );
+            }
+            Step::Waiting(_) => {}
+            Step::Opening(found) => match found.take()? {
+                Ok(Some(snapshot)) => return Some(self.load(snapshot, turn)),
+                Ok(None) if self.bounds.first == LogIndex(0) => {
+                    return Some(Restored::Loaded(
+                        Box::new(turn.host.process.empty_world(turn.world)),
+                        None,
+                    ));
+                }
+                Ok(None) => {
+                    self.step = Step::Fetching(Box::new(Fetch::new(self.bounds.first, turn)));
+                    return self.advance(primary, turn);
+                }
+                Err(error) => self.fail(self.bounds.before, error.to_string(), turn),
+            },
+            Step::Fetching(fetch) => {
+                return fetch.advance(primary, turn).map(|it| self.load(it, turn));
+            }
+            Step::Reading(index, load, shards) => {
+                let index = *index;
+                match shards.advance(turn.tuning().load_jobs, turn)? {
+                    Ok(reads) => {
+                        let (load, runtime) = (load.take()?, turn.host.process.runtime.clone());
+                        let assemble = move || {
+                            let (frozen, snapshot) =
+                                load.finish(reads).map_err(|it| it.to_string())?;
+                            let world =
+                                World::restore(runtime, frozen).map_err(|it| it.to_string())?;
+                            Ok((Box::new(world), snapshot))
+                        };
+                        self.step =
+                            Step::Assembling(index, turn.spawn("assemble a world", assemble));
+                    }
+                    Err(error) => self.fail(index, error.to_string(), turn),
+                }
+            }
+            Step::Assembling(index, assembled) => match (*index, assembled.take()?) {
+                (_, Ok((world, snapshot))) => return Some(Restored::Loaded(world, Some(snapshot))),
+                (index, Err(problem)) => self.fail(index, problem, turn),
+            },
+        }
+        None
+    }
+
+    fn load(&mut self, snapshot: Snapshot, turn: &mut Turn<'_>) -> Restored {
+        reached("node: a snapshot is loaded");
+        let label = snapshot.label();
+        let (load, jobs) = Load::new(turn.folder(), snapshot);
+        self.step = Step::Reading(label.index, Some(Box::new(load)), Shards::new(jobs));
+        turn.again();
+        Restored::Found(label)
+    }
+
+    /// The log now begins after `base`.
+    pub(super) fn rebase(&mut self, base: LogIndex) {
+        self.bounds.first = self.bounds.first.max(base);
+    }
+
+    fn fail(&mut self, index: LogIndex, problem: String, turn: &mut Turn<'_>) {
+        reached("node: a snapshot cannot be loaded");
+        turn.report(Report::SnapshotFailed {
+            world: turn.world,
+            problem,
+        });
+        let is_first_failure =
+            self.bounds.before == LogIndex(u64::MAX) && index != self.bounds.before;
+        self.bounds.before = self.bounds.before.min(index);
+
+        let wait = if is_first_failure {
+            turn.tuning().peer_retry
+        } else {
+            MAX_RETRY_WAIT
+        };
+        let abandoned = std::mem::replace(&mut self.step, Step::Waiting(turn.wake_after(wait)));
+        turn.discard(abandoned);
+    }
+}
+
+fn find(
+    folder: &dyn Folder,
+    world: WorldId,
+    bounds: Bounds,
+) -> Result<Option<Snapshot>, SnapshotError> {
+    let indexes = snapshot::list(folder)?.remove(&world).unwrap_or_default();
+    for index in indexes
+        .into_iter()
+        .rev()
+        .filter(|it| (bounds.first..bounds.before).contains(it))
+    {
+        match Snapshot::open(folder, world, index) {
+            Ok(snapshot) if snapshot.position() <= bounds.last_position => {
+                return Ok(Some(snapshot));
+            }
+            Ok(_) | Err(SnapshotError::Damaged { .. }) => {
+                reached("node: a snapshot is passed over")
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(None)
+}

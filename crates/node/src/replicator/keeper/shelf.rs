@@ -1,0 +1,184 @@
+//! The snapshots that a copy has on disk, and lending them to peers.
+
+use reprise_disk::snapshot::{Snapshot, SnapshotError};
+use reprise_types::probe::planted;
+use reprise_types::{LogIndex, Moment, NodeId};
+
+use crate::Report;
+use crate::limits::{PIECES_IN_FLIGHT, SNAPSHOT_LEASE};
+use crate::pending::Pending;
+use crate::replicator::Progress;
+use crate::replicator::message::{Message, SnapshotMessage};
+use crate::replicator::turn::Turn;
+
+#[derive(Default)]
+pub(super) struct Shelf {
+    /// The newest whose hashes a majority has borne out. Only this one lets the log be trimmed.
+    agreed: Option<Snapshot>,
+    /// A newer one, which has been read back and awaits a majority.
+    fresh: Option<Snapshot>,
+    /// Those that peers are fetching, and until when they are kept.
+    lent: Vec<(Snapshot, Moment)>,
+    reads: Vec<Read>,
+    /// Whether there may be files that no snapshot here needs.
+    is_cluttered: bool,
+    /// Whether one of them could not be read, so that no later one should build on it.
+    is_damaged: bool,
+}
+
+struct Read {
+    peer: NodeId,
+    index: LogIndex,
+    number: u32,
+    bytes: Pending<Result<Vec<u8>, SnapshotError>>,
+}
+
+impl Shelf {
+    pub(super) fn add(&mut self, snapshot: Snapshot) {
+        self.fresh = Some(snapshot);
+        self.is_cluttered = true;
+    }
+
+    /// The copy has a new state, from this snapshot.
+    pub(super) fn replace(&mut self, snapshot: Option<Snapshot>) {
+        // Until a majority bears this one out, an older one may still be needed, so none is removed.
+        (self.agreed, self.fresh, self.is_cluttered) = (None, snapshot, false);
+    }
+
+    /// The state may have been wrong when the fresh snapshot was taken.
+    pub(super) fn distrust(&mut self) {
+        self.fresh = None;
+        self.lent.clear();
+    }
+
+    pub(super) fn clutter(&mut self) {
+        self.is_cluttered = true;
+    }
+
+    /// What to keep, if it is time to remove the rest.
+    pub(super) fn take_clutter(&mut self) -> Option<Vec<Snapshot>> {
+        let is_settled = self.agreed.is_some() || self.fresh.is_none();
+        let kept = self
+            .agreed
+            .iter()
+            .chain(&self.fresh)
+            .chain(self.lent.iter().map(|(it, _)| it));
+        (is_settled && std::mem::take(&mut self.is_cluttered)).then(|| kept.cloned().collect())
+    }
+
+    pub(super) fn take_damage(&mut self) -> bool {
+        std::mem::take(&mut self.is_damaged)
+    }
+
+    /// The last entry that no snapshot in use needs.
+    pub(super) fn dispensable(&self) -> Option<LogIndex> {
+        let fresh = self
+            .fresh
+            .as_ref()
+            .filter(|_| planted("trim-before-agreement"));
+        let agreed = fresh.or(self.agreed.as_ref())?;
+        let lent = self.lent.iter().map(|(snapshot, _)| snapshot);
+        lent.chain([agreed])
+            .map(|snapshot| snapshot.label().index)
+            .min()
+    }
+
+    /// Offers a snapshot from `first` or later. Returns whether there is one.
+    pub(super) fn offer(&mut self, peer: NodeId, first: LogIndex, turn: &mut Turn<'_>) -> bool {
+        let mut snapshots = self.agreed.iter().chain(&self.fresh);
+        let Some(snapshot) = snapshots.find(|it| it.label().index >= first).cloned() else {
+            return false;
+        };
+        let (index, manifest) = (snapshot.label().index, snapshot.manifest().clone());
+        turn.send(
+            peer,
+            Message::Snapshot(SnapshotMessage::Offer { index, manifest }),
+        );
+
+        self.lent.retain(|(lent, _)| lent.label().index != index);
+        self.lent.push((snapshot, turn.now() + SNAPSHOT_LEASE));
+        true
+    }
+
+    pub(super) fn lend(&mut self, peer: NodeId, index: LogIndex, number: u32, turn: &mut Turn<'_>) {
+        let Some((snapshot, until)) = self
+            .lent
+            .iter_mut()
+            .find(|(it, _)| it.label().index == index)
+        else {
+            return turn.send(
+                peer,
+                Message::Snapshot(SnapshotMessage::Withdrawn { index }),
+            );
+        };
+        *until = turn.now() + SNAPSHOT_LEASE;
+
+        let reads = || self.reads.iter().filter(|read| read.peer == peer);
+        if reads().count() < PIECES_IN_FLIGHT && reads().all(|read| read.number != number) {
+            let (snapshot, folder) = (snapshot.clone(), turn.folder());
+            let bytes = turn.spawn("read a piece", move || {
+                snapshot.read_piece(&*folder, number)
+            });
+            self.reads.push(Read {
+                peer,
+                index,
+                number,
+                bytes,
+            });
+        }
+    }
+
+    pub(super) fn advance(&mut self, progress: &Progress, turn: &mut Turn<'_>) {
+        if let Some(fresh) = self
+            .fresh
+            .take_if(|it| Some(it.position()) <= progress.checks.agreed)
+        {
+            turn.report(Report::Saved {
+                world: turn.world,
+                position: fresh.position(),
+                bytes: fresh.disk_bytes(),
+            });
+            self.agreed = Some(fresh);
+            self.is_cluttered = true;
+        }
+
+        let lent = self.lent.len();
+        self.lent.retain(|(_, until)| !turn.has_come(*until));
+        self.is_cluttered |= self.lent.len() < lent;
+
+        for read in std::mem::take(&mut self.reads) {
+            let Read {
+                peer,
+                index,
+                number,
+                ..
+            } = read;
+            match read.bytes.take() {
+                None => self.reads.push(read),
+                Some(Ok(bytes)) => {
+                    let piece = SnapshotMessage::Piece {
+                        index,
+                        number,
+                        bytes: bytes.into(),
+                    };
+                    turn.send(peer, Message::Snapshot(piece));
+                }
+                Some(Err(error)) => self.on_unreadable(index, &error, turn),
+            }
+        }
+    }
+
+    fn on_unreadable(&mut self, index: LogIndex, error: &SnapshotError, turn: &mut Turn<'_>) {
+        let is_it = |snapshot: &Snapshot| snapshot.label().index == index;
+        // If its lease has run out, its files may simply have been removed.
+        if self.lent.extract_if(.., |(it, _)| is_it(it)).count() > 0 {
+            turn.report(Report::SnapshotFailed {
+                world: turn.world,
+                problem: error.to_string(),
+            });
+            self.agreed.take_if(|it| is_it(it));
+            self.fresh.take_if(|it| is_it(it));
+            self.is_damaged = true;
+        }
+    }
+}
