@@ -47,7 +47,7 @@ reallocated as it grows. A row costs three bytes: an offset, and a one-byte hash
 lookup touch one row instead of the five or six of a binary search. A key of leading numeric columns is
 read from the row itself.
 
-**Our wrong guess.** We sized leaves to fill mimalloc's size classes exactly, expected about 6 bytes a
+**Our wrong guess.** We sized leaves to fill mimalloc's size classes exactly, expected a few bytes a
 row for rising 200-byte rows, and measured 75. Allocating plain byte vectors of the same sizes showed
 no such waste. The difference was alignment: Rust asks for 8, and mimalloc 3 then adds 7 bytes to most
 requests, so every perfect fit landed in the next class up. Leaving one word unused took 75 to 6
