@@ -22,6 +22,9 @@ use clap::{Args, Parser, Subcommand};
 
 use report::Report;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs a scenario on real node processes, and checks every answer.
 #[derive(Parser)]
 #[command(bin_name = "./x bench")]

@@ -83,6 +83,7 @@ impl History {
         report.add("reply_p50_ms", reply_ms(50.0), "until its caller knew");
         report.add("reply_p99_ms", reply_ms(99.0), "");
         report.add("reply_p999_ms", reply_ms(99.9), "");
+        report.add("worst_gap_ms", reply_ms(100.0), "the longest of them");
         report.add("watcher_p50_ms", watcher_ms(50.0), "until a watcher saw it");
         report.add("watcher_p99_ms", watcher_ms(99.0), "");
         let stall = self.longest_stall(window).as_secs_f64() * 1000.0;

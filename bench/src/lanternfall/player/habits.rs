@@ -24,6 +24,8 @@ pub(super) struct Habits {
     tile: Tile,
     /// Where the player is known to be.
     reached: Tile,
+    /// When the player last went back to there.
+    stumbled_at: Moment,
     goal: Tile,
     next_trip: Moment,
 }
@@ -35,6 +37,7 @@ impl Habits {
             home,
             tile,
             reached: tile,
+            stumbled_at: now,
             goal: tile,
             next_trip: now + random.random_range(Duration::ZERO..TRIP_GAP.end),
         }
@@ -48,8 +51,11 @@ impl Habits {
         self.reached = tile;
     }
 
-    pub(super) fn stumbled(&mut self) {
-        self.tile = self.reached;
+    /// A step has failed. Those sent after it will too, and must not upset the fresh start.
+    pub(super) fn stumbled(&mut self, sent: Moment, now: Moment) {
+        if sent > self.stumbled_at {
+            (self.tile, self.stumbled_at) = (self.reached, now);
+        }
     }
 
     pub(super) fn choose(

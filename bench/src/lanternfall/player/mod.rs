@@ -128,7 +128,7 @@ impl Player {
                 self.guest.habits.reached(tile);
                 self.guest.watch(Chunk::of(tile), core);
             }
-            (Action::Move(_), _) => self.guest.habits.stumbled(),
+            (Action::Move(_), _) => self.guest.habits.stumbled(deed.sent, deed.settled),
             (Action::Offer { .. }, verdict) => {
                 verdict.value().into_iter().for_each(|it| market.add(it))
             }
