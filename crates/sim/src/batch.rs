@@ -1,6 +1,6 @@
 //! Running seeds: one, or many on many threads.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -69,7 +69,8 @@ impl Simulator {
     pub fn run(&self, seed: u64, is_verbose: bool) -> Run {
         let (runtime, trace) = (self.runtime.clone(), Trace::new(is_verbose));
         let mut simulation = Simulation::new(seed, &self.workloads, runtime, trace);
-        let (verdict, reached) = probe::count_reached(|| catch_panic(|| simulation.run()));
+        let (verdict, reached) =
+            probe::count_reached(|| catch_panic(is_verbose, || simulation.run()));
 
         simulation.trace.finish(simulation.agenda.now());
         Run {
@@ -124,26 +125,26 @@ impl Summary {
     }
 }
 
-/// Turns a panic into a violation that says where it was. Other threads panic as they always did.
-fn catch_panic(work: impl FnOnce() -> Checked) -> Checked {
+/// Turns a panic into a violation that says where it was. Other threads panic as they always did,
+/// and so does a verbose run, whose reader may want the backtrace.
+fn catch_panic(is_verbose: bool, work: impl FnOnce() -> Checked) -> Checked {
     static HOOK: Once = Once::new();
     thread_local! {
-        /// `Some` while this thread is inside `catch_panic`.
-        static MESSAGE: RefCell<Option<String>> = const { RefCell::new(None) };
+        static IS_QUIET: Cell<bool> = const { Cell::new(false) };
+        static MESSAGE: Cell<String> = const { Cell::new(String::new()) };
     }
 
     HOOK.call_once(|| {
         let usual = panic::take_hook();
         panic::set_hook(Box::new(move |panic| {
-            let is_ours =
-                MESSAGE.with_borrow_mut(|it| it.as_mut().map(|it| *it = panic.to_string()));
-            if is_ours.is_none() || std::env::var_os("RUST_BACKTRACE").is_some() {
+            MESSAGE.set(panic.to_string());
+            if !IS_QUIET.get() {
                 usual(panic);
             }
         }));
     });
-    MESSAGE.set(Some(String::new()));
+    IS_QUIET.set(!is_verbose);
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));
-    let message = MESSAGE.take().unwrap_or_default();
-    outcome.unwrap_or_else(|_| Err(Promise::NoBreakdown.broken(message)))
+    IS_QUIET.set(false);
+    outcome.unwrap_or_else(|_| Err(Promise::NoBreakdown.broken(MESSAGE.take())))
 }

@@ -29,7 +29,7 @@ pub struct Command {
     /// Run the seeds from A up to, but not including, B
     #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = parse_range)]
     seeds: Range<u64>,
-    /// Play only this game, instead of a mix of all three
+    /// Play only this game, instead of a mix of them all
     #[arg(long, value_parser = workloads::NAMES)]
     workload: Option<String>,
     /// Play your own module (a folder or a .wasm), with made-up calls and its invariant reducers
@@ -93,14 +93,13 @@ impl Command {
     }
 
     fn workloads(&self, runtime: &Runtime) -> Result<Vec<Arc<dyn Workload>>> {
-        match (&self.module, &self.workload) {
-            (Some(path), _) => Ok(vec![Arc::new(Studio::new(
-                runtime,
-                read_module(path)?.into(),
-            )?)]),
-            (None, Some(name)) => Ok(vec![workloads::named(name)?]),
-            (None, None) => workloads::NAMES.into_iter().map(workloads::named).collect(),
+        if let Some(path) = &self.module {
+            let studio = Studio::new(runtime, read_module(path)?.into())?;
+            return Ok(vec![Arc::new(studio)]);
         }
+        let is_wanted = |name: &&str| self.workload.as_ref().is_none_or(|it| it == name);
+        let names = workloads::NAMES.into_iter().filter(is_wanted);
+        names.map(|name| workloads::named(name, runtime)).collect()
     }
 
     fn run_one(&self, simulator: &Simulator, seed: u64) -> Result<Summary> {

@@ -5,7 +5,7 @@
 //!
 //! | Part | Is |
 //! |---|---|
-//! | `simulation` | One seed: the event loop, and liveness |
+//! | `simulation`, `liveness` | One seed: the event loop, and when it may end |
 //! | `cluster`, `network`, `disk`, `clock` | The shell around each node, and its hardware |
 //! | `clients` | Players on WebSockets and callers over HTTP |
 //! | `settings`, `faults` | What a seed draws |
@@ -23,6 +23,7 @@ mod command;
 pub mod dice;
 mod disk;
 mod faults;
+mod liveness;
 pub mod model;
 mod network;
 mod settings;

@@ -30,7 +30,7 @@ pub(crate) struct Settings {
     pub(crate) hand_over: Duration,
     /// About how long a sync takes.
     pub(crate) sync: Duration,
-    /// About how long a client waits between actions.
+    /// About how long a client waits between actions. In some seeds worlds are mostly idle.
     pub(crate) thought: Duration,
     pub(crate) weather: Weather,
     pub(crate) log: LogOptions,
@@ -50,7 +50,10 @@ impl Settings {
             drift_ppm: *dice.pick(&[0, 100, 50_000]),
             hand_over: dice.micros(2..=500),
             sync: dice.micros(100..=30_000),
-            thought: dice.millis(15..=150) * players as u32,
+            thought: match dice.one_in(6) {
+                true => dice.millis(500..=3000),
+                false => dice.millis(15..=150) * players as u32,
+            },
             weather,
             log: LogOptions {
                 segment_bytes: dice.magnitude(2 << 10..=1 << 20),
@@ -108,8 +111,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         write_interval: dice.millis(1..=100),
         inline_rows: dice.magnitude(1..=200) as usize,
         merge_bytes: dice.magnitude(16..=4096) as usize,
-        client_backlog_bytes: dice.magnitude(16 << 10..=1 << 20) as usize,
-        ..usual
+        client_backlog_bytes: dice.magnitude(256..=1 << 20) as usize,
     }
 }
 

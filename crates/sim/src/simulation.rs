@@ -8,7 +8,7 @@ use reprise_sandbox::Runtime;
 use reprise_types::{Moment, NodeId, Position};
 
 use crate::agenda::Agenda;
-use crate::checks::{Checked, Checker, Promise, require};
+use crate::checks::{Checked, Checker, Promise};
 use crate::clients::{Caller, CallerEvent, Player, PlayerEvent, Requests, SocketEvent, Sockets};
 use crate::clock::Clock;
 use crate::cluster::{Internal, Life, Machine, Packet};
@@ -20,9 +20,7 @@ use crate::settings::Settings;
 use crate::trace::Trace;
 use crate::workloads::Workload;
 
-/// How long after the storm everyone must have been served and every copy must have caught up.
-const RECOVERY_BOUND: Duration = Duration::from_secs(20);
-/// How often that is looked into.
+/// How often, after the storm, to see whether the run is over.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// Some hundred times what a run takes. More means that something is spinning.
 const MAX_EVENTS: u64 = 10_000_000;
@@ -42,8 +40,8 @@ pub(crate) struct Simulation {
     pub(crate) requests: Requests,
     pub(crate) checker: Checker,
     pub(crate) trace: Trace,
-    /// Once every client has been served: where each world was then, which every copy must reach.
-    finish_line: Option<Vec<Position>>,
+    /// Once every client has been served: where each realm was then, which all must reach.
+    pub(crate) finish_line: Option<Vec<Position>>,
 }
 
 pub(crate) enum Event {
@@ -71,8 +69,9 @@ impl Simulation {
         trace.detail(Moment(0), || format!("{settings:?}"));
         trace.detail(Moment(0), || format!("{:?}", settings.tuning));
 
+        let weighted: Vec<_> = workloads.iter().map(|it| (it, it.weight())).collect();
         let game = |number| {
-            let workload = dice.pick(workloads);
+            let workload = dice.weighted(&weighted);
             (
                 format!("{}-{number}", workload.name()),
                 workload.deal(&mut dice),
@@ -157,55 +156,6 @@ impl Simulation {
             self.agenda.at(time, Event::Fault(event));
         }
         self.agenda.at(self.storm.ends, Event::Review);
-    }
-
-    /// Liveness.
-    fn has_recovered(&mut self) -> Checked<bool> {
-        let Some(debt) = self.owed_to_clients().or_else(|| self.owed_by_copies()) else {
-            return Ok(true);
-        };
-        require!(
-            Promise::Progress,
-            self.now() < self.storm.ends + RECOVERY_BOUND,
-            "{RECOVERY_BOUND:?} after the storm, {debt}"
-        );
-        Ok(false)
-    }
-
-    fn owed_to_clients(&self) -> Option<String> {
-        let players = self.players.iter().map(|it| (it.realm, it.is_owed()));
-        let callers = self.callers.iter().map(|it| (it.realm, it.is_owed()));
-        let players = players.enumerate().map(|it| ("player", it));
-        let mut all = players.chain(callers.enumerate().map(|it| ("caller", it)));
-        all.find_map(|(kind, (id, (realm, debt)))| {
-            let name = &self.checker.histories[realm].name;
-            debt.map(|debt| format!("{kind} {id} of {name} is still owed {debt}"))
-        })
-    }
-
-    /// Under a lasting fault, the two copies that can talk owe it; otherwise every copy does.
-    fn owed_by_copies(&mut self) -> Option<String> {
-        let positions = || self.checker.worlds().map(|(_, it)| it.position()).collect();
-        let finish_line = self.finish_line.get_or_insert_with(positions);
-
-        for ((world, history), finish) in self.checker.worlds().zip(finish_line) {
-            let is_behind = |(machine, node): &(&Machine, NodeId)| {
-                let executor = machine.process.as_ref().and_then(|it| it.executor(world));
-                executor
-                    .and_then(|it| it.world())
-                    .is_none_or(|it| it.position() < *finish)
-                    || self.checker.ledger.is_suspect(*node, world)
-            };
-            let copies = self.machines.iter().zip(self.settings.node_ids());
-            let behind: Vec<NodeId> = copies.filter(is_behind).map(|(_, node)| node).collect();
-            if !self.storm.excuses(&behind) {
-                let name = &history.name;
-                return Some(format!(
-                    "{behind:?} have not caught up with position {finish} of {name}"
-                ));
-            }
-        }
-        None
     }
 
     fn last_checks(&mut self) -> Checked {

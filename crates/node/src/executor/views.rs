@@ -103,7 +103,7 @@ impl Views {
         let kind = |query: &LiveQuery| &reader.tables.schema().table(query.table()).kind;
         let are_events = queries
             .iter()
-            .map(|it| *kind(it) == TableKind::Events)
+            .map(|it| *kind(it) == TableKind::Events && !planted("load-leaks-events"))
             .collect();
         let job = reader.elsewhere(viewer, move |tables, budget| {
             let rows = load(&queries, tables, budget);

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::{Direction, KeyRange, Tables};
-use reprise_types::input::{Batch, Input};
+use reprise_types::input::{Batch, Input, Origin};
 use reprise_types::{
-    Answer, Identity, IndexId, LogIndex, NodeId, Position, Sequence, SessionId, TableId, Value,
-    wire,
+    Answer, Identity, IndexId, LogIndex, NodeId, Position, Sequence, SessionId, TableId, Timestamp,
+    Value, wire,
 };
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
 
@@ -78,6 +78,10 @@ impl History {
 
     pub(crate) fn position(&self) -> Position {
         self.replay.position()
+    }
+
+    pub(crate) fn next_due(&self) -> Option<Timestamp> {
+        self.replay.next_due()
     }
 
     pub(super) fn tables(&self) -> &Tables {
@@ -300,7 +304,7 @@ impl History {
     }
 }
 
-fn without_wording(notice: &Notice) -> (reprise_types::input::Origin, Told) {
+fn without_wording(notice: &Notice) -> (Origin, Told) {
     let fate = |answer: &Answer| match answer {
         Answer::Ran(it) => Fate::Ran(it.position, it.result.clone().map_err(|why| why.kind)),
         Answer::NeverRuns(error) | Answer::Refused(error) => Fate::NotRun(error.code),

@@ -34,6 +34,8 @@ struct Copy {
     epochs: Vec<Epoch>,
     /// It once held the committed entries up to here, whatever has happened to the disk since.
     owes: LogIndex,
+    /// The latest epoch that it has ever synced.
+    highest_epoch: Epoch,
 }
 
 impl Copy {
@@ -64,6 +66,7 @@ impl Ledger {
                 }
                 RecordBody::Standing(standing) => {
                     copy.standing = Some(standing);
+                    copy.highest_epoch = copy.highest_epoch.max(standing.epoch);
                     self.count_vote(node, *world, standing)?;
                 }
                 RecordBody::Reset { index, .. } => (copy.base, copy.epochs) = (index.0, Vec::new()),
@@ -80,12 +83,14 @@ impl Ledger {
             let committed = self.committed.get(&world).map_or(&[][..], Vec::as_slice);
             *copy = Copy {
                 owes: copy.owes.max(copy.agreement(committed)),
+                highest_epoch: copy.highest_epoch,
                 ..Copy::default()
             };
         }
         for (&world, log) in &recovered.worlds {
             let copy = self.copies.entry((node, world)).or_default();
             (copy.standing, copy.base) = (Some(log.standing), log.base.0.0);
+            copy.highest_epoch = copy.highest_epoch.max(log.standing.epoch);
             self.add(node, world, LogIndex(log.base.0.0 + 1), &log.entries);
         }
         self.catches_up_before_voting(node)
@@ -147,7 +152,12 @@ impl Ledger {
             "nodes {first} and {node} are both primary of world {world} in epoch {epoch}"
         );
 
-        let is_backer = |voter: &NodeId| self.votes.get(&(*voter, world, epoch)) == Some(&node);
+        // A voter that has moved on to a later epoch has no more need to remember its vote.
+        let is_backer = |&voter: &NodeId| {
+            let copy = self.copies.get(&(voter, world));
+            self.votes.get(&(voter, world, epoch)) == Some(&node)
+                || copy.is_some_and(|it| it.highest_epoch > epoch)
+        };
         let backers: Vec<NodeId> = VOTERS.into_iter().filter(is_backer).collect();
         require!(
             OnePrimary,
@@ -173,6 +183,15 @@ impl Ledger {
     /// Whether the node's disk says that it is a suspect in no world.
     pub(crate) fn is_trusted(&self, node: NodeId) -> bool {
         (self.primaries.keys()).all(|(world, _)| !self.is_suspect(node, *world))
+    }
+
+    pub(crate) fn knows_every_world(&self, node: NodeId) -> bool {
+        let knows = |world| {
+            self.copies
+                .get(&(node, world))
+                .is_some_and(|it| it.standing.is_some())
+        };
+        self.primaries.keys().all(|(world, _)| knows(*world))
     }
 
     /// A disk that has never heard of a world may have forgotten it.

@@ -53,8 +53,8 @@ impl Checker {
     }
 
     /// The worlds that the directory lists, and itself.
-    pub(crate) fn worlds(&self) -> impl Iterator<Item = (WorldId, &History)> {
-        (self.realms.iter()).map(|(world, realm)| (*world, &self.histories[*realm]))
+    pub(crate) fn worlds(&self) -> impl Iterator<Item = (WorldId, Realm)> {
+        (self.realms.iter()).map(|(world, realm)| (*world, *realm))
     }
 
     pub(crate) fn history(&self, world: WorldId) -> Checked<&History> {

@@ -60,6 +60,13 @@ impl ViewCheck {
         }
     }
 
+    /// Whether the view has reached `position`, or there was nothing on the way for it.
+    pub(crate) fn has_had(&self, position: Position, core: &Core, history: &History) -> bool {
+        let rows = || self.rows_are_true(position, core, history);
+        let events = || self.events_are_true(position, &self.queries, &[], false, history);
+        core.position() >= position || rows().and_then(|()| events()).is_ok()
+    }
+
     fn moved(
         &mut self,
         core: &Core,
@@ -76,17 +83,19 @@ impl ViewCheck {
         );
 
         let queries: Vec<String> = core.view().map(|(_, sql)| sql.to_owned()).collect();
-        self.rows_are_true(core, history)?;
+        self.rows_are_true(position, core, history)?;
         self.events_are_true(position, &queries, events, missed_events, history)?;
         (self.position, self.queries) = (position, queries);
         Ok(())
     }
 
-    fn rows_are_true(&self, core: &Core, history: &History) -> Checked {
-        let state = history.state_at(core.position(), TrueViews)?;
+    fn rows_are_true(&self, position: Position, core: &Core, history: &History) -> Checked {
+        let state = history.state_at(position, TrueViews)?;
         for (query, sql) in core.view() {
             let watch = &self.meanings[sql];
-            let table = state.table(&watch.table);
+            let table = state.schema().table_id(&watch.table);
+            let table =
+                table.ok_or_else(|| TrueViews.broken(format!("`{sql}` outlives its table")))?;
             let wanted = (state.rows(table).iter()).filter(|row| (watch.wants)(state, row));
             let mut expected: Vec<_> = wanted.clone().map(|row| state.pack(table, row)).collect();
             let mut found: Vec<&[u8]> = core.cache().rows_of(query).collect();
@@ -95,8 +104,7 @@ impl ViewCheck {
             require!(
                 TrueViews,
                 found == expected,
-                "at position {} of {}, `{sql}` holds {:?}, and the model has {:?}",
-                core.position(),
+                "at position {position} of {}, `{sql}` holds {:?}, and the model has {:?}",
                 history.name,
                 unpack_rows(&state.schema().table(table).columns, found),
                 wanted.collect::<Vec<_>>()

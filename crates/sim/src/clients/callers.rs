@@ -5,13 +5,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use reprise_node::{GatewayEvent, GatewayId, Request};
+use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId};
 use serde_json::Value as Json;
 
 use super::errands::Errand;
-use super::pack;
-use super::players::excuse;
+use super::{choose_call, excuse, pack};
 use crate::checks::{Checked, History, KeyedCalls, Promise, Realm, require};
 use crate::cluster::Mail;
 use crate::dice::Dice;
@@ -109,9 +108,7 @@ impl Caller {
         }
         Some(match self.opening.pop_front() {
             Some(opening) => Errand::call(pack(&opening, history), history, dice),
-            None if is_calm => {
-                Errand::call(super::choose_call(identity, history, dice), history, dice)
-            }
+            None if is_calm => Errand::call(choose_call(identity, history, dice), history, dice),
             None => Errand::choose(identity, history, dice),
         })
     }
@@ -256,7 +253,7 @@ impl Simulation {
             }
             return;
         }
-        let shows_world = !matches!(request.kind, reprise_node::RequestKind::Status);
+        let shows_world = !matches!(request.kind, RequestKind::Status);
         let taken = Taken {
             caller,
             node,
@@ -331,10 +328,10 @@ impl Simulation {
     }
 
     fn act_later(&mut self, id: usize) {
-        let wait = match self.callers[id].opening.is_empty() {
-            true => self.settings.thought * self.dice.magnitude(1..=800) as u32 / 100,
-            false => Duration::ZERO,
+        let next = match self.callers[id].opening.is_empty() {
+            true => self.next_action(800),
+            false => self.now(),
         };
-        self.agenda.after(wait, Event::Caller(id, CallerEvent::Act));
+        self.agenda.at(next, Event::Caller(id, CallerEvent::Act));
     }
 }

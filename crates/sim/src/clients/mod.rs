@@ -1,21 +1,36 @@
 //! Everyone who uses the cluster: players on WebSockets, and callers over HTTP.
 
 mod callers;
+mod client;
 mod errands;
 mod players;
 mod sockets;
 
-use reprise_types::Identity;
+use std::time::Duration;
+
 use reprise_types::input::Invocation;
 use reprise_types::protocol::Freshness;
+use reprise_types::{Error, ErrorCode, Identity, Moment};
 
 pub(crate) use self::callers::{Caller, CallerEvent, Requests};
 pub(crate) use self::players::{Player, PlayerEvent};
 pub(crate) use self::sockets::{SocketEvent, Sockets};
-use crate::checks::{Asked, History};
+use crate::checks::{Asked, Checked, History, Promise, require};
 use crate::dice::Dice;
 use crate::model::pack_all;
+use crate::simulation::Simulation;
 use crate::workloads::Move;
+
+/// The longest that a client thinks in the calm, so that the time to recover is the cluster's own.
+const CALM_THOUGHT: Duration = Duration::from_millis(50);
+
+impl Simulation {
+    /// When a client next acts, who thinks up to so many hundredths of the usual time.
+    fn next_action(&mut self, longest: u64) -> Moment {
+        let thought = self.settings.thought * self.dice.magnitude(1..=longest) as u32 / 100;
+        (self.now() + thought).min(self.storm.ends.max(self.now()) + CALM_THOUGHT)
+    }
+}
 
 /// Packs a move for the module that is live.
 fn pack(chosen: &Move, history: &History) -> Invocation {
@@ -41,4 +56,16 @@ fn choose_query(viewer: Identity, history: &History, dice: &mut Dice) -> Option<
         seen_by_anyone: history.seen,
         seen_by_asker: Default::default(),
     })
+}
+
+/// Every query that a workload makes is good, though perhaps not under the module that a copy has.
+fn excuse(error: &Error, history: &History) -> Checked {
+    let is_about_upgrade = error.code == ErrorCode::BadQuery && history.model().upgrades > 0;
+    require!(
+        Promise::NoBreakdown,
+        error.code.is_transient() || is_about_upgrade,
+        "a good query in {} is refused: {error}",
+        history.name
+    );
+    Ok(())
 }

@@ -1,22 +1,15 @@
-//! Players: the shipped client's core, making calls, asking questions and changing its view.
+//! Players, and what drives their clients: sockets, alarms, pauses and crashes.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
-
-use reprise_client::{Config, Core, Event as News, LinkId, Output, Verdict, ViewChange};
+use reprise_client::{Config, Core, Event as News, LinkId, Output};
 use reprise_node::ConnectionId;
-use reprise_types::protocol::Rows;
-use reprise_types::{Bytes, Error, ErrorCode, Moment, RequestId, Sequence};
+use reprise_types::{Bytes, ErrorCode, Moment, Position};
 
-use super::{SocketEvent, choose_call, choose_query};
-use crate::checks::{Asked, Checked, History, Promise, Realm, SessionCalls, ViewCheck, require};
-use crate::dice::Dice;
+use super::SocketEvent;
+use super::client::Client;
+use crate::checks::{Checked, History, Promise, Realm, SessionCalls, require};
 use crate::faults::Blow;
 use crate::settings::{ADMIN_TOKEN, node_at, url};
 use crate::simulation::{Event, Simulation};
-
-/// A player waits for answers when this many are owed.
-const MAX_OUTSTANDING: usize = 12;
 
 /// A person, who outlives their client's crashes.
 pub(crate) struct Player {
@@ -28,20 +21,6 @@ pub(crate) struct Player {
     pub(super) paused_until: Moment,
     away_until: Moment,
     alarm: Option<Moment>,
-}
-
-/// One run of the game on a player's machine.
-struct Client {
-    core: Core,
-    socket: Option<ConnectionId>,
-    calls: SessionCalls,
-    view: ViewCheck,
-    unsettled: BTreeSet<Sequence>,
-    queries: BTreeMap<RequestId, Asked>,
-    view_changes: usize,
-    /// The calls made since the storm, and whether one has got through.
-    calm_calls: BTreeSet<Sequence>,
-    has_got_through: bool,
 }
 
 pub(crate) enum PlayerEvent {
@@ -68,12 +47,14 @@ impl Player {
 
     /// What the player is still waiting for, now that the storm is over.
     pub(crate) fn is_owed(&self) -> Option<&'static str> {
-        match &self.client {
-            None => Some("a welcome"),
-            Some(client) if client.outstanding() > 0 => Some("an answer"),
-            Some(client) if !client.core.is_live() => Some("a live view"),
-            Some(client) => (!client.has_got_through).then_some("a call that gets through"),
-        }
+        self.client
+            .as_ref()
+            .map_or(Some("a welcome"), Client::is_owed)
+    }
+
+    /// Whether the player's view has had everything up to `position`.
+    pub(crate) fn has_seen(&self, position: Position, history: &History) -> bool {
+        (self.client.as_ref()).is_some_and(|it| it.view.has_had(position, &it.core, history))
     }
 
     pub(crate) fn calls_ran_once(&self, history: &History) -> Checked {
@@ -88,145 +69,6 @@ impl Player {
         self.past.push(client.calls);
         client.socket
     }
-}
-
-impl Client {
-    fn new(core: Core) -> Self {
-        Self {
-            core,
-            socket: None,
-            calls: SessionCalls::default(),
-            view: ViewCheck::default(),
-            unsettled: BTreeSet::new(),
-            queries: BTreeMap::new(),
-            view_changes: 0,
-            calm_calls: BTreeSet::new(),
-            has_got_through: false,
-        }
-    }
-
-    fn outstanding(&self) -> usize {
-        self.unsettled.len() + self.queries.len() + self.view_changes
-    }
-
-    fn act(&mut self, now: Moment, history: &History, dice: &mut Dice) {
-        let Some(identity) = self.core.identity() else {
-            return;
-        };
-        let has_view = self.core.view().next().is_some() || self.view_changes > 0;
-        match dice.within(0..20) {
-            _ if self.outstanding() >= MAX_OUTSTANDING => {}
-            roll if roll < 2 || (roll < 10 && !has_view) => self.change_view(history, dice),
-            2..6 => {
-                let Some(mut asked) = choose_query(identity, history, dice) else {
-                    return;
-                };
-                asked.seen_by_asker = self.core.position();
-                let request = self.core.query(asked.question.sql.clone(), asked.freshness);
-                self.queries.insert(request, asked);
-            }
-            _ => {
-                for _ in 0..*dice.weighted(&[(1, 6), (2, 2), (5, 1)]) {
-                    let deadline = dice.one_in(20).then(|| now + dice.millis(1..=1000));
-                    self.call(deadline, history, dice);
-                }
-            }
-        }
-    }
-
-    fn call(
-        &mut self,
-        deadline: Option<Moment>,
-        history: &History,
-        dice: &mut Dice,
-    ) -> Option<Sequence> {
-        let invocation = choose_call(self.core.identity()?, history, dice);
-        let call = self.core.call(invocation.clone(), deadline);
-        self.calls.made(call, invocation, history);
-        self.unsettled.insert(call);
-        Some(call)
-    }
-
-    fn change_view(&mut self, history: &History, dice: &mut Dice) {
-        let (model, viewer) = (history.model(), self.core.identity().unwrap_or_default());
-        let mut add = Vec::new();
-        for _ in 0..dice.within(0..=4) {
-            if let Some(watch) = model.game.choose_watch(&model.state, viewer, dice) {
-                add.push(watch.sql.clone());
-                self.view.asked_for(watch);
-            }
-        }
-
-        let current = self.core.view().map(|(_, sql)| sql.to_owned());
-        let remove = current.filter(|_| dice.one_in(3)).collect();
-        self.core.change_view(match dice.one_in(4) {
-            true => ViewChange::Replace(add),
-            false => ViewChange::Amend { add, remove },
-        });
-        self.view_changes += 1;
-    }
-
-    /// Checks what the client tells its user.
-    fn hear(&mut self, news: News, history: &mut History) -> Checked {
-        match news {
-            News::Connected { session, .. } => self.calls.welcomed(session),
-            News::Updated { missed_events, .. } => {
-                self.view.updated(&self.core, missed_events, history)?;
-            }
-            News::ViewChanged { result, .. } => {
-                self.view_changes -= 1;
-                result.map_or_else(|error| excuse(&error, history), |_| Ok(()))?;
-            }
-            News::Settled { call, verdict } => self.settled(call, verdict, history)?,
-            News::Rows { request, result } => self.answered(request, result, history)?,
-            News::ViewLost(error) => excuse(&error, history)?,
-            News::Disconnected(_) | News::Closed(_) => {}
-        }
-        history.seen = history.seen.max(self.core.position());
-        Ok(())
-    }
-
-    fn settled(&mut self, call: Sequence, verdict: Verdict, history: &History) -> Checked {
-        self.unsettled.remove(&call);
-        if let Some(position) = verdict.position() {
-            self.view.includes(position, &self.core, history)?;
-        }
-        let is_final = match &verdict {
-            Verdict::Refused(error) => !error.code.is_transient(),
-            _ => verdict.position().is_some(),
-        };
-        self.has_got_through |= is_final && self.calm_calls.contains(&call);
-        self.calls.settled(call, verdict, history)
-    }
-
-    fn answered(
-        &mut self,
-        request: RequestId,
-        result: Result<Rows, Error>,
-        history: &mut History,
-    ) -> Checked {
-        let asked = self.queries.remove(&request);
-        let asked = asked.ok_or_else(|| Promise::RunOnce.broken("a query is answered twice"))?;
-        match result {
-            Ok(rows) => {
-                history.seen = history.seen.max(rows.position);
-                asked.answered(&rows, history)
-            }
-            Err(error) => excuse(&error, history),
-        }
-    }
-}
-
-/// Every query that a workload makes is good, though perhaps not under the module that a copy has.
-pub(super) fn excuse(error: &Error, history: &History) -> Checked {
-    let is_about_upgrade = error.code == ErrorCode::BadQuery && history.model().upgrades > 0;
-    require!(
-        Promise::NoBreakdown,
-        error.code.is_transient() || is_about_upgrade,
-        "a good query in {} is refused: {error}",
-        history.name
-    );
-    Ok(())
 }
 
 impl Simulation {
@@ -256,11 +98,10 @@ impl Simulation {
         self.poll_player(id)
     }
 
-    /// In the calm, a player only tries to get one call through.
     fn player_acts(&mut self, id: usize) {
         let (now, is_calm) = (self.now(), self.is_calm());
-        let wait = self.settings.thought * self.dice.magnitude(1..=400) as u32 / 100;
-        self.agenda.after(wait, Event::Player(id, PlayerEvent::Act));
+        let next = self.next_action(400);
+        self.agenda.at(next, Event::Player(id, PlayerEvent::Act));
 
         let (player, dice) = (&mut self.players[id], &mut self.dice);
         let history = &self.checker.histories[player.realm];
@@ -271,12 +112,8 @@ impl Simulation {
                 player.client = Some(Client::new(Core::new(config, dice.number(), now)));
             }
             None => {}
-            Some(client) if !is_calm => client.act(now, history, dice),
-            Some(client) if client.has_got_through || client.outstanding() > 0 => {}
-            Some(client) => {
-                let call = client.call(None, history, dice);
-                client.calm_calls.extend(call);
-            }
+            Some(client) if is_calm => client.try_to_get_through(history, dice),
+            Some(client) => client.act(now, history, dice),
         }
     }
 
@@ -353,7 +190,7 @@ impl Simulation {
 
         self.players[id].away_until = until;
         if let Some(socket) = self.players[id].quit() {
-            for event in mem::take(&mut last_words) {
+            for event in last_words {
                 self.send_to_node(socket, event);
             }
         }

@@ -49,9 +49,10 @@ impl Simulation {
         self.trace.note(time, &[node], text);
         self.checker.ledger.recovered(node, &recovered)?;
 
-        let (config, seed) = (self.settings.config(node), self.dice.bytes());
+        let (mut config, seed) = (self.settings.config(node), self.dice.bytes());
         let runtime = self.runtime.clone();
         let machine = self.machine(node);
+        config.vouched = machine.is_vouched_for;
         machine.life += 1;
         machine.clock.restart(time);
         let now = machine.now(time);
@@ -133,11 +134,9 @@ impl Simulation {
     /// see what a power cut would leave on every disk.
     pub(crate) fn watch_exit(&mut self, node: NodeId, realm: Realm, shown: Position) -> Checked {
         let world = self.checker.world(realm)?;
-        let executor = self.process(node).executor(world);
-        let reached = executor
-            .and_then(|it| it.world())
-            .map(|it| it.position())
-            .unwrap_or_default();
+        let reached = self
+            .copy(node, world)
+            .map_or(Position(0), |it| it.position());
         self.checker.leaving(node, world, shown, reached)?;
         match self.dice.one_in(EXITS_PER_AUDIT) {
             true => self.audit_disks(),

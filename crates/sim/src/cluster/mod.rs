@@ -11,7 +11,8 @@ mod writer;
 use std::time::Duration;
 
 use reprise_node::{Actor, Effect, Job, Now, ReplicatorEvent};
-use reprise_types::{Moment, NodeId};
+use reprise_types::{Moment, NodeId, WorldId};
+use reprise_world::World;
 
 pub(crate) use self::lifecycle::Ending;
 pub(crate) use self::process::{Address, Mail, Process};
@@ -36,6 +37,8 @@ pub(crate) struct Machine {
     pub(crate) disk_stalled_until: Moment,
     /// How the process ends if the disk's fuse blows, and for how long.
     pub(crate) doom: (Ending, Duration),
+    /// An operator vouches for the disk at the next start.
+    pub(crate) is_vouched_for: bool,
     pub(crate) backup: Option<Image>,
 }
 
@@ -76,6 +79,7 @@ impl Machine {
             silenced: None,
             disk_stalled_until: Moment(0),
             doom: (Ending::Crash, Duration::ZERO),
+            is_vouched_for: false,
             backup: None,
         }
     }
@@ -103,6 +107,12 @@ impl Simulation {
     pub(crate) fn life(&self, node: NodeId) -> Option<Life> {
         let machine = &self.machines[node.0 as usize - 1];
         machine.process.is_some().then_some(machine.life)
+    }
+
+    /// A node's copy of a world, if it has one running.
+    pub(crate) fn copy(&self, node: NodeId, world: WorldId) -> Option<&World> {
+        let process = self.machines[node.0 as usize - 1].process.as_ref()?;
+        process.executor(world)?.world()
     }
 
     /// Has something happen inside a node's present process.
@@ -205,7 +215,7 @@ impl Simulation {
         self.process(node).run(address, now, &mut effects);
 
         if let Address::Executor(world) = address
-            && let Some(copy) = self.process(node).executor(world).and_then(|it| it.world())
+            && let Some(copy) = self.copy(node, world)
         {
             let (position, hashes) = (copy.position(), copy.hashes());
             (self.checker.history(world)?).copy_matches(node, position, hashes)?;

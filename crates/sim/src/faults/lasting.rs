@@ -1,6 +1,6 @@
 //! The end of the storm: everything heals, except perhaps for one node.
 
-use reprise_types::{Moment, probe};
+use reprise_types::{Moment, NodeId, probe};
 
 use super::Fault;
 use crate::checks::Checked;
@@ -25,8 +25,6 @@ const LASTING: [Fault; 9] = [
 ];
 
 impl Simulation {
-    /// Progress is owed when two copies that are not suspect can talk. So a node is given up for good
-    /// only if the other voters, once they are running, are not.
     pub(super) fn calm_down(&mut self) -> Checked {
         let now = self.now();
         self.trace.note(now, &[], "the storm is over".into());
@@ -45,14 +43,44 @@ impl Simulation {
         for node in self.settings.node_ids().filter(|node| *node != victim) {
             self.start(node)?;
         }
-        let mut others = VOTERS.into_iter().filter(|node| *node != victim);
-        let can_spare_it = others.all(|node| self.checker.ledger.is_trusted(node));
-        if can_spare_it && self.is_set_up() && self.dice.one_in(2) {
+        let fault = *self.dice.pick(&LASTING);
+        if self.is_set_up() && self.dice.one_in(2) && self.can_do_without(victim, fault)? {
             probe::reached("sim: a fault never heals");
             self.storm.casualties.push(victim);
-            let fault = *self.dice.pick(&LASTING);
             self.inflict(fault, victim, NEVER);
         }
         self.start(victim)
+    }
+
+    /// Progress is owed when all three can talk, or two copies that are not suspect. If a machine is
+    /// gone for good and the other disks are intact, an operator can vouch for them.
+    fn can_do_without(&mut self, victim: NodeId, fault: Fault) -> Checked<bool> {
+        let ledger = &self.checker.ledger;
+        let others = VOTERS.into_iter().filter(|node| *node != victim);
+        let suspects: Vec<NodeId> = others.filter(|node| !ledger.is_trusted(*node)).collect();
+        let is_intact =
+            |node: &NodeId| ledger.harmed() != Some(*node) && ledger.knows_every_world(*node);
+        match fault {
+            Fault::DiskStall | Fault::DiskFull => Ok(true),
+            Fault::Stop(_) if suspects.iter().all(is_intact) => {
+                suspects
+                    .into_iter()
+                    .try_for_each(|node| self.vouch_for(node))?;
+                Ok(true)
+            }
+            _ => Ok(suspects.is_empty()),
+        }
+    }
+
+    fn vouch_for(&mut self, node: NodeId) -> Checked {
+        probe::reached("sim: an operator vouches for a disk");
+        (self.trace).note(
+            self.agenda.now(),
+            &[node],
+            format!("an operator vouches for node {node}"),
+        );
+        self.stop(node, Ending::Crash);
+        self.machine(node).is_vouched_for = true;
+        self.start(node)
     }
 }

@@ -10,6 +10,8 @@ use crate::model::{Row, State, Transaction};
 
 const ACCOUNT: TableId = TableId(0);
 
+type Test = Rc<dyn Fn(&[Value]) -> bool>;
+
 /// `examples/bank`.
 pub(super) struct Bank(pub(super) Bytes);
 
@@ -33,9 +35,9 @@ impl Workload for Bank {
 
 impl BankGame {
     /// A condition on an account's id and balance, in SQL and in Rust.
-    fn condition(&self, dice: &mut Dice) -> (String, Rc<dyn Fn(&[Value]) -> bool>) {
+    fn condition(&self, dice: &mut Dice) -> (String, Test) {
         let (id, amount) = (dice.within(0..self.accounts), dice.within(50..150));
-        let test = |test: fn(i128, i128, i128, i128) -> bool| -> Rc<dyn Fn(&[Value]) -> bool> {
+        let test = |test: fn(i128, i128, i128, i128) -> bool| -> Test {
             Rc::new(move |row| test(integer(&row[0]), integer(&row[1]), id, amount))
         };
         match dice.within(0..4) {

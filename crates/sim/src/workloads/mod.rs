@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use anyhow::bail;
 use reprise_builder::bundled_module;
+use reprise_sandbox::Runtime;
 use reprise_types::{Bytes, FailureKind, Identity, Reducer, Value};
 
 use crate::checks::Checked;
@@ -23,14 +24,15 @@ pub use random::Random;
 pub use studio::Studio;
 
 /// The workloads that come with the simulator.
-pub const NAMES: [&str; 3] = ["bank", "lanternfall", "random"];
+pub const NAMES: [&str; 4] = ["bank", "lanternfall", "random", "mischief"];
 
 /// One of [`NAMES`], with its module built.
-pub fn named(name: &str) -> anyhow::Result<Arc<dyn Workload>> {
+pub fn named(name: &str, runtime: &Runtime) -> anyhow::Result<Arc<dyn Workload>> {
     Ok(match name {
         "bank" => Arc::new(bank::Bank(bundled_module(name)?.into())),
         "lanternfall" => Arc::new(lanternfall::Lanternfall(bundled_module(name)?.into())),
         "random" => Arc::new(Random::default()),
+        "mischief" => Arc::new(Studio::mischief(runtime, bundled_module(name)?.into())?),
         _ => bail!("there is no workload `{name}`; there are {NAMES:?}"),
     })
 }
@@ -39,6 +41,11 @@ pub fn named(name: &str) -> anyhow::Result<Arc<dyn Workload>> {
 pub trait Workload: Send + Sync {
     /// As `--workload` spells it.
     fn name(&self) -> &'static str;
+
+    /// How often it is drawn, compared with the others.
+    fn weight(&self) -> u32 {
+        30
+    }
 
     /// Makes the game for one world of one seed.
     fn deal(&self, dice: &mut Dice) -> Box<dyn Game>;

@@ -24,12 +24,15 @@ use crate::model::{State, Transaction, pack_all};
 
 /// Any module.
 pub struct Studio {
+    name: &'static str,
+    heeds_invariants: bool,
     wasm: Bytes,
     module: Arc<Module>,
 }
 
 struct StudioGame {
     wasm: Bytes,
+    heeds_invariants: bool,
     instance: Instance,
     store: Store,
     /// The model's tables when they were last the same as the store's.
@@ -47,19 +50,39 @@ impl Studio {
             let problem = "the module has no reducer that a player can call";
             return Err(LoadError::Invalid(problem.into()));
         }
-        Ok(Self { wasm, module })
+        Ok(Self {
+            name: "studio",
+            heeds_invariants: true,
+            wasm,
+            module,
+        })
+    }
+
+    /// `tests/modules/mischief`, for its traps, loops and statics. Its invariant is there to be broken.
+    pub(super) fn mischief(runtime: &Runtime, wasm: Bytes) -> Result<Self, LoadError> {
+        Ok(Self {
+            name: "mischief",
+            heeds_invariants: false,
+            ..Self::new(runtime, wasm)?
+        })
     }
 }
 
 impl Workload for Studio {
     fn name(&self) -> &'static str {
-        "studio"
+        self.name
+    }
+
+    /// Made-up arguments often use up a call's whole budget, which is slow.
+    fn weight(&self) -> u32 {
+        1
     }
 
     fn deal(&self, _: &mut Dice) -> Box<dyn Game> {
         let schema = self.module.schema();
         Box::new(StudioGame {
             wasm: self.wasm.clone(),
+            heeds_invariants: self.heeds_invariants,
             instance: Instance::new(&self.module).expect("there is memory for an instance"),
             store: Store::new(schema.clone()),
             mirror: State::default().migrate(schema.clone()),
@@ -129,6 +152,9 @@ fn unpack(state: &State, table: TableId, row: &[u8]) -> Vec<Value> {
 
 /// Often something that is in the world already, so that ids name things that exist.
 fn choose_argument(parameter: &Field, state: &State, caller: Identity, dice: &mut Dice) -> Value {
+    if parameter.ty == Type::String && dice.one_in(8) {
+        return Value::String("long ".repeat(dice.magnitude(1..=2000) as usize));
+    }
     let mut columns = Vec::new();
     for (id, table) in tables(state).filter(|(id, _)| !state.rows(*id).is_empty()) {
         let fitting = table
@@ -242,7 +268,8 @@ impl Game for StudioGame {
 
     /// An invariant that runs out of budget has found nothing wrong.
     fn inspect(&mut self, state: &State) -> Checked {
-        let Some((cause, position, time)) = self.uninspected.take() else {
+        let Some((cause, position, time)) = self.uninspected.take_if(|_| self.heeds_invariants)
+        else {
             return Ok(());
         };
         self.follow(state);

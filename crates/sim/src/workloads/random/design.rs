@@ -45,12 +45,14 @@ impl Design {
         }
         let rules = (tables.iter_mut().map(|table| restrict(table, dice))).collect();
 
-        let last = Schema {
+        let mut last = Schema {
             reducers: reducers(&tables[usize::from(ALARMS.0)]),
             tables,
         };
         let (mut first, mut indexed) = (last.clone(), last.clone());
         first.tables.pop();
+        // Whoever is watching the old name loses their view.
+        last.tables[usize::from(SIGNALS.0)].name = "beacon".into();
         let table = &mut indexed.tables[usize::from(FIRST_RANDOM_TABLE)];
         let columns = extend_index(table, Vec::new(), dice.within(1..=2), dice);
         add_index(table, columns, false);

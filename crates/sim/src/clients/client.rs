@@ -1,0 +1,175 @@
+//! The shipped client's core in a player's hands: what they ask of it, and checking what it says.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reprise_client::{Core, Event as News, Verdict, ViewChange};
+use reprise_node::ConnectionId;
+use reprise_types::protocol::Rows;
+use reprise_types::{Error, Moment, RequestId, Sequence};
+
+use super::{choose_call, choose_query, excuse};
+use crate::checks::{Asked, Checked, History, Promise, SessionCalls, ViewCheck};
+use crate::dice::Dice;
+
+/// A player waits for answers when this many are owed.
+const MAX_OUTSTANDING: usize = 12;
+
+/// One run of the game on a player's machine.
+pub(super) struct Client {
+    pub(super) core: Core,
+    pub(super) socket: Option<ConnectionId>,
+    pub(super) calls: SessionCalls,
+    pub(super) view: ViewCheck,
+    unsettled: BTreeSet<Sequence>,
+    queries: BTreeMap<RequestId, Asked>,
+    view_changes: usize,
+    /// The calls made since the storm, and whether one has got through.
+    calm_calls: BTreeSet<Sequence>,
+    has_got_through: bool,
+}
+
+impl Client {
+    pub(super) fn new(core: Core) -> Self {
+        Self {
+            core,
+            socket: None,
+            calls: SessionCalls::default(),
+            view: ViewCheck::default(),
+            unsettled: BTreeSet::new(),
+            queries: BTreeMap::new(),
+            view_changes: 0,
+            calm_calls: BTreeSet::new(),
+            has_got_through: false,
+        }
+    }
+
+    /// What it is still waiting for, now that the storm is over.
+    pub(super) fn is_owed(&self) -> Option<&'static str> {
+        if self.outstanding() > 0 {
+            Some("an answer")
+        } else if !self.core.is_live() {
+            Some("a live view")
+        } else {
+            (!self.has_got_through).then_some("a call that gets through")
+        }
+    }
+
+    /// All that a player does in the calm.
+    pub(super) fn try_to_get_through(&mut self, history: &History, dice: &mut Dice) {
+        if !self.has_got_through && self.outstanding() == 0 {
+            let call = self.call(None, history, dice);
+            self.calm_calls.extend(call);
+        }
+    }
+
+    fn outstanding(&self) -> usize {
+        self.unsettled.len() + self.queries.len() + self.view_changes
+    }
+
+    pub(super) fn act(&mut self, now: Moment, history: &History, dice: &mut Dice) {
+        let Some(identity) = self.core.identity() else {
+            return;
+        };
+        let has_view = self.core.view().next().is_some() || self.view_changes > 0;
+        match dice.within(0..20) {
+            _ if self.outstanding() >= MAX_OUTSTANDING => {}
+            roll if roll < 2 || (roll < 10 && !has_view) => self.change_view(history, dice),
+            2..6 => {
+                let Some(mut asked) = choose_query(identity, history, dice) else {
+                    return;
+                };
+                asked.seen_by_asker = self.core.position();
+                let request = self.core.query(asked.question.sql.clone(), asked.freshness);
+                self.queries.insert(request, asked);
+            }
+            _ => {
+                for _ in 0..*dice.weighted(&[(1, 6), (2, 2), (5, 1)]) {
+                    let deadline = dice.one_in(20).then(|| now + dice.millis(1..=1000));
+                    self.call(deadline, history, dice);
+                }
+            }
+        }
+    }
+
+    fn call(
+        &mut self,
+        deadline: Option<Moment>,
+        history: &History,
+        dice: &mut Dice,
+    ) -> Option<Sequence> {
+        let invocation = choose_call(self.core.identity()?, history, dice);
+        let call = self.core.call(invocation.clone(), deadline);
+        self.calls.made(call, invocation, history);
+        self.unsettled.insert(call);
+        Some(call)
+    }
+
+    fn change_view(&mut self, history: &History, dice: &mut Dice) {
+        let (model, viewer) = (history.model(), self.core.identity().unwrap_or_default());
+        let mut add = Vec::new();
+        for _ in 0..dice.within(0..=4) {
+            if let Some(watch) = model.game.choose_watch(&model.state, viewer, dice) {
+                add.push(watch.sql.clone());
+                self.view.asked_for(watch);
+            }
+        }
+
+        let current = self.core.view().map(|(_, sql)| sql.to_owned());
+        let remove = current.filter(|_| dice.one_in(3)).collect();
+        self.core.change_view(match dice.one_in(4) {
+            true => ViewChange::Replace(add),
+            false => ViewChange::Amend { add, remove },
+        });
+        self.view_changes += 1;
+    }
+
+    /// Checks what the client tells its user.
+    pub(super) fn hear(&mut self, news: News, history: &mut History) -> Checked {
+        match news {
+            News::Connected { session, .. } => self.calls.welcomed(session),
+            News::Updated { missed_events, .. } => {
+                self.view.updated(&self.core, missed_events, history)?;
+            }
+            News::ViewChanged { result, .. } => {
+                self.view_changes -= 1;
+                result.map_or_else(|error| excuse(&error, history), |_| Ok(()))?;
+            }
+            News::Settled { call, verdict } => self.settled(call, verdict, history)?,
+            News::Rows { request, result } => self.answered(request, result, history)?,
+            News::ViewLost(error) => excuse(&error, history)?,
+            News::Disconnected(_) | News::Closed(_) => {}
+        }
+        history.seen = history.seen.max(self.core.position());
+        Ok(())
+    }
+
+    fn settled(&mut self, call: Sequence, verdict: Verdict, history: &History) -> Checked {
+        self.unsettled.remove(&call);
+        if let Some(position) = verdict.position() {
+            self.view.includes(position, &self.core, history)?;
+        }
+        let is_final = match &verdict {
+            Verdict::Refused(error) => !error.code.is_transient(),
+            _ => verdict.position().is_some(),
+        };
+        self.has_got_through |= is_final && self.calm_calls.contains(&call);
+        self.calls.settled(call, verdict, history)
+    }
+
+    fn answered(
+        &mut self,
+        request: RequestId,
+        result: Result<Rows, Error>,
+        history: &mut History,
+    ) -> Checked {
+        let asked = self.queries.remove(&request);
+        let asked = asked.ok_or_else(|| Promise::RunOnce.broken("a query is answered twice"))?;
+        match result {
+            Ok(rows) => {
+                history.seen = history.seen.max(rows.position);
+                asked.answered(&rows, history)
+            }
+            Err(error) => excuse(&error, history),
+        }
+    }
+}
