@@ -8,6 +8,7 @@ use std::time::Duration;
 use reprise_types::{NodeId, Position, WorldId};
 
 use crate::checks::{Checked, Promise, require};
+use crate::faults::Stray;
 use crate::settings::VOTERS;
 use crate::simulation::Simulation;
 
@@ -19,15 +20,23 @@ const TIMER_SLACK: Duration = Duration::from_secs(2);
 impl Simulation {
     /// Says whether nothing more is owed.
     pub(crate) fn has_recovered(&mut self) -> Checked<bool> {
-        let Some(debt) = self.debt() else {
+        let debt = self.debt().map(|debt| (Promise::Progress, debt));
+        let Some((promise, debt)) = self.unhealed().map(|it| (Promise::SameHash, it)).or(debt)
+        else {
             return Ok(true);
         };
         require!(
-            Promise::Progress,
+            promise,
             self.now() < self.storm.ends + RECOVERY_BOUND,
             "{RECOVERY_BOUND:?} after the storm, {debt}"
         );
         Ok(false)
+    }
+
+    fn unhealed(&self) -> Option<String> {
+        let &Stray { node, world, .. } = self.stray.as_ref()?;
+        let is_unhealed = self.is_astray(node, world) && !self.storm.excuses(&[node]);
+        is_unhealed.then(|| format!("node {node} still has a wrong copy of world {world}"))
     }
 
     fn debt(&mut self) -> Option<String> {

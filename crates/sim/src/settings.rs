@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use reprise_disk::LogOptions;
+use reprise_disk::snapshot::SnapshotOptions;
 use reprise_node::{Config, Member, Tuning};
 use reprise_types::{ClusterId, NodeId};
 
@@ -28,6 +29,8 @@ pub(crate) struct Settings {
     pub(crate) drift_ppm: i64,
     /// About how long it takes for one actor to hear from another, or to get a thread.
     pub(crate) hand_over: Duration,
+    /// The longest that a job waits for a thread, and then takes.
+    pub(crate) longest_job_us: u64,
     /// About how long a sync takes.
     pub(crate) sync: Duration,
     /// About how long a client waits between actions. In some seeds worlds are mostly idle.
@@ -49,6 +52,7 @@ impl Settings {
             has_marks: !dice.one_in(5),
             drift_ppm: *dice.pick(&[0, 100, 50_000]),
             hand_over: dice.micros(2..=500),
+            longest_job_us: dice.magnitude(500..=50_000),
             sync: dice.micros(100..=30_000),
             thought: match dice.one_in(6) {
                 true => dice.millis(500..=3000),
@@ -112,6 +116,15 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         inline_rows: dice.magnitude(1..=200) as usize,
         merge_bytes: dice.magnitude(16..=4096) as usize,
         client_backlog_bytes: dice.magnitude(256..=1 << 20) as usize,
+        check_interval: dice.millis(50..=1000),
+        audit_interval: dice.millis(500..=20_000),
+        snapshot_replay: dice.micros(200..=50_000),
+        snapshot_log_bytes: dice.magnitude(4 << 10..=1 << 20),
+        snapshots: SnapshotOptions {
+            step_bytes: dice.magnitude(500..=100_000) as usize,
+            shard_bytes: dice.magnitude(500..=100_000) as usize,
+        },
+        load_jobs: dice.within(1..=4),
     }
 }
 

@@ -14,7 +14,7 @@ use crate::clock::Clock;
 use crate::cluster::{Internal, Life, Machine, Packet};
 use crate::dice::Dice;
 use crate::disk::{Disk, Image};
-use crate::faults::{FaultEvent, Storm};
+use crate::faults::{FaultEvent, Storm, Stray};
 use crate::network::Network;
 use crate::settings::Settings;
 use crate::trace::Trace;
@@ -31,6 +31,7 @@ pub(crate) struct Simulation {
     pub(crate) dice: Dice,
     pub(crate) settings: Settings,
     pub(crate) storm: Storm,
+    pub(crate) stray: Option<Stray>,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) machines: Vec<Machine>,
     pub(crate) network: Network,
@@ -101,6 +102,7 @@ impl Simulation {
             sockets: Sockets::default(),
             callers: callers.collect(),
             requests: Requests::default(),
+            stray: None,
             finish_line: None,
             dice,
             settings,

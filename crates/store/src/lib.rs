@@ -14,6 +14,7 @@ mod range;
 mod recount;
 mod restore;
 mod row;
+mod sabotage;
 mod store;
 mod table;
 mod tables;

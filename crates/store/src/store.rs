@@ -80,6 +80,11 @@ impl Store {
         frozen
     }
 
+    /// For the simulator: corrupts one bit of memory, which `choice` picks, and says where.
+    pub fn flip_bit(&mut self, choice: u64) -> Option<String> {
+        self.tables.flip_bit(choice)
+    }
+
     /// Adds a row. If its auto-increment column is 0, returns the number that it got instead.
     pub fn insert(&mut self, table: TableId, row: &[u8]) -> Result<Option<u64>, WriteError> {
         self.write(table, row, Expect::Absent)

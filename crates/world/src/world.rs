@@ -77,6 +77,11 @@ impl World {
         self.game.tables()
     }
 
+    /// For the simulator: corrupts one bit of the tables, which `choice` picks, and says where.
+    pub fn flip_bit(&mut self, choice: u64) -> Option<String> {
+        self.game.flip_bit(choice)
+    }
+
     /// Whether the world has rules.
     pub fn is_published(&self) -> bool {
         self.game.is_published()

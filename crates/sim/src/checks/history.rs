@@ -156,6 +156,22 @@ impl History {
         Ok(())
     }
 
+    /// Whether a world that stands after the entry `index` is right, or comes right as the rest of
+    /// the log is replayed on it.
+    pub(crate) fn is_reached_from(&self, mut world: World, index: LogIndex) -> bool {
+        let rest = self.entries.iter().skip(index.0 as usize);
+        let mut batches = rest.filter_map(|(entry, _)| wire::decode::<Batch>(&entry.data).ok());
+        while self.checkpoints.get(&world.position()).map(|it| it.hashes) != Some(world.hashes()) {
+            let applied = batches
+                .next()
+                .map(|it| world.apply(&it, &mut Output::default()));
+            if !matches!(applied, Some(Ok(()))) {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Replays the next committed entry.
     pub(super) fn extend(&mut self, entry: &Entry) -> Checked {
         if !entry.data.is_empty() {

@@ -213,6 +213,11 @@ impl Ledger {
         (self.votes).retain(|(voter, ..), vote| (*voter, *vote) != (node, node));
     }
 
+    /// The harmed node has caught up, so another may be harmed.
+    pub(crate) fn heal(&mut self) {
+        self.harmed = None;
+    }
+
     fn add(&mut self, node: NodeId, world: WorldId, first: LogIndex, entries: &[Entry]) {
         let copy = self.copies.entry((node, world)).or_default();
         copy.standing.get_or_insert_default();
@@ -239,8 +244,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Promise 10. Once it holds in every world, another disk may be harmed.
-    fn catches_up_before_voting(&mut self, node: NodeId) -> Checked {
+    /// Promise 10.
+    fn catches_up_before_voting(&self, node: NodeId) -> Checked {
         let copies = self.copies.iter();
         for (&(_, world), copy) in copies.filter(|((it, _), _)| *it == node) {
             require!(
@@ -251,9 +256,6 @@ impl Ledger {
                 copy.last(),
                 copy.owes
             );
-        }
-        if self.harmed == Some(node) && self.is_trusted(node) {
-            self.harmed = None;
         }
         Ok(())
     }

@@ -88,13 +88,13 @@ impl Checker {
     }
 
     /// Promises 1 and 10, for something that is leaving a node and names the position `shown`, while
-    /// the node's own copy is at `reached`.
+    /// the node's own copy is at `reached`, unless it has just given up its state.
     pub(crate) fn leaving(
         &self,
         node: NodeId,
         world: WorldId,
         shown: Position,
-        reached: Position,
+        reached: Option<Position>,
     ) -> Checked {
         let history = self.history(world)?;
         let name = &history.name;
@@ -107,8 +107,8 @@ impl Checker {
         let owed = history.position_after(self.ledger.owed_by(node, world));
         require!(
             Promise::CatchUpFirst,
-            reached >= owed || self.ledger.harmed() != Some(node),
-            "node {node} answers from position {reached} of {name}, and once held {owed}"
+            reached.is_none_or(|it| it >= owed) || self.ledger.harmed() != Some(node),
+            "node {node} answers from position {reached:?} of {name}, and once held {owed}"
         );
         Ok(())
     }

@@ -64,6 +64,8 @@ struct Taken {
     node: NodeId,
     /// Whether its answer speaks for the world, and not just for the copy.
     shows_world: bool,
+    /// Whether the copy has been unreliable since, so that the answer is lost.
+    is_cut_off: bool,
 }
 
 impl Caller {
@@ -258,6 +260,7 @@ impl Simulation {
             caller,
             node,
             shows_world,
+            is_cut_off: self.is_unreliable(node, self.callers[caller].realm),
         };
         self.requests.open.insert(id, taken);
         let gateway = GatewayId(self.dice.within(0..self.settings.gateways));
@@ -272,6 +275,9 @@ impl Simulation {
         let taken = self.requests.open.remove(&id);
         let twice = || Promise::NoBreakdown.broken(format!("node {node} answers a request twice"));
         let taken = taken.ok_or_else(twice)?;
+        if taken.is_cut_off {
+            return Ok(());
+        }
 
         let (now, text) = (self.now(), format!("{response:?}"));
         self.trace.absorb(now, text.as_bytes());
@@ -291,6 +297,15 @@ impl Simulation {
             self.send_response(taken.caller, id, response);
         }
         Ok(())
+    }
+
+    /// Loses the answers that a copy which has become unreliable has yet to give.
+    pub(crate) fn cut_off_requests(&mut self, node: NodeId) {
+        let mut open = std::mem::take(&mut self.requests.open);
+        for taken in open.values_mut().filter(|taken| taken.node == node) {
+            taken.is_cut_off |= self.is_unreliable(node, self.callers[taken.caller].realm);
+        }
+        self.requests.open = open;
     }
 
     /// A node's process has ended. Its callers wait in vain.

@@ -107,9 +107,13 @@ impl Simulation {
             self.sockets.open.remove(&connection);
             return;
         }
+        let player = self.socket(connection).player;
+        if self.is_unreliable(node, self.players[player].realm) {
+            return self.close_from_node(connection);
+        }
         let socket = self.socket(connection);
         socket.is_accepted = true;
-        let (player, gateway) = (socket.player, socket.gateway);
+        let gateway = socket.gateway;
 
         let world = self.checker.histories[self.players[player].realm]
             .name
@@ -190,6 +194,20 @@ impl Simulation {
                 Ending::Crash => self.close_from_node(connection),
                 Ending::PowerCut => drop(self.sockets.open.remove(&connection)),
             }
+        }
+    }
+
+    /// Resets the sockets to a copy that has become unreliable.
+    pub(crate) fn cut_off_sockets(&mut self, node: NodeId) {
+        let is_affected = |socket: &Socket| {
+            socket.node == node
+                && socket.is_accepted
+                && self.is_unreliable(node, self.players[socket.player].realm)
+        };
+        let affected = self.sockets.open.iter().filter(|(_, it)| is_affected(it));
+        for connection in affected.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.pass_to_player(connection, PlayerEvent::Closed);
+            self.socket_event(connection, SocketEvent::Close);
         }
     }
 

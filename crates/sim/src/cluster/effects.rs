@@ -23,8 +23,8 @@ impl Simulation {
             Effect::Gateway(gateway, event) => {
                 self.pass(node, sender, Mail::Gateway(gateway, event))
             }
-            Effect::Executor(world, event) => {
-                self.watch_commits(node, world, &event)?;
+            Effect::Executor(world, mut event) => {
+                self.watch_commits(node, world, &mut event)?;
                 let generation = self.process(node).generation(world);
                 self.pass(node, sender, Mail::Executor(world, generation, event));
             }
@@ -38,7 +38,7 @@ impl Simulation {
             }
             Effect::WriteLog { write, records } => self.append_to_log(node, write, records),
             Effect::Run(job) => {
-                let time = now + self.dice.micros(10..=50_000);
+                let time = now + self.dice.micros(10..=self.settings.longest_job_us);
                 self.schedule(node, time, Internal::Job(job));
             }
             Effect::SendClient(connection, frame) => {
@@ -55,12 +55,17 @@ impl Simulation {
         let wanted = self.hand_over_time();
         let time = match sender {
             Some(sender) => (self.process(node).channel(sender, mail.address())).admit(wanted),
-            None => wanted + self.dice.micros(10..=20_000),
+            None => wanted + self.dice.micros(10..=self.settings.longest_job_us),
         };
         self.schedule(node, time, Internal::Mail(mail));
     }
 
-    fn watch_commits(&mut self, node: NodeId, world: WorldId, event: &ExecutorEvent) -> Checked {
+    fn watch_commits(
+        &mut self,
+        node: NodeId,
+        world: WorldId,
+        event: &mut ExecutorEvent,
+    ) -> Checked {
         let ExecutorEvent::Committed { first, entries } = event else {
             return Ok(());
         };
@@ -76,6 +81,7 @@ impl Simulation {
             self.trace.committed(now, world, position);
             self.cue(Cue::Committed, node);
         }
+        self.misstep(node, world, entries);
         Ok(())
     }
 
@@ -96,13 +102,25 @@ impl Simulation {
                     return self.checker.ledger.elected(node, world, epoch);
                 }
             }
-            Report::Stopped { .. } => {
+            Report::Stopped { world, .. }
+            | Report::Rebuilding { world, .. }
+            | Report::FirstDifference { world, .. } => {
+                let is_stray =
+                    (self.stray.as_ref()).is_some_and(|it| (it.node, it.world) == (node, world));
+                require!(
+                    Promise::SameHash,
+                    is_stray,
+                    "with no fault to explain it, {text}"
+                );
+                self.trace.note(at, &[node], text);
+                return Ok(());
+            }
+            Report::SnapshotFailed { .. } => {
                 require!(
                     Promise::NoBreakdown,
-                    self.machine(node).disk.has_erred(),
+                    self.storm.may_spoil_snapshots(),
                     "{text}"
                 );
-                self.exit_at(node, at);
             }
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
             Report::Cleared { .. } => self.cue(Cue::Cleared, node),

@@ -1,23 +1,20 @@
-//! Processes starting and ending, and looking at their disks behind their backs.
+//! Processes starting and ending.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_disk::{Log, Mark, OpenError, Owner, Recovered};
 use reprise_node::Node;
-use reprise_types::{Moment, NodeId, Position, probe};
+use reprise_types::{Moment, NodeId, probe};
 
 use super::{Internal, Process};
-use crate::checks::{Checked, Promise, Realm, require};
-use crate::dice::Dice;
+use crate::checks::{Checked, Promise, require};
 use crate::disk::Disk;
 use crate::settings::CLUSTER;
 use crate::simulation::{Event, Simulation};
 
 /// How long a supervisor waits before it tries again a process that would not start.
 const START_RETRY: Duration = Duration::from_millis(100);
-/// The disks are recovered and checked for one in so many of the things that leave a node.
-const EXITS_PER_AUDIT: u32 = 200;
 
 /// How a process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,36 +127,18 @@ impl Simulation {
         self.schedule(node, time, Internal::Exit);
     }
 
-    /// Something that names a position is leaving a node. Now and then, that is also the moment to
-    /// see what a power cut would leave on every disk.
-    pub(crate) fn watch_exit(&mut self, node: NodeId, realm: Realm, shown: Position) -> Checked {
-        let world = self.checker.world(realm)?;
-        let reached = self
-            .copy(node, world)
-            .map_or(Position(0), |it| it.position());
-        self.checker.leaving(node, world, shown, reached)?;
-        match self.dice.one_in(EXITS_PER_AUDIT) {
-            true => self.audit_disks(),
-            false => Ok(()),
+    /// A harmed node has caught up when its logs are trusted and it has every world's state again,
+    /// since the harm may have been to a snapshot.
+    pub(super) fn review_harm(&mut self, node: NodeId) {
+        if self.checker.ledger.harmed() == Some(node)
+            && self.checker.ledger.is_trusted(node)
+            && (self.checker.worlds()).all(|(world, _)| self.copy(node, world).is_some())
+        {
+            self.checker.ledger.heal();
         }
     }
 
-    /// Recovers a copy of what each disk is certain to keep, and compares it with the ledger.
-    pub(crate) fn audit_disks(&mut self) -> Checked {
-        for node in self.settings.node_ids() {
-            let copy = Disk::new(self.machine(node).disk.durable(), Dice::new(0));
-            let opened = self.open_log(node, &copy, false);
-            let (_, recovered) = opened.map_err(|error| {
-                Promise::Survival.broken(format!(
-                    "node {node} could not survive a power cut: {error}"
-                ))
-            })?;
-            (self.checker.ledger).disk_keeps_what_it_synced(node, &recovered)?;
-        }
-        Ok(())
-    }
-
-    fn open_log(
+    pub(super) fn open_log(
         &self,
         node: NodeId,
         disk: &Disk,

@@ -3,15 +3,17 @@
 //! Every hand-over between actors, every job, and the log's write and its sync are events of their
 //! own, so a fault can land between any two.
 
+mod audit;
 mod effects;
 mod lifecycle;
 mod process;
 mod writer;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use reprise_node::{Actor, Effect, Job, Now, ReplicatorEvent};
-use reprise_types::{Moment, NodeId, WorldId};
+use reprise_node::{Effect, Job, Now, ReplicatorEvent};
+use reprise_types::{Moment, NodeId, WorldId, probe};
 use reprise_world::World;
 
 pub(crate) use self::lifecycle::Ending;
@@ -19,6 +21,7 @@ pub(crate) use self::process::{Address, Mail, Process};
 use crate::checks::Checked;
 use crate::clock::Clock;
 use crate::disk::{Disk, Image};
+use crate::faults::Cue;
 use crate::simulation::{Event, Simulation};
 
 /// One node's hardware, and the process on it if there is one.
@@ -212,21 +215,48 @@ impl Simulation {
         let time = self.now();
         let now = self.machine(node).now(time);
         let mut effects = Vec::new();
-        self.process(node).run(address, now, &mut effects);
-
-        if let Address::Executor(world) = address
-            && let Some(copy) = self.copy(node, world)
-        {
-            let (position, hashes) = (copy.position(), copy.hashes());
-            (self.checker.history(world)?).copy_matches(node, position, hashes)?;
+        let is_tainted = self.is_tainted(node);
+        let run = || self.process(node).run(address, now, &mut effects);
+        match (catch_if(is_tainted, run), address) {
+            (Ok(()), Address::Executor(world)) => self.watch_copy(node, world)?,
+            (Ok(()), _) => {}
+            (Err(reason), Address::Executor(world)) => {
+                probe::reached("sim: corrupt memory makes an executor panic");
+                self.fail_executor(node, world, reason);
+                return Ok(());
+            }
+            (Err(_), _) => {
+                self.stop(node, Ending::Crash);
+                return Ok(());
+            }
         }
+        self.review_harm(node);
         self.set_alarm(node, address);
         self.finish_step(node, Some(address), effects)
     }
 
+    /// The jobs that a world cannot do without are those that use the disk.
     fn run_job(&mut self, node: NodeId, job: Job) -> Checked {
-        self.trace.absorb(self.agenda.now(), job.name.as_bytes());
-        let effects = job.run();
+        let (vital_to, stalled_until) = (job.vital_to, self.machine(node).disk_stalled_until);
+        if vital_to.is_some() && stalled_until > self.now() {
+            self.schedule(node, stalled_until, Internal::Job(job));
+            return Ok(());
+        }
+        let (now, name) = (self.now(), job.name);
+        self.trace.absorb(now, name.as_bytes());
+        (self.trace).detail(now, || {
+            format!("node {node} runs a job to {name} for {vital_to:?}")
+        });
+        if vital_to.is_some() {
+            self.cue(Cue::SnapshotWork, node);
+        }
+
+        // A job may still hold a frozen view of a state that has since been given up.
+        let may_panic = self.stray.as_ref().is_some_and(|stray| stray.node == node);
+        let effects = catch_if(may_panic, || job.run()).unwrap_or_else(|reason| {
+            let panicked = |world| Effect::Replicator(ReplicatorEvent::Panicked { world, reason });
+            vital_to.map(panicked).into_iter().collect()
+        });
         self.finish_step(node, None, effects)
     }
 
@@ -244,10 +274,10 @@ impl Simulation {
     }
 }
 
-/// Gives an actor everything in its inbox, and then polls it.
-fn drive<A: Actor>(actor: &mut A, inbox: &mut Vec<A::Event>, now: Now, effects: &mut Vec<Effect>) {
-    for event in inbox.drain(..) {
-        actor.handle(event, now, effects);
+/// Catches a panic, if corrupt memory would excuse one. Any other ends the run.
+fn catch_if<T>(is_excused: bool, work: impl FnOnce() -> T) -> Result<T, String> {
+    match is_excused {
+        true => catch_unwind(AssertUnwindSafe(work)).map_err(|_| "it panicked".to_owned()),
+        false => Ok(work()),
     }
-    actor.poll(now, effects);
 }

@@ -9,7 +9,6 @@ use reprise_node::{
 };
 use reprise_types::{Moment, WorldId};
 
-use super::drive;
 use super::writer::Writer;
 use crate::agenda::Fifo;
 
@@ -43,6 +42,7 @@ pub(crate) enum Mail {
 
 struct Seat<A: Actor> {
     actor: A,
+    has_panicked: bool,
     inbox: Vec<A::Event>,
     schedule: Schedule,
 }
@@ -60,6 +60,7 @@ impl<A: Actor> Seat<A> {
     fn new(actor: A) -> Self {
         Self {
             actor,
+            has_panicked: false,
             inbox: Vec::new(),
             schedule: Schedule::default(),
         }
@@ -67,7 +68,13 @@ impl<A: Actor> Seat<A> {
 
     fn run(&mut self, now: Now, effects: &mut Vec<Effect>) {
         self.schedule.is_woken = false;
-        drive(&mut self.actor, &mut self.inbox, now, effects);
+        if self.has_panicked {
+            return self.inbox.clear();
+        }
+        for event in self.inbox.drain(..) {
+            self.actor.handle(event, now, effects);
+        }
+        self.actor.poll(now, effects);
     }
 }
 
@@ -124,7 +131,17 @@ impl Process {
     }
 
     pub(crate) fn executor(&self, world: WorldId) -> Option<&Executor> {
-        self.executors.get(&world).map(|seat| &seat.actor)
+        let seat = self.executors.get(&world)?;
+        (!seat.has_panicked).then_some(&seat.actor)
+    }
+
+    pub(crate) fn executor_mut(&mut self, world: WorldId) -> Option<&mut Executor> {
+        let seat = self.executors.get_mut(&world)?;
+        (!seat.has_panicked).then_some(&mut seat.actor)
+    }
+
+    pub(crate) fn end_executor(&mut self, world: WorldId) {
+        (self.executors.entry(world)).and_modify(|seat| seat.has_panicked = true);
     }
 
     pub(super) fn start_executor(&mut self, world: WorldId, executor: Executor) {

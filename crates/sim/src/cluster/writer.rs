@@ -14,6 +14,8 @@ use crate::simulation::Simulation;
 
 /// How long the writer waits before it tries a full disk again.
 const FULL_DISK_RETRY: Duration = Duration::from_millis(50);
+/// The disk is audited after one in so many of the syncs that drop entries.
+const TRIMS_PER_AUDIT: u32 = 8;
 
 pub(super) struct Writer {
     log: Log,
@@ -103,7 +105,17 @@ impl Simulation {
                 self.cue(Cue::Voted, node);
             }
         }
-        self.checker.ledger.synced(node, records)
+        self.checker.ledger.synced(node, records)?;
+
+        let drops_entries =
+            |it: &Record| matches!(it.body, RecordBody::Trim { .. } | RecordBody::Reset { .. });
+        if records.iter().any(drops_entries) {
+            self.cue(Cue::Trimmed, node);
+            if self.is_tainted(node) || self.dice.one_in(TRIMS_PER_AUDIT) {
+                self.audit_disk(node)?;
+            }
+        }
+        Ok(())
     }
 
     fn log_failed(&mut self, node: NodeId, error: &LogError) -> Checked {

@@ -61,6 +61,8 @@ impl Simulation {
         let is_intact =
             |node: &NodeId| ledger.harmed() != Some(*node) && ledger.knows_every_world(*node);
         match fault {
+            // A copy that has gone astray is outvoted only by both of the others.
+            _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => Ok(false),
             Fault::DiskStall | Fault::DiskFull => Ok(true),
             Fault::Stop(_) if suspects.iter().all(is_intact) => {
                 suspects

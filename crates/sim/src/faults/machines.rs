@@ -115,7 +115,8 @@ impl Simulation {
 
     /// The fault model allows one such disk at a time, until it has caught up.
     pub(super) fn harm_disk(&mut self, fault: Fault, node: NodeId, until: Moment) -> Option<Blow> {
-        let node = self.checker.ledger.harmed().unwrap_or(node);
+        let stray = self.stray.as_ref().map(|stray| stray.node);
+        let node = self.checker.ledger.harmed().or(stray).unwrap_or(node);
         let backup = self.machine(node).backup.clone();
         if fault == Fault::RollBack && backup.is_none() {
             return None;

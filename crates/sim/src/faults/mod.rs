@@ -7,11 +7,13 @@
 mod lasting;
 mod links;
 mod machines;
+mod memory;
 
 use std::time::Duration;
 
 use reprise_types::{Moment, NodeId};
 
+pub(crate) use self::memory::Stray;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
@@ -34,6 +36,9 @@ pub(crate) enum Fault {
     Wipe,
     RollBack,
     Damage,
+    Misstep,
+    BitFlip,
+    ExecutorPanic,
     ClockJump,
     EveryClockLeaps,
     Isolate,
@@ -48,7 +53,7 @@ pub(crate) enum Fault {
 }
 
 /// Each fault, and its weight in a seed that has it.
-const FAULTS: [(Fault, u32); 26] = [
+const FAULTS: [(Fault, u32); 29] = [
     (Fault::Stop(Ending::Crash), 10),
     (Fault::Stop(Ending::PowerCut), 6),
     (Fault::StopAmidDiskWork(Ending::Crash), 4),
@@ -64,6 +69,9 @@ const FAULTS: [(Fault, u32); 26] = [
     (Fault::Wipe, 3),
     (Fault::RollBack, 4),
     (Fault::Damage, 4),
+    (Fault::Misstep, 2),
+    (Fault::BitFlip, 2),
+    (Fault::ExecutorPanic, 1),
     (Fault::ClockJump, 3),
     (Fault::EveryClockLeaps, 1),
     (Fault::Isolate, 8),
@@ -84,6 +92,9 @@ pub(crate) enum Cue {
     Elected,
     Committed,
     Cleared,
+    /// A step of writing, sending, receiving, loading or removing a snapshot.
+    SnapshotWork,
+    Trimmed,
 }
 
 pub(crate) enum FaultEvent {
@@ -135,6 +146,18 @@ impl Storm {
         voters.count() <= 1 && behind.iter().all(|node| self.casualties.contains(node))
     }
 
+    /// Whether the mix has anything that could make a snapshot fail.
+    pub(crate) fn may_spoil_snapshots(&self) -> bool {
+        use Fault::{BitFlip, Damage, DiskError, DiskFull, Misstep, RollBack};
+        let may_spoil = |fault| {
+            matches!(
+                fault,
+                DiskError | DiskFull | Damage | RollBack | Misstep | BitFlip
+            )
+        };
+        !self.casualties.is_empty() || self.mix.iter().any(|(fault, _)| may_spoil(*fault))
+    }
+
     /// The storm's start and its end. Some begin before the cluster has formed.
     pub(crate) fn first_events(&self, dice: &mut Dice) -> [(Moment, FaultEvent); 2] {
         let start = Moment(0) + dice.millis(10..=2000);
@@ -168,6 +191,8 @@ impl Simulation {
         let rarity = match cue {
             Cue::Voted | Cue::Cleared => 2,
             Cue::Elected => 1,
+            Cue::Trimmed => 5,
+            Cue::SnapshotWork => 40,
             Cue::Committed => 50,
         };
         if self.dice.one_in(self.storm.cue_odds * rarity) {
@@ -209,6 +234,7 @@ impl Simulation {
             Fault::DiskError => self.arm_disk_error(node),
             Fault::DiskFull => self.fill_disk(node, until),
             Fault::Wipe | Fault::RollBack | Fault::Damage => self.harm_disk(fault, node, until),
+            Fault::Misstep | Fault::BitFlip | Fault::ExecutorPanic => self.lead_astray(fault, node),
             Fault::ClockJump => self.jump_clock(node),
             Fault::EveryClockLeaps => self.leap_clocks(),
             Fault::Isolate => self.isolate(node, until),

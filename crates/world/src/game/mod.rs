@@ -87,6 +87,10 @@ impl Game {
         self.store.checkpoint()
     }
 
+    pub(crate) fn flip_bit(&mut self, choice: u64) -> Option<String> {
+        self.store.flip_bit(choice)
+    }
+
     pub(crate) fn is_published(&self) -> bool {
         !matches!(self.rules, Rules::Unpublished)
     }

@@ -1,0 +1,91 @@
+//! Looking at the disks behind the nodes' backs: what would a power cut leave, right now?
+
+use std::sync::Arc;
+
+use reprise_disk::snapshot::{self, Load, Snapshot};
+use reprise_types::{LogIndex, NodeId, Position, WorldId};
+use reprise_world::World;
+
+use crate::checks::{Checked, Promise, Realm};
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::simulation::Simulation;
+
+/// The disks are audited for one in so many of the things that leave a node.
+const EXITS_PER_AUDIT: u32 = 300;
+
+impl Simulation {
+    /// Something that names a position is leaving a node.
+    pub(crate) fn watch_exit(&mut self, node: NodeId, realm: Realm, shown: Position) -> Checked {
+        let world = self.checker.world(realm)?;
+        let reached = self.copy(node, world).map(World::position);
+        self.checker.leaving(node, world, shown, reached)?;
+        match self.dice.one_in(EXITS_PER_AUDIT) {
+            true => self.audit_disks(),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn audit_disks(&mut self) -> Checked {
+        (self.settings.node_ids()).try_for_each(|node| self.audit_disk(node))
+    }
+
+    /// Recovers a copy of what a disk is certain to keep. It must hold all that the log has synced,
+    /// and a good snapshot for all that the log has dropped.
+    pub(super) fn audit_disk(&mut self, node: NodeId) -> Checked {
+        let disk = Disk::new(self.machine(node).disk.durable(), Dice::new(0));
+        let (_, recovered) = self.open_log(node, &disk, false).map_err(|error| {
+            Promise::Survival.broken(format!(
+                "node {node} could not survive a power cut: {error}"
+            ))
+        })?;
+        (self.checker.ledger).disk_keeps_what_it_synced(node, &recovered)?;
+
+        let is_harmed = self.checker.ledger.harmed() == Some(node);
+        for (&world, log) in &recovered.worlds {
+            let (base, _) = log.base;
+            if base > LogIndex(0) && !is_harmed {
+                self.audit_snapshots(node, &disk, world, base)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Promises 2 and 4.
+    fn audit_snapshots(
+        &self,
+        node: NodeId,
+        disk: &Disk,
+        world: WorldId,
+        base: LogIndex,
+    ) -> Checked {
+        let history = self.checker.history(world)?;
+        let listed = snapshot::list(disk)
+            .ok()
+            .and_then(|mut it| it.remove(&world));
+        let mut problems = Vec::new();
+        let mut promise = Promise::Survival;
+        for index in listed.into_iter().flatten().filter(|index| *index >= base) {
+            let loaded = self.load(disk, world, index);
+            match loaded.map(|copy| history.is_reached_from(copy, index)) {
+                Ok(true) => return Ok(()),
+                Ok(false) => {
+                    promise = Promise::SameHash;
+                    problems.push(format!("the one at {index} is of a wrong state"));
+                }
+                Err(problem) => problems.push(format!("the one at {index}: {problem}")),
+            }
+        }
+        Err(promise.broken(format!(
+            "node {node} has dropped the log of {} through entry {base}, and has no durable \
+             snapshot to stand for it: {problems:?}",
+            history.name
+        )))
+    }
+
+    fn load(&self, disk: &Disk, world: WorldId, index: LogIndex) -> anyhow::Result<World> {
+        let snapshot = Snapshot::open(disk, world, index)?;
+        let (frozen, _) = Load::run(Arc::new(disk.clone()), snapshot)?;
+        Ok(World::restore(self.runtime.clone(), frozen)?)
+    }
+}

@@ -1,0 +1,185 @@
+//! One copy going astray: a bit flips in its memory, it runs a step differently, or it panics.
+//!
+//! Such a copy may answer wrongly until a hash catches it, so its answers are kept from the clients.
+//! What is checked is that it is caught and healed, and that the fault never spreads: not to another
+//! copy, and not to a snapshot that a log has been trimmed to.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use reprise_disk::Entry;
+use reprise_node::ReplicatorEvent;
+use reprise_store::Audit;
+use reprise_types::input::{Action, Batch, Input};
+use reprise_types::{NodeId, Position, WorldId, probe, wire};
+
+use super::{Blow, Fault};
+use crate::checks::{Checked, Realm};
+use crate::cluster::Mail;
+use crate::simulation::Simulation;
+
+/// Well below the number of rebuilds after which a copy gives up.
+const MAX_BLOWS: u32 = 4;
+/// A flipped bit is owed a cure only if an audit comes round within the run.
+const LONGEST_AUDIT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The one copy that goes astray in a run, however often.
+#[derive(Clone, Debug)]
+pub(crate) struct Stray {
+    pub(crate) node: NodeId,
+    pub(crate) world: WorldId,
+    blows: u32,
+    will_misstep: bool,
+    /// A wrong step can be overwritten before any hash is compared. The copy was last seen to be
+    /// right again here, and a snapshot from the wrong stretch before does no lasting harm.
+    right_again_at: Position,
+    /// The nodes whose present state of the world has been wrong.
+    tainted: BTreeSet<NodeId>,
+}
+
+impl Simulation {
+    /// The fault model allows one bad copy at a time, so this and a harmed disk go to the same node.
+    pub(super) fn lead_astray(&mut self, fault: Fault, node: NodeId) -> Option<Blow> {
+        let node = self.checker.ledger.harmed().unwrap_or(node);
+        let worlds: Vec<_> = self.checker.worlds().skip(1).collect();
+        let (world, _) = *self.dice.pick_any(&worlds)?;
+        let stray = self.stray.get_or_insert(Stray {
+            node,
+            world,
+            blows: 0,
+            will_misstep: false,
+            right_again_at: Position(0),
+            tainted: BTreeSet::new(),
+        });
+        (stray.blows < MAX_BLOWS).then(|| stray.blows += 1)?;
+
+        let (node, world) = (stray.node, stray.world);
+        let what = match fault {
+            Fault::Misstep => {
+                stray.will_misstep = true;
+                "will run its next call differently".into()
+            }
+            Fault::BitFlip => self.flip_bit(node, world)?,
+            _ => {
+                self.copy(node, world)?;
+                self.fail_executor(node, world, "the simulator says so".into());
+                "panics".into()
+            }
+        };
+        Blow::sudden(
+            [node],
+            format!("the copy of world {world} on node {node} {what}"),
+        )
+    }
+
+    fn flip_bit(&mut self, node: NodeId, world: WorldId) -> Option<String> {
+        (self.settings.tuning.audit_interval <= LONGEST_AUDIT_INTERVAL).then_some(())?;
+        let choice = self.dice.number();
+        let executor = self.machine(node).process.as_mut()?.executor_mut(world)?;
+        let place = executor.world_mut()?.flip_bit(choice)?;
+        self.taint(node);
+        Some(format!("has a bit flipped in {place}"))
+    }
+
+    /// Does what the server does when an executor panics.
+    pub(crate) fn fail_executor(&mut self, node: NodeId, world: WorldId, reason: String) {
+        if let Some(process) = &mut self.machine(node).process {
+            process.end_executor(world);
+        }
+        self.deliver(
+            node,
+            Mail::Replicator(ReplicatorEvent::Panicked { world, reason }),
+        );
+    }
+
+    /// Changes a call on its way to the stray copy's executor, if that is due.
+    pub(crate) fn misstep(&mut self, node: NodeId, world: WorldId, entries: &mut [Entry]) {
+        let is_due = |it: &&mut Stray| it.will_misstep && (it.node, it.world) == (node, world);
+        if let Some(stray) = self.stray.as_mut().filter(is_due)
+            && entries.iter_mut().any(|entry| alter(entry).is_some())
+        {
+            probe::reached("sim: a copy runs a call differently");
+            stray.will_misstep = false;
+            self.taint(node);
+        }
+    }
+
+    /// Promise 4, after each of an executor's turns.
+    pub(crate) fn watch_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
+        let found = self
+            .copy(node, world)
+            .map(|it| (it.position(), it.hashes()));
+        let history = self.checker.history(world)?;
+        let verdict = found.map(|(position, hashes)| history.copy_matches(node, position, hashes));
+        let Some(stray) = self.stray.as_mut().filter(|it| it.world == world) else {
+            return verdict.unwrap_or(Ok(()));
+        };
+
+        match found.zip(verdict) {
+            None => drop(stray.tainted.remove(&node)),
+            Some(((position, _), Ok(())))
+                if node == stray.node && stray.tainted.contains(&node) =>
+            {
+                stray.right_again_at = stray.right_again_at.max(position);
+            }
+            Some(((position, _), Err(_)))
+                if node == stray.node || position < stray.right_again_at =>
+            {
+                self.taint(node);
+            }
+            Some((_, verdict)) => return verdict,
+        }
+        Ok(())
+    }
+
+    /// Whether the node has a state that has been wrong, which excuses a panic.
+    pub(crate) fn is_tainted(&self, node: NodeId) -> bool {
+        (self.stray.as_ref()).is_some_and(|stray| stray.tainted.contains(&node))
+    }
+
+    /// Whether what the node says of this world is to be kept from clients.
+    pub(crate) fn is_unreliable(&self, node: NodeId, realm: Realm) -> bool {
+        let world = self.stray.as_ref().map(|stray| stray.world);
+        self.is_tainted(node) && self.checker.world(realm).ok() == world
+    }
+
+    /// Whether the node's copy has wrong hashes, or rows that do not bear its hashes out.
+    pub(crate) fn is_astray(&self, node: NodeId, world: WorldId) -> bool {
+        let copy = self.copy(node, world).filter(|_| self.is_tainted(node));
+        copy.zip(self.checker.history(world).ok())
+            .is_some_and(|(copy, history)| {
+                (history.copy_matches(node, copy.position(), copy.hashes())).is_err()
+                    || Audit::new(copy.tables().clone()).finish().is_err()
+            })
+    }
+
+    /// From now until it has a new state, no client hears from the node's copy.
+    fn taint(&mut self, node: NodeId) {
+        if (self.stray.as_mut()).is_some_and(|stray| stray.tainted.insert(node)) {
+            self.cut_off_sockets(node);
+            self.cut_off_requests(node);
+        }
+    }
+}
+
+/// Flips the last bit of the arguments of an entry's first call that has any.
+fn alter(entry: &mut Entry) -> Option<()> {
+    let mut batch: Batch = wire::decode(&entry.data).ok()?;
+    let invocations = batch.inputs.iter_mut().filter_map(|input| match input {
+        Input::Call(call) => call.invocation.as_mut(),
+        Input::Keyed(keyed) => match &mut keyed.action {
+            Action::Invoke(invocation) => Some(invocation),
+            Action::Publish { .. } => None,
+        },
+        _ => None,
+    });
+    let arguments = invocations
+        .map(|it| &mut it.arguments)
+        .find(|it| !it.is_empty())?;
+
+    let mut altered = arguments.to_vec();
+    *altered.last_mut()? ^= 1;
+    *arguments = altered.into();
+    entry.data = wire::encode(&batch).into();
+    Some(())
+}

@@ -1,0 +1,36 @@
+//! Corrupting a store on purpose, so that the simulator can see the audit and the hashes catch it.
+
+use crate::Tables;
+use crate::tree::Edit;
+
+impl Tables {
+    /// Flips the bit of some row or index entry that `choice` picks, behind the back of every hash
+    /// and index. Says where, unless there was nothing there.
+    pub(crate) fn flip_bit(&mut self, mut choice: u64) -> Option<String> {
+        let mut pick = |count: usize| {
+            let place = choice.checked_rem(count as u64)?;
+            choice /= count as u64;
+            Some(place as usize)
+        };
+        let tables = self.tables.iter_mut().zip(&self.schema.tables);
+        let mut filled: Vec<_> = tables.filter(|(it, _)| it.totals.count > 0).collect();
+        let (table, declared) = filled.swap_remove(pick(filled.len())?);
+        let (index, place) = (pick(table.trees.len())?, pick(table.totals.count as usize)?);
+
+        let tree = &mut table.trees[index];
+        let mut cursor = tree.seek(Some(&[]));
+        let mut flipped = std::iter::from_fn(move || cursor.forward())
+            .nth(place)?
+            .to_vec();
+        let (key, byte) = (
+            tree.layout.checked_key(&flipped)?.to_vec(),
+            pick(flipped.len())?,
+        );
+        flipped[byte] ^= 1 << pick(8)?;
+        tree.write(&key, self.generation, |_| Edit::Put(&flipped));
+        Some(format!(
+            "index {} of {}",
+            declared.indexes[index].name, declared.name
+        ))
+    }
+}
