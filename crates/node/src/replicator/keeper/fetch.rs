@@ -16,8 +16,10 @@ use crate::pending::Pending;
 use crate::replicator::message::{Message, SnapshotMessage};
 use crate::replicator::turn::Turn;
 
-/// How many rounds of asking go to replicas alone, to spare the primary.
+/// How many rounds of asking leave out the primary, to spare it, or a source that let us down.
 const ROUNDS_WITHOUT_PRIMARY: u32 = 3;
+/// A source whose disk has stalled still makes offers. It is left after so many unanswered rounds.
+const ROUNDS_OF_PATIENCE: u32 = 4;
 
 pub(super) struct Fetch {
     first: LogIndex,
@@ -27,6 +29,8 @@ pub(super) struct Fetch {
     ask_at: Moment,
     /// How often in a row we have asked and heard nothing.
     silences: u32,
+    /// The last source that stopped sending.
+    shunned: Option<NodeId>,
 }
 
 struct Transfer {
@@ -51,6 +55,7 @@ impl Fetch {
             storing: None,
             ask_at: turn.now(),
             silences: 0,
+            shunned: None,
         }
     }
 
@@ -138,13 +143,23 @@ impl Fetch {
     }
 
     fn ask_again(&mut self, primary: Option<NodeId>, turn: &mut Turn<'_>) {
+        let has_stalled =
+            |it: &mut Transfer| !it.asked.is_empty() && self.silences >= ROUNDS_OF_PATIENCE;
+        if let Some(stalled) = self.transfer.take_if(has_stalled) {
+            reached("node: a transfer is given up for another source");
+            (self.shunned, self.silences) = (Some(stalled.source), 0);
+        }
+
         if let Some(transfer) = &self.transfer {
             transfer
                 .asked
                 .iter()
                 .for_each(|&number| transfer.ask(number, turn));
         } else {
-            let spared = primary.filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
+            let spared = self
+                .shunned
+                .or(primary)
+                .filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
             let peers = turn
                 .config()
                 .other_voters()
