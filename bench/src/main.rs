@@ -71,6 +71,9 @@ struct Options {
     /// Drives the cluster with these nodes, separated by commas, instead of starting one
     #[arg(long, global = true, value_delimiter = ',')]
     url: Vec<String>,
+    /// Publishes this build of the scenario's module, for a machine that cannot compile one
+    #[arg(long, global = true, value_name = "FILE")]
+    module: Option<std::path::PathBuf>,
     /// That cluster's admin token
     #[arg(long, global = true, env = "REPRISE_TOKEN", hide_env_values = true)]
     token: Option<String>,

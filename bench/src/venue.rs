@@ -23,7 +23,10 @@ impl Venue {
     pub(crate) fn open(options: &Options, example: &str) -> Result<Self> {
         reprise_harness::raise_file_limit()?;
         eprintln!("Building {example}");
-        let module = reprise_builder::bundled_module(example)?;
+        let module = match &options.module {
+            Some(file) => std::fs::read(file)?,
+            None => reprise_builder::bundled_module(example)?,
+        };
         let binary = std::env::current_exe()?.with_file_name("reprise");
         let threads = (options.threads).map_or(cores().div_ceil(4), |it| it as usize);
 
