@@ -10,6 +10,7 @@ Usage: ./x COMMAND
   build         Build the one binary, target/release/reprise
   test          Check formatting and lints, and run every test
   planted       Switch on each planted bug in turn, and see the simulator catch it
+  chaos         Fail real nodes under load, and check every promise (--seconds N --seed S)
   demo          Run Lanternfall on three nodes, with simulated players (--seconds N ends it)
   bench NAME    Run a benchmark scenario (./x bench --help lists them)
 END
@@ -84,6 +85,8 @@ check() {
     cargo clippy --locked --workspace --all-targets -- -D warnings
     cargo test --locked --workspace --no-fail-fast "$@"
     planted
+    cargo build --locked --bin reprise --bin reprise-chaos
+    "${CARGO_TARGET_DIR:-target}/debug/reprise-chaos" --seconds 30 --seed 1 --rate 1000
 }
 
 planted() {
@@ -99,12 +102,18 @@ bench() {
     exec "${CARGO_TARGET_DIR:-target}/release/reprise-bench" "$@"
 }
 
+chaos() {
+    build --bin reprise-chaos
+    exec "${CARGO_TARGET_DIR:-target}/release/reprise-chaos" "$@"
+}
+
 command=${1:-help}
 shift || true
 case $command in
     build) prepare; build "$@" ;;
     test) prepare; check "$@" ;;
     planted) prepare; planted "$@" ;;
+    chaos) prepare; chaos "$@" ;;
     demo) prepare; bench demo "$@" ;;
     bench) prepare; bench "$@" ;;
     help | -h | --help) usage ;;

@@ -16,6 +16,7 @@ use anyhow::{Result, bail};
 
 pub use cluster::{Cluster, Response};
 pub use local::{LocalCluster, STANDARD_FLUSH};
+pub use slow_disk::SlowDisk;
 pub use usage::Usage;
 
 /// Tries until `attempt` finds something, or fails after `limit` saying `what` it waited for.

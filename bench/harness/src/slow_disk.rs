@@ -9,8 +9,9 @@ use anyhow::Result;
 
 use crate::run;
 
+/// A disk whose flushes can be slowed and stalled.
 #[derive(Debug)]
-pub(crate) struct SlowDisk {
+pub struct SlowDisk {
     library: PathBuf,
     stall: PathBuf,
     full: PathBuf,
@@ -18,7 +19,8 @@ pub(crate) struct SlowDisk {
 }
 
 impl SlowDisk {
-    pub(crate) fn build(folder: &Path, flush: Duration) -> Result<Self> {
+    /// Compiles it in `folder`. Every flush will take at least `flush`.
+    pub fn build(folder: &Path, flush: Duration) -> Result<Self> {
         let (source, library) = (folder.join("slow_flush.c"), folder.join("slow_flush.so"));
         fs::write(&source, include_str!("../slow_flush.c"))?;
         let mut compiler = Command::new("cc");
@@ -34,7 +36,7 @@ impl SlowDisk {
     }
 
     /// Puts a command, and whatever it starts, on this disk.
-    pub(crate) fn mount(&self, command: &mut Command) {
+    pub fn mount(&self, command: &mut Command) {
         command.env("LD_PRELOAD", &self.library);
         command.env("FLUSH_US", self.flush.as_micros().to_string());
         command.env("FLUSH_STALL", &self.stall);
@@ -42,12 +44,12 @@ impl SlowDisk {
     }
 
     /// While this file exists, none of the process's flushes starts.
-    pub(crate) fn stall_file(&self, pid: u32) -> PathBuf {
+    pub fn stall_file(&self, pid: u32) -> PathBuf {
         self.stall.with_extension(pid.to_string())
     }
 
     /// While this file exists, the process's data files cannot grow.
-    pub(crate) fn full_file(&self, pid: u32) -> PathBuf {
+    pub fn full_file(&self, pid: u32) -> PathBuf {
         self.full.with_extension(pid.to_string())
     }
 }

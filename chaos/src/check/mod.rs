@@ -1,0 +1,102 @@
+//! The checker. It knows the promises, the module's rules and the record, and nothing of the server.
+//!
+//! Since the module writes down its own serial order, there is none to search for: the check is a
+//! replay, and then a look-up for each thing that a client was told.
+
+mod client;
+mod copies;
+mod frontier;
+mod history;
+mod model;
+mod report;
+#[cfg(test)]
+mod tests;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::record::{FAULTS_FILE, Line, Log, Note, Time};
+use client::World;
+use copies::Copies;
+use frontier::Frontier;
+use history::History;
+pub(crate) use report::{Check, Report};
+
+/// Checks a record, holding one world's part of it in memory at a time.
+pub(crate) fn check(folder: &Path) -> Result<Report> {
+    let mut report = Report::default();
+    let faults = check_faults(&Log::read(&folder.join(FAULTS_FILE))?, &mut report);
+
+    let worlds = list(folder, "world-")?;
+    ensure!(!worlds.is_empty(), "{} holds no worlds", folder.display());
+    for world in worlds {
+        let logs = list(&world, "")?.into_iter().map(|file| Log::read(&file));
+        report.source = world.display().to_string();
+        check_world(&logs.collect::<Result<Vec<_>>>()?, &faults, &mut report);
+    }
+    Ok(report)
+}
+
+fn list(folder: &Path, prefix: &str) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(folder).with_context(|| format!("{}", folder.display()))? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(prefix) {
+            paths.push(entry.path());
+        }
+    }
+    paths.sort();
+    Ok(paths)
+}
+
+fn check_faults(log: &Log, report: &mut Report) -> Vec<Line> {
+    report.source.clone_from(&log.name);
+    let faults: Vec<Line> = log.lines().collect();
+    faults
+        .iter()
+        .for_each(|line| check_plain(line.at, &line.note, report));
+    faults
+}
+
+fn check_world(logs: &[Log], faults: &[Line], report: &mut Report) {
+    let source = report.source.clone();
+    let world = World {
+        history: History::replay(logs, report),
+        frontier: Frontier::of(logs),
+        blackouts: Copies::check(logs, report).blackouts(faults),
+        faults,
+    };
+
+    let mut claimed = 0;
+    for log in logs {
+        report.source.clone_from(&log.name);
+        claimed += client::check(log, &world, report);
+    }
+    report.source = source;
+    let acts = world.history.acts.len();
+    report.expect(Check::Serial, claimed == acts, || {
+        format!("{acts} acts ran, of which clients sent {claimed}")
+    });
+    report.expect(Check::Liveness, acts > 0, || "no act ever ran".into());
+}
+
+/// Checks the notes that speak for themselves.
+fn check_plain(at: Time, note: &Note, report: &mut Report) {
+    let story = || format!("at {}, {note:?}", seconds(at));
+    match note {
+        Note::Nonsense(_) => report.expect(Check::Protocol, false, story),
+        Note::Ended { complaint, .. } => report.expect(Check::NoCrash, complaint.is_none(), story),
+        Note::Awaited { since, came, .. } => {
+            report.expect(Check::Liveness, *came, story);
+            report.keep_longest("ms, the longest wait for progress or rest", at - since);
+        }
+        Note::Episode(_) => report.count("episodes of faults", 1),
+        _ => {}
+    }
+}
+
+fn seconds(time: Time) -> String {
+    format!("{:.4} s", time as f64 / 1e6)
+}

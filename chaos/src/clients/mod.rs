@@ -1,0 +1,264 @@
+//! The load, and the recording of it. Each client is a thread with a file of its own.
+//!
+//! Some players use the real client and some speak the protocol themselves, so that a bug in the
+//! client cannot hide one in the server. Others watch: they ask each node for its status, query it,
+//! and copy out the chain of deeds.
+
+mod caller;
+mod inspector;
+mod raw;
+mod raw_view;
+mod real;
+mod scribe;
+mod socket;
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, anyhow};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use reprise_harness::wait_for;
+use reprise_types::input::Invocation;
+use reprise_types::{Data, Outcome};
+
+use crate::http::{Http, PATIENCE, Target};
+use crate::limits::RECOVERY;
+use crate::record::{Answer, Note, Recorder, Time, now};
+
+/// Besides these there is a quiet one, which is often idle when a fault strikes.
+const BUSY_WORLDS: usize = 3;
+/// Of each of the two kinds, in a busy world.
+const SOCKET_PLAYERS: usize = 4;
+const QUIET_PAUSE: Time = 4_000_000;
+/// A player with this many unsettled calls makes no more.
+const MAX_UNSETTLED: usize = 128;
+
+/// Clients at work.
+pub(crate) struct Load {
+    pub worlds: Vec<String>,
+    /// Stopped in this order, so that each group sees the end of the work of those before it.
+    players: Group,
+    scribes: Group,
+    inspectors: Group,
+}
+
+#[derive(Default)]
+struct Group {
+    stop: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// What every client has.
+struct Seat {
+    target: Target,
+    world: String,
+    recorder: Recorder,
+    random: ChaCha8Rng,
+    stop: Arc<AtomicBool>,
+    stopped_at: Option<Time>,
+    /// The last act's tag. Each client counts up from a start of its own.
+    tag: u64,
+    /// The mean time between acts.
+    pause: Time,
+    next_act: Time,
+}
+
+impl Load {
+    /// Publishes the module to new worlds, and starts making about `rate` calls a second in all.
+    pub(crate) fn start(
+        target: &Target,
+        module: &[u8],
+        folder: &Path,
+        rate: u64,
+        seed: u64,
+    ) -> Result<Self> {
+        let run = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+        let worlds: Vec<_> = (0..=BUSY_WORLDS)
+            .map(|it| format!("chaos{run}-{it}"))
+            .collect();
+        for world in &worlds {
+            publish(&Http::new(target, world, RECOVERY), module)?;
+        }
+
+        let mut load = Self {
+            worlds,
+            players: Group::default(),
+            scribes: Group::default(),
+            inspectors: Group::default(),
+        };
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        for index in 0..load.worlds.len() {
+            load.populate(target, index, folder, rate, &mut random)?;
+        }
+        Ok(load)
+    }
+
+    fn populate(
+        &mut self,
+        target: &Target,
+        index: usize,
+        folder: &Path,
+        rate: u64,
+        random: &mut ChaCha8Rng,
+    ) -> Result<()> {
+        let (world, is_busy) = (&self.worlds[index], index < BUSY_WORLDS);
+        let folder = folder.join(format!("world-{index}"));
+        fs::create_dir(&folder)?;
+        let busy_pause = 1_000_000 * (BUSY_WORLDS * SOCKET_PLAYERS * 2) as u64 / rate;
+
+        let mut seats = 0;
+        let mut seat = |group: &mut Group, name: String, work: Box<dyn FnOnce(Seat) + Send>| {
+            seats += 1;
+            let seat = Seat {
+                target: target.clone(),
+                world: world.clone(),
+                recorder: Recorder::create(&folder.join(name))?,
+                random: ChaCha8Rng::from_rng(random),
+                stop: group.stop.clone(),
+                stopped_at: None,
+                tag: seats << 40 | random.random_range(0..1 << 32),
+                pause: if is_busy { busy_pause } else { QUIET_PAUSE },
+                next_act: 0,
+            };
+            group.threads.push(thread::spawn(move || work(seat)));
+            anyhow::Ok(())
+        };
+
+        for number in 0..if is_busy { SOCKET_PLAYERS } else { 1 } {
+            let raw = Box::new(move |seat| raw::play(seat, number % 2 == 1));
+            seat(&mut self.players, format!("raw-{number}"), raw)?;
+            seat(
+                &mut self.players,
+                format!("real-{number}"),
+                Box::new(real::play),
+            )?;
+        }
+        for node in 0..target.urls.len() {
+            let status = Box::new(move |seat| inspector::poll_status(seat, node));
+            seat(&mut self.inspectors, format!("status-{node}"), status)?;
+            if is_busy {
+                let reader = Box::new(move |seat| inspector::query(seat, node));
+                seat(&mut self.players, format!("reader-{node}"), reader)?;
+                seat(
+                    &mut self.players,
+                    format!("caller-{node}"),
+                    Box::new(caller::play),
+                )?;
+            }
+        }
+        seat(
+            &mut self.scribes,
+            "scribe".into(),
+            Box::new(scribe::copy_deeds),
+        )
+    }
+
+    /// Lets the last calls settle and the worlds come to rest, and closes the files.
+    pub(crate) fn finish(self) -> Result<()> {
+        for group in [self.players, self.scribes, self.inspectors] {
+            group.stop.store(true, Ordering::Relaxed);
+            for thread in group.threads {
+                thread.join().map_err(|_| anyhow!("a client panicked"))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn publish(http: &Http, module: &[u8]) -> Result<()> {
+    let mut last = None;
+    let attempt = || {
+        let response = http.post(rand::random_range(0..http.nodes()), "publish", module);
+        last = Some(format!("{response:?}"));
+        response.done()?["position"].as_u64()
+    };
+    let position = wait_for("the module to be published", RECOVERY, attempt)
+        .map_err(|error| error.context(last.unwrap_or_default()))?;
+    wait_for("every copy to serve", RECOVERY, || {
+        http.is_whole_at(position).then_some(())
+    })
+}
+
+impl Seat {
+    fn http(&self) -> Http {
+        Http::new(&self.target, &self.world, PATIENCE)
+    }
+
+    fn note(&mut self, note: Note) {
+        self.recorder.note(note);
+    }
+
+    fn is_stopping(&mut self) -> bool {
+        if self.stopped_at.is_none() && self.stop.load(Ordering::Relaxed) {
+            self.stopped_at = Some(now());
+        }
+        self.stopped_at.is_some()
+    }
+
+    /// Whether it has been stopping for longer than any cluster should need.
+    fn is_out_of_time(&mut self) -> bool {
+        let since = |stopped| Duration::from_micros(now() - stopped);
+        self.is_stopping() && self.stopped_at.map(since) > Some(RECOVERY)
+    }
+
+    /// Notes whether the last thing that this client waited for came.
+    fn finish(mut self, what: &str, came: bool) {
+        let since = self.stopped_at.unwrap_or_else(now);
+        self.recorder.awaited(what, since, came);
+    }
+
+    fn any_node(&mut self) -> usize {
+        self.random.random_range(0..self.target.urls.len())
+    }
+
+    fn one_in(&mut self, chances: u32) -> bool {
+        self.random.random_ratio(1, chances)
+    }
+
+    /// The tag of a new act, if one is due. It is noted as sent.
+    fn act(&mut self, unsettled: usize) -> Option<u64> {
+        if now() < self.next_act || unsettled >= MAX_UNSETTLED || self.is_stopping() {
+            return None;
+        }
+        // After a hold-up it makes a short burst, and not every act that it missed.
+        let earliest = now().saturating_sub(self.pause.min(50_000));
+        self.next_act = self.next_act.max(earliest) + self.random.random_range(0..=2 * self.pause);
+        self.tag += 1;
+        self.note(Note::Sent { tag: self.tag });
+        Some(self.tag)
+    }
+
+    fn note_outcome(&mut self, tag: u64, outcome: Outcome) {
+        let position = outcome.position.0;
+        let answer = match outcome.result.map(|value| u64::from_packed(&value)) {
+            Ok(Ok(digest)) => Answer::Committed { position, digest },
+            Ok(Err(error)) => return self.note(Note::Nonsense(format!("act {tag}: {error}"))),
+            Err(failure) => Answer::Failed {
+                position: Some(position),
+                failure: Some(failure),
+            },
+        };
+        self.note(Note::Answered { tag, answer });
+    }
+
+    fn note_refusal(&mut self, tag: u64) {
+        let answer = Answer::NeverRuns;
+        self.note(Note::Answered { tag, answer });
+    }
+}
+
+fn invocation(tag: u64) -> Invocation {
+    Invocation {
+        reducer: "act".into(),
+        arguments: tag.to_packed().into(),
+    }
+}
+
+fn sleep_ms(milliseconds: u64) {
+    thread::sleep(Duration::from_millis(milliseconds));
+}

@@ -1,0 +1,187 @@
+//! A player on the real client. What is recorded is what a game would be shown.
+
+use rand::Rng;
+use reprise_client::{Config, Core, Event, LinkId, Output, RowChange, Verdict, ViewChange};
+use reprise_types::{Data, Moment, Outcome, Sequence};
+use rustc_hash::FxHashMap;
+use witness::{Echo, SHELVES};
+
+use super::socket::Socket;
+use super::{Seat, invocation, sleep_ms};
+use crate::record::{Note, View, now};
+use crate::watch::{Watch, echoes_sql, fingerprint};
+
+struct Player {
+    seat: Seat,
+    core: Core,
+    socket: Option<(LinkId, Socket)>,
+    shelf: u64,
+    watches: FxHashMap<String, Watch>,
+    unsettled: FxHashMap<Sequence, u64>,
+    /// The position of the last view that was noted.
+    noted: Option<u64>,
+    is_changing_view: bool,
+}
+
+fn moment() -> Moment {
+    Moment(now() as i64)
+}
+
+pub(super) fn play(mut seat: Seat) {
+    let mut config = Config::new(seat.target.urls.clone());
+    config.discover = false;
+    let mut player = Player {
+        core: Core::new(config, seat.random.random(), moment()),
+        socket: None,
+        shelf: seat.random.random_range(0..SHELVES),
+        watches: Watch::all().map(|watch| (watch.sql(), watch)).collect(),
+        unsettled: FxHashMap::default(),
+        noted: None,
+        is_changing_view: false,
+        seat,
+    };
+    while !(player.seat.is_stopping() && player.is_settled() || player.seat.is_out_of_time()) {
+        player.take_turn();
+        player.drive();
+        player.listen();
+        player.drive();
+    }
+
+    let is_settled = player.is_settled();
+    player.core.close();
+    player.drive();
+    player.seat.finish("the last calls to settle", is_settled);
+}
+
+impl Player {
+    fn is_settled(&self) -> bool {
+        self.unsettled.is_empty() && !self.is_changing_view
+    }
+
+    fn take_turn(&mut self) {
+        if self.noted.is_none() {
+            return self.change_view();
+        }
+        while let Some(tag) = self.seat.act(self.unsettled.len()) {
+            let call = self.core.call(invocation(tag), None);
+            self.unsettled.insert(call, tag);
+            if self.seat.one_in(40) {
+                self.change_view();
+            }
+        }
+    }
+
+    fn change_view(&mut self) {
+        if std::mem::replace(&mut self.is_changing_view, true) {
+            return;
+        }
+        let random = &mut self.seat.random;
+        let watches = [
+            Watch::Head,
+            Watch::Letters,
+            Watch::draw(random),
+            Watch::draw(random),
+        ];
+        let queries = watches.map(Watch::sql).into_iter();
+        let queries = queries.chain([echoes_sql(self.shelf)]).collect();
+        self.core.change_view(ViewChange::Replace(queries));
+    }
+
+    fn listen(&mut self) {
+        let Some((link, socket)) = &mut self.socket else {
+            return sleep_ms(4);
+        };
+        match socket.receive() {
+            Ok(Some(frame)) => self.core.handle_frame(*link, frame, moment()),
+            Ok(None) => {}
+            Err(_) => self.core.handle_closed(*link),
+        }
+    }
+
+    fn drive(&mut self) {
+        while let Some(output) = self.core.poll(moment()) {
+            match output {
+                Output::Open { link, url } => match Socket::open(&url, &self.seat.world) {
+                    Ok(socket) => {
+                        self.socket = Some((link, socket));
+                        self.core.handle_opened(link, moment());
+                    }
+                    Err(_) => self.core.handle_closed(link),
+                },
+                Output::Send { link, frame } => {
+                    if (self.socket.as_mut()).is_none_or(|(_, it)| it.send(frame).is_err()) {
+                        self.core.handle_closed(link);
+                    }
+                }
+                Output::Close { .. } => self.socket = None,
+                Output::Event(event) => self.observe(event),
+            }
+        }
+    }
+
+    fn observe(&mut self, event: Event) {
+        match event {
+            Event::Connected { identity, .. } => self.seat.note(Note::Joined(identity)),
+            Event::Updated { missed_events, .. } => {
+                self.note_view(self.echoes(), missed_events || self.noted.is_none());
+            }
+            Event::ViewChanged { result, .. } => {
+                self.is_changing_view = false;
+                if let Some(error) = result.err().filter(|it| !it.code.is_transient()) {
+                    self.seat
+                        .note(Note::Nonsense(format!("a view was refused: {error}")));
+                }
+            }
+            Event::Settled { call, verdict } => self.settle(call, verdict),
+            Event::ViewLost(error) | Event::Closed(Some(error)) => {
+                self.seat
+                    .note(Note::Nonsense(format!("the client gave up: {error}")));
+            }
+            Event::Disconnected(_) | Event::Rows { .. } | Event::Closed(None) => {}
+        }
+    }
+
+    fn settle(&mut self, call: Sequence, verdict: Verdict) {
+        let Some(tag) = self.unsettled.remove(&call) else {
+            return self
+                .seat
+                .note(Note::Nonsense(format!("call {call} was settled twice")));
+        };
+        if self.noted != Some(self.core.position().0) {
+            self.note_view(Vec::new(), false);
+        }
+        let (position, result) = match verdict {
+            Verdict::Committed { position, value } => (position, Ok(value)),
+            Verdict::Failed { position, failure } => (position, Err(failure)),
+            Verdict::Refused(_) => return self.seat.note_refusal(tag),
+            Verdict::Unknown(error) => {
+                return self
+                    .seat
+                    .note(Note::Nonsense(format!("act {tag} is unknown: {error}")));
+            }
+        };
+        self.seat.note_outcome(tag, Outcome { position, result });
+    }
+
+    fn echoes(&self) -> Vec<u64> {
+        let echo = |(_, change)| match change {
+            RowChange::Event(echo) => Echo::from_packed(echo).ok().map(|it| it.tag),
+            _ => None,
+        };
+        self.core.cache().changes().filter_map(echo).collect()
+    }
+
+    fn note_view(&mut self, echoes: Vec<u64>, is_reloaded: bool) {
+        let (cache, position) = (self.core.cache(), self.core.position().0);
+        let print = |(id, sql)| Some((*self.watches.get(sql)?, fingerprint(cache.rows_of(id))));
+        let view = View {
+            position,
+            prints: self.core.view().filter_map(print).collect(),
+            shelf: self.shelf,
+            echoes,
+            is_reloaded,
+        };
+        self.noted = Some(position);
+        self.seat.note(Note::View(view));
+    }
+}

@@ -1,0 +1,160 @@
+//! The nemesis: it deals faults to a local cluster, one episode after another.
+//!
+//! After each it mends everything and waits until every copy of every world has caught up. That is
+//! both the test of liveness and what keeps it inside the fault model, in which only one copy at a
+//! time has lost anything.
+
+mod episodes;
+mod folders;
+mod network;
+mod nodes;
+mod proxy;
+
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use reprise_harness::wait_for;
+
+use crate::http::{Http, PATIENCE};
+use crate::limits::{PROGRESS, RECOVERY};
+use crate::record::{Note, Role, now};
+use episodes::EPISODES;
+pub(crate) use network::Network;
+pub(crate) use nodes::Nodes;
+
+const NODES: usize = 3;
+
+pub(crate) struct Nemesis<'a> {
+    nodes: Nodes,
+    worlds: Vec<Http>,
+    module: &'a [u8],
+    random: ChaCha8Rng,
+    episode: &'static str,
+}
+
+impl<'a> Nemesis<'a> {
+    pub(crate) fn new(nodes: Nodes, worlds: &[String], module: &'a [u8], seed: u64) -> Self {
+        let http = |world: &String| Http::new(&nodes.target, world, PATIENCE);
+        Self {
+            worlds: worlds.iter().map(http).collect(),
+            nodes,
+            module,
+            random: ChaCha8Rng::seed_from_u64(seed),
+            episode: "",
+        }
+    }
+
+    /// Deals episodes whose names contain `only` from a shuffled deck, so that none is left to
+    /// chance. It stops early if the cluster does not recover, since a further fault might be unfair.
+    pub(crate) fn rage(&mut self, duration: Duration, only: &str) -> Result<()> {
+        let started = Instant::now();
+        let mut dealer = self.random.clone();
+        let mut deck: Vec<_> = EPISODES.iter().filter(|it| it.0.contains(only)).collect();
+        anyhow::ensure!(!deck.is_empty(), "no episode's name contains `{only}`");
+        loop {
+            deck.shuffle(&mut dealer);
+            for (name, episode) in &deck {
+                // What one episode draws depends on timing, and must not change the next.
+                self.random = ChaCha8Rng::from_rng(&mut dealer);
+                self.hold(200..1000);
+                println!("{:8.3} s  {name}", now() as f64 / 1e6);
+                self.episode = name;
+                self.nodes.recorder.note(Note::Episode((*name).into()));
+                episode(self)?;
+                if !self.recover()? || started.elapsed() > duration {
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// Ends the nodes, and the record of faults.
+    pub(crate) fn finish(mut self) -> Result<()> {
+        self.nodes.kill(&[0, 1, 2])
+    }
+
+    /// Mends everything, and returns whether every copy then caught up.
+    fn recover(&mut self) -> Result<bool> {
+        self.nodes.network.heal()?;
+        (0..NODES).try_for_each(|node| self.nodes.revive(node))?;
+        let came = self.await_each("every copy to catch up after", RECOVERY, |world| {
+            let position = world.forget(rand::random_range(0..NODES), 0)?;
+            let is_whole = || world.is_whole_at(position).then_some(());
+            wait_for("the copies", PATIENCE, is_whole).ok()
+        });
+        self.nodes.bury_the_dead()?;
+        Ok(came)
+    }
+
+    /// Two sound copies can talk, so every world must commit, and then the fault lasts a while.
+    fn endure(&mut self, faulty: usize) {
+        let sound = others(faulty);
+        self.await_each("a commit during", PROGRESS, |world| {
+            world.forget(sound[rand::random_range(0..2)], 0).map(drop)
+        });
+        // Now and then, for long enough that the node's players are taken to have left.
+        let is_long = self.random.random_ratio(1, 10);
+        self.hold(if is_long { 5000..8000 } else { 0..1500 });
+    }
+
+    fn await_each(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        attempt: impl Fn(&Http) -> Option<()>,
+    ) -> bool {
+        let (since, started) = (now(), Instant::now());
+        let left = || limit.saturating_sub(started.elapsed());
+        let came =
+            (self.worlds.iter()).all(|world| wait_for(what, left(), || attempt(world)).is_ok());
+        let what = format!("{what}: {}", self.episode);
+        self.nodes.recorder.awaited(what, since, came);
+        came
+    }
+
+    fn hold(&mut self, milliseconds: Range<u64>) {
+        thread::sleep(Duration::from_millis(
+            self.random.random_range(milliseconds),
+        ));
+    }
+
+    fn any_node(&mut self) -> usize {
+        self.random.random_range(0..NODES)
+    }
+
+    fn any_world(&mut self) -> Http {
+        self.worlds
+            .choose(&mut self.random)
+            .expect("there are worlds")
+            .clone()
+    }
+
+    /// The primary of some world.
+    fn primary(&mut self) -> usize {
+        let (world, fallback) = (self.any_world(), self.any_node());
+        let is_primary = |node: &usize| {
+            world
+                .status(*node)
+                .is_some_and(|it| it.0.role == Role::Primary)
+        };
+        (0..NODES).find(is_primary).unwrap_or(fallback)
+    }
+
+    /// More often than not, a primary.
+    fn victim(&mut self) -> usize {
+        if self.random.random() {
+            self.primary()
+        } else {
+            self.any_node()
+        }
+    }
+}
+
+fn others(node: usize) -> [usize; 2] {
+    [(node + 1) % NODES, (node + 2) % NODES]
+}

@@ -1,0 +1,248 @@
+//! Three node processes, and what can be done to a process. Whenever one cannot start a flush, the
+//! record says so, which is what makes promise 1 visible from outside.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use reprise_harness::{STANDARD_FLUSH, SlowDisk, wait_for};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+use super::NODES;
+use super::network::{CLIENTS, Network};
+use crate::http::Target;
+use crate::limits::RECOVERY;
+use crate::record::{Note, Recorder, Time, now};
+
+const NAMES: [&str; NODES] = ["a", "b", "c"];
+/// So that snapshots, trimming and transfers are under way whenever a fault strikes.
+const FREQUENT_SNAPSHOTS: [(&str, &str); 2] = [
+    ("REPRISE_SNAPSHOT_REPLAY_MS", "50"),
+    ("REPRISE_SNAPSHOT_LOG_BYTES", "100000"),
+];
+
+pub(crate) struct Nodes {
+    pub(super) recorder: Recorder,
+    pub(super) network: Network,
+    pub target: Target,
+    binary: PathBuf,
+    arguments: Vec<String>,
+    folder: PathBuf,
+    disk: SlowDisk,
+    nodes: [Node; NODES],
+}
+
+#[derive(Default)]
+struct Node {
+    process: Option<Child>,
+    is_paused: bool,
+    is_stalled: bool,
+    out_since: Option<Time>,
+}
+
+impl Nodes {
+    /// Starts them, with their data and logs in `folder`. They end when this thread does.
+    pub(crate) fn start(
+        binary: &Path,
+        arguments: Vec<String>,
+        folder: &Path,
+        network: Network,
+        recorder: Recorder,
+    ) -> Result<Self> {
+        fs::create_dir(folder)?;
+        let folder = folder.canonicalize()?;
+        let mut nodes = Self {
+            recorder,
+            target: Target {
+                urls: (0..NODES).map(|node| url(&network, node)).collect(),
+                token: make_secrets(binary, &folder.join("secrets.json"))?,
+            },
+            network,
+            binary: binary.into(),
+            arguments,
+            disk: SlowDisk::build(&folder, STANDARD_FLUSH)?,
+            folder,
+            nodes: Default::default(),
+        };
+        (0..NODES).try_for_each(|node| nodes.revive(node))?;
+        Ok(nodes)
+    }
+
+    pub(super) fn data(&self, node: usize) -> PathBuf {
+        self.folder.join(NAMES[node])
+    }
+
+    /// Stands for the machine's shared memory.
+    pub(super) fn memory(&self, node: usize) -> PathBuf {
+        self.data(node).with_extension("memory")
+    }
+
+    pub(super) fn is_sound(&self, node: usize) -> bool {
+        self.nodes[node].out_since.is_none()
+    }
+
+    /// Sends every signal before it waits, so that the nodes die together.
+    pub(super) fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+        self.bury_the_dead()?;
+        (nodes.iter()).try_for_each(|node| self.signal(*node, Signal::KILL))?;
+        for node in nodes {
+            if let Some(process) = &mut self.nodes[*node].process {
+                process.wait()?;
+                self.note_end(*node, None);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn terminate(&mut self, node: usize) -> Result<()> {
+        self.signal(node, Signal::TERM)?;
+        let Some(process) = &mut self.nodes[node].process else {
+            return Ok(());
+        };
+        let complaint = match wait_for("it to obey SIGTERM", RECOVERY, || {
+            process.try_wait().ok()?
+        }) {
+            Ok(status) => (!status.success()).then(|| format!("{status} after SIGTERM")),
+            Err(error) => Some(error.to_string()),
+        };
+        process.kill()?;
+        process.wait()?;
+        self.note_end(node, complaint);
+        Ok(())
+    }
+
+    pub(super) fn pause(&mut self, node: usize) -> Result<()> {
+        let Some(pid) = self.pid(node).filter(|_| !self.nodes[node].is_paused) else {
+            return Ok(());
+        };
+        kill_process(pid, Signal::STOP)?;
+        let stopped = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(pid), stopped)?;
+        self.nodes[node].is_paused = true;
+        self.nodes[node].out_since.get_or_insert_with(now);
+        Ok(())
+    }
+
+    pub(super) fn stall(&mut self, node: usize) -> Result<()> {
+        if let Some(process) = &self.nodes[node].process {
+            fs::write(self.disk.stall_file(process.id()), "")?;
+            self.nodes[node].is_stalled = true;
+            self.nodes[node].out_since.get_or_insert_with(now);
+        }
+        Ok(())
+    }
+
+    /// Starts, resumes or unstalls a node: whichever it needs.
+    pub(super) fn revive(&mut self, node: usize) -> Result<()> {
+        if let Some(since) = self.nodes[node].out_since.take() {
+            self.recorder.note(Note::Outage { node, since });
+        }
+        self.unstall(node)?;
+        if std::mem::take(&mut self.nodes[node].is_paused) {
+            self.signal(node, Signal::CONT)?;
+        }
+        if self.nodes[node].process.is_none() {
+            self.nodes[node].process = Some(self.command(node)?.spawn()?);
+        }
+        Ok(())
+    }
+
+    /// Notes the nodes that have ended without being told to.
+    pub(super) fn bury_the_dead(&mut self) -> Result<()> {
+        for node in 0..NODES {
+            if let Some(process) = &mut self.nodes[node].process
+                && let Some(status) = process.try_wait()?
+            {
+                self.note_end(node, Some(format!("it ended by itself, with {status}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn note_end(&mut self, node: usize, complaint: Option<String>) {
+        // A stall file that stayed would stall whichever process next had this id.
+        drop(self.unstall(node));
+        self.nodes[node] = Node {
+            out_since: self.nodes[node].out_since.or_else(|| Some(now())),
+            ..Node::default()
+        };
+        self.recorder.note(Note::Ended { node, complaint });
+    }
+
+    fn unstall(&mut self, node: usize) -> Result<()> {
+        let node = &mut self.nodes[node];
+        if let (true, Some(process)) = (std::mem::take(&mut node.is_stalled), &node.process) {
+            fs::remove_file(self.disk.stall_file(process.id()))?;
+        }
+        Ok(())
+    }
+
+    fn pid(&self, node: usize) -> Option<Pid> {
+        self.nodes[node].process.as_ref().map(Pid::from_child)
+    }
+
+    fn signal(&self, node: usize, signal: Signal) -> Result<()> {
+        Ok(self
+            .pid(node)
+            .map_or(Ok(()), |pid| kill_process(pid, signal))?)
+    }
+
+    fn command(&self, node: usize) -> Result<Command> {
+        let mut command = Command::new(&self.binary);
+        command.args(["node", "--name", NAMES[node]]);
+        command.arg("--data").arg(self.data(node));
+        command.arg("--mark-dir").arg(self.memory(node));
+        command
+            .arg("--secrets")
+            .arg(self.folder.join("secrets.json"));
+        command.arg(format!(
+            "--listen={}",
+            self.network.listening(CLIENTS, node)
+        ));
+        command.arg(format!(
+            "--peer-listen={}",
+            self.network.listening(node, node)
+        ));
+        for (peer, name) in NAMES.iter().enumerate() {
+            let (url, address) = (url(&self.network, peer), self.network.dialled(node, peer));
+            command.arg(format!("--member={name},{url},{address}"));
+        }
+        command.envs(FREQUENT_SNAPSHOTS).args(&self.arguments);
+
+        let log = self.data(node).with_extension("log");
+        let log = File::options().create(true).append(true).open(log)?;
+        command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log);
+        self.disk.mount(&mut command);
+        let die_with_parent = || {
+            Ok(rustix::process::set_parent_process_death_signal(Some(
+                Signal::KILL,
+            ))?)
+        };
+        // SAFETY: it makes one system call, and neither allocates nor takes a lock.
+        unsafe { command.pre_exec(die_with_parent) };
+        Ok(command)
+    }
+}
+
+fn url(network: &Network, node: usize) -> String {
+    format!("http://{}", network.dialled(CLIENTS, node))
+}
+
+/// Returns the admin token.
+fn make_secrets(binary: &Path, file: &Path) -> Result<String> {
+    let mut command = Command::new(binary);
+    let output = (command.args(["cluster", "secrets"]).arg(file).output())
+        .with_context(|| format!("cannot run {}", binary.display()))?;
+    ensure!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    let secrets: serde_json::Value = serde_json::from_slice(&fs::read(file)?)?;
+    Ok(secrets["token"].as_str().context("no token")?.into())
+}

@@ -1,0 +1,166 @@
+//! The HTTP API of one world, as `docs/HTTP.md` describes it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use reprise_types::{Bytes, Data, Identity};
+use serde_json::{Value as Json, json};
+use ureq::Agent;
+use ureq::http::Request;
+
+use crate::record::{Role, Status, now};
+
+/// After this an attempt's outcome is unknown, and the caller moves on.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+
+/// The cluster under test.
+#[derive(Clone, Debug)]
+pub(crate) struct Target {
+    pub urls: Vec<String>,
+    pub token: String,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Http {
+    agent: Agent,
+    target: Target,
+    world: String,
+}
+
+/// What came of one attempt.
+#[derive(Debug)]
+pub(crate) enum Response {
+    Done(Json),
+    /// The reducer ran and failed.
+    Failed,
+    /// Nothing ran, and a later attempt may fare better.
+    Refused,
+    Unknown,
+    /// An answer that nothing in this test deserves.
+    Nonsense(String),
+}
+
+impl Response {
+    pub(crate) fn done(self) -> Option<Json> {
+        match self {
+            Self::Done(body) => Some(body),
+            _ => None,
+        }
+    }
+}
+
+impl Http {
+    pub(crate) fn new(target: &Target, world: &str, patience: Duration) -> Self {
+        let config = Agent::config_builder()
+            .http_status_as_error(false)
+            .proxy(None)
+            .timeout_global(Some(patience));
+        Self {
+            agent: config.build().into(),
+            target: target.clone(),
+            world: world.into(),
+        }
+    }
+
+    pub(crate) fn nodes(&self) -> usize {
+        self.target.urls.len()
+    }
+
+    pub(crate) fn get(&self, node: usize, path: &str) -> Response {
+        self.send(self.request("GET", node, path), ())
+    }
+
+    pub(crate) fn post(&self, node: usize, path: &str, body: &[u8]) -> Response {
+        self.send(self.request("POST", node, path), body)
+    }
+
+    pub(crate) fn act(&self, node: usize, tag: u64, has_key: bool) -> Response {
+        let mut request = self.request("POST", node, "call/act");
+        if has_key {
+            request = request.header("Idempotency-Key", tag);
+        }
+        self.send(request, json!({ "tag": tag }).to_string())
+    }
+
+    /// Forgetting through 0 changes nothing, and so serves to ask whether the world commits.
+    pub(crate) fn forget(&self, node: usize, through: u64) -> Option<u64> {
+        let arguments = json!({ "through": through }).to_string();
+        self.post(node, "call/forget", arguments.as_bytes())
+            .done()?["position"]
+            .as_u64()
+    }
+
+    /// A copy's status, and whether it says that it serves.
+    pub(crate) fn status(&self, node: usize) -> Option<(Status, bool)> {
+        let asked = now();
+        let body = self.get(node, "status").done()?;
+        let hash = |name| u128::from_str_radix(body.get(name)?.as_str()?, 16).ok();
+        let status = Status {
+            asked,
+            node,
+            role: serde_json::from_value::<Role>(body["role"].clone()).ok()?,
+            epoch: body["epoch"].as_u64()?,
+            position: body["position"].as_u64()?,
+            hashes: (hash("hash")?, hash("receipts_hash")?),
+        };
+        Some((status, body["serving"] == true))
+    }
+
+    /// Whether every copy serves, and has reached a position.
+    pub(crate) fn is_whole_at(&self, position: u64) -> bool {
+        (0..self.nodes()).all(|node| {
+            self.status(node).is_some_and(|(status, is_serving)| {
+                let is_sound = matches!(status.role, Role::Primary | Role::Replica);
+                is_sound && is_serving && status.position >= position
+            })
+        })
+    }
+
+    fn request(&self, method: &str, node: usize, path: &str) -> ureq::http::request::Builder {
+        let (url, world) = (&self.target.urls[node], &self.world);
+        Request::builder()
+            .method(method)
+            .uri(format!("{url}/v1/worlds/{world}/{path}"))
+            .header("Authorization", format!("Bearer {}", self.target.token))
+    }
+
+    fn send(&self, request: ureq::http::request::Builder, body: impl ureq::AsSendBody) -> Response {
+        let exchange = || -> Result<(u16, Vec<u8>)> {
+            let mut response = self.agent.run(request.body(body)?)?;
+            Ok((
+                response.status().as_u16(),
+                response.body_mut().read_to_vec()?,
+            ))
+        };
+        let Ok((status, body)) = exchange() else {
+            return Response::Unknown;
+        };
+        match (status, serde_json::from_slice::<Json>(&body)) {
+            (200, Ok(body)) => Response::Done(body),
+            (422, Ok(_)) => Response::Failed,
+            (429 | 503, Ok(_)) => Response::Refused,
+            (404, Ok(body)) if body["error"]["code"] == "unknown_world" => Response::Refused,
+            (504, Ok(_)) => Response::Unknown,
+            _ => Response::Nonsense(format!("{status}: {}", String::from_utf8_lossy(&body))),
+        }
+    }
+}
+
+/// The position of a query's answer, and its rows packed as they are on a socket.
+pub(crate) fn packed_rows(body: &Json) -> Result<(u64, Vec<Bytes>)> {
+    let position = body["position"].as_u64().context("no position")?;
+    let rows = body["rows"].as_array().context("no rows")?;
+    Ok((position, rows.iter().map(pack).collect::<Result<_>>()?))
+}
+
+fn pack(row: &Json) -> Result<Bytes> {
+    let mut packed = Vec::new();
+    for column in row.as_object().context("a row is no object")?.values() {
+        match (column.as_u64(), column.as_str().and_then(Identity::parse)) {
+            (Some(number), _) => number.pack(&mut packed),
+            (_, Some(identity)) => identity.pack(&mut packed),
+            _ => bail!("{column} is neither a number nor an identity"),
+        }
+    }
+    Ok(packed.into())
+}

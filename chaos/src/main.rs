@@ -1,0 +1,193 @@
+//! The fault test: real nodes fail under load, and what their clients were told is checked against
+//! every promise. `docs/FAULT-TEST.md` lists the promises and the faults.
+
+mod check;
+mod clients;
+mod faults;
+mod http;
+mod limits;
+mod record;
+mod watch;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser};
+
+use clients::Load;
+use faults::{Nemesis, Network, Nodes};
+use http::Target;
+use record::{FAULTS_FILE, Log, Recorder};
+
+/// Real nodes fail under load, and what their clients were told is checked against every promise
+#[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
+struct Cli {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    run: Run,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Load a cluster that runs elsewhere, and record. Its faults must be mended by the end
+    Record {
+        /// Every node's URL
+        #[arg(long, required = true, value_delimiter = ',')]
+        urls: Vec<String>,
+        /// The admin token
+        #[arg(long, env = "REPRISE_TOKEN")]
+        token: String,
+        /// A new folder for the record
+        #[arg(long)]
+        out: PathBuf,
+        #[command(flatten)]
+        work: Work,
+    },
+    /// Check a record
+    Check { folder: PathBuf },
+    /// Print one file of a record
+    Show { file: PathBuf },
+    /// Build the test's module into a file, for a machine that has no compiler
+    Module { out: PathBuf },
+}
+
+#[derive(Args)]
+struct Run {
+    #[command(flatten)]
+    work: Work,
+    /// A new folder for the record and the nodes' logs [default: one that is kept only on failure]
+    #[arg(long)]
+    out: Option<PathBuf>,
+    /// The `reprise` to test [default: the one beside this program]
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// Deal only the episodes whose names contain this
+    #[arg(long, default_value = "", hide_default_value = true)]
+    only: String,
+    /// Cut links with a proxy, even where nftables could
+    #[arg(long)]
+    proxy: bool,
+    /// More arguments for each `reprise node`
+    #[arg(last = true)]
+    node_arguments: Vec<String>,
+}
+
+#[derive(Args)]
+struct Work {
+    /// How long to keep up the load
+    #[arg(long, default_value_t = 120)]
+    seconds: u64,
+    /// Chooses the faults and the calls. It cannot make real processes keep the same time
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Calls a second over sockets, in all worlds together
+    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u64).range(1..))]
+    rate: u64,
+    /// The module, from the `module` command [default: build it]
+    #[arg(long)]
+    module: Option<PathBuf>,
+}
+
+fn main() -> Result<ExitCode> {
+    let cli = Cli::parse();
+    let has_held = match cli.command {
+        None => run(cli.run)?,
+        Some(Command::Check { folder }) => judge(&folder)?,
+        Some(Command::Record {
+            urls,
+            token,
+            out,
+            work,
+        }) => record(&Target { urls, token }, &out, &work).map(|()| true)?,
+        Some(Command::Show { file }) => show(&file).map(|()| true)?,
+        Some(Command::Module { out }) => fs::write(out, build_module()?).map(|()| true)?,
+    };
+    Ok(ExitCode::from(u8::from(!has_held)))
+}
+
+fn run(run: Run) -> Result<bool> {
+    let beside = std::env::current_exe()?.with_file_name("");
+    let binary = run.binary.unwrap_or_else(|| beside.join("reprise"));
+    // Beside the program, since a temporary folder may not be on a disk.
+    let scratch = || {
+        tempfile::Builder::new()
+            .prefix("chaos-")
+            .tempdir_in(&beside)
+    };
+    let folder = match &run.out {
+        Some(folder) => folder.clone(),
+        None => scratch()?.keep(),
+    };
+    let (work, module) = (&run.work, run.work.module()?);
+    let recorder = begin_record(&folder)?;
+
+    let network = Network::build(run.proxy)?;
+    println!(
+        "Recording to {}. Links are cut by {}.",
+        folder.display(),
+        network.describe()
+    );
+    let nodes = Nodes::start(
+        &binary,
+        run.node_arguments,
+        &folder.join("nodes"),
+        network,
+        recorder,
+    )?;
+    let load = Load::start(&nodes.target, &module, &folder, work.rate, work.seed)?;
+    let mut nemesis = Nemesis::new(nodes, &load.worlds, &module, work.seed);
+    nemesis.rage(Duration::from_secs(work.seconds), &run.only)?;
+    load.finish()?;
+    nemesis.finish()?;
+
+    let has_held = judge(&folder)?;
+    if has_held && run.out.is_none() {
+        fs::remove_dir_all(&folder)?;
+    }
+    Ok(has_held)
+}
+
+fn record(target: &Target, folder: &Path, work: &Work) -> Result<()> {
+    begin_record(folder)?;
+    let load = Load::start(target, &work.module()?, folder, work.rate, work.seed)?;
+    println!("The load is on, in {}.", load.worlds.join(", "));
+    std::thread::sleep(Duration::from_secs(work.seconds));
+    load.finish()
+}
+
+fn begin_record(folder: &Path) -> Result<Recorder> {
+    fs::create_dir_all(folder)?;
+    Recorder::create(&folder.join(FAULTS_FILE))
+}
+
+fn judge(folder: &Path) -> Result<bool> {
+    let report = check::check(folder)?;
+    println!("\n{report}");
+    Ok(report.broken().is_empty())
+}
+
+fn show(file: &Path) -> Result<()> {
+    use std::io::Write;
+
+    let mut out = std::io::stdout().lock();
+    for line in Log::read(file)?.lines() {
+        writeln!(out, "{:.6} {:?}", line.at as f64 / 1e6, line.note)?;
+    }
+    Ok(())
+}
+
+fn build_module() -> Result<Vec<u8>> {
+    reprise_builder::bundled_module("witness")
+}
+
+impl Work {
+    fn module(&self) -> Result<Vec<u8>> {
+        let read = |file: &PathBuf| fs::read(file).with_context(|| format!("{}", file.display()));
+        self.module.as_ref().map_or_else(build_module, read)
+    }
+}
