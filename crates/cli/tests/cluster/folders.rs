@@ -1,0 +1,133 @@
+//! Data folders that a node must refuse, repair or wait for.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::rig::files::{edit, files, flip_a_bit};
+use crate::rig::{Crowd, NODES, Stage, assert_says, find, others, wait_until};
+
+/// What a node says as it refuses to start. It must leave the log as it was.
+fn complaint(stage: &Stage, node: usize) -> String {
+    let folder = stage.data(node);
+    let contents = || Vec::from_iter(segments(folder).iter().map(|it| fs::read(it).unwrap()));
+    let before = contents();
+    let output = stage.node_command(node).output().unwrap();
+    assert!(!output.status.success());
+    assert!(contents() == before, "the log was touched");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn segments(folder: &Path) -> Vec<PathBuf> {
+    files(folder, "log-")
+}
+
+#[test]
+fn two_processes_cannot_share_a_folder() {
+    let stage = Stage::with("bank");
+    let second = stage.node_command(0).output().unwrap();
+
+    assert!(!second.status.success());
+    assert_says(
+        String::from_utf8(second.stderr).unwrap(),
+        "another process is using it",
+    );
+    stage.run("open", json!({"first": 1, "count": 2, "balance": 100}));
+    stage.settle();
+}
+
+#[test]
+fn another_nodes_folder_is_refused() {
+    let mut stage = Stage::with("bank");
+    stage.kill_together(&[0, 1]);
+    stage.restore(0, stage.data(1)).unwrap();
+
+    assert_says(complaint(&stage, 0), "belongs to node 2 of cluster");
+}
+
+#[test]
+fn another_clusters_folder_is_refused() {
+    let foreign = tempfile::tempdir().unwrap();
+    {
+        let mut other = Stage::with("bank");
+        other.kill(0).unwrap();
+        for segment in segments(other.data(0)) {
+            fs::copy(&segment, foreign.path().join(segment.file_name().unwrap())).unwrap();
+        }
+    }
+    let mut stage = Stage::with("bank");
+    stage.kill(0).unwrap();
+    stage.restore(0, &foreign).unwrap();
+
+    assert_says(complaint(&stage, 0), "belongs to node 1 of cluster");
+}
+
+#[test]
+fn a_folder_in_a_newer_format_is_refused() {
+    let mut stage = Stage::with("bank");
+    stage.kill(0).unwrap();
+    // The version and the checksum, where `docs/FORMATS.md` puts them.
+    edit(segments(stage.data(0)).last().unwrap(), |bytes| {
+        bytes[8..16].copy_from_slice(&99_u64.to_le_bytes());
+        let checksum = xxh3_64(&bytes[..48]);
+        bytes[48..56].copy_from_slice(&checksum.to_le_bytes());
+    });
+
+    assert_says(complaint(&stage, 0), "format 99");
+}
+
+#[test]
+fn damage_inside_the_log_is_repaired_from_peers() {
+    let mut stage = Stage::with("mischief");
+    let tallies = Crowd::gather(&stage).disperse();
+    let primary = stage.leader();
+    stage.kill(primary).unwrap();
+    flip_a_bit(&segments(stage.data(primary))[0]);
+
+    stage.restart(primary).unwrap();
+
+    tallies.assert_kept(&stage);
+    assert_says(stage.log(primary).unwrap(), "damaged");
+    stage.kill(others(primary)[0]).unwrap();
+    Crowd::gather(&stage).disperse();
+}
+
+#[test]
+fn full_disks_refuse_writes_with_a_clear_error_until_there_is_room() {
+    let stage = Stage::with("mischief");
+    let tallies = Crowd::gather(&stage).disperse();
+    NODES.iter().for_each(|&it| stage.fill_disk(it).unwrap());
+
+    let name = json!({"name": "rent"});
+    let pay = |node| stage.call(node, "mischief", "bump", &name, Some("may"));
+    for node in NODES {
+        let refusal = find("a refusal", || {
+            let response = pay(node).unwrap();
+            assert!([503, 504].contains(&response.status), "{response:?}");
+            (response.body["error"]["code"] == "disk_full").then_some(response.body)
+        });
+        assert_says(refusal, "disk is full");
+    }
+
+    NODES.iter().for_each(|&it| stage.free_disk(it).unwrap());
+    assert_eq!(stage.insist(NODES, pay).body["value"], 1);
+    tallies.assert_kept(&stage);
+}
+
+#[test]
+fn the_primarys_full_disk_stops_no_one() {
+    let stage = Stage::with("mischief");
+    let crowd = Crowd::gather(&stage);
+    let primary = stage.leader();
+
+    stage.fill_disk(primary).unwrap();
+    wait_until("the node to say so", || {
+        stage.log(primary).unwrap().contains("the disk is full")
+    });
+    crowd.make_progress();
+    stage.free_disk(primary).unwrap();
+
+    crowd.disperse().assert_kept(&stage);
+}

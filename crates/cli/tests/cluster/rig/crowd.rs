@@ -1,0 +1,141 @@
+//! Load on worlds that run `mischief`, which knows at every moment what they must hold.
+//!
+//! Each member bumps a tally of its own, several calls at a time. The nth call must return n, so one
+//! that is lost, repeated or out of order shows at once.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use mischief::people::Tally;
+use reprise_client::{Client, Config, Core, Event};
+use serde_json::json;
+use tokio::task::JoinHandle;
+
+use super::player::RUNTIME;
+use super::{NODES, Player, Stage, finish, wait_until};
+
+const CALLS_IN_FLIGHT: usize = 4;
+/// How many calls of each member count as progress. More than can have been under way before.
+const PROGRESS: u64 = 25;
+
+pub(crate) struct Crowd {
+    members: Vec<Member>,
+    is_over: Arc<AtomicBool>,
+}
+
+struct Member {
+    world: &'static str,
+    name: String,
+    player: Player,
+    acknowledged: Arc<AtomicU64>,
+    work: JoinHandle<()>,
+}
+
+/// What a crowd was told has been done.
+pub(crate) struct Tallies(Vec<(&'static str, String, u64)>);
+
+impl Crowd {
+    /// Two members for each world and node, who start at that node if it is running.
+    pub(crate) fn gather(stage: &Stage) -> Self {
+        let is_over = Arc::new(AtomicBool::new(false));
+        let mut members = Vec::new();
+        for world in &stage.worlds {
+            for node in stage.running().flat_map(|node| [node; 2]) {
+                let player = Player::connect(&Config::new([&stage.urls[node]]), world);
+                members.push(Member::start(world, player, is_over.clone()));
+            }
+        }
+        let crowd = Self { members, is_over };
+        crowd.make_progress();
+        crowd
+    }
+
+    /// Waits until everyone has had calls answered that were made after this began.
+    #[track_caller]
+    pub(crate) fn make_progress(&self) {
+        let goal = |member: &Member| member.acknowledged.load(SeqCst) + PROGRESS;
+        let goals: Vec<_> = self.members.iter().map(goal).collect();
+        for (member, goal) in self.members.iter().zip(goals) {
+            wait_until(&format!("progress in {}", member.world), || {
+                assert!(!member.work.is_finished(), "a player got a wrong answer");
+                member.acknowledged.load(SeqCst) >= goal
+            });
+        }
+    }
+
+    /// Waits for the calls that are under way, and leaves.
+    pub(crate) fn disperse(self) -> Tallies {
+        self.is_over.store(true, SeqCst);
+        Tallies(self.members.into_iter().map(Member::leave).collect())
+    }
+}
+
+impl Member {
+    fn start(world: &'static str, player: Player, is_over: Arc<AtomicBool>) -> Self {
+        let name = player.identity.to_string();
+        player.watch(&[&format!("SELECT * FROM tally WHERE name = '{name}'")]);
+        let acknowledged = Arc::new(AtomicU64::new(0));
+        let client = player.client.clone();
+        let work = RUNTIME.spawn(bump(client, name.clone(), acknowledged.clone(), is_over));
+        Self {
+            world,
+            name,
+            player,
+            acknowledged,
+            work,
+        }
+    }
+
+    fn leave(self) -> (&'static str, String, u64) {
+        finish(self.work).unwrap();
+        finish(self.player.client.close());
+
+        let positions = self.player.events().into_iter().filter_map(|it| match it {
+            Event::Updated { position, .. } => Some(position),
+            _ => None,
+        });
+        assert!(positions.is_sorted(), "a view went back");
+        (self.world, self.name, self.acknowledged.load(SeqCst))
+    }
+}
+
+async fn bump(client: Client, name: String, count: Arc<AtomicU64>, is_over: Arc<AtomicBool>) {
+    let mut calls = VecDeque::new();
+    loop {
+        while calls.len() < CALLS_IN_FLIGHT && !is_over.load(SeqCst) {
+            calls.push_back(client.call("bump", &(name.clone(),)));
+        }
+        let Some(call) = calls.pop_front() else {
+            return;
+        };
+        let (verdict, expected) = (call.await, count.load(SeqCst) + 1);
+        assert_eq!(verdict.value(), Some(expected), "{verdict}");
+
+        let tallies = |core: &Core| core.cache().table("tally").unwrap().rows::<Tally>();
+        let seen = client.read(tallies).await.unwrap().unwrap();
+        assert!(seen[0].count >= expected, "a reply came before its effect");
+        count.store(expected, SeqCst);
+    }
+}
+
+impl Tallies {
+    /// Checks that every copy holds exactly these.
+    #[track_caller]
+    pub(crate) fn assert_kept(&self, stage: &Stage) {
+        stage.settle();
+        self.assert_kept_by(stage, &NODES);
+    }
+
+    #[track_caller]
+    pub(crate) fn assert_kept_by(&self, stage: &Stage, nodes: &[usize]) {
+        for (world, name, count) in &self.0 {
+            let sql = format!("SELECT count FROM tally WHERE name = '{name}'");
+            for &node in nodes {
+                let rows = stage.rows_from([node], world, &sql);
+                assert_eq!(rows, json!([{"count": count}]), "{world} on node {node}");
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Looking into a node's data folder, and meddling with it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// The files whose names start so and that are not empty, in order of name.
+pub(crate) fn files(folder: &Path, prefix: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
+    let entries = entries.filter(|it| it.file_name().to_string_lossy().starts_with(prefix));
+    let mut paths: Vec<_> = entries.map(|it| it.path()).collect();
+    paths.retain(|path| length(path) > 0);
+    paths.sort();
+    paths
+}
+
+/// A file that a running node has just removed has none.
+pub(crate) fn length(path: &Path) -> usize {
+    fs::metadata(path).map_or(0, |file| file.len() as usize)
+}
+
+pub(crate) fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+pub(crate) fn flip_a_bit(path: &Path) {
+    edit(path, |bytes| bytes[length(path) / 2] ^= 1);
+}

@@ -1,0 +1,34 @@
+//! What the tests share: a cluster, and the clients that reach it.
+
+mod crowd;
+pub(crate) mod files;
+mod player;
+mod socket;
+mod stage;
+
+use std::time::Duration;
+
+pub(crate) use crowd::Crowd;
+pub(crate) use player::{Player, finish};
+pub(crate) use socket::Socket;
+pub(crate) use stage::{NODES, Stage, others};
+
+/// Only a test that is going to fail waits this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Tries until `attempt` finds something.
+#[track_caller]
+pub(crate) fn find<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
+    reprise_harness::wait_for(what, PATIENCE, attempt).unwrap()
+}
+
+#[track_caller]
+pub(crate) fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    find(what, || holds().then_some(()));
+}
+
+#[track_caller]
+pub(crate) fn assert_says(text: impl ToString, words: &str) {
+    let text = text.to_string();
+    assert!(text.contains(words), "`{words}` is not in: {text}");
+}

@@ -1,0 +1,71 @@
+//! A bare WebSocket, for saying what the client never would.
+
+use std::net::TcpStream;
+
+use reprise_types::input::Claim;
+use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION};
+use reprise_types::{Error, wire};
+use tungstenite::{Message, WebSocket};
+
+use super::{PATIENCE, Stage, find};
+
+pub(crate) struct Socket(WebSocket<TcpStream>);
+
+impl Socket {
+    pub(crate) fn open(stage: &Stage, node: usize) -> Self {
+        let address = stage.urls[node].trim_start_matches("http://");
+        let stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        let url = format!("ws://{address}/v1/worlds/{}/connect", stage.world());
+        Self(tungstenite::client(url, stream).unwrap().0)
+    }
+
+    /// Opens a socket and is welcomed on it, as a guest.
+    pub(crate) fn welcomed(stage: &Stage, node: usize) -> Self {
+        find("a welcome", || {
+            let mut socket = Self::open(stage, node);
+            socket.send(wire::encode(&Self::hello(VERSION, None)));
+            let is_welcome = matches!(socket.receive()[..], [ServerMessage::Welcome(_)]);
+            is_welcome.then_some(socket)
+        })
+    }
+
+    pub(crate) fn hello(version: u32, token: Option<&str>) -> ClientMessage {
+        ClientMessage::Hello {
+            version,
+            token: token.map(str::to_owned),
+            claim: Claim::Open { nonce: 1 },
+            attachment: 1,
+        }
+    }
+
+    /// The node may hang up before it has read everything, which is no error here.
+    pub(crate) fn send(&mut self, message: impl Into<Message>) {
+        _ = self.0.send(message.into());
+    }
+
+    /// Sends bytes as they are, with no frame around them.
+    pub(crate) fn send_unframed(&mut self, bytes: &[u8]) {
+        std::io::Write::write_all(self.0.get_mut(), bytes).unwrap();
+    }
+
+    /// Reads until the node hangs up, and returns the reason that it gave.
+    pub(crate) fn last_words(mut self) -> Error {
+        loop {
+            if let Some(ServerMessage::Closing(error)) = self.receive().pop() {
+                assert!(matches!(self.0.read(), Ok(Message::Close(_)) | Err(_)));
+                return error;
+            }
+        }
+    }
+
+    fn receive(&mut self) -> Vec<ServerMessage> {
+        let frame = match self.0.read() {
+            Ok(Message::Binary(frame)) => frame,
+            other => panic!("the node hung up without a reason: {other:?}"),
+        };
+        let mut rest = &frame[..];
+        let take = || (!rest.is_empty()).then(|| wire::take(&mut rest).unwrap());
+        std::iter::from_fn(take).collect()
+    }
+}

@@ -1,0 +1,216 @@
+//! A cluster for one test, and its owner's requests over HTTP.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::{Condvar, Mutex};
+use std::thread;
+
+use reprise_builder::bundled_module;
+use reprise_harness::{LocalCluster, Response, STANDARD_FLUSH};
+use serde_json::Value as Json;
+
+use super::{find, wait_until};
+
+pub(crate) const NODES: [usize; 3] = [0, 1, 2];
+const CORES_PER_CLUSTER: usize = 4;
+const LOG_LINES_SHOWN: usize = 40;
+
+pub(crate) fn others(node: usize) -> [usize; 2] {
+    [(node + 1) % 3, (node + 2) % 3]
+}
+
+/// Three nodes. Requests that name no world go to the first that was published.
+pub(crate) struct Stage {
+    cluster: LocalCluster,
+    pub(crate) worlds: Vec<&'static str>,
+    _turn: Turn,
+}
+
+impl Stage {
+    /// With one world, named after the module that it runs.
+    pub(crate) fn with(module: &'static str) -> Self {
+        Self::start(module, &[module], &[])
+    }
+
+    pub(crate) fn start(module: &str, worlds: &[&'static str], node_arguments: &[&str]) -> Self {
+        let (module, turn) = (bundled_module(module).unwrap(), Turn::wait());
+        let binary = env!("CARGO_BIN_EXE_reprise");
+        let stage = Self {
+            cluster: LocalCluster::start_with(binary, 3, STANDARD_FLUSH, node_arguments).unwrap(),
+            worlds: worlds.to_vec(),
+            _turn: turn,
+        };
+        for world in worlds {
+            stage.publish(world, &module).unwrap();
+        }
+        stage.settle();
+        stage
+    }
+
+    pub(crate) fn world(&self) -> &'static str {
+        self.worlds[0]
+    }
+
+    pub(crate) fn leader(&self) -> usize {
+        self.primary(self.world()).unwrap()
+    }
+
+    pub(crate) fn running(&self) -> impl Iterator<Item = usize> {
+        NODES.into_iter().filter(|&node| self.pid(node).is_ok())
+    }
+
+    /// The first answer from `nodes` that does not say to try again.
+    #[track_caller]
+    pub(crate) fn insist(
+        &self,
+        nodes: impl IntoIterator<Item = usize>,
+        request: impl Fn(usize) -> anyhow::Result<Response>,
+    ) -> Response {
+        let nodes: Vec<_> = nodes.into_iter().collect();
+        let mut turns = nodes.iter().cycle();
+        let is_final = |response: &Response| ![429, 503, 504].contains(&response.status);
+        find("an answer", || {
+            request(*turns.next()?).ok().filter(is_final)
+        })
+    }
+
+    /// Posts to a path under the world, as whoever holds the token.
+    #[track_caller]
+    pub(crate) fn post(&self, node: usize, path: &str, token: &str, body: &[u8]) -> Response {
+        let path = format!("worlds/{}/{path}", self.world());
+        self.insist([node], |node| self.http(node, "POST", &path, token, body))
+    }
+
+    /// Runs a reducer once, whether it succeeds or not.
+    #[track_caller]
+    pub(crate) fn attempt(&self, reducer: &str, arguments: Json) -> Response {
+        let key = rand::random::<u128>().to_string();
+        self.insist(self.running(), |node| {
+            self.call(node, self.world(), reducer, &arguments, Some(&key))
+        })
+    }
+
+    /// Runs a reducer once, and returns its value.
+    #[track_caller]
+    pub(crate) fn run(&self, reducer: &str, arguments: Json) -> Json {
+        self.attempt(reducer, arguments).success().unwrap()["value"].take()
+    }
+
+    #[track_caller]
+    pub(crate) fn rows(&self, sql: &str) -> Json {
+        self.rows_from(self.running(), self.world(), sql)
+    }
+
+    #[track_caller]
+    pub(crate) fn rows_from(
+        &self,
+        nodes: impl IntoIterator<Item = usize>,
+        world: &str,
+        sql: &str,
+    ) -> Json {
+        let response = self.insist(nodes, |node| self.sql(node, world, sql));
+        response.success().unwrap()["rows"].take()
+    }
+
+    /// The status of a node's copy.
+    #[track_caller]
+    pub(crate) fn copy(&self, node: usize, world: &str) -> Json {
+        find("a node's status", || self.status(node, world).ok())
+    }
+
+    #[track_caller]
+    pub(crate) fn wait_to_serve(&self, node: usize) {
+        for world in &self.worlds {
+            wait_until(&format!("node {node} to serve {world}"), || {
+                self.copy(node, world)["serving"] == true
+            });
+        }
+    }
+
+    /// Waits until every copy of every world serves, and checks that they hold the same. Returns
+    /// each world's state hash.
+    #[track_caller]
+    pub(crate) fn settle(&self) -> Vec<Json> {
+        NODES.iter().for_each(|&node| self.wait_to_serve(node));
+        self.worlds.iter().map(|it| self.level_hash(it)).collect()
+    }
+
+    fn level_hash(&self, world: &str) -> Json {
+        let copies = find("the copies to be level", || {
+            let copies = NODES.map(|node| self.copy(node, world));
+            let is_level = |copy: &Json| copy["position"] == copies[0]["position"];
+            (copies[0]["position"].is_u64() && copies.iter().all(is_level)).then_some(copies)
+        });
+        for copy in &copies {
+            assert_eq!(copy["hash"], copies[0]["hash"]);
+            assert_eq!(copy["receipts_hash"], copies[0]["receipts_hash"]);
+        }
+        copies[0]["hash"].clone()
+    }
+
+    /// Kills nodes so that none outlives another for long enough to do anything about it.
+    pub(crate) fn kill_together(&mut self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| self.pause(node).unwrap());
+        nodes.iter().for_each(|&node| self.kill(node).unwrap());
+    }
+
+    pub(crate) fn restart_all(&mut self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| self.restart(node).unwrap());
+    }
+
+    fn show_logs(&self) {
+        for node in NODES {
+            let log = self.log(node).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+            eprintln!("--- node {node}\n{}", tail.join("\n"));
+        }
+    }
+}
+
+impl Deref for Stage {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for Stage {
+    fn deref_mut(&mut self) -> &mut LocalCluster {
+        &mut self.cluster
+    }
+}
+
+impl Drop for Stage {
+    /// No test may pass with a node that died by itself.
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.show_logs();
+        } else if let Err(death) = self.usage() {
+            self.show_logs();
+            panic!("{death}");
+        }
+    }
+}
+
+/// Leave to run a cluster, so that a machine runs only as many at once as it has cores for.
+struct Turn;
+
+static CLUSTERS: Mutex<usize> = Mutex::new(0);
+static CLUSTER_ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    fn wait() -> Self {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let is_full = |clusters: &mut usize| *clusters >= cores.div_ceil(CORES_PER_CLUSTER);
+        *(CLUSTER_ENDED.wait_while(CLUSTERS.lock().unwrap(), is_full)).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *CLUSTERS.lock().unwrap() -= 1;
+        CLUSTER_ENDED.notify_one();
+    }
+}

@@ -1,0 +1,109 @@
+//! Copies that cannot be made from the log alone, since it has been trimmed.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use crate::rig::files::{files, flip_a_bit};
+use crate::rig::{Crowd, NODES, Stage, assert_says, others, wait_until};
+
+const OFTEN: &[&str] = &["--snapshot-replay-ms=5", "--snapshot-log-bytes=20000"];
+/// What a node says of a snapshot of the first world, once it may trim its log to it.
+const SAVED: &str = "world 1: snapshot at position";
+
+fn saves(stage: &Stage, node: usize) -> usize {
+    stage.log(node).unwrap().matches(SAVED).count()
+}
+
+/// Plays until each running node has made several snapshots.
+fn outrun_the_log(stage: &Stage, crowd: &Crowd) {
+    for node in stage.running() {
+        let goal = saves(stage, node) + 4;
+        wait_until("more snapshots", || {
+            crowd.make_progress();
+            saves(stage, node) >= goal
+        });
+    }
+}
+
+fn snapshot_files(stage: &Stage, node: usize, extension: &str) -> Vec<PathBuf> {
+    let mut paths = files(stage.data(node), "snapshot-1-");
+    paths.retain(|path| path.extension().is_some_and(|it| it == extension));
+    paths
+}
+
+/// Each node names its own packs at random, so a name that two share shows a transfer.
+fn wait_for_a_transfer(stage: &Stage, node: usize) {
+    let mut theirs = BTreeSet::<OsString>::new();
+    let names = |node| {
+        let packs = snapshot_files(stage, node, "pack").into_iter();
+        packs.map(|path| path.file_name().unwrap().to_owned())
+    };
+    wait_until("a peer's snapshot to arrive", || {
+        theirs.extend(others(node).into_iter().flat_map(names));
+        names(node).any(|name| theirs.contains(&name))
+    });
+}
+
+/// Node 0 misses so much that its peers' logs no longer reach it, and then has `mishap` too.
+fn left_behind(mishap: impl FnOnce(&Stage)) {
+    let mut stage = Stage::start("mischief", &["amber"], OFTEN);
+    let crowd = Crowd::gather(&stage);
+    outrun_the_log(&stage, &crowd);
+    stage.kill(0).unwrap();
+    outrun_the_log(&stage, &crowd);
+    let tallies = crowd.disperse();
+    mishap(&stage);
+
+    stage.restart(0).unwrap();
+    wait_for_a_transfer(&stage, 0);
+    tallies.assert_kept(&stage);
+
+    stage.kill(1).unwrap();
+    Crowd::gather(&stage).disperse();
+}
+
+#[test]
+fn a_replica_that_is_far_behind_is_sent_a_snapshot() {
+    left_behind(|_| {});
+}
+
+#[test]
+fn a_wiped_replica_is_sent_a_snapshot() {
+    left_behind(|stage| stage.wipe(0).unwrap());
+}
+
+#[test]
+fn a_damaged_snapshot_is_replaced_from_a_peer() {
+    let mut stage = Stage::start("mischief", &["amber"], OFTEN);
+    let crowd = Crowd::gather(&stage);
+    for extension in ["pack", "manifest"] {
+        outrun_the_log(&stage, &crowd);
+        stage.kill(0).unwrap();
+        snapshot_files(&stage, 0, extension)
+            .iter()
+            .for_each(|it| flip_a_bit(it));
+
+        let before = stage.log(0).unwrap().len();
+        stage.restart(0).unwrap();
+        stage.wait_to_serve(0);
+        assert_says(
+            &stage.log(0).unwrap()[before..],
+            &format!(".{extension} is damaged"),
+        );
+    }
+    crowd.disperse().assert_kept(&stage);
+}
+
+#[test]
+fn a_whole_cluster_starts_again_from_its_snapshots() {
+    let mut stage = Stage::start("mischief", &["amber", "basalt", "cinder"], OFTEN);
+    let crowd = Crowd::gather(&stage);
+    for _ in 0..2 {
+        outrun_the_log(&stage, &crowd);
+        stage.kill_together(&NODES);
+        NODES.iter().for_each(|&it| stage.erase_mark(it).unwrap());
+        stage.restart_all(&NODES);
+    }
+    crowd.disperse().assert_kept(&stage);
+}
