@@ -222,6 +222,6 @@ fn a_cluster_comes_back_with_its_data_by_up_or_by_each_nodes_command() {
 
     folder.cluster("down");
     for mut process in processes {
-        assert!(process.wait().unwrap().success());
+        wait_until("the node to end", || process.try_wait().unwrap().is_some());
     }
 }

@@ -20,7 +20,14 @@ fn with_both_replicas_flushes_stalled_nothing_is_answered_or_shown() {
     let replicas = others(stage.leader());
 
     replicas.iter().for_each(|&it| stage.stall(it).unwrap());
-    assert_silent_until(&stage, &players, || stage.unstall(replicas[0]).unwrap());
+    assert_silent_until(&stage, &players, || {
+        stage.unstall(replicas[0]).unwrap();
+        wait_until("one replica to be enough", || {
+            players.iter().any(is_answered)
+        });
+        // The player who is bound to the other cannot be served until it is well too.
+        stage.unstall(replicas[1]).unwrap();
+    });
 }
 
 #[test]

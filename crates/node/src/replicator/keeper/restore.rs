@@ -32,10 +32,17 @@ pub(super) struct Bounds {
 
 enum Step {
     Waiting(Moment),
-    Opening(Pending<Result<Option<Snapshot>, SnapshotError>>),
+    Opening(Pending<Result<Search, SnapshotError>>),
     Fetching(Box<Fetch>),
     Reading(LogIndex, Option<Box<Load>>, Shards),
     Assembling(LogIndex, Pending<Result<(Box<World>, Snapshot), String>>),
+}
+
+/// What came of looking through this node's own snapshots.
+#[derive(Default)]
+struct Search {
+    found: Option<Snapshot>,
+    damaged: Vec<SnapshotError>,
 }
 
 pub(super) enum Restored {
@@ -100,7 +107,7 @@ impl Restore {
                 );
             }
             Step::Waiting(_) => {}
-            Step::Opening(found) => match found.take()? {
+            Step::Opening(search) => match search.take()?.map(|it| it.conclude(turn)) {
                 Ok(Some(snapshot)) => return Some(self.load(snapshot, turn)),
                 Ok(None) if self.bounds.first == LogIndex(0) => {
                     return Some(Restored::Loaded(
@@ -177,11 +184,8 @@ impl Restore {
     }
 }
 
-fn find(
-    folder: &dyn Folder,
-    world: WorldId,
-    bounds: Bounds,
-) -> Result<Option<Snapshot>, SnapshotError> {
+fn find(folder: &dyn Folder, world: WorldId, bounds: Bounds) -> Result<Search, SnapshotError> {
+    let mut search = Search::default();
     let indexes = snapshot::list(folder)?.remove(&world).unwrap_or_default();
     for index in indexes
         .into_iter()
@@ -190,13 +194,25 @@ fn find(
     {
         match Snapshot::open(folder, world, index) {
             Ok(snapshot) if snapshot.position() <= bounds.last_position => {
-                return Ok(Some(snapshot));
+                search.found = Some(snapshot);
+                break;
             }
-            Ok(_) | Err(SnapshotError::Damaged { .. }) => {
-                reached("node: a snapshot is passed over")
-            }
+            Ok(_) => {}
+            Err(damage @ SnapshotError::Damaged { .. }) => search.damaged.push(damage),
             Err(error) => return Err(error),
         }
+        reached("node: a snapshot is passed over");
     }
-    Ok(None)
+    Ok(search)
+}
+
+impl Search {
+    /// A disk that damages files is worth hearing of, even when the copy can do without them.
+    fn conclude(self, turn: &mut Turn<'_>) -> Option<Snapshot> {
+        for damage in self.damaged {
+            let (world, problem) = (turn.world, damage.to_string());
+            turn.report(Report::SnapshotFailed { world, problem });
+        }
+        self.found
+    }
 }
