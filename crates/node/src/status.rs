@@ -37,5 +37,5 @@ pub struct Status {
     pub(crate) refusal: Option<Error>,
     /// Whether its executor has a world to read.
     pub(crate) has_state: bool,
-    pub(crate) is_disk_full: bool,
+    pub(crate) is_out_of_room: bool,
 }

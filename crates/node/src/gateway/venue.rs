@@ -70,9 +70,10 @@ impl Venue {
         let error = if self
             .status
             .as_ref()
-            .is_some_and(|status| status.is_disk_full)
+            .is_some_and(|status| status.is_out_of_room)
         {
-            ErrorCode::DiskFull.because("this node's disk is full; writes resume when it has room")
+            ErrorCode::DiskFull
+                .because("the world's disks are full; writes resume when two have room")
         } else if calls >= MAX_CALLS_IN_FLIGHT || bytes >= MAX_CALL_BYTES_IN_FLIGHT {
             ErrorCode::Overloaded.because("the world has more calls waiting than it can take")
         } else {

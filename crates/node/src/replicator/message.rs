@@ -44,6 +44,7 @@ pub(super) struct Health {
     /// Its latest flush, or the present one if that has already taken longer.
     pub flush_time: Duration,
     pub willing_to_lead: bool,
+    pub is_disk_full: bool,
 }
 
 /// From one copy of a world to another.

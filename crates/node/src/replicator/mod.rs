@@ -63,16 +63,10 @@ impl Actor for Replicator {
             ReplicatorEvent::Peer(bytes) => self.receive(&bytes, now, effects),
             ReplicatorEvent::PeerClosed(peer) => self.host.peers.on_closed(peer),
             ReplicatorEvent::Flushed { write } => {
-                if self.host.writes.is_full() {
-                    self.stir_all();
-                }
                 self.host.writes.on_flushed(write, now.steady);
                 self.stirred.append(&mut self.writing);
             }
-            ReplicatorEvent::DiskFull => {
-                self.host.writes.on_full();
-                self.stir_all();
-            }
+            ReplicatorEvent::DiskFull => self.host.writes.on_full(),
             ReplicatorEvent::HandOver => {
                 self.host.is_leaving = true;
                 self.stir_all();
@@ -109,6 +103,7 @@ impl Actor for Replicator {
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
+            is_disk_full: self.host.writes.is_full(),
         };
         self.host.peers.ping(health, now, effects);
         self.review_leaving(effects);
@@ -143,6 +138,7 @@ impl Replicator {
                 writes: Writes::default(),
                 random,
                 is_leaving: false,
+                is_out_of_room: false,
                 next_trim_at: now.steady,
             },
             recovered: Some(recovered),
@@ -238,15 +234,17 @@ impl Replicator {
             process,
             peers,
             writes,
+            is_out_of_room,
             ..
         } = &mut self.host;
-        let was_stalled = writes.is_stalled();
+        let before = (writes.is_stalled(), *is_out_of_room);
+        *is_out_of_room = peers.is_out_of_room(writes.is_full());
         writes.compare(
             peers.best_flush_time(),
             process.config.tuning.disk_stall,
             now.steady,
         );
-        if writes.is_stalled() != was_stalled {
+        if (writes.is_stalled(), *is_out_of_room) != before {
             self.stir_all();
         }
     }

@@ -195,6 +195,20 @@ impl Peers {
         config.voters().filter(|&voter| self.is_up(voter)).count() > config.voters().count() / 2
     }
 
+    /// Whether full disks are what keeps a majority of the voters from logging.
+    pub(super) fn is_out_of_room(&self, is_own_disk_full: bool) -> bool {
+        let config = &self.process.config;
+        let has_room = |voter: &NodeId| match self.links.get(voter) {
+            Some(link) => !link.health.is_disk_full,
+            None => !is_own_disk_full,
+        };
+        let able = config
+            .voters()
+            .filter(|&it| self.is_up(it))
+            .filter(has_room);
+        self.reaches_majority() && able.count() <= config.voters().count() / 2
+    }
+
     pub(super) fn is_willing_to_lead(&self, peer: NodeId) -> bool {
         self.is_up(peer) && self.links[&peer].health.willing_to_lead
     }

@@ -74,7 +74,7 @@ impl Service {
             primary: stage.primary(),
             refusal,
             has_state: delivery.is_running(),
-            is_disk_full: turn.host.writes.is_full(),
+            is_out_of_room: turn.host.is_out_of_room,
         };
         self.announce(status, turn);
     }

@@ -23,6 +23,8 @@ pub(super) struct Host {
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
+    /// Too many voters' disks are full for anything to be committed.
+    pub is_out_of_room: bool,
     pub next_trim_at: Moment,
 }
 
