@@ -95,10 +95,20 @@ fn damage_inside_the_log_is_repaired_from_peers() {
 }
 
 #[test]
-fn full_disks_refuse_writes_with_a_clear_error_until_there_is_room() {
+fn three_full_disks_refuse_writes_with_a_clear_error_until_there_is_room() {
+    refused_until_there_is_room(|_| NODES.to_vec());
+}
+
+#[test]
+fn two_full_disks_make_the_third_node_refuse_writes_too() {
+    refused_until_there_is_room(|primary| others(primary).to_vec());
+}
+
+fn refused_until_there_is_room(choose: impl FnOnce(usize) -> Vec<usize>) {
     let stage = Stage::with("mischief");
     let tallies = Crowd::gather(&stage).disperse();
-    NODES.iter().for_each(|&it| stage.fill_disk(it).unwrap());
+    let full = choose(stage.leader());
+    full.iter().for_each(|&it| stage.fill_disk(it).unwrap());
 
     let name = json!({"name": "rent"});
     let pay = |node| stage.call(node, "mischief", "bump", &name, Some("may"));
@@ -108,10 +118,10 @@ fn full_disks_refuse_writes_with_a_clear_error_until_there_is_room() {
             assert!([503, 504].contains(&response.status), "{response:?}");
             (response.body["error"]["code"] == "disk_full").then_some(response.body)
         });
-        assert_says(refusal, "disk is full");
+        assert_says(refusal, "disks are full");
     }
 
-    NODES.iter().for_each(|&it| stage.free_disk(it).unwrap());
+    full.iter().for_each(|&it| stage.free_disk(it).unwrap());
     assert_eq!(stage.insist(NODES, pay).body["value"], 1);
     tallies.assert_kept(&stage);
 }

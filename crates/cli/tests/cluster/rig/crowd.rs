@@ -3,6 +3,7 @@
 //! Each member bumps a tally of its own, several calls at a time. The nth call must return n, so one
 //! that is lost, repeated or out of order shows at once.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -30,7 +31,8 @@ struct Member {
     name: String,
     player: Player,
     acknowledged: Arc<AtomicU64>,
-    work: JoinHandle<()>,
+    /// It ends early only by a panic, at a wrong answer.
+    work: RefCell<JoinHandle<()>>,
 }
 
 /// What a crowd was told has been done.
@@ -59,7 +61,9 @@ impl Crowd {
         let goals: Vec<_> = self.members.iter().map(goal).collect();
         for (member, goal) in self.members.iter().zip(goals) {
             wait_until(&format!("progress in {}", member.world), || {
-                assert!(!member.work.is_finished(), "a player got a wrong answer");
+                if member.work.borrow().is_finished() {
+                    finish(&mut *member.work.borrow_mut()).unwrap();
+                }
                 member.acknowledged.load(SeqCst) >= goal
             });
         }
@@ -84,12 +88,12 @@ impl Member {
             name,
             player,
             acknowledged,
-            work,
+            work: RefCell::new(work),
         }
     }
 
     fn leave(self) -> (&'static str, String, u64) {
-        finish(self.work).unwrap();
+        finish(self.work.into_inner()).unwrap();
         finish(self.player.client.close());
 
         let positions = self.player.events().into_iter().filter_map(|it| match it {
