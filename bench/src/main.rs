@@ -39,6 +39,10 @@ struct Arguments {
 enum Scenario {
     /// Lanternfall: 5,000 players at 6 actions a second each, over 1 GB of state
     BusyWorld,
+    /// The busy world, while its nodes are killed, paused, cut off, stalled and handed over from
+    Failover(scenarios::failover::Plan),
+    /// The busy world over 20 GB, through snapshots, a rebuild and a cold start
+    LargeWorld,
     /// The bank: 64 connections with 40 transfers each in flight, mostly between a few accounts
     Transfer,
     /// Lanternfall with live figures, until Ctrl-C
@@ -84,6 +88,12 @@ fn main() -> ExitCode {
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let result = match scenario {
         Scenario::BusyWorld => measure(scenarios::busy_world::run, &options, seed),
+        Scenario::Failover(plan) => measure(
+            |options, seed| scenarios::failover::run(&plan, options, seed),
+            &options,
+            seed,
+        ),
+        Scenario::LargeWorld => measure(scenarios::large_world::run, &options, seed),
         Scenario::Transfer => measure(scenarios::transfer::run, &options, seed),
         Scenario::Demo => demo::run(&options, seed).map(|()| ExitCode::SUCCESS),
     };
@@ -95,7 +105,7 @@ fn main() -> ExitCode {
 
 /// Fails for a wrong answer, and never for a slow one.
 fn measure(
-    scenario: fn(&Options, u64) -> Result<Report>,
+    scenario: impl Fn(&Options, u64) -> Result<Report>,
     options: &Options,
     seed: u64,
 ) -> Result<ExitCode> {

@@ -15,6 +15,7 @@ pub(crate) struct Meter {
     nodes: Option<Usage>,
     generator: Usage,
     bytes_received: u64,
+    epoch: Option<u64>,
 }
 
 pub(crate) struct Costs {
@@ -23,11 +24,13 @@ pub(crate) struct Costs {
     pub(crate) server_gb: Option<f64>,
     pub(crate) generator_cores: f64,
     pub(crate) bytes_per_s: f64,
+    pub(crate) elections: Option<u64>,
 }
 
 impl Meter {
     pub(crate) fn start(venue: &Venue, swarm: &Swarm<impl Bot>) -> Result<Self> {
         Ok(Self {
+            epoch: venue.cluster.epoch(&venue.world),
             at: clock::now(),
             nodes: venue.usage()?,
             generator: Usage::of(std::process::id())?,
@@ -48,6 +51,10 @@ impl Meter {
             server_gb: end.nodes.map(|usage| usage.resident_bytes as f64 / 1e9),
             generator_cores: cores((self.generator, end.generator)),
             bytes_per_s: (end.bytes_received - self.bytes_received) as f64 / seconds,
+            elections: self
+                .epoch
+                .zip(end.epoch)
+                .map(|(start, end)| end.saturating_sub(start)),
         })
     }
 }

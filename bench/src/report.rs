@@ -21,7 +21,7 @@ pub(crate) struct Report {
 enum Line {
     Heading(&'static str),
     Figure {
-        key: &'static str,
+        key: String,
         value: Json,
         meaning: &'static str,
     },
@@ -47,13 +47,18 @@ impl Report {
     }
 
     /// Adds a figure. `None` is one that could not be measured.
-    pub(crate) fn add(&mut self, key: &'static str, value: impl Into<Json>, meaning: &'static str) {
+    pub(crate) fn add(
+        &mut self,
+        key: impl Into<String>,
+        value: impl Into<Json>,
+        meaning: &'static str,
+    ) {
         let value = match value.into() {
             Json::Number(number) if number.is_f64() => json!(number.as_f64().map(round)),
             other => other,
         };
         self.lines.push(Line::Figure {
-            key,
+            key: key.into(),
             value,
             meaning,
         });
@@ -69,7 +74,7 @@ impl Report {
 
     fn figures(&self) -> Map<String, Json> {
         let figures = self.lines.iter().filter_map(|line| match line {
-            Line::Figure { key, value, .. } => Some((key.to_string(), value.clone())),
+            Line::Figure { key, value, .. } => Some((key.clone(), value.clone())),
             Line::Heading(_) => None,
         });
         figures.collect()
@@ -92,8 +97,8 @@ pub(crate) fn table(runs: &[Report]) -> String {
     let figures = runs[0].lines.iter().map(|line| match line {
         Line::Heading(heading) => format!("\n{heading}"),
         Line::Figure { key, meaning, .. } => {
-            let cells: String = columns.iter().map(|run| cell(&run[*key])).collect();
-            format!("  {key:<24}{cells}   {meaning}")
+            let cells: String = columns.iter().map(|run| cell(&run[key])).collect();
+            format!("  {key:<28}{cells}   {meaning}")
         }
     });
     let troubles = runs.iter().flat_map(|run| &run.troubles);

@@ -57,6 +57,12 @@ impl Venue {
         Ok(venue)
     }
 
+    /// The processes, for a scenario that cannot do without them.
+    pub(crate) fn nodes(&mut self) -> Result<&mut LocalCluster> {
+        let local = self.local.as_mut();
+        local.context("this scenario makes nodes fail, so it cannot use --url")
+    }
+
     /// How a new guest finds the world.
     pub(crate) fn guest(&self) -> Config {
         Config::new(&self.cluster.urls)

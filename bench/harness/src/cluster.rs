@@ -116,6 +116,25 @@ impl Cluster {
         wait_for("a primary", ELECTION_TIMEOUT, find).map(|(_, node)| node)
     }
 
+    /// Whether a copy is serving, and has got as far as the others had a moment ago.
+    pub fn is_current(&self, node: usize, world: &str) -> bool {
+        let position = |node| {
+            let status = self.status(node, world).ok()?;
+            status["position"]
+                .as_u64()
+                .filter(|_| status["serving"] == true)
+        };
+        let others = (0..self.urls.len()).filter(|other| *other != node);
+        let furthest = others.filter_map(position).max();
+        position(node).is_some_and(|position| Some(position) >= furthest)
+    }
+
+    /// The latest epoch that any node knows of.
+    pub fn epoch(&self, world: &str) -> Option<u64> {
+        let epoch = |node| self.status(node, world).ok()?["epoch"].as_u64();
+        (0..self.urls.len()).filter_map(epoch).max()
+    }
+
     /// Waits to catch every copy at one position, and says whether their hashes are the same there.
     pub fn copies_agree(&self, world: &str) -> Result<bool> {
         wait_for("the copies to be level", ELECTION_TIMEOUT, || {

@@ -10,11 +10,14 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::Result;
 
+use crate::firewall::Firewall;
+
 /// `cluster down` covers nodes whose ids have not been written down yet.
 const SCRIPT: &str = r#"
     read -r _
     kill -KILL $(cat "$2/pids")
     "$1" cluster down --data "$2/cluster"
+    nft delete table ip "$3"
     rm -rf "$2"
 "#;
 
@@ -26,10 +29,11 @@ pub(crate) struct Janitor {
 
 impl Janitor {
     /// It has a process group of its own, so that Ctrl-C does not reach it.
-    pub(crate) fn hire(binary: &Path, folder: &Path) -> Result<Self> {
+    pub(crate) fn hire(binary: &Path, folder: &Path, firewall: &Firewall) -> Result<Self> {
         let process = Command::new("sh")
             .args(["-c", SCRIPT, "janitor"])
             .args([binary, folder])
+            .arg(&firewall.table)
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(Stdio::null())

@@ -5,6 +5,7 @@
 //! blocks, and nodes are numbered from 0.
 
 mod cluster;
+mod firewall;
 mod janitor;
 mod local;
 mod slow_disk;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 
 pub use cluster::{Cluster, Response};
+pub use firewall::Cut;
 pub use local::{LocalCluster, STANDARD_FLUSH};
 pub use slow_disk::SlowDisk;
 pub use usage::Usage;

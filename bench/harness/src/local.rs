@@ -3,16 +3,19 @@
 use std::fs::{self, File};
 use std::net::TcpStream;
 use std::ops::Deref;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{Advice, fadvise};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
 
+use crate::firewall::{Cut, Firewall, Ports};
 use crate::janitor::Janitor;
 use crate::slow_disk::SlowDisk;
 use crate::usage::has_ended;
@@ -30,6 +33,7 @@ pub struct LocalCluster {
     nodes: Vec<Node>,
     folder: PathBuf,
     disk: SlowDisk,
+    firewall: Firewall,
     janitor: Janitor,
 }
 
@@ -43,6 +47,7 @@ struct Manifest {
 #[derive(Debug, Deserialize)]
 struct Node {
     url: String,
+    peer: String,
     pid: Option<u32>,
     data: PathBuf,
     log: PathBuf,
@@ -72,7 +77,8 @@ impl LocalCluster {
             .prefix("cluster-")
             .tempdir_in(binary.with_file_name(""))?
             .keep();
-        let janitor = Janitor::hire(&binary, &folder)?;
+        let firewall = Firewall::new();
+        let janitor = Janitor::hire(&binary, &folder, &firewall)?;
         let disk = SlowDisk::build(&folder, flush)?;
         raise_file_limit()?;
 
@@ -95,6 +101,7 @@ impl LocalCluster {
             nodes,
             folder,
             disk,
+            firewall,
             janitor,
         })
     }
@@ -131,6 +138,13 @@ impl LocalCluster {
         };
         let pids = self.nodes.iter().filter_map(|node| node.pid);
         pids.map(of_living).sum()
+    }
+
+    /// The room that a node's files take.
+    pub fn disk_bytes(&self, node: usize) -> Result<u64> {
+        // A file may be removed between the listing and the look.
+        let files = fs::read_dir(self.data(node))?.filter_map(|it| it.ok()?.metadata().ok());
+        Ok(files.map(|file| file.blocks() * 512).sum())
     }
 
     /// Ends a node at once, as a crash would.
@@ -184,6 +198,28 @@ impl LocalCluster {
         Ok(fs::remove_file(self.disk.stall_file(self.pid(node)?))?)
     }
 
+    /// Whether `cut` will work here. It needs nftables, and the right to use it.
+    pub fn can_cut(&self) -> bool {
+        self.firewall.is_available()
+    }
+
+    /// Drops a node's packets, in place of any earlier cut.
+    pub fn cut(&self, node: usize, cut: Cut) -> Result<()> {
+        let dialled = self.nodes[..node].iter().map(|it| port(&it.peer));
+        let ports = Ports {
+            pid: self.pid(node)?,
+            client: port(&self.nodes[node].url)?,
+            peer: port(&self.nodes[node].peer)?,
+            dialled: dialled.collect::<Result<_>>()?,
+        };
+        self.firewall.cut(&ports, cut)
+    }
+
+    /// Ends a cut.
+    pub fn heal(&self) -> Result<()> {
+        self.firewall.heal()
+    }
+
     /// Leaves no room for a node's files to grow.
     pub fn fill_disk(&self, node: usize) -> Result<()> {
         Ok(fs::write(self.disk.full_file(self.pid(node)?), "")?)
@@ -200,6 +236,16 @@ impl LocalCluster {
             Some(mark) if mark.exists() => Ok(fs::remove_file(mark)?),
             _ => Ok(()),
         }
+    }
+
+    /// Takes an ended node's files out of the page cache, so that it must read them from the disk.
+    pub fn evict(&self, node: usize) -> Result<()> {
+        for entry in fs::read_dir(&self.ended(node)?.data)? {
+            let file = File::open(entry?.path())?;
+            file.sync_all()?;
+            fadvise(&file, 0, None, Advice::DontNeed)?;
+        }
+        Ok(())
     }
 
     /// Gives an ended node an empty disk.
@@ -244,6 +290,11 @@ impl LocalCluster {
         self.nodes[node].pid = pid;
         (self.janitor).mind(self.nodes.iter().filter_map(|node| node.pid))
     }
+}
+
+fn port(address: &str) -> Result<u16> {
+    let (_, port) = address.rsplit_once(':').context("an address has no port")?;
+    Ok(port.parse()?)
 }
 
 fn copy_files(from: &Path, to: &Path) -> Result<()> {

@@ -7,6 +7,7 @@ use reprise_types::Moment;
 
 use super::Size;
 use super::action::Action;
+use super::audit::Losses;
 use super::model::Effect;
 use super::notes::{Deed, Notes};
 use super::watchers::Audience;
@@ -28,6 +29,7 @@ pub(crate) struct History {
     pub(super) notes: Notes,
     pub(super) effects: Vec<Effect>,
     pub(super) findings: Findings,
+    pub(crate) losses: Losses,
 }
 
 /// How promptly some actions were answered.
@@ -62,6 +64,13 @@ impl Replies {
 }
 
 impl History {
+    /// What every scenario's report begins with.
+    pub(crate) fn blank_report(&self, title: String, badness: f64) -> Report {
+        let mut report = Report::new(title, self.seed, self.findings.clone(), badness);
+        report.add("players", self.size.players, "");
+        report
+    }
+
     /// The busy world's figures, for the actions that fell due in one stretch of the game.
     pub(crate) fn report(&self, title: String, costs: &Costs) -> Report {
         let window = &costs.window;
@@ -74,8 +83,7 @@ impl History {
         let watcher_ms = |percentile| audience.waits.percentile_ms(percentile);
         let per_s = replies.answers() as f64 / clock::seconds(window);
 
-        let mut report = Report::new(title, self.seed, self.findings.clone(), reply_ms(99.0));
-        report.add("players", self.size.players, "");
+        let mut report = self.blank_report(title, reply_ms(99.0));
         report.add("actions_per_s", per_s, "answered");
         report.add("misses", replies.misses, "refused, or unanswered after 5 s");
 
@@ -92,6 +100,7 @@ impl History {
         report.add("generator_lag_p99_ms", lag, "until it was sent");
         let moves = count_in(window, self.notes.disconnections.iter().map(|it| it.0));
         report.add("reconnections", moves, "players who lost their node");
+        report.add("elections", costs.elections, "epochs that passed");
 
         costs.report(&mut report);
         let bytes = costs.bytes_per_s / f64::from(self.size.players);
@@ -111,7 +120,7 @@ impl History {
     }
 
     /// Why calls were refused and nodes were lost, the warm-up included.
-    fn report_troubles(&self, report: &mut Report) {
+    pub(crate) fn report_troubles(&self, report: &mut Report) {
         for deed in &self.notes.deeds {
             if let Verdict::Refused(error) = &deed.verdict {
                 report.trouble(format!("a call was refused: {error}"));
@@ -122,7 +131,7 @@ impl History {
         }
     }
 
-    fn longest_stall(&self, window: &Window) -> Duration {
+    pub(super) fn longest_stall(&self, window: &Window) -> Duration {
         let answered = (self.notes.deeds.iter()).filter(|it| it.verdict.position().is_some());
         let times = answered.map(|deed| deed.settled);
         let mut times: Vec<_> = times.filter(|at| window.contains(at)).collect();

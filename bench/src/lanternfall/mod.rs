@@ -9,6 +9,7 @@ mod map;
 mod market;
 mod model;
 mod notes;
+mod outage;
 mod player;
 mod watchers;
 
@@ -31,6 +32,7 @@ use map::Map;
 use market::Market;
 use model::Model;
 use notes::Notes;
+pub(crate) use outage::Outage;
 use player::Player;
 
 const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
@@ -53,6 +55,14 @@ pub(crate) struct Size {
 /// A world with players in it.
 pub(crate) struct Game {
     swarm: Swarm<Player>,
+    commons: Arc<Commons>,
+    size: Size,
+    seed: u64,
+}
+
+/// A game that the players have left, and that has yet to be checked.
+pub(crate) struct Ending {
+    notes: Notes,
     commons: Arc<Commons>,
     size: Size,
     seed: u64,
@@ -118,8 +128,20 @@ impl Game {
 
     /// Marks out a stretch of play to be measured.
     pub(crate) fn play(&self, venue: &Venue, length: Duration) -> Result<Costs> {
+        self.play_while(venue, || {
+            std::thread::sleep(length);
+            Ok(())
+        })
+    }
+
+    /// The same, for as long as something else takes.
+    pub(crate) fn play_while(
+        &self,
+        venue: &Venue,
+        work: impl FnOnce() -> Result<()>,
+    ) -> Result<Costs> {
         let meter = Meter::start(venue, &self.swarm)?;
-        std::thread::sleep(length);
+        work()?;
         meter.stop(venue, &self.swarm)
     }
 
@@ -130,18 +152,33 @@ impl Game {
 
     /// Sends the players home, and checks all that they were told and all that is left.
     pub(crate) fn finish(self, venue: &Venue) -> Result<History> {
-        std::thread::sleep(COOL_DOWN);
-        let notes = Notes::merge(self.swarm.finish()?);
+        self.end()?.check(venue)
+    }
 
-        eprintln!("Checking {} actions", notes.deeds.len());
-        let mut replay = Model::replay(&notes);
-        audit::check(venue, &self.commons.map, &mut replay)?;
+    /// Only sends them home.
+    pub(crate) fn end(self) -> Result<Ending> {
+        std::thread::sleep(COOL_DOWN);
+        Ok(Ending {
+            notes: Notes::merge(self.swarm.finish()?),
+            commons: self.commons,
+            size: self.size,
+            seed: self.seed,
+        })
+    }
+}
+
+impl Ending {
+    pub(crate) fn check(self, venue: &Venue) -> Result<History> {
+        eprintln!("Checking {} actions", self.notes.deeds.len());
+        let mut replay = Model::replay(&self.notes);
+        let losses = audit::check(venue, &self.commons.map, &mut replay)?;
         Ok(History {
             size: self.size,
             seed: self.seed,
-            notes,
+            notes: self.notes,
             effects: replay.effects,
             findings: replay.findings,
+            losses,
         })
     }
 }

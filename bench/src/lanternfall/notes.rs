@@ -6,11 +6,19 @@ use reprise_types::{Data, Error, Identity, Malformed, Moment, Position};
 use super::action::Action;
 use super::map::Chunk;
 
+/// One player in this many is timed.
+const TIMED_WATCHERS: u32 = 4;
+
 /// One guest's stay in the world. Whoever takes their seat afterwards has another number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Visit(pub(super) u32);
 
 impl Visit {
+    /// Whether this guest notes the time of every update.
+    pub(super) fn is_timed(self) -> bool {
+        self.0.is_multiple_of(TIMED_WATCHERS)
+    }
+
     pub(super) fn name(self) -> String {
         format!("wanderer{}", self.0)
     }
@@ -24,6 +32,7 @@ pub(crate) struct Notes {
     pub(super) samples: Vec<Sample>,
     /// When players lost their node, and why.
     pub(super) disconnections: Vec<(Moment, Error)>,
+    pub(super) restorations: Vec<Restoration>,
     /// Changes to rows, and events, that players have decoded.
     pub(crate) rows_seen: u64,
     /// What is wrong whatever the model says.
@@ -56,6 +65,15 @@ pub(super) struct Sighting {
     pub(super) visit: Visit,
     pub(super) position: Position,
     pub(super) at: Moment,
+}
+
+/// A player who lost their node has their view again.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Restoration {
+    pub(super) visit: Visit,
+    pub(super) at: Moment,
+    /// It could not be resumed from its position.
+    pub(super) is_reload: bool,
 }
 
 /// What a player's cache held at one position.
@@ -121,6 +139,7 @@ impl Notes {
             all.sightings.extend(part.sightings);
             all.samples.extend(part.samples);
             all.disconnections.extend(part.disconnections);
+            all.restorations.extend(part.restorations);
             all.rows_seen += part.rows_seen;
             all.faults.extend(part.faults);
         }

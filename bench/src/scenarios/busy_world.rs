@@ -15,11 +15,7 @@ const SECONDS: u64 = 60;
 
 pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
     let venue = Venue::open(options, "lanternfall")?;
-    let size = Size {
-        players: options.players.unwrap_or(PLAYERS),
-        gigabytes: options.gb.unwrap_or(GIGABYTES),
-    };
-    let game = Game::start(&venue, size, seed)?;
+    let game = Game::start(&venue, size(options), seed)?;
     game.warm_up();
 
     let length = Duration::from_secs(options.seconds.unwrap_or(SECONDS));
@@ -28,4 +24,11 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
 
     let history = game.finish(&venue)?;
     Ok(history.report(format!("busy-world: {}", venue.describe()), &costs))
+}
+
+pub(super) fn size(options: &Options) -> Size {
+    Size {
+        players: options.players.unwrap_or(PLAYERS),
+        gigabytes: options.gb.unwrap_or(GIGABYTES),
+    }
 }

@@ -2,4 +2,6 @@
 //! them.
 
 pub(crate) mod busy_world;
+pub(crate) mod failover;
+pub(crate) mod large_world;
 pub(crate) mod transfer;

@@ -18,7 +18,7 @@ use reprise_types::{Error, ErrorCode, Moment, Position, Sequence};
 use super::Commons;
 use super::action::Action;
 use super::map::Chunk;
-use super::notes::{Deed, Notes, Rows, Sample, Sighting, Turn, Visit};
+use super::notes::{Deed, Notes, Restoration, Rows, Sample, Sighting, Turn, Visit};
 use crate::swarm::Bot;
 use habits::Habits;
 
@@ -26,8 +26,6 @@ const MEAN_ACTION_GAP: Duration = Duration::from_micros(1_000_000 / 6);
 /// So that 0.2% of players leave each second.
 const MEAN_STAY: Duration = Duration::from_secs(500);
 const MEAN_SAMPLE_GAP: Duration = Duration::from_secs(20);
-/// One player in this many notes the time of every update.
-const TIMED_WATCHERS: u32 = 4;
 /// The wait before a player who was turned away tries again.
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// What a client says of the requests that were waiting when it was closed.
@@ -62,6 +60,8 @@ struct Guest {
     next_centres: VecDeque<Chunk>,
     chats_heard: Option<u64>,
     sample_at: Moment,
+    /// It has lost its node, and its view has yet to be restored.
+    is_adrift: bool,
 }
 
 impl Guest {
@@ -75,6 +75,7 @@ impl Guest {
             next_centres: VecDeque::new(),
             chats_heard: Some(0),
             sample_at: arrival + draw_gap(MEAN_SAMPLE_GAP, random),
+            is_adrift: false,
         }
     }
 
@@ -151,7 +152,7 @@ impl Player {
                 *heard += 1;
             }
         }
-        if visit.0.is_multiple_of(TIMED_WATCHERS) {
+        if visit.is_timed() {
             notes.sightings.push(Sighting {
                 visit,
                 position,
@@ -259,11 +260,21 @@ impl Bot for Player {
             }
             Event::Updated { missed_events, .. } => {
                 self.guest.chats_heard.take_if(|_| missed_events);
+                if std::mem::take(&mut self.guest.is_adrift) {
+                    notes.restorations.push(Restoration {
+                        visit: self.guest.visit,
+                        at: now,
+                        is_reload: missed_events,
+                    });
+                }
                 self.updated(core, notes, now);
             }
             Event::ViewChanged { result, .. } => self.view_changed(result, notes, now),
             Event::ViewLost(error) => notes.faults.push(format!("a view was lost: {error}")),
-            Event::Disconnected(reason) => notes.disconnections.push((now, reason)),
+            Event::Disconnected(reason) => {
+                self.guest.is_adrift = self.guest.centre.is_some();
+                notes.disconnections.push((now, reason));
+            }
             Event::Closed(error) => self.closed(error, core, notes, now),
             Event::Connected { .. } | Event::Rows { .. } => {}
         }

@@ -1,0 +1,128 @@
+//! The failover scenario's figures: for all the faults together, and for each kind.
+
+use std::time::Duration;
+
+use super::faults::Fault;
+use super::{Target, Trial};
+use crate::clock::Window;
+use crate::lanternfall::{History, Outage};
+use crate::latency::Latencies;
+use crate::report::Report;
+
+/// By this long after a fault, players have moved, and what is left is life without the node.
+const MOVING: Duration = Duration::from_secs(1);
+
+type Judged<'a> = (&'a Trial, Outage);
+
+pub(super) fn report(
+    title: String,
+    history: &History,
+    healthy: &Window,
+    trials: &[Trial],
+) -> Report {
+    let judged: Vec<Judged> = trials
+        .iter()
+        .map(|it| (it, history.outage(&it.window, it.struck_by)))
+        .collect();
+    let all: Vec<_> = judged.iter().map(|(_, outage)| outage).collect();
+
+    let mut report = history.blank_report(title, worst_gap_ms(&all));
+    report.add("faults", trials.len(), "");
+    report.add("worst_gap_ms", worst_gap_ms(&all), "that any player waited");
+    let meaning = "from a fault, in the worst of them";
+    report.add("views_current_p99_ms", views_p99_ms(&all), meaning);
+    report.add("lost", history.losses.lost, "actions that were answered");
+    report.add("duplicated", history.losses.duplicated, "");
+    report.add("misses", misses(&all), "refused, or unanswered after 5 s");
+    let resumed: usize = all.iter().map(|it| it.resumed).sum();
+    report.add(
+        "views_resumed",
+        resumed,
+        "on another node, from their position",
+    );
+    let reloaded: usize = all.iter().map(|it| it.reloaded).sum();
+    report.add("views_reloaded", reloaded, "");
+
+    report_planned(&judged, &mut report);
+    report_life_without_a_replica(history, healthy, trials, &mut report);
+    report_each(&judged, &mut report);
+    history.report_troubles(&mut report);
+    report
+}
+
+fn report_planned(judged: &[Judged], report: &mut Report) {
+    let planned = judged.iter().filter(|(trial, _)| trial.fault.is_planned());
+    let planned: Vec<_> = planned.map(|(_, outage)| outage).collect();
+    let stall = planned.iter().map(|it| it.longest_stall).max();
+
+    report.heading("Planned hand-overs: `reprise failover`, and SIGTERM");
+    let meaning = "the longest that the world answered no one";
+    report.add("hand_over_ms", stall.map(millis), meaning);
+    report.add("hand_over_failed_calls", misses(&planned), "");
+}
+
+fn report_life_without_a_replica(
+    history: &History,
+    healthy: &Window,
+    trials: &[Trial],
+    report: &mut Report,
+) {
+    let p99_during = |fault| {
+        let mut waits = Latencies::default();
+        for trial in (trials.iter()).filter(|it| (it.target, it.fault) == (Target::Replica, fault))
+        {
+            let window = trial.struck_by + MOVING..trial.undone_at;
+            waits.add(&history.replies(&window).waits);
+        }
+        (waits.count() > 0).then(|| waits.percentile_ms(99.0))
+    };
+
+    report.heading("Reply p99, once players have moved");
+    let healthy = history.replies(healthy).waits.percentile_ms(99.0);
+    report.add("healthy_p99_ms", healthy, "before any fault");
+    report.add("dead_replica_p99_ms", p99_during(Fault::Kill), "");
+    let meaning = "its disk stalled";
+    report.add("slow_replica_p99_ms", p99_during(Fault::Stall), meaning);
+}
+
+fn report_each(judged: &[Judged], report: &mut Report) {
+    let kind = |trial: &Trial| format!("{}_{}", trial.target.name(), trial.fault.name());
+    let kinds = judged.chunk_by(|(left, _), (right, _)| kind(left) == kind(right));
+    let kinds: Vec<(String, Vec<&Outage>)> = kinds
+        .map(|same| (kind(same[0].0), same.iter().map(|(_, it)| it).collect()))
+        .collect();
+
+    report.heading("The worst gap, by fault");
+    for (kind, outages) in &kinds {
+        report.add(format!("{kind}_gap_ms"), worst_gap_ms(outages), "");
+    }
+    report.heading("The longest stall, by fault");
+    for (kind, outages) in &kinds {
+        let stall = outages.iter().map(|it| it.longest_stall).max();
+        report.add(format!("{kind}_stall_ms"), stall.map(millis), "");
+    }
+    report.heading("Until 99% of views were current, by fault");
+    for (kind, outages) in &kinds {
+        report.add(format!("{kind}_views_ms"), views_p99_ms(outages), "");
+    }
+}
+
+fn worst_gap_ms(outages: &[&Outage]) -> f64 {
+    let gaps = outages
+        .iter()
+        .map(|it| it.replies.waits.percentile_ms(100.0));
+    gaps.fold(0.0, f64::max)
+}
+
+fn views_p99_ms(outages: &[&Outage]) -> f64 {
+    let waits = outages.iter().map(|it| it.views.percentile_ms(99.0));
+    waits.fold(0.0, f64::max)
+}
+
+fn misses(outages: &[&Outage]) -> u64 {
+    outages.iter().map(|it| it.replies.misses).sum()
+}
+
+fn millis(duration: Duration) -> f64 {
+    duration.as_secs_f64() * 1000.0
+}
