@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 
+use super::losses::Losses;
 use super::map::{Chunk, Map};
 use super::model::{Ledger, Replay};
-use super::notes::{ItemRow, PurseRow, VeinRow};
+use super::notes::{Deed, ItemRow, PurseRow, VeinRow};
 use crate::findings::{Check, same, same_rows};
 use crate::owner::Owner;
 use crate::venue::Venue;
@@ -16,22 +17,12 @@ const FIRST_SLEEPER: u64 = 1 << 40;
 /// Longer than any offer lasts.
 const QUIET_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Actions that the world has run less or more often than the players were told, as far as its
-/// counters show: every entrance, every craft, and every gather at each vein.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Losses {
-    pub(crate) lost: u64,
-    pub(crate) duplicated: u64,
-}
-
-impl Losses {
-    fn compare(&mut self, counted: u64, answered: u64) {
-        self.lost += answered.saturating_sub(counted);
-        self.duplicated += counted.saturating_sub(answered);
-    }
-}
-
-pub(super) fn check(venue: &Venue, map: &Map, replay: &mut Replay) -> Result<Losses> {
+pub(super) fn check(
+    venue: &Venue,
+    map: &Map,
+    deeds: &[Deed],
+    replay: &mut Replay,
+) -> Result<Losses> {
     let Replay {
         model, findings, ..
     } = replay;
@@ -41,21 +32,13 @@ pub(super) fn check(venue: &Venue, map: &Map, replay: &mut Replay) -> Result<Los
     let columns = "players, gold_minted, gold_burned, ore_gathered, ore_burned, items_crafted";
     let ledgers = owner.query(&format!("SELECT {columns} FROM ledger"))?;
     let ledgers: Vec<_> = ledgers.into_iter().map(ledger).collect();
-    let mut losses = Losses::default();
-    for ledger in &ledgers {
-        losses.compare(ledger.players, model.ledger.players);
-        losses.compare(ledger.items_crafted, model.ledger.items_crafted);
-    }
-    findings.note(same("the ledger", ledgers, vec![model.ledger]));
+    findings.note(same("the ledger", &ledgers[..], &[model.ledger]));
 
     let purses: Vec<PurseRow> = owner.query("SELECT * FROM purse")?;
     let expected = (model.people.values()).map(|it| (it.identity, it.gold, it.ore));
     findings.note(same_rows("purse", purses, expected.collect()));
 
     let veins = owner.scan("*", "vein", FIRST_SLEEPER, |row: &VeinRow| row.0)?;
-    for &(id, .., mined) in &veins {
-        losses.compare(mined, model.vein(id).mined);
-    }
     findings.note(model.check_veins(&veins, map.chunks().flat_map(Chunk::veins)));
 
     let items = owner.scan("*", "item", FIRST_SLEEPER, |row: &ItemRow| row.0)?;
@@ -69,7 +52,7 @@ pub(super) fn check(venue: &Venue, map: &Map, replay: &mut Replay) -> Result<Los
 
     let copies_agree = venue.cluster.copies_agree(&venue.world)?;
     findings.note(same("whether the copies agree", copies_agree, true));
-    Ok(losses)
+    Ok(Losses::of(deeds, &ledgers, &veins))
 }
 
 /// Every player must be taken off the map, and every timer that they set must fire.

@@ -7,7 +7,7 @@ use reprise_types::Moment;
 
 use super::Size;
 use super::action::Action;
-use super::audit::Losses;
+use super::losses::Losses;
 use super::model::Effect;
 use super::notes::{Deed, Notes};
 use super::watchers::Audience;

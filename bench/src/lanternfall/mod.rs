@@ -5,6 +5,7 @@
 mod action;
 mod audit;
 mod figures;
+mod losses;
 mod map;
 mod market;
 mod model;
@@ -171,7 +172,7 @@ impl Ending {
     pub(crate) fn check(self, venue: &Venue) -> Result<History> {
         eprintln!("Checking {} actions", self.notes.deeds.len());
         let mut replay = Model::replay(&self.notes);
-        let losses = audit::check(venue, &self.commons.map, &mut replay)?;
+        let losses = audit::check(venue, &self.commons.map, &self.notes.deeds, &mut replay)?;
         Ok(History {
             size: self.size,
             seed: self.seed,
