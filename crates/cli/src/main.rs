@@ -49,6 +49,8 @@ enum Command {
     Status(requests::Status),
     /// Make another copy of a world its primary
     Failover(requests::Failover),
+    /// Fail an input that no copy of a world can get past, so that the world goes on without it
+    FailInput(requests::FailInput),
     /// Run whole clusters through faults in simulated time, and check every promise
     Sim(reprise_sim::Command),
 }
@@ -65,6 +67,7 @@ impl Command {
             Self::Logs(logs) => logs.run(output),
             Self::Status(status) => status.run(output),
             Self::Failover(failover) => failover.run(output),
+            Self::FailInput(fail) => fail.run(output),
             Self::Sim(sim) => sim.run(output.json),
         }
     }

@@ -10,7 +10,9 @@
 //! events, keeps the order of those from any one sender, and carries out the [`Effect`]s.
 
 mod alarms;
+mod breadcrumbs;
 mod config;
+mod docket;
 mod effect;
 mod executor;
 mod gateway;
@@ -30,6 +32,7 @@ use reprise_sandbox::Runtime;
 use reprise_types::{BootId, WorldId};
 use reprise_world::World;
 
+pub use breadcrumbs::Breadcrumbs;
 pub use config::{Config, Member, Tuning};
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
 pub use executor::{Executor, ExecutorEvent};
@@ -52,6 +55,7 @@ pub(crate) struct Process {
     boot: BootId,
     runtime: Arc<Runtime>,
     folder: Arc<dyn Folder>,
+    breadcrumbs: Arc<dyn Breadcrumbs>,
 }
 
 impl Process {
@@ -81,6 +85,7 @@ impl Node {
         recovered: Recovered,
         runtime: Arc<Runtime>,
         folder: Arc<dyn Folder>,
+        breadcrumbs: Arc<dyn Breadcrumbs>,
         seed: [u8; 32],
         now: Now,
     ) -> Self {
@@ -91,6 +96,7 @@ impl Node {
             boot,
             runtime,
             folder,
+            breadcrumbs,
         });
 
         let gateway = |id| Gateway::new(id, process.clone(), ChaCha12Rng::from_rng(&mut random));

@@ -78,3 +78,5 @@ pub(crate) const MAX_TRAIL: usize = 1 << 20;
 pub(crate) const EVIDENCE_FILES: u32 = 4;
 /// A copy that has been rebuilt this often by one process has something wrong with its machine.
 pub(crate) const MAX_REBUILDS: u32 = 16;
+/// Once may be the machine's fault. Twice at one place is the input's.
+pub(crate) const ABORTS_BEFORE_QUARANTINE: usize = 2;

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use reprise_types::whereabouts::Place;
 use reprise_types::{Epoch, LogIndex, Position, WorldId};
 
 use crate::Role;
@@ -45,6 +46,10 @@ pub enum Report {
     },
     /// A copy can go no further without a peer's snapshot or an operator.
     Stopped { world: WorldId, reason: String },
+    /// The copies differ with no majority, so none serves.
+    Disputed { world: WorldId },
+    /// A copy will fail an input without running it, as an operator decided.
+    Condemned { world: WorldId, place: Place },
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
 }
@@ -62,10 +67,11 @@ impl Report {
     /// How much it matters.
     pub fn severity(&self) -> Severity {
         match self {
-            Self::Stopped { .. } | Self::Rebuilding { .. } | Self::FirstDifference { .. } => {
-                Severity::Error
-            }
-            Self::SnapshotFailed { .. } => Severity::Warning,
+            Self::Stopped { .. }
+            | Self::Disputed { .. }
+            | Self::Rebuilding { .. }
+            | Self::FirstDifference { .. } => Severity::Error,
+            Self::SnapshotFailed { .. } | Self::Condemned { .. } => Severity::Warning,
             Self::Link { up: false, .. } => Severity::Warning,
             Self::Serving {
                 refusal: Some(_), ..
@@ -120,6 +126,13 @@ impl fmt::Display for Report {
                 "world {world}: this copy first differed at position {position}, in table `{table}`"
             ),
             Self::Stopped { world, reason } => write!(out, "world {world}: stopped: {reason}"),
+            Self::Disputed { world } => write!(
+                out,
+                "world {world}: stopped: its copies have different hashes, and no two agree"
+            ),
+            Self::Condemned { world, place } => {
+                write!(out, "world {world}: failing {place}, as decided")
+            }
             Self::Drained => write!(out, "every world has been handed over"),
         }
     }

@@ -1,6 +1,9 @@
 //! Where a copy stands among its peers, as the replicator tells the gateways.
 
+use reprise_types::whereabouts::Place;
 use reprise_types::{Epoch, Error, NodeId};
+
+use crate::docket::Case;
 
 /// A copy's part in its world.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,4 +41,8 @@ pub struct Status {
     /// Whether its executor has a world to read.
     pub(crate) has_state: bool,
     pub(crate) is_out_of_room: bool,
+    /// The input that it cannot get past.
+    pub(crate) stopped_at: Option<Place>,
+    /// The latest motion to fail an input.
+    pub(crate) case: Option<Case>,
 }

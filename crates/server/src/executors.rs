@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use reprise_node::{Actor, Effect, Executor, ExecutorEvent, ReplicatorEvent};
-use reprise_types::WorldId;
+use reprise_types::{WorldId, whereabouts};
 use rustc_hash::FxHashMap;
 
 use crate::clock;
@@ -90,7 +90,12 @@ impl Slot {
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| running.run())) {
             self.end();
             let (world, reason) = (self.world, panic_message(&*panic));
-            let failed = ReplicatorEvent::Panicked { world, reason };
+            let place = whereabouts::leave().map(|(_, place)| place);
+            let failed = ReplicatorEvent::Panicked {
+                world,
+                reason,
+                place,
+            };
             running.router.deliver([Effect::Replicator(failed)]);
             return None;
         }

@@ -27,6 +27,6 @@ mod socket;
 mod start;
 mod supervisor;
 
-pub use disk::{default_mark_folder, holder, mark_path};
+pub use disk::{default_mark_folder, holder, mark_path, reach_path};
 pub use settings::{Peer, Secrets, Settings};
 pub use start::run;

@@ -64,3 +64,6 @@ pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 /// The threads that speak HTTP.
 pub(crate) const HTTP_THREADS: usize = 2;
+
+/// The worlds whose reach is kept apart. Any more share with others, which errs on the safe side.
+pub(crate) const REACH_SLOTS: usize = 1 << 14;

@@ -106,7 +106,13 @@ fn run_job(job: Job, addresses: Arc<Addresses>) {
     let effects = catch_unwind(AssertUnwindSafe(|| job.run())).unwrap_or_else(|panic| {
         let reason = format!("the job to {name} failed: {}", panic_message(&*panic));
         tracing::error!("{reason}");
-        let panicked = |world| Effect::Replicator(ReplicatorEvent::Panicked { world, reason });
+        let panicked = |world| {
+            Effect::Replicator(ReplicatorEvent::Panicked {
+                world,
+                reason,
+                place: None,
+            })
+        };
         vital_to.map(panicked).into_iter().collect()
     });
     Router::new(addresses).deliver(effects);

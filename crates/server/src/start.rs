@@ -13,7 +13,7 @@ use reprise_sandbox::{Compilation, Runtime};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::clients::GatewayThread;
-use crate::disk::{self, DataFolder, MarkFile};
+use crate::disk::{self, CrumbFiles, DataFolder, MarkFile, mark_path};
 use crate::executors::Executors;
 use crate::http::Front;
 use crate::peers::{self, Credentials, Network};
@@ -32,6 +32,7 @@ pub fn run(settings: Settings) -> Result<()> {
         .with_context(|| format!("cannot use the data folder {}", settings.data.display()))?;
     let folder = Arc::new(folder);
     let (log, recovered) = open_log(&settings, folder.clone())?;
+    let breadcrumbs = Arc::new(open_breadcrumbs(&settings)?);
 
     let (public, private) = (listen(settings.listen)?, listen(settings.peer_listen)?);
     let (clients, peers) = (settings.listen, settings.peer_listen);
@@ -39,7 +40,15 @@ pub fn run(settings: Settings) -> Result<()> {
 
     let runtime = Runtime::new(Compilation::Parallel)?;
     let (config, now) = (settings.config.clone(), clock::now());
-    let node = Node::start(config, recovered, runtime, folder, random()?, now);
+    let node = Node::start(
+        config,
+        recovered,
+        runtime,
+        folder,
+        breadcrumbs,
+        random()?,
+        now,
+    );
     let (supervisor, reports) = Supervisor::new();
     let addresses = start_threads(&settings, node, log, private, supervisor)?;
 
@@ -65,6 +74,12 @@ fn open_log(settings: &Settings, folder: Arc<DataFolder>) -> Result<(Log, Recove
     let (owner, options) = (Owner { cluster, node }, LogOptions::default());
     Log::open(folder, mark.transpose()?, owner, options)
         .with_context(|| format!("cannot open the log in {}", settings.data.display()))
+}
+
+fn open_breadcrumbs(settings: &Settings) -> Result<CrumbFiles> {
+    let Config { cluster, node, .. } = settings.config;
+    let mark = (settings.mark_folder.as_ref()).map(|marks| mark_path(marks, cluster, node));
+    CrumbFiles::open(&settings.data, mark.as_deref()).context("cannot read how the last run ended")
 }
 
 fn start_threads(

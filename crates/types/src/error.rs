@@ -87,6 +87,8 @@ error_codes! {
     Unknown = "unknown", 504;
     /// The HTTP API has no such method and path.
     UnknownPath = "unknown_path", 404;
+    /// It tripped a fault in the server, and an operator decided that it should fail.
+    Condemned = "condemned", 422;
 }
 
 impl ErrorCode {

@@ -7,7 +7,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BootId, Digest, Identity, LogIndex, NodeId, Sequence, SessionId, Timestamp};
+use crate::whereabouts::Place;
+use crate::{BootId, Digest, Identity, LogIndex, NodeId, Sequence, SessionId, Timestamp, wire};
 
 /// One log entry: inputs, with the time and the seed that the primary gave them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,10 +17,10 @@ pub struct Batch {
     pub time: Timestamp,
     /// With a transaction's position, decides its random numbers. No player ever sees it.
     pub seed: [u8; 16],
+    /// What the copies say to each other, which follows the inputs. The world never sees these.
+    pub checks: Vec<Check>,
     /// Run in order.
     pub inputs: Vec<Input>,
-    /// For the copies to compare themselves by, after the inputs. The world never sees these.
-    pub checks: Vec<Check>,
 }
 
 impl Batch {
@@ -29,19 +30,53 @@ impl Batch {
         Self {
             time,
             seed,
-            inputs,
             checks,
+            inputs,
         }
+    }
+
+    /// An encoded batch's checks, without the cost of decoding its inputs.
+    pub fn peek_checks(mut encoded: &[u8]) -> Vec<Check> {
+        let head = wire::take::<(Timestamp, [u8; 16], Vec<Check>)>(&mut encoded);
+        head.map_or_else(|_| Vec::new(), |(.., checks)| checks)
     }
 }
 
-/// A step in comparing the copies' hashes.
+/// A step in comparing the copies' hashes, or in agreeing to fail an input.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Check {
     /// Each copy notes its hashes here.
     Round,
     /// One copy says what they were.
     Attest(Attestation),
+    /// One copy speaks about an input that none may be able to run.
+    Ruling(Ruling),
+}
+
+/// A step in an operator's decision to fail an input without running it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ruling {
+    /// The operator asks for it.
+    Motion {
+        /// Which input.
+        place: Place,
+        /// Every node that has a copy. All must consent.
+        copies: Vec<NodeId>,
+    },
+    /// A copy is stopped at that input, and has never got past it.
+    Consent {
+        /// The entry that holds the motion.
+        motion: LogIndex,
+        /// Whose copy.
+        node: NodeId,
+    },
+    /// A copy knows that the input has been executed.
+    Objection {
+        /// The entry that holds the motion.
+        motion: LogIndex,
+        /// Whose copy.
+        node: NodeId,
+    },
 }
 
 /// A copy's hashes at a round.

@@ -20,6 +20,7 @@ mod schema;
 mod time;
 mod ty;
 mod value;
+pub mod whereabouts;
 pub mod wire;
 
 pub use bytes::Bytes;

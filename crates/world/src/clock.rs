@@ -2,7 +2,7 @@
 
 use reprise_types::input::Batch;
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{Position, Timestamp};
+use reprise_types::{Position, Timestamp, whereabouts};
 
 use crate::limits::EXPIRY_STEP;
 
@@ -14,6 +14,8 @@ pub(crate) struct Clock {
     pub(crate) seed: [u8; 16],
     /// Whether no transaction has run at `position` yet.
     is_vacant: bool,
+    /// Where nothing is to run, by an operator's decision.
+    pub(crate) condemned: Vec<Position>,
 }
 
 impl Clock {
@@ -31,15 +33,24 @@ impl Clock {
     }
 
     pub(crate) fn begin_input(&mut self) {
-        self.position.0 += 1;
+        self.step();
         self.is_vacant = true;
     }
 
     /// An input's first transaction takes the input's position, and each later one the next.
     pub(crate) fn begin_transaction(&mut self) {
         if !std::mem::take(&mut self.is_vacant) {
-            self.position.0 += 1;
+            self.step();
         }
+    }
+
+    fn step(&mut self) {
+        self.position.0 += 1;
+        whereabouts::move_to(Some(self.position));
+    }
+
+    pub(crate) fn is_condemned(&self) -> bool {
+        self.condemned.contains(&self.position)
     }
 
     /// When receipts whose lifetime starts now may be dropped.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reprise_sandbox::{HostFault, Runtime};
 use reprise_store::Tables;
 use reprise_types::input::Batch;
-use reprise_types::{BootId, Digest, NodeId, Position, Timestamp};
+use reprise_types::{BootId, Digest, NodeId, Position, Timestamp, whereabouts};
 use serde::{Deserialize, Serialize};
 
 use crate::Output;
@@ -59,7 +59,15 @@ impl World {
         if !batch.inputs.is_empty() {
             self.clock.begin_batch(batch);
         }
-        (batch.inputs.iter()).try_for_each(|input| self.apply_input(input, out))
+        (batch.inputs.iter()).try_for_each(|input| self.apply_input(input, out))?;
+        whereabouts::move_to(None);
+        Ok(())
+    }
+
+    /// Makes whatever comes to `position` fail without running. Its bookkeeping stands, so a retry
+    /// gets the same answer and a timer is consumed. Every copy must be told, before it gets there.
+    pub fn condemn(&mut self, position: Position) {
+        self.clock.condemned.push(position);
     }
 
     /// How far the world has come.

@@ -14,8 +14,8 @@ use reprise_world::{Footprint, World};
 use crate::Config;
 use crate::limits::{MAX_OPEN_ROUNDS, MAX_TRAIL};
 
-#[derive(Default)]
-pub(super) struct Checks {
+pub(crate) struct Checks {
+    jury: Jury,
     /// The latest rounds, oldest first.
     rounds: VecDeque<Round>,
     /// The last position at which a majority had our hashes.
@@ -26,6 +26,15 @@ pub(super) struct Checks {
     attested: BTreeMap<NodeId, LogIndex>,
     /// What this copy did before it was rebuilt, until the replay has passed that.
     suspicion: Option<Divergence>,
+}
+
+/// Whose testimony counts.
+pub(crate) struct Jury {
+    /// The node whose copy is being judged.
+    pub node: NodeId,
+    pub voters: Vec<NodeId>,
+    /// Every other node, whether or not it votes.
+    pub others: Vec<NodeId>,
 }
 
 struct Round {
@@ -57,11 +66,26 @@ pub(crate) struct Divergence {
     pub(crate) trail: Vec<Footprint>,
 }
 
-impl Checks {
-    pub(super) fn after(suspicion: Option<Divergence>) -> Self {
+impl From<&Config> for Jury {
+    fn from(config: &Config) -> Self {
+        let members = config.members.iter().map(|member| member.id);
         Self {
+            node: config.node,
+            voters: config.voters().collect(),
+            others: members.filter(|&member| member != config.node).collect(),
+        }
+    }
+}
+
+impl Checks {
+    pub(crate) fn new(jury: Jury, suspicion: Option<Divergence>) -> Self {
+        Self {
+            jury,
+            rounds: VecDeque::new(),
+            agreed: None,
+            trail: VecDeque::new(),
+            attested: BTreeMap::new(),
             suspicion,
-            ..Self::default()
         }
     }
 
@@ -71,17 +95,21 @@ impl Checks {
     }
 
     /// Takes a check from the entry at `index`, after that entry's inputs have run.
-    pub(super) fn apply(
+    pub(crate) fn apply(
         &mut self,
         check: Check,
         index: LogIndex,
         world: &World,
-        config: &Config,
     ) -> Result<(), Divergence> {
-        let Check::Attest(attestation) = check else {
-            self.open_round(index, world, config.node);
-            return Ok(());
-        };
+        match check {
+            Check::Round => self.open_round(index, world),
+            Check::Attest(attestation) => self.hear(attestation, world)?,
+            Check::Ruling(_) => {}
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, attestation: Attestation, world: &World) -> Result<(), Divergence> {
         let attested = self.attested.entry(attestation.node).or_default();
         *attested = attestation.round.max(*attested);
 
@@ -93,7 +121,7 @@ impl Checks {
             return Ok(());
         };
         round.testimony.insert(attestation.node, attestation);
-        match round.majority(config) {
+        match round.majority(&self.jury) {
             Some(majority) if !agree(majority, &round.own) && !planted("ignore-divergence") => {
                 reached("node: a copy is the odd one out");
                 Err(Divergence {
@@ -111,7 +139,7 @@ impl Checks {
         }
     }
 
-    fn open_round(&mut self, round: LogIndex, world: &World, node: NodeId) {
+    fn open_round(&mut self, round: LogIndex, world: &World) {
         if self
             .rounds
             .back()
@@ -123,7 +151,7 @@ impl Checks {
         let ids = (0..tables.schema().tables.len() as u16).map(TableId);
         let tables = ids.map(|table| tables.table_hash(table).0 as u32).collect();
         let own = Attestation {
-            node,
+            node: self.jury.node,
             round,
             state: hashes.state,
             receipts: hashes.receipts,
@@ -157,46 +185,42 @@ impl Checks {
         first
     }
 
-    pub(super) fn progress(&self, config: &Config) -> CheckProgress {
+    pub(crate) fn progress(&self) -> CheckProgress {
         let latest = self.rounds.back();
-        let is_owed = |round: &&Round| round.testimony.get(&config.node) != Some(&round.own);
+        let is_owed = |round: &&Round| round.testimony.get(&self.jury.node) != Some(&round.own);
         let mut unsettled = self
             .rounds
             .iter()
             .filter(|it| Some(it.position) > self.agreed);
 
-        let others = config
-            .members
-            .iter()
-            .filter(|member| member.id != config.node);
-        let held = others.map(|member| self.attested.get(&member.id).copied().unwrap_or_default());
+        let others = self.jury.others.iter();
+        let held = others.map(|node| self.attested.get(node).copied().unwrap_or_default());
         CheckProgress {
             checked: latest.map(|round| round.position),
             agreed: self.agreed,
             owed: latest.filter(is_owed).map(|round| round.own.clone()),
-            is_disputed: unsettled.any(|round| round.has_dissent(config)),
+            is_disputed: unsettled.any(|round| round.has_dissent(&self.jury)),
             held_by_all: held.min().unwrap_or(LogIndex(u64::MAX)),
         }
     }
 }
 
 impl Round {
-    fn voters<'a>(&'a self, config: &'a Config) -> impl Iterator<Item = &'a Attestation> {
+    fn voters<'a>(&'a self, jury: &'a Jury) -> impl Iterator<Item = &'a Attestation> {
         self.testimony
             .values()
-            .filter(|it| config.is_voter(it.node))
+            .filter(|it| jury.voters.contains(&it.node))
     }
 
-    fn majority<'a>(&'a self, config: &'a Config) -> Option<&'a Attestation> {
-        let backers =
-            |claim: &Attestation| self.voters(config).filter(|it| agree(it, claim)).count();
-        self.voters(config)
-            .find(|claim| backers(claim) > config.voters().count() / 2)
+    fn majority<'a>(&'a self, jury: &'a Jury) -> Option<&'a Attestation> {
+        let backers = |claim: &Attestation| self.voters(jury).filter(|it| agree(it, claim)).count();
+        self.voters(jury)
+            .find(|claim| backers(claim) > jury.voters.len() / 2)
     }
 
-    fn has_dissent(&self, config: &Config) -> bool {
-        self.voters(config)
-            .any(|it| it.node != config.node && !agree(it, &self.own))
+    fn has_dissent(&self, jury: &Jury) -> bool {
+        self.voters(jury)
+            .any(|it| it.node != jury.node && !agree(it, &self.own))
     }
 }
 

@@ -12,10 +12,10 @@ mod views;
 
 use std::sync::Arc;
 
-use reprise_types::{Moment, WorldId};
+use reprise_types::{Moment, WorldId, whereabouts};
 use reprise_world::World;
 
-pub(crate) use self::checks::{CheckProgress, Divergence};
+pub(crate) use self::checks::{CheckProgress, Checks, Divergence, Jury};
 pub use self::event::ExecutorEvent;
 pub(crate) use self::event::{Edition, Incarnation, State, ToExecutor, Watch};
 use self::running::Running;
@@ -46,10 +46,14 @@ impl Actor for Executor {
             }
             (ExecutorEvent::Retire, _) => self.retire(effects),
             (ExecutorEvent::Committed { first, entries }, Some(running)) => {
-                if let Err(fault) = running.apply(first, &entries, effects) {
-                    self.give_up(fault, effects);
+                let applied = running.apply(first, &entries, effects);
+                let place = whereabouts::leave().map(|(_, place)| place);
+                if let Err(fault) = applied {
+                    let place = place.filter(|_| fault.divergence.is_none());
+                    self.give_up(Fault { place, ..fault }, effects);
                 }
             }
+            (ExecutorEvent::Condemn(position), Some(running)) => running.world.condemn(position),
             (ExecutorEvent::Local(request), Some(running)) => running.serve(request, effects),
             // The gateways are told that there is no state, and give up what they asked for.
             (_, None) => {}

@@ -2,15 +2,16 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_query::{Budget, Catalog};
 use reprise_types::input::Batch;
-use reprise_types::{LogIndex, LogLine, WorldId, wire};
+use reprise_types::{LogIndex, LogLine, WorldId, whereabouts, wire};
 use reprise_world::{Output, World};
 
-use super::checks::{Checks, Divergence};
+use super::checks::{Checks, Divergence, Jury};
 use super::listing::Listing;
 use super::reader::Reader;
 use super::views::Views;
@@ -49,6 +50,7 @@ impl Running {
             epoch,
             suspicion,
         } = state;
+        let checks = Checks::new(Jury::from(&process.config), suspicion);
         Self {
             world: *world,
             applied: Label {
@@ -61,7 +63,7 @@ impl Running {
             output: Output::default(),
             announced: None,
             effort: Effort::default(),
-            checks: Checks::after(suspicion),
+            checks,
             views: None,
             edition: Edition {
                 incarnation,
@@ -94,6 +96,7 @@ impl Running {
         for entry in entries {
             self.applied.index.0 += 1;
             self.applied.epoch = entry.epoch;
+            whereabouts::enter(self.applied.world, self.applied.index);
             if !entry.data.is_empty() {
                 let batch = wire::decode(&entry.data).map_err(|error| self.fault(error))?;
                 self.effort.log_bytes += entry.data.len() as u64;
@@ -128,9 +131,7 @@ impl Running {
 
         self.checks.follow(&mut self.output.footprints);
         for check in batch.checks {
-            let checked =
-                self.checks
-                    .apply(check, self.applied.index, &self.world, &self.process.config);
+            let checked = self.checks.apply(check, self.applied.index, &self.world);
             checked.map_err(|divergence| self.diverged(divergence))?;
             self.settle_checks(effects);
         }
@@ -158,6 +159,7 @@ impl Running {
         Fault {
             reason: format!("entry {through} cannot be run: {problem}"),
             through,
+            place: None,
             divergence: None,
         }
     }
@@ -166,6 +168,7 @@ impl Running {
         Fault {
             reason: divergence.to_string(),
             through: self.applied.index,
+            place: None,
             divergence: Some(divergence),
         }
     }
@@ -195,6 +198,8 @@ impl Running {
         if self.announced.replace(index) == Some(index) {
             return;
         }
+        // Before anyone can see its effects, so that this node never agrees to fail one of its inputs.
+        (self.process.breadcrumbs.reach(world)).fetch_max(index.0, Ordering::Relaxed);
         if world == WorldId::DIRECTORY {
             self.listing
                 .announce(self.world.tables(), &self.process, effects);
@@ -219,7 +224,7 @@ impl Running {
             next_due: self.world.next_due(),
             processes: self.world.attached_processes().collect(),
             effort: self.effort,
-            checks: self.checks.progress(&self.process.config),
+            checks: self.checks.progress(),
         }));
         effects.push(Effect::Replicator(ReplicatorEvent::Local(world, progress)));
     }

@@ -72,6 +72,7 @@ impl Gateway {
             "primary": status.primary.map(|primary| config.name(primary)),
             "serving": status.refusal.is_none(),
             "refusal": status.refusal.as_ref().map(|error| &error.message),
+            "stopped_at": status.stopped_at.and_then(|place| place.position),
         })
     }
 }

@@ -70,7 +70,7 @@ pub enum RequestKind {
     /// `{"position", "rows"}`.
     Sql { sql: String, freshness: Freshness },
     /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "serving",
-    /// "refusal"}`, for this node's copy.
+    /// "refusal", "stopped_at"}`, for this node's copy.
     Status,
     /// `{"tables": [{"name", "columns"}], "reducers": [{"name", "parameters", "returns"}]}`.
     Schema,
@@ -83,6 +83,8 @@ pub enum RequestKind {
     Logs { after: Position },
     /// Makes another copy the primary. `{"epoch", "primary"}` once one is.
     Failover,
+    /// Fails the input that every copy is stopped at. `{"position"}` once that is decided.
+    FailInput { position: Position },
     /// `{"identity", "token"}` for a new player. Needs no token.
     Guest,
     /// `{"node"}` if this node serves the directory. Needs no token.

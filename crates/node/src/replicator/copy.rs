@@ -3,6 +3,7 @@
 use rand::Rng;
 use reprise_disk::WorldLog;
 use reprise_types::NodeId;
+use reprise_types::whereabouts::Place;
 
 use super::chores::Chores;
 use super::delivery::Delivery;
@@ -11,6 +12,7 @@ use super::event::{Fault, ToReplicator};
 use super::intake::Intake;
 use super::keeper::Keeper;
 use super::message::Message;
+use super::poison::Poison;
 use super::reads::Reads;
 use super::service::Service;
 use super::stage::{Ledger, Stage};
@@ -23,6 +25,7 @@ pub(super) struct WorldCopy {
     chores: Chores,
     delivery: Delivery,
     keeper: Keeper,
+    poison: Poison,
     reads: Reads,
     service: Service,
     /// Whoever last sent it entries. Even a suspect hears from the primary.
@@ -46,6 +49,7 @@ impl WorldCopy {
             chores: Chores::default(),
             delivery: Delivery::default(),
             keeper: Keeper::new(index),
+            poison: Poison::new(turn),
             reads: Reads::default(),
             service: Service::default(),
             last_primary: None,
@@ -61,6 +65,7 @@ impl WorldCopy {
                 .group()
                 .into_iter()
                 .for_each(|it| it.request_failover(turn)),
+            ToReplicator::Condemn(position) => self.poison.request(position),
             ToReplicator::Executed(progress) => self.delivery.on_executed(*progress),
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
                 self.keeper
@@ -71,11 +76,15 @@ impl WorldCopy {
     }
 
     /// Our own code panicked over this world's state, so the state is not to be trusted.
-    pub(super) fn on_panic(&mut self, reason: String, turn: &mut Turn<'_>) {
+    pub(super) fn on_panic(&mut self, reason: String, place: Option<Place>, turn: &mut Turn<'_>) {
         start_executor(turn);
         let fault = Fault {
-            reason,
-            through: self.delivery.delivered(),
+            reason: match place {
+                Some(place) => format!("{place} trips a fault in the server: {reason}"),
+                None => reason,
+            },
+            through: place.map_or(self.delivery.delivered(), |place| place.entry),
+            place,
             divergence: None,
         };
         self.keeper
@@ -120,16 +129,14 @@ impl WorldCopy {
         self.stage.advance(turn);
         self.replicate(turn);
 
-        let log = self.stage.entries();
+        let (log, docket) = (self.stage.entries(), &self.poison.docket);
         if let Some(snapshot) =
             self.keeper
-                .advance(log, self.last_primary, &mut self.delivery, turn)
+                .advance(log, docket, self.last_primary, &mut self.delivery, turn)
         {
             self.stage.go_on_from(snapshot, turn);
         }
-        self.delivery
-            .deliver(self.stage.entries(), self.stage.commit(), turn);
-        self.reads.release(&self.delivery, turn);
+        self.execute(turn);
 
         let dispensable = self
             .keeper
@@ -139,10 +146,30 @@ impl WorldCopy {
         self.service.review(
             &self.stage,
             &self.keeper,
+            &self.poison.docket,
             &self.delivery,
             &mut self.reads,
             turn,
         );
+    }
+
+    fn execute(&mut self, turn: &mut Turn<'_>) {
+        let (log, commit) = (self.stage.entries(), self.stage.commit());
+        let through =
+            (self.poison).advance(log, commit, &mut self.keeper, &mut self.delivery, turn);
+        self.delivery.deliver(log, through, turn);
+
+        // A request that has been brought up to date is served even by a copy that turns others away.
+        let is_pending = self.poison.docket.is_pending_at(self.delivery.delivered());
+        if !is_pending && !self.delivery.progress().checks.is_disputed {
+            self.reads.release(&self.delivery, turn);
+        }
+
+        let rulings = self.poison.speak(self.keeper.stopped_at(), turn);
+        if !rulings.is_empty() {
+            self.intake.add(Vec::new(), rulings);
+            turn.again();
+        }
     }
 
     fn replicate(&mut self, turn: &mut Turn<'_>) {

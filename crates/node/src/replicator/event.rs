@@ -1,6 +1,7 @@
 //! What can happen to the replicator.
 
 use reprise_types::input::Input;
+use reprise_types::whereabouts::Place;
 use reprise_types::{BootId, LogIndex, NodeId, Position, Timestamp, WorldId};
 
 use crate::executor::{CheckProgress, Divergence, Incarnation};
@@ -28,6 +29,8 @@ pub enum ReplicatorEvent {
         world: WorldId,
         /// The panic's message.
         reason: String,
+        /// What [`whereabouts`](reprise_types::whereabouts) said that the thread was executing.
+        place: Option<Place>,
     },
     /// Another actor of this node has something to say about one world.
     Local(WorldId, ToReplicator),
@@ -41,6 +44,8 @@ pub enum ToReplicator {
     Sync(Ticket),
     /// Makes another copy the primary, if this one is.
     Failover,
+    /// Moves that the input at this position be failed, if this copy is stopped at it.
+    Condemn(Position),
     /// The executor has caught up with some of what it was given.
     Executed(Box<Progress>),
     /// The executor has given up its state.
@@ -76,5 +81,7 @@ pub struct Fault {
     pub(crate) reason: String,
     /// The fault lies at or before this entry.
     pub(crate) through: LogIndex,
+    /// What could not be executed, if that is the fault.
+    pub(crate) place: Option<Place>,
     pub(crate) divergence: Option<Divergence>,
 }

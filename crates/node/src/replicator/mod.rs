@@ -14,6 +14,7 @@ mod intake;
 mod keeper;
 mod message;
 mod peers;
+mod poison;
 mod reads;
 mod service;
 mod stage;
@@ -71,9 +72,13 @@ impl Actor for Replicator {
                 self.host.is_leaving = true;
                 self.stir_all();
             }
-            ReplicatorEvent::Panicked { world, reason } => {
+            ReplicatorEvent::Panicked {
+                world,
+                reason,
+                place,
+            } => {
                 self.with_copy(world, now, effects, |copy, turn| {
-                    copy.on_panic(reason, turn)
+                    copy.on_panic(reason, place, turn)
                 });
             }
             ReplicatorEvent::Local(world, ToReplicator::Listed(boots)) => {

@@ -11,6 +11,7 @@ use super::keeper::Keeper;
 use super::reads::Reads;
 use super::stage::Stage;
 use super::turn::Turn;
+use crate::docket::Docket;
 use crate::gateway::ToGateway;
 use crate::status::Status;
 use crate::{Report, Role};
@@ -23,6 +24,8 @@ pub(super) struct Service {
     status: Option<Status>,
     leaderless_since: Option<Moment>,
     disputed_since: Option<Moment>,
+    /// Whether the dispute has lasted long enough to be reported.
+    is_stopped: bool,
 }
 
 impl Service {
@@ -30,11 +33,13 @@ impl Service {
         &mut self,
         stage: &Stage,
         keeper: &Keeper,
+        docket: &Docket,
         delivery: &Delivery,
         reads: &mut Reads,
         turn: &mut Turn<'_>,
     ) {
-        let (role, trouble) = match (stage, keeper.stopped()) {
+        let stopped = keeper.stopped().or(self.dispute(delivery, turn));
+        let (role, trouble) = match (stage, stopped) {
             (_, Some(reason)) => (
                 Role::Stopped,
                 Some(format!("this copy has stopped: {reason}")),
@@ -75,8 +80,23 @@ impl Service {
             refusal,
             has_state: delivery.is_running(),
             is_out_of_room: turn.host.is_out_of_room,
+            stopped_at: keeper.stopped_at(),
+            case: docket.latest().cloned(),
         };
         self.announce(status, turn);
+    }
+
+    /// The third copy usually settles a dispute within a flush or two.
+    fn dispute(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) -> Option<&'static str> {
+        let since = self.disputed_since.unwrap_or(turn.now());
+        self.disputed_since = delivery.progress().checks.is_disputed.then_some(since);
+
+        let patience = turn.tuning().peer_timeout * 2;
+        let is_stopped = (self.disputed_since).is_some_and(|it| turn.has_come(it + patience));
+        if !std::mem::replace(&mut self.is_stopped, is_stopped) && is_stopped {
+            turn.report(Report::Disputed { world: turn.world });
+        }
+        is_stopped.then_some("the world's copies have different hashes, and no two agree")
     }
 
     fn trouble(
@@ -89,10 +109,6 @@ impl Service {
         let since = self.leaderless_since.unwrap_or(turn.now());
         self.leaderless_since = group.primary().is_none().then_some(since);
 
-        // The third copy usually settles a dispute within a flush or two.
-        let since = self.disputed_since.unwrap_or(turn.now());
-        self.disputed_since = delivery.progress().checks.is_disputed.then_some(since);
-
         // A replica that lags has clients who would be better off elsewhere. The primary's would not.
         let behind_since = delivery.behind_since().filter(|_| !group.is_primary());
 
@@ -100,11 +116,6 @@ impl Service {
             Some("this node is shutting down")
         } else if !turn.host.peers.reaches_majority() {
             Some("this node cannot reach its peers")
-        } else if self
-            .disputed_since
-            .is_some_and(|since| turn.has_come(since + timeout * 2))
-        {
-            Some("the world has stopped: its copies' hashes differ, and no two agree")
         } else if turn.host.writes.is_stalled() {
             Some("this node's disk is stalled or full")
         } else if self

@@ -1,9 +1,12 @@
 //! The real disk, and the thread that writes the log to it.
 
+mod breadcrumbs;
 mod folder;
 mod mark;
 mod writer;
 
+pub(crate) use breadcrumbs::CrumbFiles;
+pub use breadcrumbs::reach_path;
 pub(crate) use folder::DataFolder;
 pub use folder::holder;
 pub(crate) use mark::MarkFile;

@@ -59,6 +59,10 @@ pub(super) async fn read(http: &mut HttpRequest, admin: blake3::Hash) -> Result<
             }
         }
         ("POST", false, ["failover"]) => RequestKind::Failover,
+        ("POST", false, ["fail-input"]) => RequestKind::FailInput {
+            position: (parameter(http, "position")?.map(Position))
+                .ok_or_else(|| malformed("say which input, as in `?position=12`"))?,
+        },
         _ => {
             let message = format!("there is no `{method} {path}`; see docs/HTTP.md");
             return Err(ErrorCode::UnknownPath.because(message));

@@ -2,6 +2,8 @@
 //! transaction at a time.
 
 mod publish;
+#[cfg(debug_assertions)]
+mod sabotage;
 mod timers;
 
 use std::sync::Arc;
@@ -22,6 +24,8 @@ use crate::clock::Clock;
 use crate::fingerprint::Fingerprint;
 use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
 use crate::{Cost, Footprint, Output, directory};
+
+const CONDEMNED: &str = "it tripped a fault in the server, and an operator had it fail unrun";
 
 pub(crate) struct Game {
     runtime: Arc<Runtime>,
@@ -113,6 +117,9 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
+        if clock.is_condemned() {
+            return Ok(condemned());
+        }
         let reducer = match self.resolve(invocation, caller) {
             Ok(reducer) => reducer,
             Err(error) => return Ok(never_runs(error)),
@@ -160,7 +167,16 @@ impl Game {
     ) -> Result<Finished, HostFault> {
         clock.begin_transaction();
         let finished = match &mut self.rules {
+            _ if clock.is_condemned() => without_work(Err(Failure {
+                kind: FailureKind::Trap,
+                message: CONDEMNED.to_owned(),
+            })),
             Rules::Module(live) => {
+                #[cfg(debug_assertions)]
+                let altered = sabotage::strike(arguments);
+                #[cfg(debug_assertions)]
+                let arguments = altered.as_deref().unwrap_or(arguments);
+
                 let declared = self.store.tables().schema().reducer(reducer).budget_us;
                 let context = CallContext {
                     reducer,
@@ -225,6 +241,10 @@ impl Game {
 
 pub(crate) fn unpublished() -> Error {
     ErrorCode::UnknownWorld.because("nothing has been published to this world")
+}
+
+fn condemned() -> Answer {
+    Answer::NeverRuns(ErrorCode::Condemned.because(CONDEMNED))
 }
 
 /// A refusal that is short enough to keep, though it may quote a type of any size.

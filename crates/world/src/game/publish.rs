@@ -7,7 +7,7 @@ use reprise_store::{Store, Tables};
 use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, Schema, Trigger, probe};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{FrozenRules, Game, Live, Rules, Terms, never_runs};
+use super::{FrozenRules, Game, Live, Rules, Terms, condemned, never_runs};
 use crate::clock::Clock;
 use crate::limits::MAX_CEILING_US;
 use crate::{Output, directory};
@@ -22,6 +22,9 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
+        if clock.is_condemned() {
+            return Ok(condemned());
+        }
         let terms = Terms {
             metering,
             ceiling_us: ceiling_us.unwrap_or(self.ceiling_us()),

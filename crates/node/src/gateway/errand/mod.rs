@@ -3,6 +3,7 @@
 //! An errand does what it can, and waits for whatever it lacks. When that comes it starts again from
 //! the top; see [`steps`].
 
+mod condemn;
 mod steps;
 
 use reprise_types::input::Input;
@@ -50,6 +51,8 @@ enum Wait {
     },
     /// For an epoch after this one to have a primary.
     Failover(Epoch),
+    /// For the copies to agree to fail an input.
+    Verdict,
 }
 
 enum Step {
@@ -245,6 +248,10 @@ impl Gateway {
         match &mut errand.wait {
             Wait::Answer { .. } if waited >= timeout => Err(ErrorCode::Unknown
                 .because("no outcome came in time; repeat the call with the same idempotency key")),
+            Wait::Verdict => {
+                self.proceed_with(ticket);
+                Ok(())
+            }
             Wait::Result if waited < PUBLISH_TIMEOUT => Ok(()),
             _ if waited >= timeout => {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))

@@ -41,7 +41,10 @@ impl Gateway {
                     .refusal()
                     .map_or(Ok(health), Err);
             }
-            RequestKind::Publish { .. } | RequestKind::Logs { .. } | RequestKind::Failover
+            RequestKind::Publish { .. }
+            | RequestKind::Logs { .. }
+            | RequestKind::Failover
+            | RequestKind::FailInput { .. }
                 if errand.caller != Identity::OWNER =>
             {
                 return Err(ErrorCode::Forbidden.because("that needs the admin token"));
@@ -77,6 +80,9 @@ impl Gateway {
             RequestKind::Status if status.is_some() => {
                 Ok(Step::Respond(self.describe_copy(Some(world), None)))
             }
+            &RequestKind::FailInput { position } if status.is_some() => {
+                return self.condemn(world, errand, position);
+            }
             RequestKind::Sql {
                 freshness: Freshness::Latest,
                 ..
@@ -108,7 +114,10 @@ impl Gateway {
                 self.propose(world, ticket, errand, publish, Type::UNIT)
             }
             RequestKind::Failover => Ok(self.fail_over(world, errand)),
-            RequestKind::Status | RequestKind::Guest | RequestKind::Health => {
+            RequestKind::Status
+            | RequestKind::FailInput { .. }
+            | RequestKind::Guest
+            | RequestKind::Health => {
                 unreachable!("a copy that has synced has a status, and the others need no world")
             }
         };

@@ -13,6 +13,7 @@ mod shelf;
 
 use reprise_disk::snapshot::Label;
 use reprise_types::probe::reached;
+use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position};
 
 use self::audit::Auditor;
@@ -25,6 +26,7 @@ use super::event::Fault;
 use super::message::SnapshotMessage;
 use super::turn::Turn;
 use crate::Report;
+use crate::docket::{Case, Docket};
 use crate::executor::Divergence;
 use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
 
@@ -39,6 +41,8 @@ pub(super) struct Keeper {
     rebuilds: u32,
     /// Why there is no state, if only a peer or an operator can help.
     stopped: Option<String>,
+    /// The input that it stopped at, if failing that might help.
+    stopped_at: Option<Place>,
     suspicion: Option<Divergence>,
 }
 
@@ -52,12 +56,21 @@ impl Keeper {
             strike: None,
             rebuilds: 0,
             stopped: None,
+            stopped_at: None,
             suspicion: None,
         }
     }
 
     pub(super) fn stopped(&self) -> Option<&str> {
         self.stopped.as_deref()
+    }
+
+    pub(super) fn stopped_at(&self) -> Option<Place> {
+        self.stopped_at
+    }
+
+    pub(super) fn want_snapshot(&mut self, first: LogIndex) {
+        self.saver.want(first);
     }
 
     /// What it is doing to get a state, if it has none.
@@ -94,6 +107,7 @@ impl Keeper {
         let Fault {
             reason,
             through,
+            place,
             divergence,
         } = fault;
         let is_repeat = self.strike.is_some_and(|at| delivery.progress().index < at);
@@ -112,11 +126,7 @@ impl Keeper {
                 LogIndex(u64::MAX)
             };
             bounds.first = bounds.first.max(first);
-            self.stopped = Some(reason.clone());
-            turn.report(Report::Stopped {
-                world: turn.world,
-                reason,
-            });
+            self.stop(reason, place, delivery, turn);
         } else {
             turn.report(Report::Rebuilding {
                 world: turn.world,
@@ -130,6 +140,45 @@ impl Keeper {
         self.rebuild(bounds, delivery, turn);
     }
 
+    /// The state has come up to an input that would take the process down.
+    pub(super) fn quarantine(
+        &mut self,
+        place: Place,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        let reason = format!("quarantined, because {place} keeps taking the process down");
+        self.stop(reason, Some(place), delivery, turn);
+        self.rebuild(Bounds::from(place.entry), delivery, turn);
+    }
+
+    /// An input has been condemned, so the state must be made again from before it.
+    pub(super) fn start_before(
+        &mut self,
+        case: &Case,
+        log: &Entries,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        (self.stopped, self.stopped_at, self.strike) = (None, None, None);
+        self.shelf.distrust();
+        let bounds = Bounds::from(log.base().index).avoiding(case.place.entry..case.motion);
+        self.rebuild(bounds, delivery, turn);
+    }
+
+    fn stop(
+        &mut self,
+        reason: String,
+        place: Option<Place>,
+        delivery: &Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        self.stopped = Some(reason.clone());
+        self.stopped_at = place.filter(|it| it.position.is_some() && !delivery.fails(*it));
+        let world = turn.world;
+        turn.report(Report::Stopped { world, reason });
+    }
+
     fn rebuild(&mut self, bounds: Bounds, delivery: &mut Delivery, turn: &mut Turn<'_>) {
         delivery.retire(turn);
         self.saver.cancel();
@@ -137,6 +186,7 @@ impl Keeper {
             std::mem::take(&mut self.auditor),
             self.restore.replace(Restore::new(bounds)),
         ));
+        turn.again();
     }
 
     fn keep_evidence(&self, reason: &str, divergence: Option<&Divergence>, turn: &mut Turn<'_>) {
@@ -185,18 +235,21 @@ impl Keeper {
     pub(super) fn advance(
         &mut self,
         log: &Entries,
+        docket: &Docket,
         primary: Option<NodeId>,
         delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
         self.shelf.advance(delivery.progress(), turn);
-        self.saver.advance(&mut self.shelf, delivery, turn);
+        let may_begin = !docket.is_pending_at(delivery.progress().index);
+        (self.saver).advance(may_begin, &mut self.shelf, delivery, turn);
 
         let Some(restore) = &mut self.restore else {
             if let Some(reason) = self.auditor.advance(self.saver.take_doubt(), turn) {
                 let fault = Fault {
                     reason,
                     through: delivery.delivered(),
+                    place: None,
                     divergence: None,
                 };
                 self.on_fault(fault, log, delivery, turn);
@@ -216,7 +269,7 @@ impl Keeper {
                 delivery.restore(world, at, self.suspicion.take(), turn);
                 self.saver = Saver::from(snapshot.clone());
                 self.shelf.replace(snapshot);
-                (self.restore, self.stopped) = (None, None);
+                (self.restore, self.stopped, self.stopped_at) = (None, None, None);
             }
         }
         None

@@ -1,5 +1,7 @@
 //! Getting a state: from this node's newest snapshot that will do, or else from a peer's.
 
+use std::ops::Range;
+
 use reprise_disk::Folder;
 use reprise_disk::snapshot::{self, Label, Load, Snapshot, SnapshotError};
 use reprise_types::probe::reached;
@@ -28,6 +30,8 @@ pub(super) struct Bounds {
     before: LogIndex,
     /// ...and any after this position may be wrong.
     pub last_position: Position,
+    /// A peer's from before here may be wrong.
+    first_fetched: LogIndex,
 }
 
 enum Step {
@@ -58,6 +62,17 @@ impl From<LogIndex> for Bounds {
             first,
             before: LogIndex(u64::MAX),
             last_position: Position(u64::MAX),
+            first_fetched: first,
+        }
+    }
+}
+
+impl Bounds {
+    pub(super) fn avoiding(self, entries: Range<LogIndex>) -> Self {
+        Self {
+            before: entries.start,
+            first_fetched: entries.end,
+            ..self
         }
     }
 }
@@ -116,7 +131,8 @@ impl Restore {
                     ));
                 }
                 Ok(None) => {
-                    self.step = Step::Fetching(Box::new(Fetch::new(self.bounds.first, turn)));
+                    let first = self.bounds.first.max(self.bounds.first_fetched);
+                    self.step = Step::Fetching(Box::new(Fetch::new(first, turn)));
                     return self.advance(primary, turn);
                 }
                 Err(error) => self.fail(self.bounds.before, error.to_string(), turn),

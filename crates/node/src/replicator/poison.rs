@@ -1,0 +1,136 @@
+//! A copy's part in dealing with an input that trips a fault in our own code.
+//!
+//! One that has taken the process down is not tried again by the same binary. One that an operator
+//! moves to fail is consented or objected to; [`Docket`] explains why that is safe.
+
+use std::sync::atomic::Ordering;
+
+use reprise_types::input::{Check, Ruling};
+use reprise_types::probe::reached;
+use reprise_types::whereabouts::Place;
+use reprise_types::{LogIndex, Moment, Position};
+
+use super::delivery::Delivery;
+use super::entries::Entries;
+use super::keeper::Keeper;
+use super::turn::Turn;
+use crate::Report;
+use crate::docket::{Case, Docket, Verdict};
+use crate::limits::ABORTS_BEFORE_QUARANTINE;
+
+#[derive(Default)]
+pub(super) struct Poison {
+    pub docket: Docket,
+    /// Where this binary has aborted too often, and how often.
+    aborts: Vec<(Place, usize)>,
+    /// The input that an operator has asked this copy to move against.
+    requested: Option<Position>,
+    speak_at: Moment,
+}
+
+impl Poison {
+    pub(super) fn new(turn: &Turn<'_>) -> Self {
+        let all = turn.host.process.breadcrumbs.aborts();
+        let own = || all.iter().filter(|(world, _)| *world == turn.world);
+        let counted = own().map(|abort| (abort.1, own().filter(|it| *it == abort).count()));
+        Self {
+            aborts: counted.collect(),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn request(&mut self, position: Position) {
+        self.requested = Some(position);
+    }
+
+    /// Reads the log ahead of the executor, and returns the last entry that it may be given.
+    pub(super) fn advance(
+        &mut self,
+        log: &Entries,
+        commit: LogIndex,
+        keeper: &mut Keeper,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) -> LogIndex {
+        let read = self.docket.rebase(log.base().index);
+        (log.between(read, commit.max(read), usize::MAX)).for_each(|it| self.docket.read(it));
+
+        self.obey(log, keeper, delivery, turn);
+        let barred = self.first_barred(delivery.delivered());
+        if let Some(place) = barred
+            && delivery.is_running()
+            && delivery.progress().index.0 + 1 == place.entry.0
+        {
+            reached("node: a copy is quarantined");
+            keeper.quarantine(place, delivery, turn);
+        }
+
+        let motions = self.docket.open_cases().map(|case| case.motion);
+        let stops = motions.chain(barred.map(|place| place.entry));
+        stops.map(|it| LogIndex(it.0 - 1)).fold(commit, Ord::min)
+    }
+
+    fn obey(
+        &self,
+        log: &Entries,
+        keeper: &mut Keeper,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        if let Some(case) = delivery.taint(&self.docket) {
+            reached("node: a state may have run an input that was then condemned");
+            return keeper.start_before(case, log, delivery, turn);
+        }
+        for case in self.docket.carried() {
+            if keeper.stopped_at() == Some(case.place) {
+                keeper.start_before(case, log, delivery, turn);
+            } else if delivery.condemn(case.place, turn) {
+                let (world, place) = (turn.world, case.place);
+                turn.report(Report::Condemned { world, place });
+                // From then on, no copy need come near the input again.
+                keeper.want_snapshot(case.motion);
+            }
+        }
+    }
+
+    /// An input that has been condemned gets as many tries again, as failing it may not help.
+    fn first_barred(&self, delivered: LogIndex) -> Option<Place> {
+        let allowed = |place| ABORTS_BEFORE_QUARANTINE << u8::from(self.docket.condemns(place));
+        let barred = (self.aborts.iter()).filter(|&&(place, count)| count >= allowed(place));
+        let ahead = barred.filter(|(place, _)| place.entry > delivered);
+        ahead.map(|&(place, _)| place).min_by_key(|it| it.entry)
+    }
+
+    /// What this copy has to say in the log. It repeats itself until it sees it there.
+    pub(super) fn speak(&mut self, stopped_at: Option<Place>, turn: &mut Turn<'_>) -> Vec<Check> {
+        let cases = self.docket.open_cases();
+        let answers = cases.filter_map(|case| self.answer(case, stopped_at, turn));
+        let mut rulings: Vec<_> = answers.collect();
+        rulings.extend(self.motion(stopped_at, turn));
+
+        if rulings.is_empty() || !turn.has_come(self.speak_at) {
+            return Vec::new();
+        }
+        self.speak_at = turn.wake_after(turn.tuning().input_retry);
+        rulings.into_iter().map(Check::Ruling).collect()
+    }
+
+    fn motion(&mut self, stopped_at: Option<Place>, turn: &Turn<'_>) -> Option<Ruling> {
+        let position = self.requested.take()?;
+        let place = stopped_at.filter(|place| place.position == Some(position))?;
+        let copies = turn.config().members.iter().map(|it| it.id).collect();
+        let is_new = self.docket.open_cases().all(|case| case.place != place);
+        is_new.then_some(Ruling::Motion { place, copies })
+    }
+
+    /// A copy that has not come as far as the input says nothing until it has.
+    fn answer(&self, case: &Case, stopped_at: Option<Place>, turn: &Turn<'_>) -> Option<Ruling> {
+        let (motion, node, entry) = (case.motion, turn.config().node, case.place.entry);
+        let reach = turn.host.process.breadcrumbs.reach(turn.world);
+        if reach.load(Ordering::Relaxed) >= entry.0 || self.docket.is_attested(entry) {
+            return Some(Ruling::Objection { motion, node });
+        }
+        let is_awaited = matches!(&case.verdict, Verdict::Open(nodes) if nodes.contains(&node));
+        (is_awaited && stopped_at == Some(case.place)).then_some(Ruling::Consent { motion, node })
+    }
+}

@@ -1,0 +1,100 @@
+//! Verifying a stopped node's data folder, without changing it.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use reprise_disk::{Doubt, Log, WorldLog};
+use reprise_node::{Verified, Verifier};
+use reprise_sandbox::{Compilation, Runtime};
+use reprise_types::{Position, WorldId, whereabouts};
+use reprise_world::directory;
+use serde::Serialize;
+
+use crate::disk::{DataFolder, read_aborts};
+use crate::supervisor::panic_message;
+
+/// What a data folder holds, and what is wrong with it.
+#[derive(Debug, Serialize)]
+pub struct Verification {
+    /// Damage to the log that all the worlds share.
+    pub damage: Option<String>,
+    /// The directory comes first.
+    pub worlds: Vec<WorldVerification>,
+}
+
+/// What came of replaying one world.
+#[derive(Debug, Serialize)]
+pub struct WorldVerification {
+    /// Its name, or its number if the directory cannot tell.
+    pub world: String,
+    /// Where the replay began.
+    pub from: Position,
+    /// The last position at which a majority of the copies had logged the replay's hashes.
+    pub agreed: Option<Position>,
+    /// Where the replay ended.
+    pub position: Option<Position>,
+    /// The state hash there.
+    pub hash: Option<String>,
+    /// Everything that is damaged, or that differs.
+    pub problems: Vec<String>,
+}
+
+/// Verifies the named world, or all of them. The directory is always among them.
+pub fn verify(data: &Path, only: Option<&str>) -> Result<Verification> {
+    let context = || format!("cannot read the data folder {}", data.display());
+    let folder = Arc::new(DataFolder::read_only(data).with_context(context)?);
+    let (owner, mut recovered) = Log::inspect(&*folder)?
+        .with_context(|| format!("there is no log in {}", data.display()))?;
+    let verifier = Verifier {
+        folder,
+        node: owner.node,
+        aborts: read_aborts(data).with_context(context)?,
+        runtime: Runtime::new(Compilation::Parallel)?,
+    };
+
+    let log = recovered.worlds.remove(&WorldId::DIRECTORY);
+    let listing = replay(&verifier, WorldId::DIRECTORY, &log.unwrap_or_default());
+    let rows = (listing.world.iter()).flat_map(|world| directory::worlds(world.tables()));
+    let names: BTreeMap<_, _> = rows.map(|row| (row.id, row.name)).collect();
+
+    let mut worlds = vec![summarise("(directory)".to_owned(), listing)];
+    for (id, log) in &recovered.worlds {
+        let name = names.get(id).cloned().unwrap_or_else(|| id.to_string());
+        if only.is_none_or(|only| only == name) {
+            worlds.push(summarise(name, replay(&verifier, *id, log)));
+        }
+    }
+    if let Some(only) = only {
+        anyhow::ensure!(worlds.len() > 1, "this folder has no world `{only}`");
+    }
+    let damage = (recovered.doubt).filter(|doubt| matches!(doubt, Doubt::Damaged { .. }));
+    let damage = damage.map(|doubt| doubt.to_string());
+    Ok(Verification { damage, worlds })
+}
+
+fn replay(verifier: &Verifier, id: WorldId, log: &WorldLog) -> Verified {
+    catch_unwind(AssertUnwindSafe(|| verifier.verify(id, log))).unwrap_or_else(|panic| {
+        let culprit = whereabouts::leave().map(|(_, place)| place.to_string());
+        let culprit = culprit.as_deref().unwrap_or("the replay");
+        let message = panic_message(&*panic);
+        Verified {
+            problems: vec![format!("{culprit} trips a fault in the server: {message}")],
+            ..Verified::default()
+        }
+    })
+}
+
+fn summarise(name: String, verified: Verified) -> WorldVerification {
+    let world = verified.world.as_ref();
+    WorldVerification {
+        world: name,
+        from: verified.from,
+        agreed: verified.agreed,
+        position: world.map(|it| it.position()),
+        hash: world.map(|it| it.hashes().state.to_string()),
+        problems: verified.problems,
+    }
+}

@@ -1,0 +1,53 @@
+//! What this thread is executing, so that a panic or an abort can be blamed on the right input.
+//!
+//! Nothing that a world does depends on it. It is only read once the thread has come to grief,
+//! perhaps by a signal handler, so it needs no lock and no allocation.
+
+use std::cell::Cell;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LogIndex, Position, WorldId};
+
+/// A place in a world's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The entry.
+    pub entry: LogIndex,
+    /// The input or transaction, unless it is the work before or after the entry's inputs.
+    pub position: Option<Position>,
+}
+
+thread_local! {
+    static ENTRY: Cell<Option<(WorldId, LogIndex)>> = const { Cell::new(None) };
+    static POSITION: Cell<Option<Position>> = const { Cell::new(None) };
+}
+
+/// This thread begins to execute an entry.
+pub fn enter(world: WorldId, entry: LogIndex) {
+    ENTRY.set(Some((world, entry)));
+    POSITION.set(None);
+}
+
+/// It has come to a position, or has finished the entry's inputs.
+#[inline]
+pub fn move_to(position: Option<Position>) {
+    POSITION.set(position);
+}
+
+/// It executes no more. Returns where it was.
+pub fn leave() -> Option<(WorldId, Place)> {
+    let position = POSITION.take();
+    let (world, entry) = ENTRY.take()?;
+    Some((world, Place { entry, position }))
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.position {
+            Some(position) => write!(out, "the input at position {position}"),
+            None => write!(out, "entry {}", self.entry),
+        }
+    }
+}
