@@ -6,6 +6,7 @@ mod node;
 mod output;
 mod requests;
 mod subscribe;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -51,6 +52,8 @@ enum Command {
     Failover(requests::Failover),
     /// Fail an input that no copy of a world can get past, so that the world goes on without it
     FailInput(requests::FailInput),
+    /// Replay a stopped node's data folder, and check it against the hashes in its log
+    Verify(verify::Verify),
     /// Run whole clusters through faults in simulated time, and check every promise
     Sim(reprise_sim::Command),
 }
@@ -68,6 +71,7 @@ impl Command {
             Self::Status(status) => status.run(output),
             Self::Failover(failover) => failover.run(output),
             Self::FailInput(fail) => fail.run(output),
+            Self::Verify(verify) => verify.run(output),
             Self::Sim(sim) => sim.run(output.json),
         }
     }
@@ -78,8 +82,9 @@ fn main() -> ExitCode {
     let output = Output { json };
     match command.run(output) {
         Ok(()) => ExitCode::SUCCESS,
-        // The seeds that failed have been told of already.
+        // What failed has been told of already.
         Err(error) if error.is::<reprise_sim::SeedsFailed>() => ExitCode::FAILURE,
+        Err(error) if error.is::<verify::Unsound>() => ExitCode::FAILURE,
         Err(error) => output.fail(&error),
     }
 }

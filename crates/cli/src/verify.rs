@@ -43,8 +43,14 @@ impl Verify {
 }
 
 fn problems(verification: &Verification) -> Vec<String> {
-    let of_worlds = verification.worlds.iter().flat_map(|it| {
-        (it.problems.iter()).map(|problem| format!("{}: {problem}", it.world))
-    });
-    verification.damage.iter().cloned().chain(of_worlds).collect()
+    let of_worlds = verification
+        .worlds
+        .iter()
+        .flat_map(|it| (it.problems.iter()).map(|problem| format!("{}: {problem}", it.world)));
+    verification
+        .damage
+        .iter()
+        .cloned()
+        .chain(of_worlds)
+        .collect()
 }

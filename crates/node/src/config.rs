@@ -8,7 +8,7 @@ use reprise_types::{ClusterId, NodeId};
 use crate::GatewayId;
 
 /// How many copies of a world vote.
-const VOTERS: usize = 3;
+pub(crate) const VOTERS: usize = 3;
 
 /// Who a node is, and who its peers are.
 #[derive(Clone)]

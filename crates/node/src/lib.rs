@@ -22,6 +22,7 @@ mod replicator;
 mod report;
 mod status;
 mod token;
+mod verify;
 
 use std::sync::Arc;
 
@@ -40,6 +41,7 @@ pub use gateway::{Gateway, GatewayEvent, Request, RequestKind};
 pub use replicator::{Replicator, ReplicatorEvent};
 pub use report::{Report, Severity};
 pub use status::Role;
+pub use verify::{Verified, Verifier};
 
 /// The actors that a node starts with. Executors follow as [`Effect::StartExecutor`].
 pub struct Node {
@@ -58,14 +60,14 @@ pub(crate) struct Process {
     breadcrumbs: Arc<dyn Breadcrumbs>,
 }
 
-impl Process {
-    fn empty_world(&self, id: WorldId) -> World {
-        match id {
-            WorldId::DIRECTORY => World::directory(self.runtime.clone()),
-            _ => World::new(self.runtime.clone()),
-        }
+fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
+    match id {
+        WorldId::DIRECTORY => World::directory(runtime.clone()),
+        _ => World::new(runtime.clone()),
     }
+}
 
+impl Process {
     fn tell_gateways(
         &self,
         world: WorldId,

@@ -143,9 +143,12 @@ impl Verifier {
     fn admit(&self, id: WorldId, index: LogIndex, docket: &Docket) -> Result<(), String> {
         let here = (self.aborts.iter()).filter(|(world, it)| (*world, it.entry) == (id, index));
         let mut here = here.filter(|(_, place)| !docket.condemns(*place));
-        here.nth(ABORTS_BEFORE_QUARANTINE - 1).map_or(Ok(()), |(_, place)| {
-            Err(format!("quarantined, because {place} keeps taking the process down"))
-        })
+        here.nth(ABORTS_BEFORE_QUARANTINE - 1)
+            .map_or(Ok(()), |(_, place)| {
+                Err(format!(
+                    "quarantined, because {place} keeps taking the process down"
+                ))
+            })
     }
 }
 
@@ -153,7 +156,8 @@ impl Replay<'_> {
     fn run(&mut self, index: LogIndex, entry: &Entry) -> Result<(), String> {
         if !entry.data.is_empty() {
             let cannot_run = |problem| format!("entry {index} cannot be run: {problem}");
-            let batch: Batch = wire::decode(&entry.data).map_err(|it| cannot_run(it.to_string()))?;
+            let batch: Batch =
+                wire::decode(&entry.data).map_err(|it| cannot_run(it.to_string()))?;
             whereabouts::enter(self.id, index);
             let applied = self.world.apply(&batch, &mut Output::default());
             whereabouts::leave();

@@ -26,7 +26,9 @@ mod settings;
 mod socket;
 mod start;
 mod supervisor;
+mod verify;
 
 pub use disk::{default_mark_folder, holder, mark_path, reach_path};
 pub use settings::{Peer, Secrets, Settings};
 pub use start::run;
+pub use verify::{Verification, WorldVerification, verify};

@@ -116,6 +116,17 @@ impl Log {
         Ok((log, Recovered { worlds, doubt }))
     }
 
+    /// Reads a folder without changing it, and says whose it is. `None` if it holds no log.
+    pub fn inspect(folder: &dyn Folder) -> Result<Option<(Owner, Recovered)>, OpenError> {
+        let Some(owner) = recover::find_owner(folder)? else {
+            return Ok(None);
+        };
+        let mut found = Found::in_folder(folder, owner)?;
+        let worlds = found.replay()?.world_logs();
+        let doubt = found.doubt(None);
+        Ok(Some((owner, Recovered { worlds, doubt })))
+    }
+
     /// Adds records, in memory only.
     pub fn append(&mut self, mut records: Vec<Record>) {
         self.pending.append(&mut records);

@@ -11,7 +11,7 @@ use reprise_types::{probe, wire};
 
 use super::OpenError;
 use super::contents::Contents;
-use super::format::{Frame, Link, segment_name, segment_number};
+use super::format::{Frame, Link, SegmentHeader, segment_name, segment_number};
 use super::limits::EVIDENCE_FILES;
 use super::scan::{Scanned, read_file};
 use crate::{Doubt, Folder, Owner};
@@ -179,6 +179,16 @@ impl Found {
         }
         Ok(contents)
     }
+}
+
+/// Whoever the newest segment with a sound header belongs to.
+pub(super) fn find_owner(folder: &dyn Folder) -> io::Result<Option<Owner>> {
+    for &number in list_segments(folder)?.keys().rev() {
+        if let Some(header) = SegmentHeader::read(&read_file(folder, &segment_name(number))?) {
+            return Ok(Some(header.owner));
+        }
+    }
+    Ok(None)
 }
 
 fn list_segments(folder: &dyn Folder) -> io::Result<BTreeMap<u64, u64>> {

@@ -33,6 +33,7 @@ pub(crate) struct DataFolder {
     /// A removed file's space is freed by whoever closes it last, and for a segment that takes
     /// many flushes' time. This leads to a thread that has nothing else to do.
     closer: mpsc::Sender<fs::File>,
+    is_writable: bool,
 }
 
 impl DataFolder {
@@ -40,12 +41,7 @@ impl DataFolder {
     pub(crate) fn lock(path: &Path) -> io::Result<Self> {
         create_durably(&std::path::absolute(path)?)?;
         let handle = fs::File::open(path)?;
-        handle.try_lock().map_err(|error| match error {
-            fs::TryLockError::WouldBlock => {
-                io::Error::new(io::ErrorKind::WouldBlock, "another process is using it")
-            }
-            fs::TryLockError::Error(error) => error,
-        })?;
+        handle.try_lock().map_err(explain_lock)?;
 
         // Only `holder` needs this, so a full disk must not stop the node here.
         _ = fs::write(path.join(PID_FILE), std::process::id().to_string());
@@ -57,14 +53,36 @@ impl DataFolder {
             path: path.to_owned(),
             handle,
             closer,
+            is_writable: true,
+        })
+    }
+
+    /// For a folder that no node is using. None can start on it while this is open.
+    pub(crate) fn read_only(path: &Path) -> io::Result<Self> {
+        let handle = fs::File::open(path)?;
+        handle.try_lock_shared().map_err(explain_lock)?;
+        Ok(Self {
+            path: path.to_owned(),
+            handle,
+            closer: mpsc::channel().0,
+            is_writable: false,
         })
     }
 
     fn open_with(&self, name: &str, afresh: bool) -> io::Result<Box<dyn File>> {
         let mut options = OpenOptions::new();
-        options.read(true).write(true).mode(0o600);
+        options.read(true).write(self.is_writable).mode(0o600);
         options.create(afresh).truncate(afresh);
         Ok(Box::new(DataFile(options.open(self.path.join(name))?)))
+    }
+}
+
+fn explain_lock(error: fs::TryLockError) -> io::Error {
+    match error {
+        fs::TryLockError::WouldBlock => {
+            io::Error::new(io::ErrorKind::WouldBlock, "another process is using it")
+        }
+        fs::TryLockError::Error(error) => error,
     }
 }
 

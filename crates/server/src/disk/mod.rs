@@ -5,8 +5,8 @@ mod folder;
 mod mark;
 mod writer;
 
-pub(crate) use breadcrumbs::CrumbFiles;
 pub use breadcrumbs::reach_path;
+pub(crate) use breadcrumbs::{CrumbFiles, read_aborts};
 pub(crate) use folder::DataFolder;
 pub use folder::holder;
 pub(crate) use mark::MarkFile;

@@ -53,7 +53,8 @@ impl Simulation {
         machine.life += 1;
         machine.clock.restart(time);
         let now = machine.now(time);
-        let actors = Node::start(config, recovered, runtime, Arc::new(disk), seed, now);
+        let (folder, crumbs) = (Arc::new(disk), Arc::new(machine.crumbs.clone()));
+        let actors = Node::start(config, recovered, runtime, folder, crumbs, seed, now);
 
         let process = machine.process.insert(Box::new(Process::new(actors, log)));
         for address in process.addresses() {

@@ -21,6 +21,7 @@ pub(crate) use self::process::{Address, Mail, Process};
 use crate::checks::Checked;
 use crate::clock::Clock;
 use crate::disk::{Disk, Image};
+use crate::faults::Crumbs;
 use crate::faults::Cue;
 use crate::simulation::{Event, Simulation};
 
@@ -43,6 +44,7 @@ pub(crate) struct Machine {
     /// An operator vouches for the disk at the next start.
     pub(crate) is_vouched_for: bool,
     pub(crate) backup: Option<Image>,
+    pub(crate) crumbs: Crumbs,
 }
 
 /// One run of a machine's process.
@@ -84,6 +86,7 @@ impl Machine {
             doom: (Ending::Crash, Duration::ZERO),
             is_vouched_for: false,
             backup: None,
+            crumbs: Crumbs::default(),
         }
     }
 
@@ -254,7 +257,13 @@ impl Simulation {
         // A job may still hold a frozen view of a state that has since been given up.
         let may_panic = self.stray.as_ref().is_some_and(|stray| stray.node == node);
         let effects = catch_if(may_panic, || job.run()).unwrap_or_else(|reason| {
-            let panicked = |world| Effect::Replicator(ReplicatorEvent::Panicked { world, reason });
+            let panicked = |world| {
+                Effect::Replicator(ReplicatorEvent::Panicked {
+                    world,
+                    reason,
+                    place: None,
+                })
+            };
             vital_to.map(panicked).into_iter().collect()
         });
         self.finish_step(node, None, effects)

@@ -88,7 +88,11 @@ impl Simulation {
         }
         self.deliver(
             node,
-            Mail::Replicator(ReplicatorEvent::Panicked { world, reason }),
+            Mail::Replicator(ReplicatorEvent::Panicked {
+                world,
+                reason,
+                place: None,
+            }),
         );
     }
 

@@ -8,12 +8,14 @@ mod lasting;
 mod links;
 mod machines;
 mod memory;
+mod poison;
 
 use std::time::Duration;
 
 use reprise_types::{Moment, NodeId};
 
 pub(crate) use self::memory::Stray;
+pub(crate) use self::poison::Crumbs;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;

@@ -126,7 +126,7 @@ impl Restore {
                 Ok(Some(snapshot)) => return Some(self.load(snapshot, turn)),
                 Ok(None) if self.bounds.first == LogIndex(0) => {
                     return Some(Restored::Loaded(
-                        Box::new(turn.host.process.empty_world(turn.world)),
+                        Box::new(crate::empty_world(turn.world, &turn.host.process.runtime)),
                         None,
                     ));
                 }
