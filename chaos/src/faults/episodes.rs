@@ -13,7 +13,7 @@ type Episode = fn(&mut Nemesis<'_>) -> Result<()>;
 
 const ALL: [usize; NODES] = [0, 1, 2];
 
-pub(super) const EPISODES: [(&str, Episode); 25] = [
+pub(super) const EPISODES: [(&str, Episode); 26] = [
     ("kill one", kill_one),
     ("kill two", kill_two),
     ("kill all", kill_all),
@@ -29,10 +29,12 @@ pub(super) const EPISODES: [(&str, Episode); 25] = [
     ("lose data: roll one back", roll_back),
     ("lose data: flip bits", flip_bits),
     ("lose data: on one, while all reboot", lose_data_in_reboot),
-    (
-        "lose data: an old disk meets a lagging copy",
-        old_disk_meets_laggard,
-    ),
+    ("lose data: an old disk meets a laggard", |it| {
+        meet_laggard(it, true)
+    }),
+    ("lose data: an empty disk meets a laggard", |it| {
+        meet_laggard(it, false)
+    }),
     ("cut one from its peers", cut_from_peers),
     ("cut one from everyone", cut_from_everyone),
     ("cut what one sends", cut_sending),
@@ -162,7 +164,7 @@ fn lose_data_in_reboot(it: &mut Nemesis<'_>) -> Result<()> {
 
 /// Two copies acknowledge calls that the third misses. Then one of the two forgets them, and can
 /// reach only the third. If those two go on together, the calls are lost.
-fn old_disk_meets_laggard(it: &mut Nemesis<'_>) -> Result<()> {
+fn meet_laggard(it: &mut Nemesis<'_>, has_old_disk: bool) -> Result<()> {
     let forgetful = it.any_node();
     let [keeper, laggard] = others(forgetful);
     let image = it.take_image(forgetful)?;
@@ -172,8 +174,7 @@ fn old_disk_meets_laggard(it: &mut Nemesis<'_>) -> Result<()> {
 
     it.isolate(keeper)?;
     it.kill_or_reboot(forgetful)?;
-    let image = it.random.random_ratio(2, 3).then_some(image);
-    it.replace_data(forgetful, image)?;
+    it.replace_data(forgetful, has_old_disk.then_some(image))?;
     it.nodes.revive(forgetful)?;
     it.nodes.revive(laggard)?;
     it.hold(2500..4000);

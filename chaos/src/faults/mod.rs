@@ -95,7 +95,10 @@ impl<'a> Nemesis<'a> {
     fn endure(&mut self, faulty: usize) {
         let sound = others(faulty);
         self.await_each("a commit during", PROGRESS, |world| {
-            world.forget(sound[rand::random_range(0..2)], 0).map(drop)
+            sound
+                .iter()
+                .find_map(|node| world.forget(*node, 0))
+                .map(drop)
         });
         // Now and then, for long enough that the node's players are taken to have left.
         let is_long = self.random.random_ratio(1, 10);
