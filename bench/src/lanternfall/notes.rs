@@ -28,6 +28,9 @@ impl Visit {
 pub(crate) struct Notes {
     pub(crate) deeds: Vec<Deed>,
     pub(super) turns: Vec<Turn>,
+    /// Players who were without a node for so long that the world may have taken them off the map,
+    /// and the last position at which they were surely on it.
+    pub(super) lapses: Vec<(Visit, Position)>,
     pub(super) sightings: Vec<Sighting>,
     pub(super) samples: Vec<Sample>,
     /// When players lost their node, and why.
@@ -136,6 +139,7 @@ impl Notes {
         for part in parts {
             all.deeds.extend(part.deeds);
             all.turns.extend(part.turns);
+            all.lapses.extend(part.lapses);
             all.sightings.extend(part.sightings);
             all.samples.extend(part.samples);
             all.disconnections.extend(part.disconnections);

@@ -18,7 +18,7 @@ use crate::venue::Venue;
 use worker::Worker;
 
 /// How long calls have to settle once the bots have stopped making them.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// What decides a client's calls, and writes down what comes of them.
 pub(crate) trait Bot: Send + 'static {
@@ -96,11 +96,7 @@ impl<B: Bot> Swarm<B> {
     pub(crate) fn finish(mut self) -> Result<Vec<B::Notes>> {
         self.control.is_draining.store(true, Ordering::Relaxed);
         let drained = || (self.threads.iter().all(JoinHandle::is_finished)).then_some(());
-        if let Err(error) = reprise_harness::wait_for("calls to settle", DRAIN_TIMEOUT, drained) {
-            eprintln!("Giving up: {error}");
-        }
-
-        self.control.is_stopped.store(true, Ordering::Relaxed);
+        reprise_harness::wait_for("the last calls to settle", DRAIN_TIMEOUT, drained)?;
         for thread in self.threads.drain(..) {
             thread.join().map_err(|_| anyhow!("a bot panicked"))??;
         }

@@ -65,7 +65,8 @@ pub(super) struct Person {
     offered: usize,
     /// By item.
     offers: BTreeMap<u64, u64>,
-    left_at: Option<Moment>,
+    /// They have left or lapsed, and disappear at a position that the model does not know.
+    may_be_gone: bool,
     /// What they watch, and the chats that they should have heard, less all those said there so far.
     watching: Option<Chunk>,
     chats_offset: i64,
@@ -131,6 +132,7 @@ enum Step<'a> {
     Deed(&'a Deed),
     Sample(&'a Sample),
     Turn(&'a Turn),
+    Lapse(Visit),
 }
 
 impl Model {
@@ -161,6 +163,10 @@ impl Model {
                 }
                 Step::Turn(turn) => {
                     model.turn(turn);
+                    Ok(())
+                }
+                Step::Lapse(visit) => {
+                    (model.people.entry(visit)).and_modify(|it| it.may_be_gone = true);
                     Ok(())
                 }
                 Step::Sample(
@@ -239,6 +245,7 @@ impl Model {
             return false;
         };
         match deed.denial() {
+            Some("not in the world") => person.may_be_gone,
             Some("too tired") => person.actions >= ACTIONS_TO_TIRE,
             Some("not your item") => person.stowed + person.offers.len() > PACK_ITEMS,
             Some("too many offers") => person.offers.len() >= MAX_OFFERS,
@@ -272,7 +279,8 @@ fn steps(notes: &Notes) -> Vec<(Option<Position>, Step<'_>)> {
     let deeds = (notes.deeds.iter()).map(|it| (it.verdict.position(), Step::Deed(it)));
     let turns = (notes.turns.iter()).map(|it| (Some(it.position), Step::Turn(it)));
     let samples = (notes.samples.iter()).map(|it| (Some(it.position), Step::Sample(it)));
-    let mut steps: Vec<_> = deeds.chain(samples).chain(turns).collect();
+    let lapses = (notes.lapses.iter()).map(|(visit, at)| (Some(*at), Step::Lapse(*visit)));
+    let mut steps: Vec<_> = deeds.chain(samples).chain(turns).chain(lapses).collect();
     steps.sort_by_key(|(position, _)| *position);
     steps
 }

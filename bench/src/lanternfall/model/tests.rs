@@ -162,6 +162,21 @@ fn each_false_view_is_caught() {
 }
 
 #[test]
+fn only_a_player_who_lapsed_may_be_missing_from_the_map() {
+    for (lapsed, wrong_answers) in [(BOB, 2), (ANN, 0)] {
+        let mut story = Story::begin();
+        story.notes.lapses.push((lapsed, story.position));
+        story.was_denied(ANN, Action::Say, "not in the world");
+        story.position.0 += 1;
+        story.bob_saw(|sample| {
+            sample.rows.locations.remove(0);
+            sample.rows.avatars.remove(0);
+        });
+        assert_eq!(story.wrong_answers(), wrong_answers);
+    }
+}
+
+#[test]
 fn an_offer_may_expire_only_once_it_is_old_enough() {
     for (micros, wrong_answers) in [(9_000_000, 1), (10_000_000, 0)] {
         let mut story = Story::begin();

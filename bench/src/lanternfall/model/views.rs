@@ -1,14 +1,9 @@
 //! What a player should see, given the model's state.
 
-use std::time::Duration;
-
 use super::{Model, PACK_ITEMS, Person, Place, VEIN_ORE};
 use crate::findings::{Check, same, same_rows};
 use crate::lanternfall::map::{self, Chunk};
 use crate::lanternfall::notes::{ItemRow, Sample, Turn, VeinRow, Visit};
-
-/// How long a player who has left may linger, even if their goodbye was lost with their node.
-const LONGEST_LINGER: Duration = Duration::from_secs(15);
 
 impl Model {
     pub(super) fn turn(&mut self, turn: &Turn) {
@@ -20,7 +15,7 @@ impl Model {
         let person = self.person(turn.visit);
         person.chats_offset = chats_offset;
         person.watching = turn.centre;
-        person.left_at = turn.centre.is_none().then_some(turn.at);
+        person.may_be_gone |= turn.centre.is_none();
     }
 
     pub(super) fn check_view(&self, sample: &Sample) -> Check {
@@ -39,17 +34,12 @@ impl Model {
         same("the number of chats heard", heard, due)
     }
 
-    /// Someone who has said goodbye disappears at a position that the model does not know.
     fn check_people(&self, sample: &Sample) -> Check {
         let rows = &sample.rows;
         let (mut locations, mut avatars) = (Vec::new(), Vec::new());
         for visit in (self.places_around(sample.centre)).flat_map(|place| &place.people) {
             let person = &self.people[visit];
-            let lingers = |left_at| {
-                sample.at < left_at + LONGEST_LINGER
-                    && rows.locations.iter().any(|row| row.0 == person.id)
-            };
-            if person.left_at.is_none_or(lingers) {
+            if !person.may_be_gone || rows.locations.iter().any(|row| row.0 == person.id) {
                 let (x, y) = person.tile;
                 locations.push((person.id, Chunk::of(person.tile).0, x, y));
                 avatars.push((person.id, visit.name(), person.crafted));

@@ -26,6 +26,8 @@ const MEAN_ACTION_GAP: Duration = Duration::from_micros(1_000_000 / 6);
 /// So that 0.2% of players leave each second.
 const MEAN_STAY: Duration = Duration::from_secs(500);
 const MEAN_SAMPLE_GAP: Duration = Duration::from_secs(20);
+/// The world waits 5 s for a player, and clocks run at slightly different rates.
+const SHORTEST_LAPSE: Duration = Duration::from_millis(4900);
 /// The wait before a player who was turned away tries again.
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// What a client says of the requests that were waiting when it was closed.
@@ -53,6 +55,8 @@ struct Guest {
     visit: Visit,
     habits: Habits,
     leaves_at: Moment,
+    /// When their latest call to run was sent, and where it ran. They had a node in between.
+    last_present: Option<(Moment, Position)>,
     /// What each was, when it was due and when it was sent.
     calls: BTreeMap<Sequence, (Action, Moment, Moment)>,
     /// The middle of the view, and of each view that has been asked for since.
@@ -70,6 +74,7 @@ impl Guest {
             visit: Visit(commons.visits.fetch_add(1, Ordering::Relaxed)),
             habits: Habits::new(home, arrival, random),
             leaves_at: arrival + draw_gap(MEAN_STAY, random),
+            last_present: None,
             calls: BTreeMap::new(),
             centre: None,
             next_centres: VecDeque::new(),
@@ -83,6 +88,16 @@ impl Guest {
         if self.next_centres.back().copied().or(self.centre) != Some(centre) {
             self.next_centres.push_back(centre);
             core.change_view(ViewChange::Replace(view_around(centre)));
+        }
+    }
+
+    /// Someone who may have been taken off the map makes way for a newcomer.
+    fn connected(&mut self, notes: &mut Notes, now: Moment) {
+        if let Some((since, position)) = self.last_present
+            && now.since(since) >= SHORTEST_LAPSE
+        {
+            notes.lapses.push((self.visit, position));
+            self.leaves_at = now;
         }
     }
 
@@ -116,6 +131,12 @@ impl Player {
     }
 
     fn settled(&mut self, deed: &Deed, core: &mut Core) {
+        let present = deed
+            .verdict
+            .position()
+            .map(|position| (deed.sent, position));
+        self.guest.last_present = present.or(self.guest.last_present);
+
         let market = &self.commons.market;
         let is_gone = deed.is_committed() || deed.denial() == Some("no such offer");
         match (deed.action, &deed.verdict) {
@@ -242,8 +263,11 @@ impl Bot for Player {
 
     fn observe(&mut self, event: Event, core: &mut Core, notes: &mut Notes, now: Moment) {
         match event {
-            Event::Connected { .. } if self.stage == Stage::Arriving && self.is_settled() => {
-                self.due = Some(now);
+            Event::Connected { .. } => {
+                self.guest.connected(notes, now);
+                if self.stage == Stage::Arriving && self.is_settled() {
+                    self.due = Some(now);
+                }
             }
             Event::Settled { call, verdict } => {
                 let (action, due, sent) = self.guest.calls.remove(&call).expect("it was made");
@@ -276,7 +300,7 @@ impl Bot for Player {
                 notes.disconnections.push((now, reason));
             }
             Event::Closed(error) => self.closed(error, core, notes, now),
-            Event::Connected { .. } | Event::Rows { .. } => {}
+            Event::Rows { .. } => {}
         }
     }
 
