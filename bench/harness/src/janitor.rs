@@ -12,10 +12,13 @@ use anyhow::Result;
 
 use crate::firewall::Firewall;
 
+/// A node that died long ago may have left its id to a stranger, whose command names no such folder.
 /// `cluster down` covers nodes whose ids have not been written down yet.
 const SCRIPT: &str = r#"
     read -r _
-    kill -KILL $(cat "$2/pids")
+    for pid in $(cat "$2/pids"); do
+        grep -qaF "$2" "/proc/$pid/cmdline" && kill -KILL "$pid"
+    done
     "$1" cluster down --data "$2/cluster"
     nft delete table ip "$3"
     rm -rf "$2"
