@@ -48,11 +48,14 @@ while every node seems slow did not stop it. No reply or view was wrong in that 
 the actions were missed. A world that is short of processor time needs moving to cost less, or to
 happen less; this is not solved.
 
-**The model was wrong before the database was.** Those runs first showed "wrong answers" of two kinds.
-A refusal lost with its connection comes back as `superseded` once a later call has run, which is true.
-And the model did not know that a player who is gone for five seconds is taken off the map.
+**The model was wrong before the database was.** One starved run showed 21 "wrong answers", and the ten
+that it printed were all true: a refusal that is lost with its connection comes back as `superseded`
+once a later call has run. Three more showed up to 649,146, and we had kept only the totals. We guessed
+that the model did not know that a player who is gone for five seconds is taken off the map, and froze
+a node and its players for nine: 10,266 wrong answers, and none once the model allowed for it. Squeezing
+the nodes onto two cores for 15 s then gave 23,814 moves, 194,804 misses and nothing wrong.
 
-**A simulated player could not get up.** After one refused step, all the steps sent behind it were
-too far, and each failure sent the player back to start again, which spoiled the fresh start as well.
-With replies four seconds late, an action wrote 0.6 rows on average instead of 2.6. Only a step sent
-after the last restart can now cause another.
+**A simulated player could not get up.** In a starved run an action wrote 0.6 rows on average instead
+of 2.6. Reading the code showed a likely cause: after one refused step, all those sent behind it are too
+far, and each failure sent the player back to start again, spoiling the fresh start as well. Now only a
+step sent after the last restart can cause another.
