@@ -63,6 +63,8 @@ pub struct Tuning {
     pub message_bytes: usize,
     /// How many messages of entries a replica may owe an answer for.
     pub messages_in_flight: usize,
+    /// A primary logs nothing more while this much is uncommitted. At least `message_bytes`.
+    pub uncommitted_bytes: usize,
     /// How long a gateway waits for an input's result before proposing it again.
     pub input_retry: Duration,
     /// How long an HTTP request, a query or a sign-in may wait for the world.
@@ -101,6 +103,7 @@ impl Default for Tuning {
             entry_inputs: 1024,
             message_bytes: 512 << 10,
             messages_in_flight: 2048,
+            uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
             request_timeout: Duration::from_secs(5),
             write_interval: Duration::from_millis(14),

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 /// Inputs that wait for their log entry. More are dropped, and their gateways repeat them.
 pub(crate) const MAX_WAITING_INPUTS: usize = 1 << 16;
-/// A primary logs nothing more while this much is uncommitted.
-pub(crate) const MAX_UNCOMMITTED_BYTES: usize = 32 << 20;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// Entries that an executor has been given and has not yet run.

@@ -100,6 +100,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         return usual;
     }
     let ping_interval = dice.millis(20..=100);
+    let message_bytes = dice.magnitude(200..=1 << 20) as usize;
     Tuning {
         ping_interval,
         peer_timeout: ping_interval * dice.within(3..=8) + delay * 4,
@@ -108,7 +109,8 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         node_lost: dice.millis(500..=3000),
         entry_gap: dice.micros(1..=20_000),
         entry_inputs: dice.magnitude(1..=64) as usize,
-        message_bytes: dice.magnitude(200..=1 << 20) as usize,
+        message_bytes,
+        uncommitted_bytes: message_bytes.max(dice.magnitude(2 << 10..=32 << 20) as usize),
         messages_in_flight: dice.magnitude(4..=256) as usize,
         input_retry: dice.millis(100..=1000),
         request_timeout: dice.millis(1000..=5000),

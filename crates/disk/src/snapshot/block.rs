@@ -92,7 +92,7 @@ impl<'a> BlockReader<'a> {
         for block in blob {
             let (start, size) = (raw.len(), block.raw_bytes as usize);
             raw.resize(start + size, 0);
-            let written = zstd::bulk::decompress_to_buffer(self.stored(block)?, &mut raw[start..]);
+            let written = decompress(self.stored(block)?, &mut raw[start..]);
             if written.ok() != Some(size) {
                 let name = pack_name(self.world, block.pack);
                 return Err(SnapshotError::damaged(
@@ -103,4 +103,13 @@ impl<'a> BlockReader<'a> {
         }
         Ok(raw)
     }
+}
+
+/// Each thread keeps its context: making one asks the processor what it can do, which on a virtual
+/// machine takes longer than decompressing a small block.
+fn decompress(stored: &[u8], raw: &mut [u8]) -> std::io::Result<usize> {
+    thread_local! {
+        static CONTEXT: std::cell::RefCell<zstd::bulk::Decompressor<'static>> = Default::default();
+    }
+    CONTEXT.with_borrow_mut(|context| context.decompress_to_buffer(stored, raw))
 }

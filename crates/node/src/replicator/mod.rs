@@ -27,13 +27,12 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_disk::{RecordBody, Recovered, WorldLog};
-use reprise_types::probe::reached;
 use reprise_types::{BootId, Moment, WorldId};
 
 use self::copy::WorldCopy;
 pub use self::event::ReplicatorEvent;
 pub(crate) use self::event::{Effort, Fault, Progress, ToReplicator};
-use self::message::{Body, Health, Message};
+use self::message::{Body, Health};
 use self::peers::Peers;
 use self::turn::{Host, Turn};
 use self::writes::Writes;
@@ -210,19 +209,16 @@ impl Replicator {
         }
         self.review_links(now, effects);
 
-        match arrival.message {
-            // This is what its copy would say once the directory listed it, which may take for ever
-            // on a disk that is full or stalled. Meanwhile two suspects would be waiting.
-            Some((world, Message::Inquire { nonce })) if !self.copies.contains_key(&world) => {
-                reached("node: a suspect asks about a world that is not listed here yet");
-                let (epoch, tip) = Default::default();
-                let testimony = Body::World(world, Message::Testify { nonce, epoch, tip });
-                self.host.peers.send(arrival.from, testimony, effects);
-            }
-            Some((world, message)) => self.with_copy(world, now, effects, |copy, turn| {
+        let Some((world, message)) = arrival.message else {
+            return;
+        };
+        if self.copies.contains_key(&world) {
+            self.with_copy(world, now, effects, |copy, turn| {
                 copy.on_message(arrival.from, message, turn);
-            }),
-            None => {}
+            });
+        } else if let Some(answer) = suspect::answer_without_copy(&message) {
+            let body = Body::World(world, answer);
+            self.host.peers.send(arrival.from, body, effects);
         }
     }
 

@@ -213,3 +213,22 @@ impl Suspect {
         }
     }
 }
+
+/// What a node tells a suspect about a world that its directory has yet to list. It is what the empty
+/// copy would say, but on a disk that is full or stalled that copy may never come to be.
+pub(super) fn answer_without_copy(question: &Message) -> Option<Message> {
+    let (epoch, tip, commit) = Default::default();
+    let answer = match *question {
+        Message::Inquire { nonce } => Message::Testify { nonce, epoch, tip },
+        Message::Fetch { nonce, after } => Message::Fetched {
+            nonce,
+            epoch,
+            after,
+            entries: Vec::new(),
+            commit,
+        },
+        _ => return None,
+    };
+    reached("node: a suspect asks about a world that is not listed here yet");
+    Some(answer)
+}

@@ -56,6 +56,20 @@ impl Copy {
 }
 
 impl Ledger {
+    /// A node asks for these to be logged. Whoever is first with an epoch's entries is its primary,
+    /// even if it has lost its state and so does not call itself that.
+    pub(crate) fn appended(&mut self, node: NodeId, records: &[Record]) -> Checked {
+        for Record { world, body } in records {
+            if let RecordBody::Entries { entries, .. } = body
+                && let Some(&Entry { epoch, .. }) = entries.last()
+                && !self.primaries.contains_key(&(*world, epoch))
+            {
+                self.elected(node, *world, epoch)?;
+            }
+        }
+        Ok(())
+    }
+
     /// A log has synced these.
     pub(crate) fn synced(&mut self, node: NodeId, records: &[Record]) -> Checked {
         for Record { world, body } in records {

@@ -2,10 +2,10 @@
 
 use reprise_client::{Config, Core, Event as News, LinkId, Output};
 use reprise_node::ConnectionId;
-use reprise_types::{Bytes, ErrorCode, Moment, Position};
+use reprise_types::{Bytes, Moment, Position};
 
-use super::SocketEvent;
 use super::client::Client;
+use super::{SocketEvent, is_turned_away};
 use crate::checks::{Checked, History, Promise, Realm, SessionCalls, require};
 use crate::faults::Blow;
 use crate::settings::{ADMIN_TOKEN, node_at, url};
@@ -20,6 +20,8 @@ pub(crate) struct Player {
     past: Vec<SessionCalls>,
     pub(super) paused_until: Moment,
     away_until: Moment,
+    /// The game has turned them away since the storm, which is an answer too.
+    is_banned: bool,
     alarm: Option<Moment>,
 }
 
@@ -41,20 +43,20 @@ impl Player {
             past: Vec::new(),
             paused_until: Moment(0),
             away_until: Moment(0),
+            is_banned: false,
             alarm: None,
         }
     }
 
     /// What the player is still waiting for, now that the storm is over.
     pub(crate) fn is_owed(&self) -> Option<&'static str> {
-        self.client
-            .as_ref()
-            .map_or(Some("a welcome"), Client::is_owed)
+        let without_client = (!self.is_banned).then_some("a welcome");
+        self.client.as_ref().map_or(without_client, Client::is_owed)
     }
 
     /// Whether the player's view has had everything up to `position`.
     pub(crate) fn has_seen(&self, position: Position, history: &History) -> bool {
-        (self.client.as_ref()).is_some_and(|it| it.view.has_had(position, &it.core, history))
+        (self.client.as_ref()).is_none_or(|it| it.view.has_had(position, &it.core, history))
     }
 
     pub(crate) fn calls_ran_once(&self, history: &History) -> Checked {
@@ -106,6 +108,7 @@ impl Simulation {
         let (player, dice) = (&mut self.players[id], &mut self.dice);
         let history = &self.checker.histories[player.realm];
         match &mut player.client {
+            None if player.is_banned => {}
             None if now >= player.away_until && history.model().is_published() => {
                 let mut config = Config::new(self.settings.node_ids().map(url));
                 config.token = player.token.clone();
@@ -133,7 +136,8 @@ impl Simulation {
     }
 
     fn obey_client(&mut self, id: usize, output: Output) -> Checked {
-        let (now, player) = (self.now(), &mut self.players[id]);
+        let (now, is_calm) = (self.now(), self.is_calm());
+        let player = &mut self.players[id];
         let client = player.client.as_mut().expect("it has just been polled");
         match output {
             Output::Open { link, url } => {
@@ -152,15 +156,14 @@ impl Simulation {
                 }
             }
             Output::Event(News::Closed(reason)) => {
-                // A game may turn a player away, and anything else that ends a client is a bug.
-                let is_fair = reason
-                    .as_ref()
-                    .is_none_or(|it| it.code == ErrorCode::Forbidden);
+                let history = &self.checker.histories[player.realm];
+                let is_fair = reason.as_ref().is_none_or(|it| is_turned_away(it, history));
                 require!(
                     Promise::OnlyForward,
                     is_fair,
                     "player {id} gives up: {reason:?}"
                 );
+                player.is_banned = is_calm;
                 player.quit();
             }
             Output::Event(news) => {

@@ -36,7 +36,7 @@ impl Simulation {
                 self.trace.absorb(now, &message);
                 self.send_packet(node, peer, Some(message));
             }
-            Effect::WriteLog { write, records } => self.append_to_log(node, write, records),
+            Effect::WriteLog { write, records } => self.append_to_log(node, write, records)?,
             Effect::Run(job) => {
                 let time = now + self.dice.micros(10..=self.settings.longest_job_us);
                 self.schedule(node, time, Internal::Job(job));

@@ -43,7 +43,13 @@ impl Writer {
 }
 
 impl Simulation {
-    pub(super) fn append_to_log(&mut self, node: NodeId, write: u64, mut records: Vec<Record>) {
+    pub(super) fn append_to_log(
+        &mut self,
+        node: NodeId,
+        write: u64,
+        mut records: Vec<Record>,
+    ) -> Checked {
+        self.checker.ledger.appended(node, &records)?;
         let writer = &mut self.process(node).writer;
         writer.waiting.last = write;
         writer.waiting.records.append(&mut records);
@@ -51,6 +57,7 @@ impl Simulation {
             let time = self.hand_over_time();
             self.schedule(node, time, Internal::WriteLog);
         }
+        Ok(())
     }
 
     pub(super) fn write_log(&mut self, node: NodeId) -> Checked {

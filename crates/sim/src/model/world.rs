@@ -22,6 +22,8 @@ pub(crate) struct Model {
     pub(crate) position: Position,
     /// How many times a publish has changed the schema since the first.
     pub(crate) upgrades: u32,
+    /// Whether the game has ever refused to let a player in.
+    pub(crate) has_turned_away: bool,
     pub(super) time: Timestamp,
     pub(super) sessions: BTreeMap<SessionId, Session>,
     pub(super) step: Step,
@@ -97,6 +99,7 @@ impl Model {
             state: State::default(),
             position: Position(0),
             upgrades: 0,
+            has_turned_away: false,
             time: Timestamp::default(),
             sessions: BTreeMap::new(),
             step: Step::default(),
@@ -204,7 +207,9 @@ impl Model {
     pub(super) fn hook(&mut self, trigger: Trigger, caller: Identity) -> bool {
         let schema = self.state.schema().clone();
         let reducer = schema.reducers.iter().find(|it| it.trigger == trigger);
-        reducer.is_none_or(|it| self.run(it, &[], caller, Source::World).is_ok())
+        let is_well = reducer.is_none_or(|it| self.run(it, &[], caller, Source::World).is_ok());
+        self.has_turned_away |= trigger == Trigger::Connect && !is_well;
+        is_well
     }
 
     /// An input's first transaction has the input's position, and each later one the next.

@@ -23,7 +23,7 @@ use super::entries::{Entries, Tip};
 use super::message::Message;
 use super::stage::Ledger;
 use super::turn::Turn;
-use crate::limits::{MAX_UNCOMMITTED_BYTES, MAX_UNFLUSHED_BYTES};
+use crate::limits::MAX_UNFLUSHED_BYTES;
 
 pub(super) struct Group {
     node: RawNode<Storage>,
@@ -53,7 +53,7 @@ impl Group {
             pre_vote: true,
             max_size_per_msg: turn.tuning().message_bytes as u64,
             max_inflight_msgs: turn.tuning().messages_in_flight,
-            max_uncommitted_size: MAX_UNCOMMITTED_BYTES as u64,
+            max_uncommitted_size: turn.tuning().uncommitted_bytes as u64,
             ..raft::Config::default()
         };
         let standing = ledger.standing;
