@@ -1,9 +1,7 @@
 //! Running seeds: one, or many on many threads.
 
 use std::cell::Cell;
-use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Once, PoisonError};
 use std::thread;
 
@@ -81,18 +79,24 @@ impl Simulator {
     }
 
     /// Runs seeds in order, on so many threads, until `enough_failures` have failed.
-    pub fn run_all(&self, seeds: Range<u64>, threads: usize, enough_failures: usize) -> Summary {
-        let (next, summary) = (AtomicU64::new(seeds.start), Mutex::new(Summary::default()));
+    pub fn run_all(
+        &self,
+        seeds: impl Iterator<Item = u64> + Send,
+        threads: usize,
+        enough_failures: usize,
+    ) -> Summary {
+        let shared = Mutex::new((seeds, Summary::default()));
+        let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);
+        let next = || {
+            let (seeds, summary) = &mut *lock();
+            seeds
+                .next()
+                .filter(|_| summary.failures.len() < enough_failures)
+        };
         let work = || {
-            while let Some(seed) =
-                Some(next.fetch_add(1, Ordering::Relaxed)).filter(|it| *it < seeds.end)
-            {
+            while let Some(seed) = next() {
                 let run = self.run(seed, false);
-                let mut summary = summary.lock().unwrap_or_else(PoisonError::into_inner);
-                summary.add(seed, &run);
-                if summary.failures.len() >= enough_failures {
-                    next.store(seeds.end, Ordering::Relaxed);
-                }
+                lock().1.add(seed, &run);
             }
         };
         thread::scope(|scope| {
@@ -100,7 +104,7 @@ impl Simulator {
                 scope.spawn(work);
             }
         });
-        summary.into_inner().unwrap_or_else(PoisonError::into_inner)
+        std::mem::take(&mut lock().1)
     }
 }
 

@@ -1,8 +1,12 @@
 //! Blocks, and reading them. No byte of a pack is used before its checksum has been checked.
 
+use std::cell::RefCell;
+use std::io;
+
 use reprise_types::WorldId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+use zstd::bulk::Decompressor;
 
 use super::error::at;
 use super::files::pack_name;
@@ -107,9 +111,9 @@ impl<'a> BlockReader<'a> {
 
 /// Each thread keeps its context: making one asks the processor what it can do, which on a virtual
 /// machine takes longer than decompressing a small block.
-fn decompress(stored: &[u8], raw: &mut [u8]) -> std::io::Result<usize> {
+fn decompress(stored: &[u8], raw: &mut [u8]) -> io::Result<usize> {
     thread_local! {
-        static CONTEXT: std::cell::RefCell<zstd::bulk::Decompressor<'static>> = Default::default();
+        static CONTEXT: RefCell<Decompressor<'static>> = RefCell::default();
     }
     CONTEXT.with_borrow_mut(|context| context.decompress_to_buffer(stored, raw))
 }

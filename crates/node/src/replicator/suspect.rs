@@ -230,5 +230,5 @@ pub(super) fn answer_without_copy(question: &Message) -> Option<Message> {
         _ => return None,
     };
     reached("node: a suspect asks about a world that is not listed here yet");
-    Some(answer)
+    (!planted("unlisted-world-is-silent")).then_some(answer)
 }

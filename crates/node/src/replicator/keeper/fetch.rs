@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_disk::snapshot::{Need, Receiver, Snapshot, SnapshotError};
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{Bytes, LogIndex, Moment, NodeId};
 
 use crate::Report;
@@ -144,8 +144,11 @@ impl Fetch {
 
     fn ask_again(&mut self, primary: Option<NodeId>, turn: &mut Turn<'_>) {
         let has_stalled =
-            |it: &mut Transfer| !it.asked.is_empty() && self.silences >= ROUNDS_OF_PATIENCE;
-        if let Some(stalled) = self.transfer.take_if(has_stalled) {
+            |it: &Transfer| !it.asked.is_empty() && self.silences >= ROUNDS_OF_PATIENCE;
+        if let Some(stalled) = self
+            .transfer
+            .take_if(|it| has_stalled(it) && !planted("stay-with-stalled-source"))
+        {
             reached("node: a transfer is given up for another source");
             (self.shunned, self.silences) = (Some(stalled.source), 0);
         }

@@ -1,0 +1,97 @@
+//! The seeds that every change must pass, and what the simulator promises of itself.
+
+use std::sync::{Arc, LazyLock};
+use std::thread::available_parallelism;
+
+use reprise_builder::bundled_module;
+use reprise_sandbox::{Compilation, Runtime};
+use reprise_sim::workloads::{self, Studio};
+use reprise_sim::{Promise, Simulator, Summary};
+
+static RUNTIME: LazyLock<Arc<Runtime>> =
+    LazyLock::new(|| Runtime::new(Compilation::Serial).unwrap());
+
+static USUAL: LazyLock<Simulator> = LazyLock::new(|| {
+    let workloads = workloads::NAMES.map(|name| workloads::named(name, &RUNTIME).unwrap());
+    Simulator::new(RUNTIME.clone(), workloads.into())
+});
+
+fn as_a_studio_would(module: &str) -> Simulator {
+    let studio = Studio::new(&RUNTIME, bundled_module(module).unwrap().into()).unwrap();
+    Simulator::new(RUNTIME.clone(), vec![Arc::new(studio)])
+}
+
+fn run(simulator: &Simulator, seeds: impl Iterator<Item = u64> + Send) -> Summary {
+    simulator.run_all(seeds, available_parallelism().unwrap().get(), 1)
+}
+
+fn assert_all_pass(summary: &Summary) {
+    if let Some(failure) = summary.failures.first() {
+        let (seed, timeline) = (failure.seed, failure.timeline.join("\n"));
+        panic!("seed {seed} breaks {}\n{timeline}", failure.violation);
+    }
+}
+
+#[test]
+fn the_fixed_seeds_keep_every_promise() {
+    let summary = run(&USUAL, 0..200);
+
+    assert_all_pass(&summary);
+    for path in [
+        "client: call repeated",
+        "node: a log starts again from a snapshot",
+        "node: a suspect fetched entries that it lacked",
+        "sim: a fault never heals",
+        "sim: a power cut loses part of a write",
+    ] {
+        assert!(summary.reached.contains_key(path), "no seed reached {path}");
+    }
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("failed-seeds.txt").lines();
+    let words = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());
+
+    assert_all_pass(&run(&USUAL, words.map(|word| word.parse().unwrap())));
+}
+
+#[test]
+fn a_trace_depends_on_the_seeds_and_on_nothing_else() {
+    let alone = USUAL.run_all(0..6, 1, 1).trace_hash;
+
+    assert_eq!(USUAL.run_all((0..6).rev(), 3, 1).trace_hash, alone);
+    assert_ne!(
+        USUAL.run(0, false).trace.hash(),
+        USUAL.run(1, false).trace.hash()
+    );
+}
+
+#[test]
+fn a_sound_module_survives_made_up_calls() {
+    assert_all_pass(&run(&as_a_studio_would("lanternfall"), 0..6));
+}
+
+#[test]
+fn made_up_calls_find_the_one_that_breaks_a_modules_invariant() {
+    let summary = run(&as_a_studio_would("mischief"), 0..100);
+
+    let violation = &summary.failures[0].violation;
+    assert_eq!(violation.promise, Promise::GameRules);
+    assert!(
+        violation
+            .detail
+            .starts_with(r#"`check_started_once` fails after bump[String("init")]"#),
+        "{violation}"
+    );
+}
+
+#[test]
+fn a_modules_words_cannot_escape_from_the_trace_page() {
+    let trace = USUAL.run(0, false).trace;
+
+    let page = trace.page("seed 0", Err("</script><script>alert(1)".into()));
+
+    assert!(page.contains(r#""role":"primary""#));
+    assert_eq!(page.matches("</script>").count(), 1);
+}
