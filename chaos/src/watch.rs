@@ -38,6 +38,8 @@ impl Watch {
             Self::Head => "SELECT * FROM head".into(),
             Self::Visitors => "SELECT * FROM visitor".into(),
             Self::Letters => "SELECT * FROM letter".into(),
+            // No purse is so rich, but no index says so: this is loaded on another thread.
+            Self::Purses(0) => "SELECT * FROM purse WHERE shelf = 0 OR coins = 999999999".into(),
             Self::Purses(shelf) => format!("SELECT * FROM purse WHERE shelf = {shelf}"),
             Self::Charms(shelf) => format!(
                 "SELECT c.* FROM charm c JOIN purse p ON p.id = c.purse WHERE p.shelf = {shelf}"

@@ -16,14 +16,21 @@ use reprise_module::prelude::*;
 pub use plan::*;
 pub use tables::*;
 
+/// On a shelf that no one watches. They make a scan too long for the world's own thread.
+const IDLE_PURSES: u64 = 3000;
+
 /// Always 0 when a call starts, unless memory outlives a call.
 static CALLS: AtomicU64 = AtomicU64::new(0);
 
-#[reducer(init)]
+#[reducer(init, budget_us = 10_000)]
 pub fn init(tx: &mut Tx) -> Result {
     tx.head().insert(Head::default())?;
     for id in 0..PURSES {
         tx.purse().insert(Purse::at_first(id))?;
+    }
+    for id in PURSES..PURSES + IDLE_PURSES {
+        let (shelf, coins) = (SHELVES, 0);
+        tx.purse().insert(Purse { id, shelf, coins })?;
     }
     Ok(())
 }
