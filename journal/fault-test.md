@@ -1,0 +1,84 @@
+# The fault test
+
+The simulator runs the core, but not the sockets, threads and files around it, and it was written by
+people who knew the code. This test runs the real binary, and its checker was written from the promises
+and the public protocol. [docs/FAULT-TEST.md](../docs/FAULT-TEST.md) lists what it checks.
+
+All figures are from a busy 32-core machine, whose load average was between 55 and 145.
+
+## Decisions
+
+**The module writes down its own order.** Searching for a serial order that explains millions of calls is
+slow, and weak where outcomes are unknown. Here each transaction appends what it read to a hash chain, so
+the check is one replay. The chain is copied out while the run goes on, not at its end, so a history that
+was shown and later replaced leaves a break in the copy. The order is the server's own claim, but it must
+agree with every reply and with the recorder's clock.
+
+**Promise 1 is seen through stalls.** A killed process loses nothing that it wrote, so kills cannot show a
+missing flush. But a call that is sent after two disks stop flushing cannot be durable until one goes on.
+The same holds while only the primary's is stopped, for as long as another node reports its epoch. Four
+planted bugs are caught by this check and by no other.
+
+**Views are recorded as fingerprints.** Each client applies its deltas, and notes a sum of row hashes for
+each query after each update. Ten minutes came to 364 MB, the nodes' folders included. Checking four
+minutes (837,000 calls) took 6.6 s of processor time and 150 MB.
+
+**One namespace, with an address for each link.** Each node dials each peer at a loopback address of its
+own, so one nftables rule cuts one direction of one link. The namespace has no name and ends with the
+process, so there is nothing to clean up. The proxy stands at the same addresses.
+
+## Runs
+
+| Seed | Seconds | Calls | Episodes | Primaries seen | Result |
+|---|---|---|---|---|---|
+| 1 | 20 | 55,922 | 4 | 27 | Failed `protocol`: the recorder's own bug, below |
+| 2 | 240 | 836,815 | 71 | 309 | Held |
+| 3 | 600 | 1,814,114 | 164 | 671 | Held. The nodes logged 1,564 snapshots |
+| 4 | 100 | 294,455 | 20 | 105 | Held |
+| 1, debug build on two cores | 30 | 30,464 | 8 | 53 | Held |
+| 1, the same by proxy, cuts only | 30 | 37,361 | 13 | 33 | Held |
+| 1, `record` alone; all three killed from outside | 12 | 22,008 | | 8 | Held |
+
+These runs found no bug in Reprise. One thing looked wrong without breaking a promise: with one link cut,
+HTTP calls to the node that could not reach the primary went unanswered for the test's whole second of
+patience, where a quick 503 would send the caller elsewhere.
+
+## Planted bugs
+
+It catches 20 of the 30 that there were. Each was given 1 to 45 seconds at 1,500 calls a second, mostly
+with `--only` set to the faults that suit it. The same binary with no bug switched on passed.
+
+| Bug | Caught by, among others |
+|---|---|
+| `answer-before-primary-flush`, `ack-before-replica-flush`, `send-unclamped-commit`, `skip-log-sync` | `durable-before-visible` |
+| `trust-any-disk`\*, `suspect-asks-one-peer`, `suspect-skips-fetch`\* | `nothing-lost`, `catch-up-first` |
+| `read-from-deposed-primary` | `fresh-reads` |
+| `lose-receipt`, `retry-as-new-call` | `run-once` |
+| `ignore-visibility-rule`, `join-misses-other-side`, `resume-misses-removals`, `load-misses-changes`\* | `views-exact` |
+| `keep-failed-events`, `load-leaks-events`\* | `events-once` |
+| `skip-counter-undo`, `skip-index-undo`, `skip-memory-reset` | `serial` |
+| `timer-fires-twice` | `timers` |
+
+\* Missed at first. `suspect-skips-fetch` passed 30 s of the episodes that lose data, and failed in those
+with reboots. The other three showed holes in the test, below.
+
+| Missed | Probably because |
+|---|---|
+| `skip-folder-sync`, `skip-pack-sync`, `manifest-before-packs` | Only a real power cut loses what was not synced |
+| `ignore-divergence`, `trim-before-agreement` | No fault here makes a copy diverge |
+| `rerun-expired-session` | No client stays away for ten minutes |
+| `forget-vote`, `trust-old-acknowledgements`, `run-out-of-order`, `reply-before-view` | Each needs a fault or a reordering within a narrow window, which these short runs did not hit |
+
+Those are left to the simulator.
+
+## What was wrong with the test
+
+- **It blamed the cluster for its own goodbye.** A player closed its client while a change of view was
+  under way, and recorded the refusal. Now it waits for that change, which is owed like any call.
+- **The old-disk trap tossed a coin** between an old disk and an empty one. Twice running it chose empty,
+  and `trust-any-disk` passed. They are now two episodes, and the first old disk catches it.
+- **No view was ever loaded on another thread,** since every table was tiny. With 3,000 idle rows and one
+  query that must scan them, both planted bugs in that path are caught within 20 s.
+- **The probe for progress chose its node at random.** With one link cut, it once took 5.2 of its 10 s,
+  and the node that it kept asking was presumably the one without a primary. No run failed, but one
+  would have. Now it asks both nodes in turn.
