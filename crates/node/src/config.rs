@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reprise_disk::snapshot::SnapshotOptions;
+use reprise_types::ration::Ration;
 use reprise_types::{ClusterId, NodeId};
 
 use crate::GatewayId;
@@ -77,6 +78,16 @@ pub struct Tuning {
     pub merge_bytes: usize,
     /// How much is kept for it before it is disconnected.
     pub client_backlog_bytes: usize,
+    /// What a world throttles its reducers by. The primary logs it, so every copy uses the same.
+    pub ration: Ration,
+    /// The rows that one player's queries and changes of view may read in a second, on one copy.
+    pub reader_rows_per_s: u64,
+    /// How long calls may keep waiting for a world's thread and a gateway's before some are refused.
+    pub queue_delay: Duration,
+    /// The calls that a gateway may always have in flight to a world, however long they wait.
+    pub least_window: usize,
+    /// How many entries a replica may fall further behind before it skips to a peer's snapshot.
+    pub lost_entries: u64,
     /// How often a world that is changing has its copies' hashes compared.
     pub check_interval: Duration,
     /// How often a copy recomputes its hash from its rows.
@@ -110,6 +121,11 @@ impl Default for Tuning {
             inline_rows: 2000,
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
+            ration: Ration::default(),
+            reader_rows_per_s: 400_000,
+            queue_delay: Duration::from_millis(50),
+            least_window: 16,
+            lost_entries: 1 << 16,
             check_interval: Duration::from_millis(250),
             audit_interval: Duration::from_secs(300),
             snapshot_replay: Duration::from_secs(10),

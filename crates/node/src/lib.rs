@@ -18,6 +18,7 @@ mod executor;
 mod gateway;
 mod limits;
 mod pending;
+mod refusals;
 mod replicator;
 mod report;
 mod status;
@@ -32,6 +33,8 @@ use reprise_disk::{Folder, Recovered};
 use reprise_sandbox::Runtime;
 use reprise_types::{BootId, WorldId};
 use reprise_world::World;
+
+use self::refusals::Refusals;
 
 pub use breadcrumbs::Breadcrumbs;
 pub use config::{Config, Member, Tuning};
@@ -51,10 +54,11 @@ pub struct Node {
     pub gateways: Vec<Gateway>,
 }
 
-/// What all the actors of one process share. None of it changes.
+/// What all the actors of one process share. None of it changes but the counters.
 pub(crate) struct Process {
     config: Config,
     boot: BootId,
+    refusals: Refusals,
     runtime: Arc<Runtime>,
     folder: Arc<dyn Folder>,
     breadcrumbs: Arc<dyn Breadcrumbs>,
@@ -96,6 +100,7 @@ impl Node {
         let process = Arc::new(Process {
             config,
             boot,
+            refusals: Refusals::default(),
             runtime,
             folder,
             breadcrumbs,

@@ -19,6 +19,13 @@ pub(crate) const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
 pub(crate) const MAX_CALLS_IN_FLIGHT: usize = 1 << 15;
 /// The bytes of their arguments.
 pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
+/// For how many of `Tuning::queue_delay` calls must keep waiting too long before any is refused. A
+/// failover, a publish or a pause makes a queue too, but one that drains.
+pub(crate) const PATIENCE_DELAYS: u32 = 10;
+/// The callers that a gateway remembers as barred. The world itself turns away any others.
+pub(crate) const MAX_BARS: usize = 1 << 14;
+/// A gateway that cannot keep up closes the connections that take one part in this many of its work.
+pub(crate) const SHED_ONE_IN: usize = 4;
 /// A gateway's unanswered HTTP requests and queries.
 pub(crate) const MAX_ERRANDS: usize = 1 << 13;
 /// One connection's unanswered changes of view.
@@ -38,6 +45,22 @@ pub(crate) const MAX_OWNER_QUERY_ROWS: usize = 1 << 32;
 pub(crate) const MAX_INLINE_BYTES: usize = 1 << 20;
 /// A world's queries that run on other threads at once. Each pins a frozen view.
 pub(crate) const MAX_QUERY_JOBS: usize = 256;
+/// How many of them one player may have.
+pub(crate) const MAX_READER_JOBS: usize = 4;
+/// How far ahead of their allowance a player may read.
+pub(crate) const READER_BURST: Duration = Duration::from_secs(5);
+/// What a query costs before it reads anything, in rows.
+pub(crate) const ROWS_PER_QUERY: usize = 20;
+/// What it returns counts as a row for each this many bytes.
+pub(crate) const BYTES_PER_ROW: usize = 128;
+/// How long the watchers of a feed that could not be followed may read nothing.
+pub(crate) const OVERRUN_PENALTY: Duration = Duration::from_secs(5);
+/// One player's comparisons in live queries that have to be tried on every change.
+pub(crate) const MAX_READER_UNINDEXED: usize = reprise_query::limits::MAX_UNINDEXED_COMPARISONS / 4;
+/// The least time between two reports about the same offender.
+pub(crate) const REPORT_GAP: Duration = Duration::from_secs(10);
+/// The offenders that a world reports in that time.
+pub(crate) const MAX_REPORTED_OFFENDERS: usize = 16;
 /// The changes that may pile up for one change of view while its rows are read.
 pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
 /// The module's log lines that a copy remembers.

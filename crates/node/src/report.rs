@@ -50,6 +50,10 @@ pub enum Report {
     Disputed { world: WorldId },
     /// A copy will fail an input without running it, as an operator decided.
     Condemned { world: WorldId, place: Place },
+    /// Someone's calls, timers or queries are being held back. `offence` names them and says why.
+    Throttled { world: WorldId, offence: String },
+    /// A gateway began or ceased to refuse the calls that its world has no time for.
+    Overloaded { world: WorldId, is_refusing: bool },
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
 }
@@ -72,6 +76,10 @@ impl Report {
             | Self::Rebuilding { .. }
             | Self::FirstDifference { .. } => Severity::Error,
             Self::SnapshotFailed { .. } | Self::Condemned { .. } => Severity::Warning,
+            Self::Throttled { .. }
+            | Self::Overloaded {
+                is_refusing: true, ..
+            } => Severity::Warning,
             Self::Link { up: false, .. } => Severity::Warning,
             Self::Serving {
                 refusal: Some(_), ..
@@ -133,6 +141,16 @@ impl fmt::Display for Report {
             Self::Condemned { world, place } => {
                 write!(out, "world {world}: failing {place}, as decided")
             }
+            Self::Throttled { world, offence } => {
+                write!(out, "world {world}: throttling: {offence}")
+            }
+            Self::Overloaded { world, is_refusing } => match is_refusing {
+                true => write!(
+                    out,
+                    "world {world}: overloaded; a gateway is refusing calls"
+                ),
+                false => write!(out, "world {world}: a gateway admits every call again"),
+            },
             Self::Drained => write!(out, "every world has been handed over"),
         }
     }

@@ -45,4 +45,6 @@ pub struct Status {
     pub(crate) stopped_at: Option<Place>,
     /// The latest motion to fail an input.
     pub(crate) case: Option<Case>,
+    /// Whether most voters are far behind their logs, so that the world must slow down.
+    pub(crate) is_outrun: bool,
 }

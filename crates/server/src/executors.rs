@@ -120,9 +120,12 @@ impl Slot {
 
 impl Running {
     fn run(&mut self) {
-        let now = clock::now();
         for event in self.events.drain(..) {
-            self.executor.handle(event, now, &mut self.effects);
+            self.executor.handle(event, clock::now(), &mut self.effects);
+            // A world that is behind has long turns, and its gateways must hear of that during them.
+            if !self.effects.is_empty() {
+                self.router.deliver(self.effects.drain(..));
+            }
         }
         self.executor.poll(clock::now(), &mut self.effects);
         self.router.deliver(self.effects.drain(..));

@@ -8,6 +8,7 @@ use std::time::Duration;
 use reprise_disk::LogOptions;
 use reprise_disk::snapshot::SnapshotOptions;
 use reprise_node::{Config, Member, Tuning};
+use reprise_types::ration::{Allowance, Allowances, Ration};
 use reprise_types::{ClusterId, NodeId};
 
 use crate::dice::Dice;
@@ -127,6 +128,28 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
             shard_bytes: dice.magnitude(500..=100_000) as usize,
         },
         load_jobs: dice.within(1..=4),
+        ration: draw_ration(dice),
+        reader_rows_per_s: dice.magnitude(100..=1 << 20),
+        queue_delay: Duration::from_micros(dice.magnitude(10..=50_000)),
+        least_window: dice.magnitude(1..=16) as usize,
+        lost_entries: dice.magnitude(1..=256),
+    }
+}
+
+/// So strict that one costly call may be too many, but with no bar that outlasts the calm.
+fn draw_ration(dice: &mut Dice) -> Ration {
+    let mut allowance = || Allowance {
+        one_in: dice.within(1..=400),
+        burst_us: dice.magnitude(1..=2000) as u32,
+    };
+    let mut allowances = || Allowances {
+        work: allowance(),
+        waste: allowance(),
+    };
+    Ration {
+        caller: allowances(),
+        crowd: allowances(),
+        probation: dice.millis(1..=5000),
     }
 }
 

@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::ration::Ration;
 use crate::whereabouts::Place;
 use crate::{BootId, Digest, Identity, LogIndex, NodeId, Sequence, SessionId, Timestamp, wire};
 
@@ -132,6 +133,8 @@ pub enum Input {
     },
     /// Runs what is due by the batch's time: timers, and the expiry of sessions and receipts.
     Tick,
+    /// Sets what the world throttles by. Until the first of these it throttles nothing.
+    Ration(Box<Ration>),
 }
 
 /// A reducer and its packed arguments.

@@ -15,6 +15,7 @@ mod outcome;
 mod packing;
 pub mod probe;
 pub mod protocol;
+pub mod ration;
 pub mod row;
 mod schema;
 mod time;

@@ -11,6 +11,7 @@ use crate::clock::Clock;
 use crate::game::{FrozenRules, Game};
 use crate::keys::Keys;
 use crate::sessions::{Session, Sessions};
+use crate::tabs::Tabs;
 use crate::{Hashes, World};
 
 /// It shares its memory with the living world, and may be read on another thread.
@@ -37,6 +38,7 @@ pub struct Header {
     pub hashes: Hashes,
     rules: FrozenRules,
     sessions: Vec<Arc<Session>>,
+    tabs: Tabs,
 }
 
 /// Why a [`Frozen`] world could not be brought back.
@@ -62,6 +64,7 @@ impl World {
                 hashes: self.hashes(),
                 rules,
                 sessions: self.sessions.freeze(),
+                tabs: self.game.tabs.clone(),
             },
             module,
             tables: self.game.checkpoint(),
@@ -75,7 +78,7 @@ impl World {
         let header = frozen.header;
 
         let game = Game::restore(runtime, header.rules, &frozen.module, frozen.tables);
-        let world = Self {
+        let mut world = Self {
             clock: Clock::at(header.position, header.time),
             game: game.map_err(|error| match error {
                 LoadError::Invalid(problem) => RestoreError::Inconsistent(problem),
@@ -85,6 +88,7 @@ impl World {
             keys: Keys::restore(frozen.receipts)
                 .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
         };
+        world.game.tabs = header.tabs;
         match world.hashes() == header.hashes {
             true => Ok(world),
             false => Err(inconsistent(

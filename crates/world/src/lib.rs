@@ -18,9 +18,11 @@ mod keys;
 pub mod limits;
 mod output;
 mod sessions;
+mod tabs;
 mod world;
 
 pub use frozen::{Frozen, Header, RestoreError};
 pub use output::{Cost, Footprint, Notice, NoticeBody, Output};
 pub use reprise_sandbox::{Event, HostFault};
+pub use tabs::{Bar, Cause, Party};
 pub use world::{Hashes, World};

@@ -1,12 +1,15 @@
-//! The bounds that a world applies as it executes. All but [`NOTABLE_WORK_US`] decide outcomes, so
-//! changing one changes what a replay does.
+//! The bounds that a world applies as it executes. They decide outcomes, so changing one
+//! changes what a replay does.
 
 use std::time::Duration;
 
 /// The highest that the owner may set the ceiling on budgets, in nominal microseconds.
 pub const MAX_CEILING_US: u32 = 10_000_000;
-/// A transaction that does more work than this has its [`Cost`](crate::Cost) reported.
+/// A transaction that does more work than this has its [`Cost`](crate::Cost) reported, and the
+/// excess counts towards throttling.
 pub const NOTABLE_WORK_US: u32 = 100;
+/// How often tabs that have been paid are dropped.
+pub const TAB_SWEEP: Duration = Duration::from_secs(1);
 
 /// Sessions in a world, including those that linger only for their receipts.
 pub const MAX_SESSIONS: usize = 1 << 20;

@@ -7,6 +7,8 @@ use reprise_types::{
     Answer, Error, Identity, LogLine, Position, ReducerId, Sequence, SessionId, TableId,
 };
 
+use crate::{Bar, Cause};
+
 /// What some batches did, in order. [`World::apply`](crate::World::apply) appends to it.
 #[derive(Debug, Default)]
 pub struct Output {
@@ -22,10 +24,12 @@ pub struct Output {
     pub notices: Vec<Notice>,
     /// The transactions that were costly.
     pub costs: Vec<Cost>,
+    /// Who has been throttled for them.
+    pub bars: Vec<Bar>,
     /// How many timers fired.
     pub timers_fired: u32,
-    /// Whether a module was published, so that every view must be rebuilt. The changes, events and
-    /// costs from before it were dropped, since their ids belonged to the old schema.
+    /// Whether a module was published, so that every view must be rebuilt. The changes, events, costs
+    /// and bars from before it were dropped, since their ids belonged to the old schema.
     pub published: bool,
 }
 
@@ -89,6 +93,15 @@ pub struct Cost {
     pub exhausted: bool,
 }
 
+impl Cost {
+    pub(crate) fn cause(self) -> Cause {
+        match self.exhausted {
+            true => Cause::Runaway,
+            false => Cause::Heavy,
+        }
+    }
+}
+
 impl Output {
     /// Empties this, keeping its memory for the next batches.
     pub fn clear(&mut self) {
@@ -105,6 +118,7 @@ impl Output {
         self.changes.clear();
         self.events.clear();
         self.costs.clear();
+        self.bars.clear();
     }
 
     #[inline]

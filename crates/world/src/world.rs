@@ -5,7 +5,8 @@ use std::sync::Arc;
 use reprise_sandbox::{HostFault, Runtime};
 use reprise_store::Tables;
 use reprise_types::input::Batch;
-use reprise_types::{BootId, Digest, NodeId, Position, Timestamp, whereabouts};
+use reprise_types::ration::Ration;
+use reprise_types::{BootId, Digest, NodeId, Position, SessionId, Timestamp, whereabouts};
 use serde::{Deserialize, Serialize};
 
 use crate::Output;
@@ -27,7 +28,7 @@ pub struct World {
 pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
-    /// Sessions, and the receipts of calls and keyed requests.
+    /// Sessions, the receipts of calls and keyed requests, and who is throttled.
     pub receipts: Digest,
 }
 
@@ -98,6 +99,7 @@ impl World {
     /// Both are kept current as the world changes, so this reads no row.
     pub fn hashes(&self) -> Hashes {
         let receipts = self.sessions.hash().wrapping_add(self.keys.hash());
+        let receipts = receipts.wrapping_add(self.game.tabs.hash());
         Hashes {
             state: self.game.hash(),
             receipts: Digest(receipts),
@@ -109,6 +111,16 @@ impl World {
         let session = self.sessions.next_deadline().map(|(deadline, _)| deadline);
         let all = [self.game.next_timer(), session, self.keys.next_expiry()];
         all.into_iter().flatten().min()
+    }
+
+    /// What the world throttles by, if it has been told.
+    pub fn ration(&self) -> Option<Ration> {
+        self.game.tabs.ration()
+    }
+
+    /// The sessions up to this one are past their probation.
+    pub fn last_regular(&self) -> SessionId {
+        self.game.tabs.last_regular()
     }
 
     /// The processes that have sessions attached, and so need a `NodeLost` if they die.

@@ -6,7 +6,7 @@ use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_query::{FeedId, LiveQuery, Query};
 use reprise_store::Tables;
-use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Position};
+use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Moment, Position};
 use reprise_world::{Frozen, World};
 
 use super::Divergence;
@@ -22,6 +22,8 @@ pub enum ExecutorEvent {
         first: LogIndex,
         /// In order.
         entries: Vec<Entry>,
+        /// When they were handed over. From here on, any wait is for a thread.
+        at: Moment,
     },
     /// The world as of some entry, in place of any that it has. Entries go on from there.
     Restore(Box<State>),
@@ -55,8 +57,11 @@ pub enum ToExecutor {
     Release {
         ticket: Ticket,
         edition: Edition,
+        viewer: Identity,
         feeds: Vec<FeedId>,
     },
+    /// This player watched a feed that was too costly to follow.
+    Blame(Identity),
     /// Freezes the world for a snapshot.
     Freeze(Promise<(Label, Frozen)>),
     /// Freezes its tables for an audit.

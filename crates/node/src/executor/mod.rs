@@ -6,6 +6,8 @@
 mod checks;
 mod event;
 mod listing;
+mod offenders;
+mod quotas;
 mod reader;
 mod running;
 mod views;
@@ -35,7 +37,7 @@ pub struct Executor {
 impl Actor for Executor {
     type Event = ExecutorEvent;
 
-    fn handle(&mut self, event: ExecutorEvent, _now: Now, effects: &mut Vec<Effect>) {
+    fn handle(&mut self, event: ExecutorEvent, now: Now, effects: &mut Vec<Effect>) {
         match (event, &mut self.running) {
             (ExecutorEvent::Restore(state), _) => {
                 self.retire(effects);
@@ -45,8 +47,8 @@ impl Actor for Executor {
                 }
             }
             (ExecutorEvent::Retire, _) => self.retire(effects),
-            (ExecutorEvent::Committed { first, entries }, Some(running)) => {
-                let applied = running.apply(first, &entries, effects);
+            (ExecutorEvent::Committed { first, entries, at }, Some(running)) => {
+                let applied = running.apply(first, &entries, at, effects);
                 let place = whereabouts::leave().map(|(_, place)| place);
                 if let Err(fault) = applied {
                     let place = place.filter(|_| fault.divergence.is_none());
@@ -54,7 +56,9 @@ impl Actor for Executor {
                 }
             }
             (ExecutorEvent::Condemn(position), Some(running)) => running.world.condemn(position),
-            (ExecutorEvent::Local(request), Some(running)) => running.serve(request, effects),
+            (ExecutorEvent::Local(request), Some(running)) => {
+                running.serve(request, now.steady, effects)
+            }
             // The gateways are told that there is no state, and give up what they asked for.
             (_, None) => {}
         }

@@ -4,18 +4,17 @@
 //! that does not is run again on another thread, over a frozen view. Freezing is not free: while a
 //! view lives, the world copies each node that it changes.
 
-use std::sync::Arc;
-
 use reprise_query::{Budget, Query};
 use reprise_store::Tables;
 use reprise_types::probe::reached;
 use reprise_types::protocol::Rows;
-use reprise_types::{Error, ErrorCode, Identity, Position, WorldId};
+use reprise_types::{Error, ErrorCode, Position, WorldId};
 
 use super::Edition;
+use super::quotas::Permit;
 use crate::Effect;
 use crate::gateway::{Done, Ticket};
-use crate::limits::{MAX_OWNER_QUERY_ROWS, MAX_QUERY_BYTES, MAX_QUERY_JOBS, MAX_QUERY_ROWS};
+use crate::limits::{MAX_OWNER_QUERY_ROWS, MAX_QUERY_BYTES, MAX_QUERY_ROWS};
 
 /// A world as it stands between two entries.
 pub(super) struct Reader<'a> {
@@ -24,7 +23,6 @@ pub(super) struct Reader<'a> {
     pub position: Position,
     pub edition: Edition,
     pub inline: Budget,
-    pub readers: &'a Arc<()>,
 }
 
 impl Reader<'_> {
@@ -32,7 +30,7 @@ impl Reader<'_> {
         &self,
         ticket: Ticket,
         edition: Edition,
-        viewer: Identity,
+        permit: Permit,
         query: Query,
     ) -> Effect {
         let (world, position) = (self.world, self.position);
@@ -42,8 +40,8 @@ impl Reader<'_> {
                 ErrorCode::Unavailable.because("the world's module has changed")
             ));
         }
-        let run = move |tables: &Tables, budget| {
-            let rows = query.run(tables, budget)?;
+        let run = move |tables: &Tables, budget, permit: &Permit| {
+            let rows = permit.spend(budget, |left| query.spend(tables, left))?;
             Ok(Rows {
                 position,
                 columns: query.columns().to_vec(),
@@ -51,10 +49,11 @@ impl Reader<'_> {
             })
         };
 
-        match run(self.tables, self.inline) {
+        match run(self.tables, self.inline, &permit) {
             Err(error) if is_too_costly(&error) => {
-                let job =
-                    self.elsewhere(viewer, move |tables, budget| respond(run(tables, budget)));
+                let job = self.elsewhere(permit, move |tables, budget, permit| {
+                    respond(run(tables, budget, permit))
+                });
                 job.unwrap_or_else(|error| respond(Err(error)))
             }
             rows => respond(rows),
@@ -64,29 +63,18 @@ impl Reader<'_> {
     /// A job that reads a frozen view with the viewer's whole budget.
     pub(super) fn elsewhere(
         &self,
-        viewer: Identity,
-        read: impl FnOnce(&Tables, Budget) -> Effect + Send + 'static,
+        permit: Permit,
+        read: impl FnOnce(&Tables, Budget, &Permit) -> Effect + Send + 'static,
     ) -> Result<Effect, Error> {
-        if Arc::strong_count(self.readers) > MAX_QUERY_JOBS {
-            return Err(ErrorCode::Overloaded.because("too many large queries are running"));
-        }
+        permit.check_room_for_job()?;
         reached("node: a read moves to a frozen view");
-        let rows = if viewer == Identity::OWNER {
-            MAX_OWNER_QUERY_ROWS
-        } else {
-            MAX_QUERY_ROWS
+        let rows = match permit.is_owners {
+            true => MAX_OWNER_QUERY_ROWS,
+            false => MAX_QUERY_ROWS,
         };
-        let (frozen, counted) = (self.tables.clone(), self.readers.clone());
+        let (frozen, bytes) = (self.tables.clone(), MAX_QUERY_BYTES);
         Ok(Effect::job("read", move || {
-            let effect = read(
-                &frozen,
-                Budget {
-                    rows,
-                    bytes: MAX_QUERY_BYTES,
-                },
-            );
-            drop(counted);
-            effect
+            read(&frozen, Budget { rows, bytes }, &permit)
         }))
     }
 }

@@ -8,11 +8,13 @@ use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_query::{Budget, Catalog};
 use reprise_types::input::Batch;
-use reprise_types::{LogIndex, LogLine, WorldId, whereabouts, wire};
+use reprise_types::{Error, Identity, LogIndex, LogLine, Moment, WorldId, whereabouts, wire};
 use reprise_world::{Output, World};
 
 use super::checks::{Checks, Divergence, Jury};
 use super::listing::Listing;
+use super::offenders::{self, Offenders};
+use super::quotas::{Permit, Quotas};
 use super::reader::Reader;
 use super::views::Views;
 use super::{Edition, Incarnation, State, ToExecutor};
@@ -37,8 +39,10 @@ pub(super) struct Running {
     edition: Edition,
     listing: Listing,
     logs: VecDeque<LogLine>,
-    /// Held by each job that reads a frozen view, so that they can be counted.
-    readers: Arc<()>,
+    /// When the first of the entries after `announced` was handed over.
+    waiting_since: Option<Moment>,
+    quotas: Quotas,
+    offenders: Offenders,
 }
 
 impl Running {
@@ -71,7 +75,9 @@ impl Running {
             },
             listing: Listing::default(),
             logs: VecDeque::new(),
-            readers: Arc::new(()),
+            waiting_since: None,
+            quotas: Quotas::default(),
+            offenders: Offenders::default(),
         }
     }
 
@@ -90,6 +96,7 @@ impl Running {
         &mut self,
         first: LogIndex,
         entries: &[Entry],
+        at: Moment,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Fault> {
         assert_eq!(first.0, self.applied.index.0 + 1, "entries arrive in order");
@@ -97,6 +104,7 @@ impl Running {
             self.applied.index.0 += 1;
             self.applied.epoch = entry.epoch;
             whereabouts::enter(self.applied.world, self.applied.index);
+            self.waiting_since.get_or_insert(at);
             if !entry.data.is_empty() {
                 let batch = wire::decode(&entry.data).map_err(|error| self.fault(error))?;
                 self.effort.log_bytes += entry.data.len() as u64;
@@ -204,7 +212,10 @@ impl Running {
             self.listing
                 .announce(self.world.tables(), &self.process, effects);
         }
-        self.fan_out(effects);
+        if let Some(since) = self.waiting_since.take() {
+            self.fan_out(since, effects);
+            self.announce_bars(since, effects);
+        }
 
         self.effort.replay_us += self
             .output
@@ -222,6 +233,7 @@ impl Running {
             index,
             position: self.world.position(),
             next_due: self.world.next_due(),
+            ration: self.world.ration(),
             processes: self.world.attached_processes().collect(),
             effort: self.effort,
             checks: self.checks.progress(),
@@ -229,7 +241,7 @@ impl Running {
         effects.push(Effect::Replicator(ReplicatorEvent::Local(world, progress)));
     }
 
-    fn fan_out(&mut self, effects: &mut Vec<Effect>) {
+    fn fan_out(&mut self, waiting_since: Moment, effects: &mut Vec<Effect>) {
         let Process { config, boot, .. } = &*self.process;
         let notices = self.output.notices.drain(..);
         let notices = notices.filter(|it| (it.to.node, it.to.boot) == (config.node, *boot));
@@ -241,6 +253,8 @@ impl Running {
         let has_changes = changes.iter().next().is_some() || !changes.overrun().is_empty();
         let advance = Arc::new(Advance {
             position: self.world.position(),
+            last_regular: self.world.last_regular(),
+            waiting_since,
             changes,
             notices,
         });
@@ -264,7 +278,24 @@ impl Running {
         }
     }
 
-    pub(super) fn serve(&mut self, request: ToExecutor, effects: &mut Vec<Effect>) {
+    /// Lets the gateways refuse what the world would only turn away.
+    fn announce_bars(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        if self.output.bars.is_empty() {
+            return;
+        }
+        let (world, schema) = (self.applied.world, self.world.tables().schema());
+        for bar in &self.output.bars {
+            effects.extend(
+                self.offenders
+                    .report(world, offenders::describe(bar, schema), now),
+            );
+        }
+        let (time, bars) = (self.world.time(), Arc::<[_]>::from(&self.output.bars[..]));
+        let news = || ToGateway::Barred(self.edition, time, bars.clone());
+        self.process.tell_gateways(world, effects, news);
+    }
+
+    pub(super) fn serve(&mut self, request: ToExecutor, now: Moment, effects: &mut Vec<Effect>) {
         self.announce(effects);
 
         let (world, position) = (self.applied.world, self.world.position());
@@ -283,53 +314,78 @@ impl Running {
                     .cloned();
                 Some(ticket.done(world, Done::Logs(position, lines.collect())))
             }
-            request => self.read(request),
+            ToExecutor::Blame(viewer) => {
+                self.quotas.penalise(viewer, now);
+                let offence = format!("a live query of {viewer} was too costly to follow");
+                self.offenders.report(world, offence, now)
+            }
+            ToExecutor::Query {
+                ticket,
+                edition,
+                viewer,
+                query,
+            } => Some(match self.permit(viewer, now, effects) {
+                Ok(permit) => self.reader().0.query(ticket, edition, permit, *query),
+                Err(error) => ticket.done(world, Done::Queried(Err(error))),
+            }),
+            ToExecutor::Watch(watch) if watch.edition == self.edition => {
+                match self.permit(watch.viewer, now, effects) {
+                    Ok(permit) => {
+                        self.with_views(|views, reader| Some(views.watch(watch, permit, reader)))
+                    }
+                    Err(error) => Some(watch.ticket.done(world, Done::Watching(Err(error)))),
+                }
+            }
+            ToExecutor::Loaded { ticket, rows } => {
+                self.with_views(|views, reader| views.on_loaded(ticket, rows, reader))
+            }
+            ToExecutor::Release {
+                ticket,
+                edition,
+                viewer,
+                feeds,
+            } if edition == self.edition => self.with_views(|views, _| {
+                views.release(ticket.gateway(), viewer, &feeds);
+                None
+            }),
+            // These are about feeds that have ended, and whose connections have been closed.
+            ToExecutor::Watch(_) | ToExecutor::Release { .. } => None,
         };
         effects.extend(effect);
     }
 
-    fn read(&mut self, request: ToExecutor) -> Option<Effect> {
-        let rows = self.process.config.tuning.inline_rows;
+    fn permit(
+        &mut self,
+        viewer: Identity,
+        now: Moment,
+        effects: &mut Vec<Effect>,
+    ) -> Result<Permit, Error> {
+        let permit = self.quotas.permit(viewer, &self.process.config.tuning, now);
+        permit.inspect_err(|_| {
+            let offence = format!("the queries of {viewer} have been reading too much");
+            effects.extend(self.offenders.report(self.applied.world, offence, now));
+        })
+    }
+
+    fn with_views(
+        &mut self,
+        act: impl FnOnce(&mut Views, &Reader<'_>) -> Option<Effect>,
+    ) -> Option<Effect> {
+        let (reader, views) = self.reader();
+        act(views?, &reader)
+    }
+
+    fn reader(&mut self) -> (Reader<'_>, Option<&mut Views>) {
         let reader = Reader {
             world: self.applied.world,
             tables: self.world.tables(),
             position: self.world.position(),
             edition: self.edition,
             inline: Budget {
-                rows,
+                rows: self.process.config.tuning.inline_rows,
                 bytes: MAX_INLINE_BYTES,
             },
-            readers: &self.readers,
         };
-        match (request, &mut self.views) {
-            (
-                ToExecutor::Query {
-                    ticket,
-                    edition,
-                    viewer,
-                    query,
-                },
-                _,
-            ) => Some(reader.query(ticket, edition, viewer, *query)),
-            (ToExecutor::Watch(watch), Some(views)) if watch.edition == self.edition => {
-                Some(views.watch(watch, &reader))
-            }
-            (ToExecutor::Loaded { ticket, rows }, Some(views)) => {
-                views.on_loaded(ticket, rows, &reader)
-            }
-            (
-                ToExecutor::Release {
-                    ticket,
-                    edition,
-                    feeds,
-                },
-                Some(views),
-            ) if edition == self.edition => {
-                views.release(ticket.gateway(), &feeds);
-                None
-            }
-            // The rest is about feeds that have ended, and whose connections have been closed.
-            _ => None,
-        }
+        (reader, self.views.as_mut())
     }
 }

@@ -4,17 +4,22 @@
 //! or seen twice. If the rows are read on another thread, the changes made meanwhile wait here.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use reprise_query::{Budget, FeedChanges, FeedId, Feeds, History, LiveQuery};
 use reprise_store::{Change, Tables};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Bytes, Error, ErrorCode, Position, TableId, TableKind};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, TableId, TableKind};
 use reprise_world::{Event, Output};
 
+use super::quotas::Permit;
 use super::reader::{Reader, is_too_costly};
 use super::{ExecutorEvent, ToExecutor, Watch};
 use crate::gateway::{Done, Ticket, Watching};
-use crate::limits::{MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES, RESUME_ROWS_FACTOR};
+use crate::limits::{
+    MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES, MAX_READER_UNINDEXED, RESUME_ROWS_FACTOR,
+    ROWS_PER_QUERY,
+};
 use crate::{Config, Effect, GatewayId};
 
 pub(super) struct Views {
@@ -22,11 +27,14 @@ pub(super) struct Views {
     history: History,
     /// How many feeds each gateway holds.
     held: Vec<usize>,
+    /// Each viewer's part of the comparisons that are made on every change, if it is any.
+    unindexed: BTreeMap<Identity, usize>,
     loading: BTreeMap<Ticket, Loading>,
 }
 
 /// Feeds whose first rows a job is reading.
 struct Loading {
+    viewer: Identity,
     feeds: Vec<FeedId>,
     /// Which of them carry events. Those start at the swap, however long the others take to load.
     are_events: Vec<bool>,
@@ -40,6 +48,7 @@ impl Views {
             feeds: Feeds::with_seed(seed),
             history: History::new(MAX_HISTORY_BYTES),
             held: vec![0; config.gateways.into()],
+            unindexed: BTreeMap::new(),
             loading: BTreeMap::new(),
         };
         views.remember(position, position, &[], &[]);
@@ -72,7 +81,7 @@ impl Views {
         changes
     }
 
-    pub(super) fn watch(&mut self, watch: Watch, reader: &Reader<'_>) -> Effect {
+    pub(super) fn watch(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
         let Watch {
             ticket,
             viewer,
@@ -80,7 +89,8 @@ impl Views {
             resume_from,
             ..
         } = watch;
-        let feeds = match self.open(ticket.gateway(), &queries) {
+        permit.charge(queries.len() * ROWS_PER_QUERY);
+        let feeds = match self.open(ticket.gateway(), viewer, &queries) {
             Ok(feeds) => feeds,
             Err(error) => return ticket.done(reader.world, Done::Watching(Err(error))),
         };
@@ -89,15 +99,18 @@ impl Views {
             rows: reader.inline.rows * RESUME_ROWS_FACTOR,
             ..reader.inline
         };
-        let resume = |from| self.history.resume(reader.tables, from, &queries, budget);
+        let resume = |from| {
+            permit.charge(budget.rows);
+            self.history.resume(reader.tables, from, &queries, budget)
+        };
         if let Some(missed) = resume_from.and_then(resume) {
             reached("node: a view is resumed");
-            return self.finish(ticket, feeds, Ok(missed), true, reader);
+            return self.finish((ticket, viewer), feeds, Ok(missed), true, reader);
         }
 
-        let rows = load(&queries, reader.tables, reader.inline);
+        let rows = load(&queries, reader.tables, reader.inline, &permit);
         if !rows.as_ref().is_err_and(is_too_costly) {
-            return self.finish(ticket, feeds, rows, false, reader);
+            return self.finish((ticket, viewer), feeds, rows, false, reader);
         }
         let world = reader.world;
         let kind = |query: &LiveQuery| &reader.tables.schema().table(query.table()).kind;
@@ -105,8 +118,8 @@ impl Views {
             .iter()
             .map(|it| *kind(it) == TableKind::Events && !planted("load-leaks-events"))
             .collect();
-        let job = reader.elsewhere(viewer, move |tables, budget| {
-            let rows = load(&queries, tables, budget);
+        let job = reader.elsewhere(permit, move |tables, budget, permit| {
+            let rows = load(&queries, tables, budget, permit);
             Effect::Executor(
                 world,
                 ExecutorEvent::Local(ToExecutor::Loaded { ticket, rows }),
@@ -118,6 +131,7 @@ impl Views {
                 self.loading.insert(
                     ticket,
                     Loading {
+                        viewer,
                         feeds,
                         are_events,
                         backlog,
@@ -125,7 +139,7 @@ impl Views {
                 );
                 job
             }
-            Err(error) => self.finish(ticket, feeds, Err(error), false, reader),
+            Err(error) => self.finish((ticket, viewer), feeds, Err(error), false, reader),
         }
     }
 
@@ -135,45 +149,88 @@ impl Views {
         rows: Result<Vec<Bytes>, Error>,
         reader: &Reader<'_>,
     ) -> Option<Effect> {
-        let Loading { feeds, backlog, .. } = self.loading.remove(&ticket)?;
+        let Loading {
+            viewer,
+            feeds,
+            backlog,
+            ..
+        } = self.loading.remove(&ticket)?;
         let operations = rows.and_then(|rows| {
             let too_busy = "the view changes faster than it can be loaded; watch less";
             let backlog = backlog.ok_or_else(|| ErrorCode::QueryTooCostly.because(too_busy))?;
             let join = |(rows, later): (Bytes, Vec<u8>)| [&rows[..], &later].concat().into();
             Ok(rows.into_iter().zip(backlog).map(join).collect())
         });
-        Some(self.finish(ticket, feeds, operations, false, reader))
+        Some(self.finish((ticket, viewer), feeds, operations, false, reader))
     }
 
-    pub(super) fn release(&mut self, gateway: GatewayId, feeds: &[FeedId]) {
+    pub(super) fn release(&mut self, gateway: GatewayId, viewer: Identity, feeds: &[FeedId]) {
         self.held[usize::from(gateway.0)] -= feeds.len();
-        feeds.iter().for_each(|&feed| self.feeds.close(feed));
+        for &feed in feeds {
+            if let Entry::Occupied(mut share) = self.unindexed.entry(viewer) {
+                *share.get_mut() -= self.feeds.unindexed_comparisons(feed);
+                if *share.get() == 0 {
+                    share.remove();
+                }
+            }
+            self.feeds.close(feed);
+        }
     }
 
-    fn open(&mut self, gateway: GatewayId, queries: &[LiveQuery]) -> Result<Vec<FeedId>, Error> {
+    fn open(
+        &mut self,
+        gateway: GatewayId,
+        viewer: Identity,
+        queries: &[LiveQuery],
+    ) -> Result<Vec<FeedId>, Error> {
         let mut feeds = Vec::with_capacity(queries.len());
         for query in queries {
-            let feed = self.feeds.open(query.clone());
-            feeds.push(feed.inspect_err(|_| self.release(gateway, &feeds))?);
-            self.held[usize::from(gateway.0)] += 1;
+            let opened = self.feeds.open(query.clone()).and_then(|feed| {
+                feeds.push(feed);
+                self.held[usize::from(gateway.0)] += 1;
+                self.count_unindexed(viewer, feed)
+            });
+            opened.inspect_err(|_| self.release(gateway, viewer, &feeds))?;
         }
         Ok(feeds)
     }
 
+    /// A table can bear few of these, so no one player may have them all.
+    fn count_unindexed(&mut self, viewer: Identity, feed: FeedId) -> Result<(), Error> {
+        let comparisons = self.feeds.unindexed_comparisons(feed);
+        if comparisons == 0 || viewer == Identity::OWNER {
+            return Ok(());
+        }
+        let share = self.unindexed.entry(viewer).or_default();
+        *share += comparisons;
+
+        // What is over the limit only together may fit once an old connection has been closed.
+        let code = match (comparisons, *share) {
+            (_, ..=MAX_READER_UNINDEXED) => return Ok(()),
+            (..=MAX_READER_UNINDEXED, _) => ErrorCode::Throttled,
+            _ => ErrorCode::QueryTooCostly,
+        };
+        Err(code.because(
+            "too much of your view must be tried on every change; narrow each alternative with =, \
+             IN or a range",
+        ))
+    }
+
     fn finish(
         &mut self,
-        ticket: Ticket,
+        (ticket, viewer): (Ticket, Identity),
         feeds: Vec<FeedId>,
         operations: Result<Vec<Bytes>, Error>,
         resumed: bool,
         reader: &Reader<'_>,
     ) -> Effect {
         if operations.is_err() {
-            self.release(ticket.gateway(), &feeds);
+            self.release(ticket.gateway(), viewer, &feeds);
         }
         let watching = operations.map(|operations| Watching {
             position: reader.position,
             edition: reader.edition,
+            viewer,
             resumed,
             feeds: feeds.into_iter().zip(operations).collect(),
         });
@@ -204,11 +261,14 @@ impl Loading {
     }
 }
 
-fn load(queries: &[LiveQuery], tables: &Tables, mut budget: Budget) -> Result<Vec<Bytes>, Error> {
-    queries
-        .iter()
-        .map(|query| query.load(tables, &mut budget))
-        .collect()
+fn load(
+    queries: &[LiveQuery],
+    tables: &Tables,
+    budget: Budget,
+    permit: &Permit,
+) -> Result<Vec<Bytes>, Error> {
+    let load_all = |left: &mut _| queries.iter().map(|it| it.load(tables, left)).collect();
+    permit.spend(budget, load_all)
 }
 
 fn rows_of(events: &[Event]) -> impl Iterator<Item = (TableId, &[u8])> {

@@ -18,12 +18,19 @@ use crate::limits::MAX_RETRY_WAIT;
 pub(super) struct Calls {
     session: SessionId,
     caller: Identity,
-    /// In order of sequence. `None` is a withdrawal.
-    unanswered: VecDeque<(Sequence, Option<Invocation>)>,
+    /// In order of sequence.
+    unanswered: VecDeque<Unanswered>,
     acknowledged: Sequence,
     /// When a call was last proposed or answered, and how long to wait from then.
     stirred_at: Moment,
     retries: u32,
+}
+
+struct Unanswered {
+    sequence: Sequence,
+    /// `None` for a withdrawal.
+    invocation: Option<Invocation>,
+    admitted_at: Moment,
 }
 
 impl Calls {
@@ -41,8 +48,8 @@ impl Calls {
     /// The client has given up on any of these calls that it has no answer to.
     pub(super) fn acknowledge(&mut self, through: Sequence, venue: &mut Venue) {
         self.acknowledged = self.acknowledged.max(through);
-        while let Some((_, call)) = self.unanswered.pop_front_if(|(it, _)| *it <= through) {
-            venue.in_flight.remove(bytes_of(&call));
+        while let Some(call) = self.unanswered.pop_front_if(|it| it.sequence <= through) {
+            venue.in_flight.remove(bytes_of(&call.invocation));
         }
     }
 
@@ -64,34 +71,44 @@ impl Calls {
         if self.unanswered.len() as u64 >= MAX_UNSETTLED_CALLS {
             return Err(ErrorCode::Overloaded.because("the session has too many calls waiting"));
         }
+        venue.check_room(tuning)?;
         if let (Some(invocation), Some(catalog)) = (&invocation, &venue.catalog) {
             let schema = catalog.schema();
             let reducer = schema.callable(&invocation.reducer, self.caller)?;
             schema
                 .reducer(reducer)
                 .check_arguments(&invocation.arguments)?;
+            venue
+                .bars
+                .check(reducer, (self.caller, Some(self.session)), schema, now)?;
+            venue.check_time(self.caller, self.unanswered.len(), tuning, now)?;
         }
-        venue.admit(tuning)?;
 
         if self.unanswered.is_empty() {
             self.stirred_at = now;
         }
         venue.in_flight.add(bytes_of(&invocation));
-        self.unanswered.insert(place, (sequence, invocation));
+        let call = Unanswered {
+            sequence,
+            invocation,
+            admitted_at: now,
+        };
+        self.unanswered.insert(place, call);
         venue.proposals.push(self.input(place));
         Ok(())
     }
 
     /// Returns whether the call was waiting for an answer. It may be given more than one.
     pub(super) fn settle(&mut self, sequence: Sequence, venue: &mut Venue, now: Moment) -> bool {
-        let Some((_, call)) = self
+        let Some(call) = self
             .place_of(sequence)
             .ok()
             .and_then(|it| self.unanswered.remove(it))
         else {
             return false;
         };
-        venue.in_flight.remove(bytes_of(&call));
+        venue.in_flight.remove(bytes_of(&call.invocation));
+        venue.admission.on_answer(now.since(call.admitted_at));
         (self.stirred_at, self.retries) = (now, 0);
         true
     }
@@ -117,19 +134,20 @@ impl Calls {
 
     fn place_of(&self, sequence: Sequence) -> Result<usize, usize> {
         match (self.unanswered.front(), self.unanswered.back()) {
-            (Some((first, _)), _) if *first == sequence => Ok(0),
-            (_, Some((last, _))) if *last < sequence => Err(self.unanswered.len()),
+            (Some(first), _) if first.sequence == sequence => Ok(0),
+            (_, Some(last)) if last.sequence < sequence => Err(self.unanswered.len()),
             _ => self
                 .unanswered
-                .binary_search_by_key(&sequence, |(it, _)| *it),
+                .binary_search_by_key(&sequence, |it| it.sequence),
         }
     }
 
     fn input(&self, place: usize) -> Input {
-        let (sequence, invocation) = self.unanswered[place].clone();
+        let call = &self.unanswered[place];
+        let (sequence, invocation) = (call.sequence, call.invocation.clone());
         let after = place
             .checked_sub(1)
-            .map_or(Sequence(0), |before| self.unanswered[before].0);
+            .map_or(Sequence(0), |before| self.unanswered[before].sequence);
         let Self {
             session,
             acknowledged,

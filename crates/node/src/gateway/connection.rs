@@ -150,18 +150,33 @@ impl Gateway {
         invocation: Option<Invocation>,
     ) {
         let Player { world, calls, .. } = self.connections[slot].player();
-        let venue = self.venues.get(*world);
+        let (world, tuning) = (*world, &self.process.config.tuning);
+        let venue = self.venues.get(world);
         calls.acknowledge(acknowledged, venue);
 
-        let tuning = &self.process.config.tuning;
         if let Err(error) = calls.admit(sequence, invocation, venue, tuning, self.now) {
-            self.say(
-                slot,
-                &ServerMessage::Reply {
-                    sequence,
-                    answer: Answer::Refused(error),
-                },
-            );
+            self.reply(slot, world, sequence, Answer::Refused(error));
+        }
+    }
+
+    /// Writes are most of a gateway's work, so while it is overloaded a reply waits for the next.
+    pub(super) fn reply(
+        &mut self,
+        slot: usize,
+        world: WorldId,
+        sequence: Sequence,
+        answer: Answer,
+    ) {
+        if let Answer::Refused(error) | Answer::NeverRuns(error) = &answer {
+            self.process.refusals.count(error);
+        }
+        let outbox = &mut self.connections[slot].outbox;
+        outbox.say(&ServerMessage::Reply { sequence, answer });
+
+        if !self.venues.get(world).admission.is_limiting() {
+            self.hurry(slot);
+        } else if !outbox.is_scheduled() {
+            (self.schedule).soon(slot, outbox, &self.process.config.tuning, self.now);
         }
     }
 
@@ -219,6 +234,7 @@ impl Gateway {
 
     /// Tells the client why, and closes its socket.
     pub(super) fn close(&mut self, slot: usize, error: Error) {
+        self.process.refusals.count(&error);
         let connection = &mut self.connections[slot];
         if connection.outbox.backlogged_since.is_some() {
             connection.outbox = Outbox::default();
@@ -246,6 +262,7 @@ impl Gateway {
         if let Stage::Playing(player) = stage {
             let Player {
                 world,
+                identity,
                 session,
                 attachment,
                 mut calls,
@@ -253,7 +270,7 @@ impl Gateway {
                 ..
             } = *player;
             calls.acknowledge(Sequence(u64::MAX), self.venues.get(world));
-            self.end_view(world, ticket, view);
+            self.end_view(world, (ticket, identity), view);
             self.detach(
                 world,
                 ticket,

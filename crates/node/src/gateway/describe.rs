@@ -2,7 +2,8 @@
 
 use reprise_types::protocol::Rows;
 use reprise_types::{
-    Answer, Error, ErrorCode, Field, LogLine, Position, Reducer, Schema, Table, Type, WorldId, json,
+    Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
+    WorldId, json,
 };
 use reprise_world::Hashes;
 use serde_json::{Value as Json, json};
@@ -57,10 +58,12 @@ impl Gateway {
     pub(super) fn describe_copy(
         &mut self,
         world: Option<WorldId>,
+        asker: Identity,
         state: Option<(Position, Hashes)>,
     ) -> Json {
-        let status = world.and_then(|world| self.venues.get(world).status.as_ref());
-        let status = status.expect("only a copy with a status is described");
+        let venue = &*self.venues.get(world.expect("only a copy is described"));
+        let status = (venue.status.as_ref()).expect("only a copy with a status is described");
+        let catalog = venue.catalog.as_ref().filter(|_| asker == Identity::OWNER);
         let config = &self.process.config;
         json!({
             "role": status.role.name(),
@@ -73,6 +76,9 @@ impl Gateway {
             "serving": status.refusal.is_none(),
             "refusal": status.refusal.as_ref().map(|error| &error.message),
             "stopped_at": status.stopped_at.and_then(|place| place.position),
+            "overloaded": status.is_outrun || venue.admission.is_limiting(),
+            "refused": self.process.refusals.describe(),
+            "throttled": catalog.map(|catalog| venue.bars.describe(catalog.schema())),
         })
     }
 }

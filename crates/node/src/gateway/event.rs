@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use reprise_query::{Catalog, FeedChanges, FeedId};
 use reprise_types::protocol::{Freshness, Rows};
-use reprise_types::{BootId, Bytes, Error, LogLine, Position, RequestId, WorldId};
-use reprise_world::{Hashes, Notice};
+use reprise_types::{
+    BootId, Bytes, Error, Identity, LogLine, Moment, Position, RequestId, SessionId, Timestamp,
+    WorldId,
+};
+use reprise_world::{Bar, Hashes, Notice};
 
 use super::Ticket;
 use crate::ConnectionId;
@@ -70,7 +73,8 @@ pub enum RequestKind {
     /// `{"position", "rows"}`.
     Sql { sql: String, freshness: Freshness },
     /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "serving",
-    /// "refusal", "stopped_at"}`, for this node's copy.
+    /// "refusal", "stopped_at", "overloaded", "refused"}` for this node's copy, and for the owner
+    /// `"throttled"`.
     Status,
     /// `{"tables": [{"name", "columns"}], "reducers": [{"name", "parameters", "returns"}]}`.
     Schema,
@@ -103,6 +107,8 @@ pub enum ToGateway {
     Catalog(Edition, Arc<Catalog>),
     /// The world has moved on.
     Advanced(Arc<Advance>),
+    /// The world has throttled someone, and this was its time.
+    Barred(Edition, Timestamp, Arc<[Bar]>),
     /// The result of something that the gateway asked for.
     Done(Ticket, Done),
 }
@@ -110,6 +116,10 @@ pub enum ToGateway {
 /// What a run of transactions did, for every gateway to share.
 pub struct Advance {
     pub(crate) position: Position,
+    /// The sessions up to this one are past their probation.
+    pub(crate) last_regular: SessionId,
+    /// When the first of the transactions was handed to the executor.
+    pub(crate) waiting_since: Moment,
     pub(crate) changes: FeedChanges,
     /// Only those for this process.
     pub(crate) notices: Vec<Notice>,
@@ -129,6 +139,7 @@ pub enum Done {
 pub struct Watching {
     pub(crate) position: Position,
     pub(crate) edition: Edition,
+    pub(crate) viewer: Identity,
     pub(crate) resumed: bool,
     pub(crate) feeds: Vec<(FeedId, Bytes)>,
 }

@@ -2,14 +2,16 @@
 
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
-use reprise_types::protocol::ServerMessage;
 use reprise_types::{ErrorCode, Position, WorldId};
 use reprise_world::NoticeBody;
 
 use super::{Advance, Gateway, Ticket};
+use crate::executor::ToExecutor;
+use crate::{Effect, Report};
 
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
+        self.note_delay(world, advance);
         self.drop_overrun_watchers(world, advance);
         self.share_changes(world, advance);
 
@@ -18,6 +20,19 @@ impl Gateway {
             if ticket.gateway() == self.id {
                 self.on_notice(world, ticket, &notice.body, advance.position);
             }
+        }
+    }
+
+    fn note_delay(&mut self, world: WorldId, advance: &Advance) {
+        let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
+        venue.bars.last_regular = advance.last_regular;
+        (venue.admission).on_advance(advance.waiting_since, tuning, self.now);
+        venue.backlog.add(advance.waiting_since);
+
+        let is_refusing = venue.admission.is_limiting();
+        if std::mem::replace(&mut venue.is_reported_overloaded, is_refusing) != is_refusing {
+            self.effects
+                .push(Effect::Report(Report::Overloaded { world, is_refusing }));
         }
     }
 
@@ -41,6 +56,8 @@ impl Gateway {
     fn drop_overrun_watchers(&mut self, world: WorldId, advance: &Advance) {
         for &feed in advance.changes.overrun() {
             while let Some(&watcher) = self.venues.get(world).watchers.of(feed).first() {
+                let viewer = self.connections[watcher.slot as usize].player().identity;
+                self.tell_executor(world, ToExecutor::Blame(viewer));
                 let message = format!("live query {} is too costly to follow", watcher.query);
                 self.close(
                     watcher.slot as usize,
@@ -57,8 +74,7 @@ impl Gateway {
                 let venue = self.venues.get(world);
                 if connection.player().calls.settle(*sequence, venue, self.now) {
                     connection.outbox.reach(position);
-                    let (sequence, answer) = (*sequence, answer.clone());
-                    self.say(slot, &ServerMessage::Reply { sequence, answer });
+                    self.reply(slot, world, *sequence, answer.clone());
                 }
             }
             (NoticeBody::Answered(answer), _) => self.on_errand_answered(world, ticket, answer),

@@ -1,6 +1,8 @@
 //! The actor that talks to clients: it signs them in, admits their calls, and sends them replies
 //! and the changes to their views. A node has several, each with its share of the sockets.
 
+mod admission;
+mod bars;
 mod calls;
 mod connection;
 mod describe;
@@ -10,6 +12,7 @@ mod fan_out;
 mod greeting;
 mod outbox;
 mod retry;
+mod shedding;
 mod ticket;
 mod venue;
 mod view;
@@ -99,6 +102,7 @@ impl Actor for Gateway {
         if self.sweep_at.take_if(|at| *at <= now.steady).is_some() {
             self.sweep();
         }
+        self.review_backlogs();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_due(self.now) {
             self.write(slot);
@@ -147,6 +151,15 @@ impl Gateway {
                 self.close_all(world, &error, Connection::is_playing);
                 let venue = self.venues.get(world);
                 (venue.edition, venue.catalog) = (edition, Some(catalog));
+                venue.bars.clear();
+            }
+            ToGateway::Barred(edition, time, bars) => {
+                // A copy that is replaying its log passes bars that ended long ago.
+                let venue = self.venues.get(world);
+                if edition == venue.edition && venue.refusal().is_none() {
+                    bars.iter()
+                        .for_each(|bar| venue.bars.add(bar, time, self.now));
+                }
             }
             ToGateway::Advanced(advance) => self.on_advance(world, &advance),
             ToGateway::Done(ticket, Done::Watching(result)) => {

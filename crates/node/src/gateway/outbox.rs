@@ -97,6 +97,10 @@ impl Outbox {
         }
     }
 
+    pub(super) fn is_scheduled(&self) -> bool {
+        self.due.is_some()
+    }
+
     pub(super) fn len(&self) -> usize {
         self.before.len() + self.delta.len() + self.after.len()
     }

@@ -73,10 +73,11 @@ impl Gateway {
                 }
                 Stage::Playing(player) if !player.calls.is_empty() => {
                     is_waiting = true;
-                    if player.calls.is_overdue(tuning.input_retry, now) {
-                        player
-                            .calls
-                            .propose_again(self.venues.get(player.world), now);
+                    // A call that is only queueing is not lost, and repeating it lengthens the queue.
+                    let venue = self.venues.get(player.world);
+                    let retry = tuning.input_retry + venue.admission.wait() * 2;
+                    if player.calls.is_overdue(retry, now) {
+                        player.calls.propose_again(venue, now);
                     }
                 }
                 Stage::Playing(_) => {}

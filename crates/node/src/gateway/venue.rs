@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use reprise_query::{Catalog, FeedId};
 use reprise_types::input::Input;
-use reprise_types::{Error, ErrorCode, QueryId};
+use reprise_types::{Error, ErrorCode, Identity, Moment, QueryId};
 
 use super::Ticket;
+use super::admission::Admission;
+use super::bars::Bars;
+use super::shedding::Backlog;
 use crate::Tuning;
 use crate::executor::Edition;
 use crate::limits::{MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT};
@@ -23,6 +26,13 @@ pub(super) struct Venue {
     /// For the replicator, at the next poll.
     pub proposals: Vec<Input>,
     pub in_flight: InFlight,
+    /// Held by each HTTP call that is in flight, so that they can be counted.
+    pub requests: Arc<()>,
+    pub admission: Admission,
+    /// Whether the operator was last told that calls are being refused.
+    pub is_reported_overloaded: bool,
+    pub bars: Bars,
+    pub backlog: Backlog,
     /// Closed connections whose sessions the world still takes for attached.
     pub partings: BTreeMap<Ticket, Parting>,
 }
@@ -64,8 +74,12 @@ impl Venue {
             .is_some_and(|status| status.primary.is_some())
     }
 
-    /// Whether the world can take one more call.
-    pub(super) fn admit(&self, tuning: &Tuning) -> Result<(), Error> {
+    pub(super) fn requests_in_flight(&self) -> usize {
+        Arc::strong_count(&self.requests) - 1
+    }
+
+    /// Whether there is room for one more input.
+    pub(super) fn check_room(&self, tuning: &Tuning) -> Result<(), Error> {
         let InFlight { calls, bytes } = self.in_flight;
         let error = if self
             .status
@@ -80,6 +94,27 @@ impl Venue {
             return Ok(());
         };
         Err(error.retry_after(tuning.input_retry))
+    }
+
+    /// Whether the world has time for one more call, from a sender who has `own` in flight.
+    pub(super) fn check_time(
+        &mut self,
+        caller: Identity,
+        own: usize,
+        tuning: &Tuning,
+        now: Moment,
+    ) -> Result<(), Error> {
+        let in_flight = self.in_flight.calls + self.requests_in_flight();
+        let is_outrun = self.status.as_ref().is_some_and(|status| status.is_outrun);
+
+        // An owner who queues up work while no one else is waiting hurts no one.
+        if (caller == Identity::OWNER && own == in_flight)
+            || (!is_outrun && self.admission.admits(in_flight, own, tuning, now))
+        {
+            return Ok(());
+        }
+        let error = ErrorCode::Overloaded.because("the world has more work than time");
+        Err(error.retry_after(self.admission.wait() + tuning.queue_delay))
     }
 }
 

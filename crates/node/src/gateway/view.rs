@@ -100,9 +100,15 @@ impl Gateway {
         result: Result<Watching, Error>,
     ) {
         let Some(slot) = self.slot_of(ticket) else {
-            if let Ok(Watching { edition, feeds, .. }) = result {
+            if let Ok(Watching {
+                edition,
+                viewer,
+                feeds,
+                ..
+            }) = result
+            {
                 let feeds = feeds.into_iter().map(|(feed, _)| feed).collect();
-                self.release(world, ticket, edition, feeds);
+                self.release(world, (ticket, viewer), edition, feeds);
             }
             return;
         };
@@ -120,7 +126,11 @@ impl Gateway {
                 self.connections[slot].outbox.say_at(position, &message);
                 self.hurry(slot);
             }
-            result => self.say(slot, &ServerMessage::Subscribed { request, result }),
+            Err(error) => {
+                self.process.refusals.count(&error);
+                let result = Err(error);
+                self.say(slot, &ServerMessage::Subscribed { request, result });
+            }
         }
         self.begin_view_change(slot);
     }
@@ -135,6 +145,7 @@ impl Gateway {
         let Watching {
             position,
             edition,
+            viewer,
             resumed,
             feeds,
         } = watching;
@@ -162,7 +173,7 @@ impl Gateway {
             }
         }
 
-        self.release(world, ticket, edition, released);
+        self.release(world, (ticket, viewer), edition, released);
         Swap {
             position,
             tables,
@@ -171,7 +182,12 @@ impl Gateway {
         }
     }
 
-    pub(super) fn end_view(&mut self, world: WorldId, ticket: Ticket, view: View) {
+    pub(super) fn end_view(
+        &mut self,
+        world: WorldId,
+        (ticket, viewer): (Ticket, Identity),
+        view: View,
+    ) {
         let venue = self.venues.get(world);
         let slot = ticket.slot() as u32;
         let stop_watching = |(query, (feed, _))| {
@@ -180,16 +196,23 @@ impl Gateway {
         };
         let feeds = view.queries.into_iter().map(stop_watching).collect();
         let edition = venue.edition;
-        self.release(world, ticket, edition, feeds);
+        self.release(world, (ticket, viewer), edition, feeds);
     }
 
-    fn release(&mut self, world: WorldId, ticket: Ticket, edition: Edition, feeds: Vec<FeedId>) {
+    fn release(
+        &mut self,
+        world: WorldId,
+        (ticket, viewer): (Ticket, Identity),
+        edition: Edition,
+        feeds: Vec<FeedId>,
+    ) {
         if !feeds.is_empty() {
             self.tell_executor(
                 world,
                 ToExecutor::Release {
                     ticket,
                     edition,
+                    viewer,
                     feeds,
                 },
             );

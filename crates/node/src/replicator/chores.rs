@@ -1,10 +1,11 @@
-//! What a copy has logged on the world's own behalf: timers, the loss of a node, and hash checks.
+//! What a copy has logged on the world's own behalf: its ration, timers, the loss of a node, and
+//! hash checks.
 
 use std::time::Duration;
 
 use reprise_types::input::{Check, Input};
 use reprise_types::probe::reached;
-use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position};
+use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use super::Progress;
 use super::delivery::Delivery;
@@ -87,6 +88,10 @@ impl Chores {
         }
 
         let mut inputs = Vec::new();
+        let ration = turn.tuning().ration;
+        if progress.ration != Some(ration) && turn.world != WorldId::DIRECTORY {
+            inputs.push(Input::Ration(Box::new(ration)));
+        }
         for &(node, boot) in &progress.processes {
             if is_lost(node, boot, turn) {
                 reached("node: a lost node's players are detached");

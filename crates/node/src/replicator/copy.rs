@@ -3,6 +3,7 @@
 use rand::Rng;
 use reprise_disk::WorldLog;
 use reprise_types::NodeId;
+use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 
 use super::chores::Chores;
@@ -12,6 +13,7 @@ use super::event::{Fault, ToReplicator};
 use super::intake::Intake;
 use super::keeper::Keeper;
 use super::message::Message;
+use super::pace::Pace;
 use super::poison::Poison;
 use super::reads::Reads;
 use super::service::Service;
@@ -26,6 +28,7 @@ pub(super) struct WorldCopy {
     delivery: Delivery,
     keeper: Keeper,
     poison: Poison,
+    pace: Pace,
     reads: Reads,
     service: Service,
     /// Whoever last sent it entries. Even a suspect hears from the primary.
@@ -50,6 +53,7 @@ impl WorldCopy {
             delivery: Delivery::default(),
             keeper: Keeper::new(index),
             poison: Poison::new(turn),
+            pace: Pace::default(),
             reads: Reads::default(),
             service: Service::default(),
             last_primary: None,
@@ -109,6 +113,7 @@ impl WorldCopy {
             {
                 self.keeper.on_behind(base.index, &mut self.delivery, turn);
             }
+            (Message::Lagging, _) => self.pace.on_lagging(from, turn),
             (Message::Snapshot(message), _) => self.keeper.on_message(from, message, turn),
             (Message::Forward { inputs, checks }, Stage::Member(group)) if group.is_primary() => {
                 self.intake.add(inputs, checks);
@@ -128,6 +133,7 @@ impl WorldCopy {
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
         self.stage.advance(turn);
         self.replicate(turn);
+        self.keep_pace(turn);
 
         let (log, docket) = (self.stage.entries(), &self.poison.docket);
         if let Some(snapshot) =
@@ -147,7 +153,7 @@ impl WorldCopy {
             &self.stage,
             &self.keeper,
             &self.poison.docket,
-            &self.delivery,
+            (&self.delivery, &self.pace),
             &mut self.reads,
             turn,
         );
@@ -186,6 +192,19 @@ impl WorldCopy {
         self.reads.ask(group, turn);
         group.advance(turn);
         self.reads.on_answers(group, turn);
+    }
+
+    fn keep_pace(&mut self, turn: &mut Turn<'_>) {
+        self.pace.review(&self.delivery, turn);
+        let commit = self.stage.commit();
+        let is_replica = self
+            .stage
+            .primary()
+            .is_some_and(|it| it != turn.config().node);
+        if is_replica && self.pace.is_losing(&self.delivery, commit, turn) {
+            reached("node: a slow replica skips to a snapshot");
+            self.keeper.on_behind(commit, &mut self.delivery, turn);
+        }
     }
 
     pub(super) fn awaits_flush(&self) -> bool {

@@ -41,7 +41,8 @@ impl Delivery {
 
             self.delivered.0 += entries.len() as u64;
             self.unexecuted.push_back((self.delivered, turn.now()));
-            let event = ExecutorEvent::Committed { first, entries };
+            let at = turn.now();
+            let event = ExecutorEvent::Committed { first, entries, at };
             turn.effects.push(Effect::Executor(turn.world, event));
         }
     }

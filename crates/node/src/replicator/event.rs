@@ -1,6 +1,7 @@
 //! What can happen to the replicator.
 
 use reprise_types::input::Input;
+use reprise_types::ration::Ration;
 use reprise_types::whereabouts::Place;
 use reprise_types::{BootId, LogIndex, NodeId, Position, Timestamp, WorldId};
 
@@ -63,6 +64,7 @@ pub struct Progress {
     pub(crate) index: LogIndex,
     pub(crate) position: Position,
     pub(crate) next_due: Option<Timestamp>,
+    pub(crate) ration: Option<Ration>,
     /// The processes that have sessions attached.
     pub(crate) processes: Vec<(NodeId, BootId)>,
     pub(crate) effort: Effort,

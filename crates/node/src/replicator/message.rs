@@ -64,6 +64,8 @@ pub(super) enum Message {
     Snapshot(SnapshotMessage),
     /// The sender knows of no primary, so it is not one either.
     Leaderless,
+    /// The sender votes, and its executor is far behind its log.
+    Lagging,
     /// Asks the primary to hand over.
     Failover,
     /// A suspect asks how far the receiver has come.

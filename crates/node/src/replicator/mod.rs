@@ -13,6 +13,7 @@ mod group;
 mod intake;
 mod keeper;
 mod message;
+mod pace;
 mod peers;
 mod poison;
 mod reads;

@@ -8,6 +8,7 @@ use reprise_types::{ErrorCode, Moment};
 use super::delivery::Delivery;
 use super::group::Group;
 use super::keeper::Keeper;
+use super::pace::Pace;
 use super::reads::Reads;
 use super::stage::Stage;
 use super::turn::Turn;
@@ -15,9 +16,6 @@ use crate::docket::Docket;
 use crate::gateway::ToGateway;
 use crate::status::Status;
 use crate::{Report, Role};
-
-/// How many peer time-outs a replica's executor may fall behind.
-const LAG_TIMEOUTS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Service {
@@ -34,7 +32,7 @@ impl Service {
         stage: &Stage,
         keeper: &Keeper,
         docket: &Docket,
-        delivery: &Delivery,
+        (delivery, pace): (&Delivery, &Pace),
         reads: &mut Reads,
         turn: &mut Turn<'_>,
     ) {
@@ -59,7 +57,7 @@ impl Service {
                 } else {
                     Role::Replica
                 };
-                let trouble = self.trouble(group, delivery, turn);
+                let trouble = self.trouble(group, delivery, pace, turn);
                 (role, keeper.explain().or(trouble).map(str::to_owned))
             }
         };
@@ -82,6 +80,7 @@ impl Service {
             is_out_of_room: turn.host.is_out_of_room,
             stopped_at: keeper.stopped_at(),
             case: docket.latest().cloned(),
+            is_outrun: pace.is_outrun(turn),
         };
         self.announce(status, turn);
     }
@@ -103,14 +102,12 @@ impl Service {
         &mut self,
         group: &Group,
         delivery: &Delivery,
+        pace: &Pace,
         turn: &mut Turn<'_>,
     ) -> Option<&'static str> {
         let timeout = turn.tuning().peer_timeout;
         let since = self.leaderless_since.unwrap_or(turn.now());
         self.leaderless_since = group.primary().is_none().then_some(since);
-
-        // A replica that lags has clients who would be better off elsewhere. The primary's would not.
-        let behind_since = delivery.behind_since().filter(|_| !group.is_primary());
 
         if turn.host.is_leaving {
             Some("this node is shutting down")
@@ -123,7 +120,7 @@ impl Service {
             .is_some_and(|since| turn.has_come(since + timeout))
         {
             Some("this copy knows of no primary")
-        } else if behind_since.is_some_and(|since| turn.has_come(since + timeout * LAG_TIMEOUTS)) {
+        } else if !group.is_primary() && pace.is_straggling(delivery, turn) {
             Some("this copy is lagging")
         } else {
             None

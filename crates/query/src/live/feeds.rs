@@ -109,6 +109,11 @@ impl Feeds {
         }
     }
 
+    /// How many comparisons an open feed makes on every change to its table.
+    pub fn unindexed_comparisons(&self, id: FeedId) -> usize {
+        self.open.get(id).unindexed_comparisons()
+    }
+
     /// Works out every feed's operations for a run of whole transactions, given the tables after
     /// them. A row gets at most one operation in a feed; events come one by one, in order.
     pub fn advance<'a>(

@@ -78,6 +78,10 @@ impl OpenFeeds {
         self.feeds[id.place()] = Some(feed);
     }
 
+    pub(super) fn get(&self, id: FeedId) -> &Feed {
+        self.feeds[id.place()].as_ref().expect("the feed is open")
+    }
+
     pub(super) fn hold(&mut self, id: FeedId) {
         self.feeds[id.place()]
             .as_mut()

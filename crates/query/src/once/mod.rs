@@ -70,7 +70,11 @@ impl Query {
 
     /// Finds the packed rows, or fails once it has spent the budget.
     pub fn run(&self, tables: &Tables, mut budget: Budget) -> Result<Vec<Bytes>, Error> {
-        let budget = &mut budget;
+        self.spend(tables, &mut budget)
+    }
+
+    /// The same, leaving in the budget what was not used.
+    pub fn spend(&self, tables: &Tables, budget: &mut Budget) -> Result<Vec<Bytes>, Error> {
         match &self.output.projection {
             _ if self.limit == 0 => Ok(Vec::new()),
             Projection::Columns(columns) => {

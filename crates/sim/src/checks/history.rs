@@ -205,16 +205,18 @@ impl History {
             return Ok(State::default());
         };
         let (name, position, input) = (&self.name, self.replay.position(), &batch.inputs[0]);
+        let told: Vec<_> = output.notices.iter().map(without_wording).collect();
         let hints = Hints {
             schema: (output.published).then(|| self.replay.tables().schema().clone()),
             timers_fired: output.timers_fired,
             end: position,
+            bars: output.bars.clone(),
+            is_throttled: told.iter().any(|(_, told)| told.is_throttled()),
         };
         let before = model.state.clone();
         let step = model.apply(input, batch.time, batch.seed, hints);
         model.game.inspect(&model.state)?;
 
-        let told: Vec<_> = output.notices.iter().map(without_wording).collect();
         let is_repeat = step.runs.is_empty() && matches!(input, Input::Call(_) | Input::Keyed(_));
         require!(
             if is_repeat { RunOnce } else { SerialOrder },

@@ -66,7 +66,7 @@ impl Simulation {
         world: WorldId,
         event: &mut ExecutorEvent,
     ) -> Checked {
-        let ExecutorEvent::Committed { first, entries } = event else {
+        let ExecutorEvent::Committed { first, entries, .. } = event else {
             return Ok(());
         };
         let (now, count) = (self.now(), entries.len());

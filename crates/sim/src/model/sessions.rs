@@ -73,9 +73,7 @@ impl Model {
         if !self.is_published() {
             return Err(ErrorCode::UnknownWorld);
         }
-        if !self.hook(Trigger::Connect, attach.identity) {
-            return Err(ErrorCode::Forbidden);
-        }
+        self.connect(attach.identity)?;
 
         let session = Session {
             identity: attach.identity,
@@ -108,8 +106,8 @@ impl Model {
         session.attachment = attach.attachment;
         let (displaced, was_present) = (session.connection, session.is_present);
         (self.step.told).extend(displaced.map(|origin| (origin, Told::Detached)));
-        if !was_present && !self.hook(Trigger::Connect, attach.identity) {
-            return Err(ErrorCode::Forbidden);
+        if !was_present {
+            self.connect(attach.identity)?;
         }
         let session = self.session(id);
         (session.connection, session.is_present) = (Some(attach.origin), true);

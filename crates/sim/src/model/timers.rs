@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reprise_types::{Identity, ReducerId, TableId, TableKind, Timestamp, Value};
+use reprise_world::Party;
 use reprise_world::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
 
 use super::{Model, Row, Source};
@@ -43,7 +44,7 @@ impl Model {
         }
     }
 
-    /// The earliest, and of those the first by table and then by key.
+    /// The earliest that is not throttled, and of those the first by table and then by key.
     fn first_timer(&self) -> Option<Timer> {
         let mut timers = Vec::new();
         for (table, declared) in (0..).map(TableId).zip(&self.state.schema().tables) {
@@ -68,6 +69,7 @@ impl Model {
                 reducer,
             }));
         }
+        timers.retain(|timer| !self.bars.holds(timer.reducer, Party::Timers, self.time));
         timers.into_iter().min_by_key(|timer| timer.due)
     }
 

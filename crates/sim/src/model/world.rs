@@ -7,10 +7,12 @@ use std::sync::Arc;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
-    Bytes, ErrorCode, FailureKind, Identity, Position, Reducer, Schema, Sequence, SessionId,
-    Timestamp, Trigger, Type, Value,
+    Bytes, ErrorCode, FailureKind, Identity, Position, Reducer, ReducerId, Schema, Sequence,
+    SessionId, Timestamp, Trigger, Type, Value,
 };
+use reprise_world::Bar;
 
+use super::bars::Bars;
 use super::sessions::Session;
 use super::{State, Transaction, pack_all};
 use crate::workloads::Game;
@@ -27,6 +29,7 @@ pub(crate) struct Model {
     pub(super) time: Timestamp,
     pub(super) sessions: BTreeMap<SessionId, Session>,
     pub(super) step: Step,
+    pub(super) bars: Bars,
     seed: [u8; 16],
     receipts: BTreeMap<(Identity, u128), Receipt>,
     is_published: bool,
@@ -40,6 +43,10 @@ pub(crate) struct Hints {
     pub(crate) timers_fired: u32,
     /// And likewise disconnects, which this bounds.
     pub(crate) end: Position,
+    /// Who the input's transactions get barred.
+    pub(crate) bars: Vec<Bar>,
+    /// Whether the input itself is turned away by a bar.
+    pub(crate) is_throttled: bool,
 }
 
 /// What one input did.
@@ -92,6 +99,18 @@ struct Receipt {
     expires: Timestamp,
 }
 
+impl Told {
+    pub(crate) fn is_throttled(&self) -> bool {
+        use ErrorCode::Throttled;
+        matches!(
+            self,
+            Self::Reply(_, Fate::NotRun(Throttled))
+                | Self::Answered(Fate::NotRun(Throttled))
+                | Self::Rejected(Throttled)
+        )
+    }
+}
+
 impl Model {
     pub(crate) fn new(game: Box<dyn Game>) -> Self {
         Self {
@@ -103,6 +122,7 @@ impl Model {
             time: Timestamp::default(),
             sessions: BTreeMap::new(),
             step: Step::default(),
+            bars: Bars::default(),
             seed: [0; 16],
             receipts: BTreeMap::new(),
             is_published: false,
@@ -123,6 +143,7 @@ impl Model {
     ) -> Step {
         (self.time, self.seed) = (self.time.max(time), seed);
         self.position.0 += 1;
+        self.bars.expect(hints.bars, hints.is_throttled);
         match *input {
             Input::Call(ref call) => self.call(call),
             Input::Keyed(ref keyed) => self.keyed(keyed, hints.schema),
@@ -138,6 +159,7 @@ impl Model {
                 self.expire_sessions(hints.end);
                 (self.receipts).retain(|_, receipt| receipt.expires > self.time);
             }
+            Input::Ration(_) => {}
         }
         mem::take(&mut self.step)
     }
@@ -162,7 +184,9 @@ impl Model {
                     fate: fate.clone(),
                     expires: self.expiry(),
                 };
-                self.receipts.insert((keyed.caller, keyed.key), receipt);
+                if fate != Fate::NotRun(ErrorCode::Throttled) {
+                    self.receipts.insert((keyed.caller, keyed.key), receipt);
+                }
                 fate
             }
         };
@@ -175,6 +199,7 @@ impl Model {
         };
         self.upgrades += u32::from(self.is_published && schema != *self.state.schema());
         self.state = self.state.migrate(schema);
+        self.bars.lift_all();
         if !mem::replace(&mut self.is_published, true) {
             self.hook(Trigger::Init, Identity::OWNER);
         }
@@ -186,7 +211,8 @@ impl Model {
             return Fate::NotRun(ErrorCode::UnknownWorld);
         }
         let schema = self.state.schema().clone();
-        let Some(reducer) = schema.reducers.iter().find(|it| it.name == call.reducer) else {
+        let mut reducers = (0..).map(ReducerId).zip(&schema.reducers);
+        let Some((id, reducer)) = reducers.find(|(_, it)| it.name == call.reducer) else {
             return Fate::NotRun(ErrorCode::UnknownReducer);
         };
         match reducer.trigger {
@@ -199,8 +225,20 @@ impl Model {
         let Ok(Value::Struct(arguments)) = Value::from_packed(&parameters, &call.arguments) else {
             return Fate::NotRun(ErrorCode::BadArguments);
         };
+        if self.bars.stops(id, caller, self.time) {
+            return Fate::NotRun(ErrorCode::Throttled);
+        }
         let result = self.run(reducer, &arguments, caller, source);
         Fate::Ran(self.position, result)
+    }
+
+    /// Asks the game to let a player in.
+    pub(super) fn connect(&mut self, caller: Identity) -> Result<(), ErrorCode> {
+        let reducer = self.state.schema().reducer_for(Trigger::Connect);
+        if reducer.is_some_and(|it| self.bars.stops(it, caller, self.time)) {
+            return Err(ErrorCode::Throttled);
+        }
+        (self.hook(Trigger::Connect, caller).then_some(())).ok_or(ErrorCode::Forbidden)
     }
 
     /// Runs the reducer for a trigger, if there is one, and says whether all went well.
@@ -225,6 +263,7 @@ impl Model {
         source: Source,
     ) -> Result<Bytes, FailureKind> {
         self.position = self.next_position();
+        self.bars.raise(self.position);
         let mut transaction = Transaction {
             state: self.state.clone(),
             events: Vec::new(),

@@ -2,6 +2,7 @@
 //! transaction at a time.
 
 mod publish;
+mod rationed;
 #[cfg(debug_assertions)]
 mod sabotage;
 mod timers;
@@ -16,13 +17,14 @@ use reprise_store::{Store, Tables};
 use reprise_types::input::Invocation;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
-    Outcome, ReducerId, Trigger,
+    Outcome, ReducerId, SessionId, Trigger,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
 use crate::fingerprint::Fingerprint;
 use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
+use crate::tabs::Tabs;
 use crate::{Cost, Footprint, Output, directory};
 
 const CONDEMNED: &str = "it tripped a fault in the server, and an operator had it fail unrun";
@@ -33,6 +35,8 @@ pub(crate) struct Game {
     rules: Rules,
     /// Empty between transactions.
     emitted: Emitted,
+    /// No reducer can see these, so they are hashed with the receipts.
+    pub(crate) tabs: Tabs,
 }
 
 enum Rules {
@@ -80,6 +84,7 @@ impl Game {
             store,
             rules,
             emitted: Emitted::default(),
+            tabs: Tabs::default(),
         }
     }
 
@@ -114,6 +119,7 @@ impl Game {
         &mut self,
         invocation: &Invocation,
         caller: Identity,
+        session: Option<SessionId>,
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
@@ -124,10 +130,19 @@ impl Game {
             Ok(reducer) => reducer,
             Err(error) => return Ok(never_runs(error)),
         };
-        let Finished { result, .. } =
-            self.run(reducer, &invocation.arguments, caller, clock, out)?;
+        let ran = self.run_rationed(
+            reducer,
+            &invocation.arguments,
+            (caller, session),
+            clock,
+            out,
+        )?;
         let position = clock.position;
-        Ok(Answer::Ran(Outcome { position, result }))
+        Ok(
+            ran.map_or_else(Answer::NeverRuns, |Finished { result, .. }| {
+                Answer::Ran(Outcome { position, result })
+            }),
+        )
     }
 
     /// Runs the module's reducer for `trigger`. Without one, it succeeds and takes no position.

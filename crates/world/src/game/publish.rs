@@ -59,6 +59,7 @@ impl Game {
             self.store.migrate(schema).map_err(LoadError::Invalid)?;
             probe::reached("world: a module was replaced");
             self.rules = rules;
+            self.tabs.forgive();
             out.forget_schema();
             return Ok(());
         }
@@ -70,6 +71,7 @@ impl Game {
             let problem = format!("the init reducer failed: {}", failure.message);
             return Err(LoadError::Invalid(problem));
         }
+        game.tabs = std::mem::take(&mut self.tabs);
         *self = game;
         Ok(())
     }

@@ -8,14 +8,16 @@ use reprise_types::{
     Data, Identity, IndexId, ReducerId, Table, TableId, TableKind, Timestamp, Type, probe, row,
 };
 
-use super::Game;
-use crate::Output;
+use super::{Game, cost};
 use crate::clock::Clock;
 use crate::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
+use crate::{Cause, Cost, Output, Party};
 
 /// The first row of a timer table.
 struct Timer<'a> {
     due: Timestamp,
+    /// Later than that, if its reducer is throttled.
+    ready: Timestamp,
     id: TableId,
     table: &'a Table,
     row: &'a [u8],
@@ -26,7 +28,7 @@ struct Timer<'a> {
 
 impl Game {
     pub(crate) fn next_timer(&self) -> Option<Timestamp> {
-        self.first_timer().map(|timer| timer.due)
+        self.first_timers().map(|timer| timer.ready).min()
     }
 
     /// Fires the first timer, if it is due. Its reducer gets the row as it was, and finds it
@@ -37,9 +39,12 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Option<Finished>, HostFault> {
-        let Some(timer) = self.first_timer().filter(|it| it.due <= clock.time) else {
+        let ready = self.first_timers().filter(|it| it.ready <= clock.time);
+        let Some(timer) = ready.min_by_key(|timer| (timer.due, timer.id)) else {
             return Ok(None);
         };
+        let is_overdue = clock.time.since(timer.due) > MAX_TIMER_CATCH_UP;
+        let backlog = is_overdue.then(|| self.count_timers());
         let (id, reducer, row) = (timer.id, timer.reducer, timer.row.to_vec());
 
         if let Some(advanced) = timer.advanced(clock.time) {
@@ -55,15 +60,45 @@ impl Game {
         if probe::planted("timer-fires-twice") && clock.position.0.is_multiple_of(4) {
             self.run(reducer, &row, Identity::WORLD, clock, out)?;
         }
-        self.run(reducer, &row, Identity::WORLD, clock, out)
-            .map(Some)
+        let finished = self.run(reducer, &row, Identity::WORLD, clock, out)?;
+        let has_bred = backlog.is_some_and(|before| self.count_timers() > before);
+        self.charge_timers(reducer, &finished, has_bred, clock, out);
+        Ok(Some(finished))
     }
 
-    /// The least by due time, then by table, then by primary key.
-    fn first_timer(&self) -> Option<Timer<'_>> {
+    fn charge_timers(
+        &mut self,
+        reducer: ReducerId,
+        finished: &Finished,
+        has_bred: bool,
+        clock: &Clock,
+        out: &mut Output,
+    ) {
+        let caller = Identity::WORLD;
+        if has_bred {
+            probe::reached("world: an overdue timer breeds");
+            let cost = Cost {
+                reducer,
+                caller,
+                work_us: finished.work_us,
+                exhausted: false,
+            };
+            (self.tabs).charge(Party::Timers, cost, Cause::Breeding, clock, out);
+        } else if let Some(cost) = cost(reducer, caller, finished) {
+            (self.tabs).charge(Party::Timers, cost, cost.cause(), clock, out);
+        }
+    }
+
+    fn count_timers(&self) -> u64 {
+        let lengths = self.first_timers().map(|it| self.tables().len(it.id));
+        lengths.sum()
+    }
+
+    /// Each table's least by due time, and then by primary key.
+    fn first_timers(&self) -> impl Iterator<Item = Timer<'_>> {
         let tables = self.tables();
         let firsts = (0..).map(TableId).zip(&tables.schema().tables);
-        let firsts = firsts.filter_map(|(id, table)| {
+        firsts.filter_map(move |(id, table)| {
             let TableKind::Timers {
                 reducer,
                 due,
@@ -74,8 +109,11 @@ impl Game {
             };
             let row = (tables.scan(id, due, &KeyRange::all(), Direction::Forward)).next()?;
             let due_column = table.indexes[usize::from(due.0)].columns[0];
+            let due: Timestamp = read(table, row, due_column);
+            let bar = self.tabs.bar(reducer, Party::Timers);
             Some(Timer {
-                due: read(table, row, due_column),
+                due,
+                ready: bar.map_or(due, |(until, _)| due.max(until)),
                 id,
                 table,
                 row,
@@ -83,8 +121,7 @@ impl Game {
                 due_column,
                 period_column: every,
             })
-        });
-        firsts.min_by_key(|timer| (timer.due, timer.id))
+        })
     }
 }
 

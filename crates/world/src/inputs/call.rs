@@ -56,7 +56,7 @@ fn answer(
             Answer::NeverRuns(ErrorCode::Overloaded.because(problem))
         }
         (Turn::Next, Some(invocation)) => {
-            let answer = game.invoke(invocation, caller, clock, out)?;
+            let answer = game.invoke(invocation, caller, Some(call.session), clock, out)?;
             receipts.keep(call.sequence, answer.clone());
             answer
         }

@@ -13,6 +13,7 @@ use crate::{Output, World};
 impl World {
     #[inline]
     pub(crate) fn apply_input(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
+        self.game.tabs.keep_up(&self.clock);
         self.clock.begin_input();
         match *input {
             Input::Call(ref call) => self.call(call, out),
@@ -28,6 +29,10 @@ impl World {
                 Ok(())
             }
             Input::Tick => self.tick(out),
+            Input::Ration(ref ration) => {
+                self.game.tabs.set_ration(**ration);
+                Ok(())
+            }
         }
     }
 }

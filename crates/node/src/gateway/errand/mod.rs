@@ -6,6 +6,8 @@
 mod condemn;
 mod steps;
 
+use std::sync::Arc;
+
 use reprise_types::input::Input;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
@@ -48,6 +50,9 @@ enum Wait {
         input: Input,
         returns: Type,
         proposed_at: Moment,
+        /// Whether the log may hold it more than once.
+        is_repeated: bool,
+        _counted: Arc<()>,
     },
     /// For an epoch after this one to have a primary.
     Failover(Epoch),
@@ -159,7 +164,8 @@ impl Gateway {
             (Done::Compiled(Err(error)), _) => self.fail(errand.asker, error),
             (Done::Queried(rows), _) => self.respond_with_rows(errand.asker, rows),
             (Done::Inspected(position, hashes), _) => {
-                let status = self.describe_copy(errand.world, Some((position, hashes)));
+                let status =
+                    self.describe_copy(errand.world, errand.caller, Some((position, hashes)));
                 self.respond(errand.asker, Ok(status));
             }
             (Done::Logs(position, lines), _) => {
@@ -177,10 +183,30 @@ impl Gateway {
             return;
         }
         let errand = self.errands.remove(&ticket).expect("it was just seen");
-        let Wait::Answer { returns, .. } = &errand.wait else {
+        let Wait::Answer {
+            returns,
+            is_repeated,
+            proposed_at,
+            ..
+        } = &errand.wait
+        else {
             return;
         };
+        (self.venues.get(from).admission).on_answer(self.now.since(*proposed_at));
         match (describe::answer(answer, returns), from) {
+            // The world keeps no receipt of throttling, so a repeat further on in the log may run.
+            (Err(error), _) if error.code == ErrorCode::Throttled && *is_repeated => {
+                let message = format!("{}; retry with the same idempotency key", error.message);
+                let code = ErrorCode::Unknown;
+                self.fail(
+                    errand.asker,
+                    Error {
+                        code,
+                        message,
+                        ..error
+                    },
+                );
+            }
             (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, errand),
             (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {
                 self.fail(errand.asker, ErrorCode::Malformed.because(error.message));
@@ -194,10 +220,16 @@ impl Gateway {
         let venue = self.venues.get(world);
         let mut failovers = Vec::new();
         for (&ticket, errand) in &mut self.errands {
-            match &errand.wait {
+            match &mut errand.wait {
                 Wait::Answer {
-                    world: to, input, ..
-                } if *to == world => venue.proposals.push(input.clone()),
+                    world: to,
+                    input,
+                    is_repeated,
+                    ..
+                } if *to == world => {
+                    *is_repeated = true;
+                    venue.proposals.push(input.clone());
+                }
                 Wait::Failover(_) if errand.world == Some(world) => failovers.push(ticket),
                 _ => {}
             }
@@ -263,12 +295,13 @@ impl Gateway {
                 world,
                 input,
                 proposed_at,
+                is_repeated,
                 ..
             } => {
                 // Waiting as long again as it has so far keeps a slow publish from being logged often.
                 let wait = tuning.input_retry.max(proposed_at.since(errand.began_at));
                 if now >= *proposed_at + wait {
-                    *proposed_at = now;
+                    (*proposed_at, *is_repeated) = (now, true);
                     self.venues.get(*world).proposals.push(input.clone());
                 }
                 Ok(())
@@ -289,6 +322,9 @@ impl Gateway {
         let Asker::Client(ticket, request) = asker else {
             return self.respond(asker, result.map(|rows| describe::rows(&rows)));
         };
+        if let Err(error) = &result {
+            self.process.refusals.count(error);
+        }
         if let Some(slot) = self.slot_of(ticket) {
             self.connections[slot].player().queries_in_flight -= 1;
             self.say(slot, &ServerMessage::Rows { request, result });
@@ -296,6 +332,9 @@ impl Gateway {
     }
 
     fn respond(&mut self, asker: Asker, result: Result<Json, Error>) {
+        if let Err(error) = &result {
+            self.process.refusals.count(error);
+        }
         match asker {
             Asker::Http(id) => self.effects.push(Effect::Respond(id, result)),
             Asker::Client(..) => unreachable!("a WebSocket's errands are all queries"),

@@ -77,9 +77,11 @@ impl Gateway {
 
         let step = match &errand.kind {
             RequestKind::Status if is_running => Ok(self.ask(world, ToExecutor::Inspect(ticket))),
-            RequestKind::Status if status.is_some() => {
-                Ok(Step::Respond(self.describe_copy(Some(world), None)))
-            }
+            RequestKind::Status if status.is_some() => Ok(Step::Respond(self.describe_copy(
+                Some(world),
+                errand.caller,
+                None,
+            ))),
             &RequestKind::FailInput { position } if status.is_some() => {
                 return self.condemn(world, errand, position);
             }
@@ -137,8 +139,16 @@ impl Gateway {
     ) -> Stepped {
         let catalog = self.catalog(world, errand)?;
         let schema = catalog.schema();
-        let reducer = schema.reducer(schema.callable(name, errand.caller)?);
+        let id = schema.callable(name, errand.caller)?;
+        let reducer = schema.reducer(id);
         let arguments = json::pack_arguments(reducer, arguments)?;
+
+        // All HTTP calls count as one sender's, since a sender can make them on any gateway.
+        let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
+        venue
+            .bars
+            .check(id, (errand.caller, None), schema, self.now)?;
+        venue.check_time(errand.caller, venue.requests_in_flight(), tuning, self.now)?;
 
         let invoke = Action::Invoke(Invocation {
             reducer: name.to_owned(),
@@ -199,7 +209,9 @@ impl Gateway {
         action: Action,
         returns: Type,
     ) -> Stepped {
-        self.venues.get(world).admit(&self.process.config.tuning)?;
+        self.venues
+            .get(world)
+            .check_room(&self.process.config.tuning)?;
 
         // Without the client's key, one of our own still makes our own retries safe.
         let key = match &errand.kind {
@@ -222,6 +234,8 @@ impl Gateway {
             input,
             returns,
             proposed_at: self.now,
+            is_repeated: false,
+            _counted: self.venues.get(world).requests.clone(),
         }))
     }
 

@@ -1,0 +1,120 @@
+//! How much each player may read from this copy. Reads change nothing, so this is not replicated.
+//!
+//! What a read costs is known only afterwards, and perhaps on another thread. So a player may start
+//! any read while they are not too far in debt, and it is added to the debt when it ends.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use reprise_query::Budget;
+use reprise_types::probe::reached;
+use reprise_types::{Error, ErrorCode, Identity, Moment};
+
+use crate::Tuning;
+use crate::limits::{
+    BYTES_PER_ROW, MAX_QUERY_JOBS, MAX_READER_JOBS, OVERRUN_PENALTY, READER_BURST, ROWS_PER_QUERY,
+};
+
+#[derive(Default)]
+pub(super) struct Quotas {
+    debts: BTreeMap<Identity, Debt>,
+    /// The number of debts at which those that have been paid are next dropped.
+    sweep_length: usize,
+    /// Held by each job that reads a frozen view for a player, so that they can be counted.
+    jobs: Arc<()>,
+}
+
+#[derive(Default)]
+struct Debt {
+    paid_at: Moment,
+    /// Rows that have been read since `paid_at` was worked out. Every read that is running holds it.
+    rows: Arc<AtomicU64>,
+}
+
+/// Leave to make one read.
+pub(super) struct Permit {
+    pub is_owners: bool,
+    rows: Arc<AtomicU64>,
+    jobs: Arc<()>,
+}
+
+impl Quotas {
+    pub(super) fn permit(
+        &mut self,
+        viewer: Identity,
+        tuning: &Tuning,
+        now: Moment,
+    ) -> Result<Permit, Error> {
+        self.sweep(tuning, now);
+        let is_owners = viewer == Identity::OWNER;
+        let debt = self.debts.entry(viewer).or_default();
+        let wait = debt.reckon(tuning, now).saturating_sub(READER_BURST);
+        if !is_owners && !wait.is_zero() {
+            reached("node: a reader is throttled");
+            let error = ErrorCode::Throttled.because("your queries have been reading too much");
+            return Err(error.retry_after(wait + tuning.queue_delay));
+        }
+        Ok(Permit {
+            is_owners,
+            rows: debt.rows.clone(),
+            jobs: self.jobs.clone(),
+        })
+    }
+
+    pub(super) fn penalise(&mut self, viewer: Identity, now: Moment) {
+        let debt = self.debts.entry(viewer).or_default();
+        debt.paid_at = debt.paid_at.max(now + READER_BURST + OVERRUN_PENALTY);
+    }
+
+    fn sweep(&mut self, tuning: &Tuning, now: Moment) {
+        if self.debts.len() > self.sweep_length {
+            self.debts.retain(|_, debt| {
+                Arc::strong_count(&debt.rows) > 1 || !debt.reckon(tuning, now).is_zero()
+            });
+            self.sweep_length = self.debts.len() * 2;
+        }
+    }
+}
+
+impl Debt {
+    /// How long it will take to pay off.
+    fn reckon(&mut self, tuning: &Tuning, now: Moment) -> Duration {
+        let micros =
+            self.rows.swap(0, Relaxed).saturating_mul(1_000_000) / tuning.reader_rows_per_s;
+        self.paid_at = now.max(self.paid_at + Duration::from_micros(micros));
+        self.paid_at.since(now)
+    }
+}
+
+impl Permit {
+    /// Reads within a budget, and charges for what is used of it.
+    pub(super) fn spend<T>(&self, budget: Budget, read: impl FnOnce(&mut Budget) -> T) -> T {
+        let mut left = budget;
+        let result = read(&mut left);
+        let (rows, bytes) = (budget.rows - left.rows, budget.bytes - left.bytes);
+        self.charge(ROWS_PER_QUERY + rows + bytes / BYTES_PER_ROW);
+        result
+    }
+
+    pub(super) fn charge(&self, rows: usize) {
+        self.rows.fetch_add(rows as u64, Relaxed);
+    }
+
+    /// Whether the read may move to a job. No number of players can leave the owner without one.
+    pub(super) fn check_room_for_job(&self) -> Result<(), Error> {
+        let others = |holders: usize| holders.saturating_sub(2);
+        let (own, all) = (
+            others(Arc::strong_count(&self.rows)),
+            others(Arc::strong_count(&self.jobs)),
+        );
+        if !self.is_owners && own >= MAX_READER_JOBS {
+            Err(ErrorCode::Throttled.because("too many of your large queries are running"))
+        } else if MAX_QUERY_JOBS <= if self.is_owners { own } else { all } {
+            Err(ErrorCode::Overloaded.because("too many large queries are running"))
+        } else {
+            Ok(())
+        }
+    }
+}

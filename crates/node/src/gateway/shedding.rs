@@ -1,0 +1,74 @@
+//! What a gateway does when passing changes on takes it longer than the world takes to make them.
+//!
+//! Refusing its own players' calls may not help, since the changes come from everyone's. Its mail
+//! would grow for ever, so it closes the connections that are being sent the most.
+
+use std::cmp::Reverse;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use reprise_types::probe::reached;
+use reprise_types::{ErrorCode, Moment};
+
+use super::Gateway;
+use super::admission::patience;
+use crate::limits::SHED_ONE_IN;
+
+/// A gateway takes all its mail at each turn, so the time that the mail spans is how long the last
+/// turn took. One long turn may be a pause. Two in a row are not.
+#[derive(Default)]
+pub(super) struct Backlog {
+    span: Option<RangeInclusive<Moment>>,
+    was_long: bool,
+}
+
+impl Backlog {
+    pub(super) fn add(&mut self, committed_at: Moment) {
+        let first = self.span.as_ref().map_or(committed_at, |it| *it.start());
+        self.span = Some(first..=committed_at);
+    }
+
+    /// Ends a turn, and says whether it and the one before were longer than `limit`.
+    fn is_growing(&mut self, limit: Duration) -> bool {
+        let Some(span) = self.span.take() else {
+            return false;
+        };
+        let is_long = span.end().since(*span.start()) > limit;
+        std::mem::replace(&mut self.was_long, is_long) && is_long
+    }
+}
+
+impl Gateway {
+    /// Must come before the turn's writes, while each outbox shows what its connection costs.
+    pub(super) fn review_backlogs(&mut self) {
+        let (limit, mut is_swamped) = (patience(&self.process.config.tuning), false);
+        for world in &self.venues.visited {
+            let venue = self.venues.by_world.get_mut(world);
+            is_swamped |= venue.is_some_and(|it| it.backlog.is_growing(limit));
+        }
+        if is_swamped {
+            self.shed();
+        }
+    }
+
+    fn shed(&mut self) {
+        let connections = self.connections.iter();
+        let mut costs: Vec<_> = connections
+            .map(|(slot, it)| (it.outbox.len(), slot))
+            .collect();
+        costs.sort_unstable_by_key(|&cost| Reverse(cost));
+        let mut excess = costs.iter().map(|(bytes, _)| bytes).sum::<usize>() / SHED_ONE_IN;
+
+        let error = ErrorCode::Overloaded
+            .because("this node cannot keep up, and your view is among its costliest");
+        let error = error.retry_after(patience(&self.process.config.tuning));
+        for (bytes, slot) in costs {
+            if excess == 0 {
+                return;
+            }
+            reached("node: a gateway sheds a costly watcher");
+            excess = excess.saturating_sub(bytes);
+            self.close(slot, error.clone());
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! Whether a copy's executor keeps up with its log, and what to do if it does not.
+//!
+//! A gateway slows down for its own copy's sake, but a replica also runs what the other nodes
+//! admit. So a copy that is behind says so. If it is the only one, it is no reason to slow the world
+//! down: it sends its clients elsewhere, and skips to a peer's snapshot if it still loses ground. If
+//! a majority is behind, their clients would only swamp the last, so they stay and the world slows.
+
+use std::collections::BTreeMap;
+
+use reprise_types::probe::reached;
+use reprise_types::{LogIndex, Moment, NodeId};
+
+use super::delivery::Delivery;
+use super::message::Message;
+use super::turn::Turn;
+
+/// How many peer time-outs an executor may fall behind before its peers are told.
+const TELL_TIMEOUTS: u32 = 2;
+/// And before its clients are. The difference gives it time to hear that it is not alone.
+const SHED_TIMEOUTS: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Pace {
+    /// The voters that are behind, and until when that is believed.
+    behind: BTreeMap<NodeId, Moment>,
+    tell_at: Moment,
+    /// The fewest entries that this copy has had left to run since it fell behind.
+    least_backlog: Option<u64>,
+}
+
+impl Pace {
+    pub(super) fn on_lagging(&mut self, voter: NodeId, turn: &Turn<'_>) {
+        self.behind
+            .insert(voter, turn.now() + turn.tuning().peer_timeout);
+    }
+
+    pub(super) fn review(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) {
+        self.behind.retain(|_, until| !turn.has_come(*until));
+
+        let node = turn.config().node;
+        if !is_behind(delivery, TELL_TIMEOUTS, turn) {
+            self.behind.remove(&node);
+            self.least_backlog = None;
+        } else if turn.config().is_voter(node) && turn.has_come(self.tell_at) {
+            self.tell_at = turn.wake_after(turn.tuning().ping_interval);
+            self.on_lagging(node, turn);
+
+            let members = turn.config().members.iter().map(|member| member.id);
+            let peers: Vec<_> = members.filter(|&id| id != node).collect();
+            peers
+                .into_iter()
+                .for_each(|peer| turn.send(peer, Message::Lagging));
+        }
+    }
+
+    /// Whether the world takes in more than most of its voters can run.
+    pub(super) fn is_outrun(&self, turn: &Turn<'_>) -> bool {
+        let is_outrun = self.behind.len() * 2 > turn.config().voters().count();
+        if is_outrun {
+            reached("node: a majority of copies is behind");
+        }
+        is_outrun
+    }
+
+    /// Whether this replica's clients would be better off elsewhere.
+    pub(super) fn is_straggling(&self, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
+        is_behind(delivery, SHED_TIMEOUTS, turn) && !self.is_outrun(turn)
+    }
+
+    /// Whether this replica will never catch up. One that replays a long log is gaining all along.
+    pub(super) fn is_losing(
+        &mut self,
+        delivery: &Delivery,
+        commit: LogIndex,
+        turn: &mut Turn<'_>,
+    ) -> bool {
+        if !self.is_straggling(delivery, turn) {
+            return false;
+        }
+        let backlog = commit.0.saturating_sub(delivery.progress().index.0);
+        let least = self.least_backlog.map_or(backlog, |it| it.min(backlog));
+        self.least_backlog = Some(least);
+        backlog - least > turn.tuning().lost_entries
+    }
+}
+
+fn is_behind(delivery: &Delivery, timeouts: u32, turn: &mut Turn<'_>) -> bool {
+    let limit = turn.tuning().peer_timeout * timeouts;
+    (delivery.behind_since()).is_some_and(|since| turn.has_come(since + limit))
+}

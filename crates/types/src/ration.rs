@@ -1,0 +1,51 @@
+//! How much of a world's time one caller, or one reducer, may take.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The numbers that a world throttles by. They decide outcomes, so they reach it through its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ration {
+    /// For one caller's calls to one reducer.
+    pub caller: Allowances,
+    /// For the calls to one reducer by all regulars, again by all newcomers, and for its timers.
+    pub crowd: Allowances,
+    /// A session is a newcomer's for between one and two of these.
+    pub probation: Duration,
+}
+
+/// Work that came to nothing is allowed far less than work that was merely heavy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowances {
+    /// For transactions that finished.
+    pub work: Allowance,
+    /// For those that used up their budget, and timers that breed.
+    pub waste: Allowance,
+}
+
+/// A share of the world's time, and how far it may be overdrawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// The share is one part in this many.
+    pub one_in: u16,
+    /// In nominal microseconds of work.
+    pub burst_us: u32,
+}
+
+impl Default for Ration {
+    fn default() -> Self {
+        let allowance = |one_in, burst_us| Allowance { one_in, burst_us };
+        Self {
+            caller: Allowances {
+                work: allowance(10, 20_000),
+                waste: allowance(800, 4_000),
+            },
+            crowd: Allowances {
+                work: allowance(3, 40_000),
+                waste: allowance(50, 15_000),
+            },
+            probation: Duration::from_secs(30),
+        }
+    }
+}

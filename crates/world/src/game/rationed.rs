@@ -1,0 +1,41 @@
+//! Running a reducer for a caller who may be barred from it, and charging them for it.
+
+use reprise_sandbox::{Finished, HostFault};
+use reprise_types::probe::reached;
+use reprise_types::{Error, Identity, ReducerId, SessionId};
+
+use super::{Game, cost};
+use crate::clock::Clock;
+use crate::{Output, Party};
+
+impl Game {
+    /// The inner error says that the reducer did not run, and when it might.
+    #[inline]
+    pub(crate) fn run_rationed(
+        &mut self,
+        reducer: ReducerId,
+        arguments: &[u8],
+        (caller, session): (Identity, Option<SessionId>),
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Result<Finished, Error>, HostFault> {
+        let last_regular = self.tabs.last_regular();
+        let parties = || Party::of_call(caller, session, last_regular);
+
+        for party in parties() {
+            if let Some((until, cause)) = self.tabs.bar(reducer, party)
+                && until > clock.time
+            {
+                reached("world: a call in the log is throttled");
+                let name = &self.tables().schema().reducer(reducer).name;
+                return Ok(Err(party.refusal(name, cause, until.since(clock.time))));
+            }
+        }
+
+        let finished = self.run(reducer, arguments, caller, clock, out)?;
+        if let Some(cost) = cost(reducer, caller, &finished) {
+            parties().for_each(|party| self.tabs.charge(party, cost, cost.cause(), clock, out));
+        }
+        Ok(Ok(finished))
+    }
+}

@@ -1,0 +1,215 @@
+//! Who has been taking too much of the world's time, and so is barred from a reducer for a while.
+//!
+//! A budget bounds one call, but thousands may be in the log before the first is seen to loop. Only
+//! the world can still stop those, so this is replicated state, kept in metered work and logged
+//! time. Gateways are told of each [`Bar`], and then refuse such calls before they are logged.
+//!
+//! A costly call goes on two tabs: its caller's, and its crowd's. The first is far the smaller, so
+//! one player is barred long before the others are. Identities are free, so newcomers are a crowd
+//! of their own, and fresh guests can shut out no one but other newcomers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reprise_types::probe::reached;
+use reprise_types::ration::{Allowance, Allowances, Ration};
+use reprise_types::{Error, ErrorCode, Identity, Position, ReducerId, SessionId, Timestamp, wire};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::clock::Clock;
+use crate::limits::{NOTABLE_WORK_US, TAB_SWEEP};
+use crate::{Cost, Output};
+
+/// Who has a tab with a reducer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Party {
+    /// One identity.
+    Caller(Identity),
+    /// Every session that is past its probation.
+    Regulars,
+    /// Every other session, and every request outside one.
+    Newcomers,
+    /// The reducer's timers, which wait and are never refused.
+    Timers,
+}
+
+/// Why a party is barred.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// Its transactions finish, but take more than their share.
+    Heavy,
+    /// They use up their budget.
+    Runaway,
+    /// Its timers are far behind, and still make more.
+    Breeding,
+}
+
+/// News that a party may not run a reducer for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bar {
+    /// The transaction that was one too many.
+    pub position: Position,
+    /// Which reducer.
+    pub reducer: ReducerId,
+    /// Who is barred.
+    pub party: Party,
+    /// Why.
+    pub cause: Cause,
+    /// In the world's time.
+    pub until: Timestamp,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tabs {
+    ration: Option<Ration>,
+    open: BTreeMap<ReducerId, BTreeMap<Party, Tab>>,
+    sweep_at: Timestamp,
+    /// A session's id is the position where it was opened, so two marks tell every session's age.
+    last_regular: SessionId,
+    next_regulars: (SessionId, Timestamp),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Tab {
+    /// When each kind of debt will have been paid off.
+    work_paid_at: Timestamp,
+    waste_paid_at: Timestamp,
+    barred: Option<(Timestamp, Cause)>,
+}
+
+impl Party {
+    /// Those that a call counts against. The owner is in no crowd, and so is barred by no one else.
+    pub fn of_call(
+        caller: Identity,
+        session: Option<SessionId>,
+        last_regular: SessionId,
+    ) -> impl Iterator<Item = Self> {
+        let crowd = match session.is_some_and(|session| session <= last_regular) {
+            true => Self::Regulars,
+            false => Self::Newcomers,
+        };
+        let crowd = (caller != Identity::OWNER).then_some(crowd);
+        [Self::Caller(caller)].into_iter().chain(crowd)
+    }
+
+    /// What a caller is told when this party's bar stands in their way.
+    pub fn refusal(self, reducer: &str, cause: Cause, wait: Duration) -> Error {
+        let whose = match self {
+            Self::Caller(_) => "your calls to",
+            _ => "calls to",
+        };
+        let message = format!("{whose} `{reducer}` {}", cause.describe());
+        let wait = wait.max(Duration::from_millis(1));
+        ErrorCode::Throttled.because(message).retry_after(wait)
+    }
+}
+
+impl Cause {
+    /// Completes a sentence whose subject is some calls or timers.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Heavy => "have been taking too much of the world's time",
+            Self::Runaway => "keep using up their budget",
+            Self::Breeding => "are being set faster than they can fire",
+        }
+    }
+}
+
+impl Tabs {
+    pub(crate) fn ration(&self) -> Option<Ration> {
+        self.ration
+    }
+
+    pub(crate) fn set_ration(&mut self, ration: Ration) {
+        self.ration = Some(ration);
+    }
+
+    pub(crate) fn last_regular(&self) -> SessionId {
+        self.last_regular
+    }
+
+    /// A new module may be the cure, and numbers its reducers afresh.
+    pub(crate) fn forgive(&mut self) {
+        self.open.clear();
+    }
+
+    /// There are at most a few thousand tabs, since each stands for recent work, and usually none.
+    pub(crate) fn hash(&self) -> u128 {
+        self.ration.map_or(0, |_| xxh3_128(&wire::encode(self)))
+    }
+
+    /// Ends probations, and drops the tabs that have been paid.
+    #[inline]
+    pub(crate) fn keep_up(&mut self, clock: &Clock) {
+        let Some(ration) = self.ration.as_ref().filter(|_| clock.time >= self.sweep_at) else {
+            return;
+        };
+        self.sweep_at = clock.time + TAB_SWEEP;
+        if clock.time >= self.next_regulars.1 {
+            self.last_regular = self.next_regulars.0;
+            self.next_regulars = (SessionId(clock.position.0), clock.time + ration.probation);
+        }
+        self.open.retain(|_, tabs| {
+            tabs.retain(|_, tab| tab.work_paid_at.max(tab.waste_paid_at) > clock.time);
+            !tabs.is_empty()
+        });
+    }
+
+    /// Until when, and why, the party was last barred.
+    #[inline]
+    pub(crate) fn bar(&self, reducer: ReducerId, party: Party) -> Option<(Timestamp, Cause)> {
+        self.open.get(&reducer)?.get(&party)?.barred
+    }
+
+    /// Puts a transaction that has just run on a party's tab.
+    pub(crate) fn charge(
+        &mut self,
+        party: Party,
+        cost: Cost,
+        cause: Cause,
+        clock: &Clock,
+        out: &mut Output,
+    ) {
+        // What the owner loads on purpose is the owner's business.
+        let is_exempt = (party, cause) == (Party::Caller(Identity::OWNER), Cause::Heavy);
+        let Some(ration) = self.ration.filter(|_| !is_exempt) else {
+            return;
+        };
+        let (reducer, now) = (cost.reducer, clock.time);
+        let tab = self.open.entry(reducer).or_default().entry(party);
+        let tab = tab.or_default();
+
+        // A crowd may owe one call more, so that no single call, however large, bars everyone.
+        let (Allowances { work, waste }, grace_us) = match party {
+            Party::Caller(_) => (ration.caller, 0),
+            _ => (ration.crowd, cost.work_us),
+        };
+        let (paid_at, allowance, owed_us) = match cause {
+            Cause::Heavy => (&mut tab.work_paid_at, work, cost.work_us - NOTABLE_WORK_US),
+            _ => (
+                &mut tab.waste_paid_at,
+                waste,
+                cost.work_us.max(NOTABLE_WORK_US),
+            ),
+        };
+        *paid_at = now.max(*paid_at) + time_to_earn(allowance, owed_us);
+
+        let until = *paid_at - time_to_earn(allowance, allowance.burst_us.saturating_add(grace_us));
+        if until > now {
+            reached("world: a party is barred");
+            tab.barred = Some((until, cause));
+            out.bars.push(Bar {
+                position: clock.position,
+                reducer,
+                party,
+                cause,
+                until,
+            });
+        }
+    }
+}
+
+fn time_to_earn(allowance: Allowance, work_us: u32) -> Duration {
+    Duration::from_micros(u64::from(work_us) * u64::from(allowance.one_in))
+}
