@@ -43,6 +43,10 @@ enum Scenario {
     Failover(scenarios::failover::Plan),
     /// The busy world over 20 GB, through snapshots, a rebuild and a cold start
     LargeWorld,
+    /// The busy world, while one reducer after another loops
+    Runaway,
+    /// The busy world at twice the pace that it can take, with some clients not reading
+    Overload,
     /// The bank: 64 connections with 40 transfers each in flight, mostly between a few accounts
     Transfer,
     /// Lanternfall with live figures, until Ctrl-C
@@ -94,6 +98,8 @@ fn main() -> ExitCode {
             seed,
         ),
         Scenario::LargeWorld => measure(scenarios::large_world::run, &options, seed),
+        Scenario::Runaway => measure(scenarios::runaway::run, &options, seed),
+        Scenario::Overload => measure(scenarios::overload::run, &options, seed),
         Scenario::Transfer => measure(scenarios::transfer::run, &options, seed),
         Scenario::Demo => demo::run(&options, seed).map(|()| ExitCode::SUCCESS),
     };

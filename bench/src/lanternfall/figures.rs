@@ -38,7 +38,7 @@ pub(crate) struct Replies {
     /// From when each was due until its caller had the outcome.
     pub(crate) waits: Latencies,
     /// The part of that which passed before the load generator sent it.
-    lags: Latencies,
+    pub(crate) lags: Latencies,
     pub(crate) misses: u64,
 }
 
@@ -98,7 +98,7 @@ impl History {
         report.add("longest_stall_ms", stall, "between two replies to anyone");
         let lag = replies.lags.percentile_ms(99.0);
         report.add("generator_lag_p99_ms", lag, "until it was sent");
-        let moves = count_in(window, self.notes.disconnections.iter().map(|it| it.0));
+        let moves = self.reconnections(window);
         report.add("reconnections", moves, "players who lost their node");
         report.add("elections", costs.elections, "epochs that passed");
 
@@ -119,6 +119,19 @@ impl History {
         report
     }
 
+    pub(crate) fn add_findings(&mut self, wrongs: impl IntoIterator<Item = String>) {
+        wrongs.into_iter().for_each(|it| self.findings.add(it));
+    }
+
+    /// The actions that fell due in a stretch of the game.
+    pub(crate) fn deeds(&self, window: &Window) -> impl Iterator<Item = &Deed> + Clone {
+        (self.notes.deeds.iter()).filter(|deed| deed.is_due_in(window))
+    }
+
+    pub(crate) fn reconnections(&self, window: &Window) -> usize {
+        count_in(window, self.notes.disconnections.iter().map(|it| it.0))
+    }
+
     /// Why calls were refused and nodes were lost, the warm-up included.
     pub(crate) fn report_troubles(&self, report: &mut Report) {
         for deed in &self.notes.deeds {
@@ -131,7 +144,7 @@ impl History {
         }
     }
 
-    pub(super) fn longest_stall(&self, window: &Window) -> Duration {
+    pub(crate) fn longest_stall(&self, window: &Window) -> Duration {
         let answered = (self.notes.deeds.iter()).filter(|it| it.verdict.position().is_some());
         let times = answered.map(|deed| deed.settled);
         let mut times: Vec<_> = times.filter(|at| window.contains(at)).collect();

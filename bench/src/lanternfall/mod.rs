@@ -4,6 +4,7 @@
 
 mod action;
 mod audit;
+mod dials;
 mod figures;
 mod losses;
 mod map;
@@ -23,11 +24,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reprise_client::Config;
 
-use crate::clock;
+use crate::clock::{self, Window};
 use crate::meter::{Costs, Meter};
 use crate::owner::Owner;
 use crate::swarm::Swarm;
 use crate::venue::Venue;
+pub(crate) use dials::{Dials, USUAL_PACE};
 pub(crate) use figures::{History, Replies};
 use map::Map;
 use market::Market;
@@ -74,6 +76,7 @@ struct Commons {
     config: Config,
     map: Map,
     market: Market,
+    dials: Dials,
     visits: AtomicU32,
     /// Players who have entered and have their view.
     present: AtomicU32,
@@ -92,6 +95,7 @@ impl Game {
             config: venue.guest(),
             map,
             market: Market::default(),
+            dials: Dials::default(),
             visits: AtomicU32::new(0),
             present: AtomicU32::new(0),
         });
@@ -120,6 +124,16 @@ impl Game {
 
     pub(crate) fn players_present(&self) -> u32 {
         self.commons.present.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn dials(&self) -> &Dials {
+        &self.commons.dials
+    }
+
+    /// What the player in a seat would watch at first.
+    pub(crate) fn view_of(&self, seat: u32) -> Vec<String> {
+        let random = &mut SmallRng::seed_from_u64(self.seed ^ u64::from(seat));
+        player::view_around(self.commons.map.home(seat, random))
     }
 
     pub(crate) fn warm_up(&self) {
@@ -169,6 +183,12 @@ impl Game {
 }
 
 impl Ending {
+    /// Forgets the gathers that looped in this stretch. The model would take any other for wrong.
+    pub(crate) fn excuse_blight(mut self, blight: &Window) -> Self {
+        self.notes.deeds.retain(|deed| !deed.is_blighted(blight));
+        self
+    }
+
     pub(crate) fn check(self, venue: &Venue) -> Result<History> {
         eprintln!("Checking {} actions", self.notes.deeds.len());
         let mut replay = Model::replay(&self.notes);

@@ -1,10 +1,11 @@
 //! What the players write down as they play.
 
 use reprise_client::{Cache, Verdict};
-use reprise_types::{Data, Error, Identity, Malformed, Moment, Position};
+use reprise_types::{Data, Error, FailureKind, Identity, Malformed, Moment, Position};
 
 use super::action::Action;
 use super::map::Chunk;
+use crate::clock::Window;
 
 /// One player in this many is timed.
 const TIMED_WATCHERS: u32 = 4;
@@ -161,7 +162,25 @@ impl Deed {
         }
     }
 
-    pub(super) fn is_committed(&self) -> bool {
+    /// Whether it is a gather that looped when it was meant to. Those leave no trace.
+    pub(super) fn is_blighted(&self, blight: &Window) -> bool {
+        let has_looped = matches!(&self.verdict, Verdict::Failed { failure, .. } if failure.kind == FailureKind::OutOfBudget);
+        has_looped && self.is_gather() && self.sent <= blight.end && blight.start <= self.settled
+    }
+
+    pub(crate) fn is_due_in(&self, window: &Window) -> bool {
+        window.contains(&self.due)
+    }
+
+    pub(crate) fn is_answered(&self) -> bool {
+        self.verdict.position().is_some()
+    }
+
+    pub(crate) fn is_gather(&self) -> bool {
+        matches!(self.action, Action::Gather { .. })
+    }
+
+    pub(crate) fn is_committed(&self) -> bool {
         matches!(self.verdict, Verdict::Committed { .. })
     }
 }

@@ -4,4 +4,6 @@
 pub(crate) mod busy_world;
 pub(crate) mod failover;
 pub(crate) mod large_world;
+pub(crate) mod overload;
+pub(crate) mod runaway;
 pub(crate) mod transfer;

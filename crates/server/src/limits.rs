@@ -41,6 +41,10 @@ pub(crate) const LINK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What may wait for a client's socket. A gateway gives up on a slow reader long before this.
 pub(crate) const CLIENT_BACKLOG_BYTES: usize = 256 << 20;
+/// What the system may hold for a client beyond what is on its way. Left alone it takes megabytes
+/// of stale updates, which cannot be merged, before a slow reader is noticed.
+#[cfg(target_os = "linux")]
+pub(crate) const CLIENT_UNSENT_BYTES: u32 = 64 << 10;
 /// How long a client that is being closed has to read the reason.
 pub(crate) const CLOSE_LINGER: Duration = Duration::from_secs(1);
 
@@ -52,6 +56,10 @@ pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const MAX_HEADER_BYTES: usize = 64 << 10;
 /// A call's arguments, as JSON.
 pub(crate) const MAX_JSON_BYTES: usize = 2 << 20;
+/// The bodies of all the players' requests that are being read or answered...
+pub(crate) const MAX_BODY_BYTES_IN_FLIGHT: usize = 64 << 20;
+/// ...not counting this much of each, so that large ones cannot crowd out the rest.
+pub(crate) const SMALL_BODY_BYTES: usize = 16 << 10;
 /// HTTP connections at once, not counting those that have become WebSockets.
 pub(crate) const MAX_HTTP_CONNECTIONS: usize = 8192;
 

@@ -33,6 +33,13 @@ impl Socket {
         })
     }
 
+    /// Keeps the system from taking much more than the other side is ready for.
+    pub(crate) fn limit_unsent(self) -> io::Result<Self> {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&self.stream).set_tcp_notsent_lowat(limits::CLIENT_UNSENT_BYTES)?;
+        Ok(self)
+    }
+
     pub(crate) fn can_read(&self) -> bool {
         self.can_read
     }

@@ -22,7 +22,6 @@ use super::notes::{Deed, Notes, Restoration, Rows, Sample, Sighting, Turn, Visit
 use crate::swarm::Bot;
 use habits::Habits;
 
-const MEAN_ACTION_GAP: Duration = Duration::from_micros(1_000_000 / 6);
 /// So that 0.2% of players leave each second.
 const MEAN_STAY: Duration = Duration::from_secs(500);
 const MEAN_SAMPLE_GAP: Duration = Duration::from_secs(20);
@@ -126,7 +125,11 @@ impl Player {
     }
 
     fn call(&mut self, action: Action, due: Moment, core: &mut Core, now: Moment) {
-        let call = core.call(action.invocation(self.guest.visit), None);
+        let mut invocation = action.invocation(self.guest.visit);
+        if let (Action::Gather { .. }, Some(reducer)) = (action, self.commons.dials.gather()) {
+            invocation.reducer = reducer.to_owned();
+        }
+        let call = core.call(invocation, None);
         self.guest.calls.insert(call, (action, due, now));
     }
 
@@ -137,13 +140,17 @@ impl Player {
             .map(|position| (deed.sent, position));
         self.guest.last_present = present.or(self.guest.last_present);
 
+        if deed.is_answered() {
+            self.commons.dials.count_answer();
+        }
         let market = &self.commons.market;
         let is_gone = deed.is_committed() || deed.denial() == Some("no such offer");
         match (deed.action, &deed.verdict) {
             (Action::Enter(_, tile), Verdict::Committed { .. }) => {
                 self.guest.watch(Chunk::of(tile), core);
                 self.stage = Stage::Playing;
-                self.due = Some(deed.settled + draw_gap(MEAN_ACTION_GAP, &mut self.random));
+                self.due =
+                    Some(deed.settled + draw_gap(self.commons.dials.mean_gap(), &mut self.random));
             }
             (Action::Enter(..), _) => self.due = Some(deed.settled + RETRY_GAP),
             (Action::Move(tile), Verdict::Committed { .. }) => {
@@ -252,7 +259,7 @@ impl Bot for Player {
         } else if due < self.guest.leaves_at {
             let (market, random) = (&self.commons.market, &mut self.random);
             let action = self.guest.habits.choose(core.cache(), market, due, random);
-            self.due = Some(due + draw_gap(MEAN_ACTION_GAP, random));
+            self.due = Some(due + draw_gap(self.commons.dials.mean_gap(), random));
             self.call(action, due, core, now);
         } else if self.is_settled() {
             core.close();
@@ -314,7 +321,7 @@ fn draw_gap(mean: Duration, random: &mut impl Rng) -> Duration {
     mean.mul_f64(random.sample(Exp1))
 }
 
-fn view_around(centre: Chunk) -> Vec<String> {
+pub(super) fn view_around(centre: Chunk) -> Vec<String> {
     const AVATARS: &str = "SELECT avatar.* FROM avatar JOIN location ON avatar.id = location.id";
 
     let own = ["vitals", "purse", "item", "offer"].map(|table| format!("SELECT * FROM {table}"));

@@ -13,5 +13,6 @@ mod forgetting;
 mod rig;
 mod runaways;
 mod snapshots;
+mod throttling;
 mod views;
 mod visibility;

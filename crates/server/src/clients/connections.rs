@@ -79,7 +79,7 @@ impl Connections {
         let id = ConnectionId(self.opened);
         let mut stream = mio::net::TcpStream::from_std(upgraded.stream);
         let watched = reactor.watch(&mut stream, id.0);
-        let Ok(socket) = watched.and_then(|()| Socket::new(stream)) else {
+        let Ok(socket) = watched.and_then(|()| Socket::new(stream)?.limit_unsent()) else {
             return;
         };
         let connection = Connection {

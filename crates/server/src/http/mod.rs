@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use http_body_util::Full;
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::header::{CONTENT_TYPE, RETRY_AFTER};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -18,7 +18,7 @@ use reprise_node::Request;
 use reprise_types::{Bytes, Error, ErrorCode};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{RwLock, Semaphore, oneshot};
+use tokio::sync::{RwLock, Semaphore, SemaphorePermit, oneshot};
 
 use self::routes::Route;
 use crate::clients::Mail;
@@ -36,6 +36,8 @@ pub(crate) struct Front {
     admin_token: blake3::Hash,
     /// Shared by the requests that a gateway has, and taken whole to close.
     door: RwLock<()>,
+    /// A permit for each byte of a large body.
+    room: Semaphore,
 }
 
 impl Front {
@@ -46,6 +48,7 @@ impl Front {
             sockets: AtomicUsize::new(0),
             admin_token: blake3::hash(admin_token.as_bytes()),
             door: RwLock::new(()),
+            room: Semaphore::new(limits::MAX_BODY_BYTES_IN_FLIGHT),
         })
     }
 
@@ -93,10 +96,22 @@ impl Front {
     }
 
     async fn answer(&self, mut request: HttpRequest) -> Result<HttpResponse, Error> {
+        let _room = self.reserve_room(&request)?;
         match routes::read(&mut request, self.admin_token).await? {
             Route::Connect(world) => upgrade::accept(request, world, self.pick(&self.sockets)),
             Route::Ask(request) => Ok(respond(200, &self.ask(request).await?)),
         }
+    }
+
+    fn reserve_room(&self, request: &HttpRequest) -> Result<SemaphorePermit<'_>, Error> {
+        let length = request.body().size_hint().upper().unwrap_or(u64::MAX);
+        let length = match routes::is_owners(request, self.admin_token) {
+            true => 0,
+            false => length.min(limits::MAX_JSON_BYTES as u64),
+        };
+        let bytes = length.saturating_sub(limits::SMALL_BODY_BYTES as u64) as u32;
+        let refusal = |_| ErrorCode::Overloaded.because("too many large requests are waiting");
+        self.room.try_acquire_many(bytes).map_err(refusal)
     }
 
     async fn ask(&self, request: Box<Request>) -> Result<Value, Error> {

@@ -48,7 +48,7 @@ pub(super) async fn read(http: &mut HttpRequest, admin: blake3::Hash) -> Result<
         },
         ("POST", false, ["publish"]) => {
             // Only the owner may make the node hold a module. The gateway refuses anyone else.
-            let is_owner = (token.as_ref()).is_some_and(|it| blake3::hash(it.as_bytes()) == admin);
+            let is_owner = is_owners(http, admin);
             let module = match body(http, if is_owner { MAX_MODULE_BYTES } else { 0 }).await {
                 Err(_) if !is_owner => Vec::new(),
                 module => module?,
@@ -69,6 +69,11 @@ pub(super) async fn read(http: &mut HttpRequest, admin: blake3::Hash) -> Result<
         }
     };
     Ok(Route::Ask(Box::new(Request { world, token, kind })))
+}
+
+pub(super) fn is_owners(http: &HttpRequest, admin: blake3::Hash) -> bool {
+    let token = bearer_token(http).ok().flatten();
+    token.is_some_and(|token| blake3::hash(token.as_bytes()) == admin)
 }
 
 fn header<'a>(http: &'a HttpRequest, name: &str) -> Result<Option<&'a str>, Error> {

@@ -9,4 +9,5 @@ mod publishing;
 mod recorder;
 mod sessions;
 mod stage;
+mod throttling;
 mod timers;

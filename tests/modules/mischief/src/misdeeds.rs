@@ -105,3 +105,12 @@ pub fn write_then_scan(tx: &mut Tx) -> Result {
     black_box(laps.flatten().take(100_000_000).count());
     Ok(())
 }
+
+/// Loops only if it is asked to, as a rule does that one player has found a way to break.
+#[reducer]
+pub fn dither(tx: &mut Tx, for_ever: bool) -> Result {
+    match for_ever {
+        true => write_then_loop(tx),
+        false => Ok(()),
+    }
+}

@@ -101,3 +101,41 @@ pub fn proofread(tx: &mut Tx, job: Proofreading) -> Result {
     }
     Ok(())
 }
+
+#[table]
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rabbit {
+    #[key]
+    #[auto]
+    pub id: u64,
+    #[due]
+    pub due: Timestamp,
+    /// How many more generations there will be.
+    pub generations: u64,
+}
+
+/// Sets two timers, each of which sets two more: for three generations, or in "paradise" for ever.
+#[reducer]
+pub fn release_rabbits(tx: &mut Tx, place: String) -> Result {
+    litter(tx, if place == "paradise" { u64::MAX } else { 2 })
+}
+
+#[reducer(timer)]
+pub fn breed(tx: &mut Tx, rabbit: Rabbit) -> Result {
+    match rabbit.generations {
+        0 => Ok(()),
+        more => litter(tx, more - 1),
+    }
+}
+
+fn litter(tx: &mut Tx, generations: u64) -> Result {
+    for _ in 0..2 {
+        let (id, due) = (0, tx.time());
+        tx.rabbit().insert(Rabbit {
+            id,
+            due,
+            generations,
+        })?;
+    }
+    Ok(())
+}

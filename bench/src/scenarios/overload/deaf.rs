@@ -1,0 +1,52 @@
+//! Clients that ask for a view and then stop reading.
+
+use std::net::TcpStream;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use reprise_types::input::Claim;
+use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe, VERSION};
+use reprise_types::{QueryId, RequestId, wire};
+use tungstenite::{Message, WebSocket};
+
+use crate::venue::Venue;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// It stays connected, and unread, until it is dropped.
+pub(super) struct Deaf(WebSocket<TcpStream>);
+
+impl Deaf {
+    pub(super) fn connect(venue: &Venue, number: u32) -> Result<Self> {
+        let urls = &venue.cluster.urls;
+        let address = urls[number as usize % urls.len()].trim_start_matches("http://");
+        let stream = TcpStream::connect(address)?;
+        stream.set_read_timeout(Some(TIMEOUT))?;
+        let url = format!("ws://{address}/v1/worlds/{}/connect", venue.world);
+        let mut deaf = Self(tungstenite::client(url, stream)?.0);
+
+        deaf.send(&ClientMessage::Hello {
+            version: VERSION,
+            token: None,
+            claim: Claim::Open { nonce: 0 },
+            attachment: 1,
+        })?;
+        match wire::take(&mut &deaf.0.read()?.into_data()[..])? {
+            ServerMessage::Welcome(_) => Ok(deaf),
+            other => bail!("a client was not welcomed: {other:?}"),
+        }
+    }
+
+    pub(super) fn watch(&mut self, view: Vec<String>) -> Result<()> {
+        self.send(&ClientMessage::Subscribe(Subscribe {
+            request: RequestId(1),
+            add: (0..).map(QueryId).zip(view).collect(),
+            remove: Vec::new(),
+            resume_from: None,
+        }))
+    }
+
+    fn send(&mut self, message: &ClientMessage) -> Result<()> {
+        Ok(self.0.send(Message::binary(wire::encode(message)))?)
+    }
+}
