@@ -96,7 +96,7 @@ fn a_reducer_that_loops_for_everyone_gets_a_fiftieth_of_the_time_and_recovers_on
     assert_eq!(town.call(&players, &dither(true)), 17);
 
     let mut runs = 0;
-    for group in players.chunks(4).cycle().take(1000) {
+    for group in players.chunks(3).cycle().take(1000) {
         town.stage.wait(MILLISECOND);
         runs += town.call(group, &dither(true));
     }
