@@ -108,15 +108,19 @@ fn a_player_who_keeps_scanning_a_large_table_is_throttled_and_no_one_else_is() {
 fn one_player_cannot_take_all_the_live_queries_that_no_index_serves() {
     let stage = Stage::with("mischief");
     let [glutton, neighbour] = [0; 2].map(|node| Player::bound_to(&stage, node));
-    let unindexed = |count: usize| {
-        let alternatives = vec!["due < time"; count].join(" OR ");
-        format!("SELECT * FROM ring WHERE {alternatives}")
+    let watch = |player: &Player, numbers: std::ops::Range<u32>| {
+        let unindexed = |number| format!("SELECT * FROM ring WHERE alarm <> {number}");
+        find("a verdict on the view", || {
+            match finish(player.client.set_view(numbers.clone().map(unindexed))) {
+                Err(error) if error.code.is_transient() => None,
+                result => Some(result.map(drop).map_err(|error| error.code)),
+            }
+        })
     };
 
-    let error = finish(glutton.client.set_view([unindexed(100)])).unwrap_err();
-    assert_eq!(error.code, ErrorCode::QueryTooCostly);
-    glutton.watch(&[&unindexed(32)]);
-    neighbour.watch(&[&unindexed(31)]);
+    assert_eq!(watch(&glutton, 1..129), Err(ErrorCode::QueryTooCostly));
+    assert_eq!(watch(&glutton, 1..33), Ok(()));
+    assert_eq!(watch(&neighbour, 101..133), Ok(()));
 }
 
 #[test]

@@ -183,28 +183,29 @@ impl Views {
         viewer: Identity,
         queries: &[LiveQuery],
     ) -> Result<Vec<FeedId>, Error> {
-        let mut feeds = Vec::with_capacity(queries.len());
-        for query in queries {
-            let opened = self.feeds.open(query.clone()).and_then(|feed| {
-                feeds.push(feed);
-                self.held[usize::from(gateway.0)] += 1;
-                self.count_unindexed(viewer, feed)
-            });
-            opened.inspect_err(|_| self.release(gateway, viewer, &feeds))?;
-        }
+        let (mut feeds, mut added) = (Vec::with_capacity(queries.len()), 0);
+        let opened = queries.iter().try_for_each(|query| {
+            let feed = self.feeds.open(query.clone())?;
+            feeds.push(feed);
+            added += self.feeds.unindexed_comparisons(feed);
+            Ok(())
+        });
+        self.held[usize::from(gateway.0)] += feeds.len();
+
+        let counted = self.count_unindexed(viewer, added);
+        (counted.and(opened)).inspect_err(|_| self.release(gateway, viewer, &feeds))?;
         Ok(feeds)
     }
 
     /// A table can bear few of these, so no one player may have them all.
-    fn count_unindexed(&mut self, viewer: Identity, feed: FeedId) -> Result<(), Error> {
-        let comparisons = self.feeds.unindexed_comparisons(feed);
+    fn count_unindexed(&mut self, viewer: Identity, comparisons: usize) -> Result<(), Error> {
         if comparisons == 0 || viewer == Identity::OWNER {
             return Ok(());
         }
         let share = self.unindexed.entry(viewer).or_default();
         *share += comparisons;
 
-        // What is over the limit only together may fit once an old connection has been closed.
+        // What is over the limit only with older queries may fit once those have been released.
         let code = match (comparisons, *share) {
             (_, ..=MAX_READER_UNINDEXED) => return Ok(()),
             (..=MAX_READER_UNINDEXED, _) => ErrorCode::Throttled,
