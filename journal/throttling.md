@@ -1,0 +1,61 @@
+# Throttling in the world, and not only at the door
+
+## The problem
+
+A budget stops one call. If `gather` starts to loop, its 3,600 calls a second ask for 3.6 s of every
+second. And a call's cost is known only after it has been logged: a session may have 4,096 in flight, so
+one player could put 41 s of a 10 ms reducer into the log before the first was seen to loop.
+
+## Options
+
+These were weighed by arithmetic. Only the last was built.
+
+1. **Refuse at the gateway, from the costs that the executor reports.** It needs no replicated state, but it
+   does nothing about what is already in the log.
+2. **The same, with a bound on the budgets in flight.** To keep a stall under 100 ms it would allow about
+   100 calls. `transfer` has 2,560 in flight, and a busy world about 150. A window that grows with good
+   behaviour is no better, since cheap calls earn it and looping ones then spend it.
+3. **A rule within one log entry**, such as "after one call exhausts its budget, its caller's others are
+   skipped". It is deterministic without state. But entries are 200 µs apart, so dozens are committed before
+   the first has run, and each would cost a whole budget.
+4. **Tabs in the world's state**, in metered work and logged time. The gateways keep a copy of the verdicts.
+
+The fourth turned out to be the smallest, too: there is one policy, in `world/src/tabs.rs`, and the
+gateway's part is a table of deadlines. In a test, 5 of 1,000 looping calls in one entry run.
+
+## What followed from it
+
+- **The numbers decide outcomes**, so they could not be settings that differ between nodes, and as constants
+  the simulator would never have reached them. They are an input, which the primary logs.
+- **A throttled HTTP call keeps no receipt.** With one, the retry that it is told to make would be refused for
+  ten minutes. Without one, a repeat of the same attempt further on in the log may run. So the gateway says
+  429 only if it proposed the call once, and 504 otherwise.
+- **A tab for each caller is not enough, and a tab for each reducer is too much.** When `gather` loops, no
+  player calls it often enough to be barred. But a reducer's tab can be filled by two fresh guests a second,
+  and guests are free. So newcomers have a tab of their own. A session's id is the position where it opened,
+  so two remembered positions give every session's age. Someone patient can still age 16 sessions; we found
+  no answer to that which does not make identities cost something.
+- **Breeding timers are cheap**, so no cost gives them away. They are known by what they do: fire late, and
+  leave more timers than they found.
+- **The model is told who is barred**, since that rests on metering. It works out for itself what a bar
+  refuses or delays, and that nothing is refused without one.
+
+## Measured
+
+One run of `runaway` with 2,000 players, 5 s stretches and an unoptimised (`opt-level = 1`) build, on a
+32-core machine with a load average over 100. It shows that the mechanism works, and nothing about the targets.
+
+| Stretch | Others' reply p99 |
+|---|---|
+| Nothing loops | 34 ms |
+| One looping call a second | 36 ms |
+| Every gather loops | 34 ms |
+| 300 calls a second loop for 10 ms | 93 ms |
+
+`stop_ms` was 2.2 and the longest stall 43 ms. Of 1,501 long loops, 13 ran. No gather was refused from a
+second after the cure.
+
+## What went wrong
+
+A breeding timer went into the `mischief` module for a test. The simulator calls that module's reducers at
+random, and spent minutes in its model feeding rabbits. They now breed for ever only when asked by name.
