@@ -22,6 +22,11 @@ pub(crate) const MAX_FRAME_BYTES: u32 = 384 << 10;
 /// One function's code. With this and the next few, a module that we accept is still within the
 /// compiler's own limits once it has been rewritten.
 pub(crate) const MAX_FUNCTION_BYTES: usize = 384 << 10;
+/// One function's values times its branches. The compiler may track every value along every branch,
+/// at some 35 bytes each, so without this a module of 100 KB could take gigabytes to compile.
+pub(crate) const MAX_FUNCTION_TANGLE: u64 = 4_000_000;
+/// The same for all of a module's functions together, which bounds the code that is kept.
+pub(crate) const MAX_MODULE_TANGLE: u64 = 200_000_000;
 /// Functions in a module, and likewise function types and places in its function table.
 pub(crate) const MAX_FUNCTIONS: u64 = 100_000;
 /// Imports of a module, which may name a function more than once.

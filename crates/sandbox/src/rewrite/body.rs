@@ -43,9 +43,10 @@ pub(super) fn rewrite(
     function: FuncToValidate<ValidatorResources>,
     body: &FunctionBody<'_>,
     added: Added,
+    module_tangle: &mut u64,
 ) -> Result<Function, LoadError> {
     let mut validator = function.into_validator(Default::default());
-    let frame_bytes = frame::weigh(&mut validator, body)?;
+    let frame_bytes = frame::weigh(&mut validator, body, module_tangle)?;
 
     let mut locals = Vec::new();
     for group in body.get_locals_reader()? {

@@ -8,7 +8,7 @@ use wasmparser::{FuncValidator, FunctionBody, Operator, ValType, ValidatorResour
 use super::stored;
 use crate::LoadError;
 use crate::error::require;
-use crate::limits::{MAX_FRAME_BYTES, MAX_FUNCTION_BYTES};
+use crate::limits::{MAX_FRAME_BYTES, MAX_FUNCTION_BYTES, MAX_FUNCTION_TANGLE, MAX_MODULE_TANGLE};
 
 /// The return address, the saved registers and the pass's own locals.
 const FIXED_BYTES: u64 = 192;
@@ -16,18 +16,21 @@ const INTEGER_BYTES: u64 = 8;
 /// Floats are spilled as whole vector registers.
 const WIDEST_BYTES: u64 = 16;
 
-/// Returns the weight in bytes, and leaves `validator` knowing the function's locals.
+/// Returns the weight in bytes, and leaves `validator` knowing the function's locals. Adds to
+/// `module_tangle` a measure of what the function will take to compile.
 pub(super) fn weigh(
     validator: &mut FuncValidator<ValidatorResources>,
     body: &FunctionBody<'_>,
+    module_tangle: &mut u64,
 ) -> Result<u32, LoadError> {
     validator.read_locals(&mut body.get_binary_reader())?;
-    let (mut computed_bytes, mut most_operands) = (0, 0);
+    let (mut computed_bytes, mut most_operands, mut branches) = (0, 0, 1);
     for item in body.get_operators_reader()?.into_iter_with_offsets() {
         let (operator, offset) = item?;
         let pushed = operator.operator_arity(validator).map_or(0, |it| it.1);
         validator.op(offset, &operator)?;
         most_operands = most_operands.max(validator.operand_stack_height());
+        branches += branches_of(&operator);
 
         computed_bytes += match operator {
             Operator::LocalGet { .. } | Operator::LocalTee { .. } => 0,
@@ -41,13 +44,30 @@ pub(super) fn weigh(
 
     let named = u64::from(validator.len_locals()) + u64::from(most_operands);
     let weight = FIXED_BYTES + named * WIDEST_BYTES + computed_bytes;
+    let tangle = named.saturating_mul(branches);
     require!(
-        weight <= MAX_FRAME_BYTES.into() && body.as_bytes().len() <= MAX_FUNCTION_BYTES,
+        weight <= MAX_FRAME_BYTES.into()
+            && body.as_bytes().len() <= MAX_FUNCTION_BYTES
+            && tangle <= MAX_FUNCTION_TANGLE,
         "the module's function number {} is too large; split it, or mark what it calls \
          `#[inline(never)]`",
         validator.index()
     );
+    *module_tangle += tangle;
+    require!(
+        *module_tangle <= MAX_MODULE_TANGLE,
+        "the module has too many large functions to compile; build it with less inlining"
+    );
     Ok(weight as u32)
+}
+
+fn branches_of(operator: &Operator<'_>) -> u64 {
+    use Operator::{Block, BrIf, BrTable, If, Loop};
+    match operator {
+        Block { .. } | Loop { .. } | If { .. } | BrIf { .. } => 1,
+        BrTable { targets } => u64::from(targets.len()) + 1,
+        _ => 0,
+    }
 }
 
 fn slot_bytes(ty: Option<ValType>) -> u64 {

@@ -74,8 +74,9 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
     };
 
     let mut code = CodeSection::new();
+    let mut tangle = 0;
     for (function, body) in std::mem::take(&mut survey.bodies) {
-        code.function(&body::rewrite(function, &body, added)?);
+        code.function(&body::rewrite(function, &body, added, &mut tangle)?);
     }
     code.function(&helpers::wrote(added));
     code.function(&helpers::grow(added, survey.max_pages));

@@ -110,6 +110,18 @@ fn the_shape_of_a_module_is_checked() {
 }
 
 #[test]
+fn a_small_module_that_would_take_gigabytes_to_compile_is_refused() {
+    let function = |locals, branches| {
+        let (locals, branch) = ("i32 ".repeat(locals), "(if (local.get 0) (then))");
+        format!("(func (local {locals}) {})", branch.repeat(branches))
+    };
+    assert_refused(&module(&function(10_000, 10_000), ""), "is too large");
+    let many = function(10_000, 300).repeat(100);
+    assert_refused(&module(&many, ""), "too many large functions");
+    assert!(load(&module(&function(300, 3_000), "")).is_ok());
+}
+
+#[test]
 fn preparing_is_metered_and_cannot_reach_the_tables() {
     let preparing = |body| module(&format!(r#"(func (export "reprise_prepare") {body})"#), "");
     assert_refused(&preparing("(loop br 0)"), "used up its budget");
