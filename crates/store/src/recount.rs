@@ -82,6 +82,11 @@ impl Tally {
         Ok(())
     }
 
+    /// The first and last keys that have been counted. They are empty if none has.
+    pub fn ends(&self) -> [&[u8]; 2] {
+        [&self.first_key, &self.last_key]
+    }
+
     fn count_row(&mut self, primary_key: &[u8], row: &[u8]) -> Result<(), Malformed> {
         let misfit = |_| Malformed("a row does not fit its table");
         let Scratch { key, entry } = &mut self.scratch;

@@ -7,8 +7,9 @@ use reprise_store::{Assembly, Corruption, Part, Recount, Tables, Tally};
 use reprise_types::{Bytes, IndexId, Malformed, TableId, wire};
 use reprise_world::{Frozen, Hashes, Header};
 
-use super::block::{Blob, BlockReader};
+use super::block::BlockReader;
 use super::layer::{self, Sink};
+use super::manifest::Shard;
 use super::{Result, Snapshot};
 use crate::Folder;
 
@@ -23,7 +24,7 @@ pub struct Check(Reading);
 pub struct ShardJob {
     folder: Arc<dyn Folder>,
     snapshot: Snapshot,
-    layers: Vec<Blob>,
+    shard: Shard,
     read: ShardRead,
 }
 
@@ -102,9 +103,15 @@ impl ShardJob {
     /// Blocks on the disk.
     pub fn run(mut self) -> Result<ShardRead> {
         let mut reader = BlockReader::new(&*self.folder, self.snapshot.label().world);
-        let layers = self.layers.iter().map(|layer| reader.raw(layer));
+        let layers = self.shard.layers.iter().map(|layer| reader.raw(layer));
         let merged = layer::merge(&layers.collect::<Result<Vec<_>>>()?, &mut self.read);
         merged.map_err(|problem| self.snapshot.inconsistent(problem))?;
+
+        // The next snapshot's patches take these on trust.
+        if self.read.tally.ends() != [&self.shard.first_key, &self.shard.last_key] {
+            let problem = "a shard does not begin and end where it is said to";
+            return Err(self.snapshot.inconsistent(problem));
+        }
         Ok(self.read)
     }
 }
@@ -143,7 +150,7 @@ impl Reading {
                     jobs.push(ShardJob {
                         folder: folder.clone(),
                         snapshot: snapshot.clone(),
-                        layers: shard.layers.clone(),
+                        shard: shard.clone(),
                         read: ShardRead {
                             number: jobs.len(),
                             store,

@@ -182,3 +182,17 @@ fn a_manifest_from_a_later_release_is_not_called_damaged() {
         Some(SnapshotError::Newer { version: 2, .. })
     ));
 }
+
+#[test]
+fn a_manifest_that_is_wrong_about_a_shards_keys_is_not_built_on() {
+    let mut rig = Rig::with_items(300);
+    let mut bytes = rig.snapshot().manifest().to_vec();
+    bytes.truncate(bytes.len() - 16);
+    let first_key = bytes.windows(6).position(|it| it == [4, 0, 0, 0, 1, 4]);
+    bytes[first_key.unwrap() + 4] = 2;
+    bytes.extend(xxhash_rust::xxh3::xxh3_128(&bytes).to_be_bytes());
+
+    let receiver = Receiver::new(folder(&rig.disk), bytes.into()).unwrap();
+    let loaded = Load::run(folder(&rig.disk), receiver.snapshot().clone());
+    assert!(matches!(loaded, Err(SnapshotError::Damaged { .. })));
+}
