@@ -187,3 +187,21 @@ fn a_newer_format_is_refused() {
     let opened = open_as(&disk, OWNER, 1000);
     assert!(matches!(opened, Err(OpenError::NewerFormat(2))));
 }
+
+#[test]
+fn a_frame_that_could_have_no_successor_is_not_believed() {
+    let disk = disk_with(0);
+    let file = disk.open("log-0000000001").unwrap();
+    let mut headers = [0; 56 + 48];
+    file.read_at(0, &mut headers).unwrap();
+    headers[56..64].fill(0xff);
+    let seed = xxhash_rust::xxh3::xxh3_64(&headers[16..40]);
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&headers[56..], seed).to_le_bytes();
+    file.write_at(0, &[&headers[..], &checksum].concat())
+        .unwrap();
+
+    let (mut log, recovered) = open(&disk);
+    assert_eq!(recovered.doubt, Some(Doubt::Empty));
+    commit(&mut log, [1], 0);
+    assert_eq!(open(&disk).1.worlds[&BUSY].entries.len(), 1);
+}
