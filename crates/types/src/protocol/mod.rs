@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::data::pack_bytes;
 use crate::input::{Claim, Invocation};
+use crate::schema::check::check_type;
 use crate::{
-    Answer, Error, ErrorCode, Field, Identity, Position, QueryId, RequestId, Schema, Sequence,
-    SessionId, TableId, wire, write_length,
+    Answer, Error, ErrorCode, Field, Identity, Malformed, Position, QueryId, RequestId, Schema,
+    Sequence, SessionId, TableId, wire, write_length,
 };
 
 /// The version that this build speaks.
@@ -193,6 +194,14 @@ pub struct Rows {
     pub columns: Vec<Field>,
     /// Packed.
     pub rows: Vec<Bytes>,
+}
+
+impl Rows {
+    /// Checks that a schema could have these columns, which bounds what unpacking a row takes.
+    pub fn check(&self) -> Result<(), Malformed> {
+        let checked = self.columns.iter().try_for_each(|it| check_type(&it.ty));
+        checked.map_err(|_| Malformed("a column's type is not valid"))
+    }
 }
 
 #[cfg(test)]

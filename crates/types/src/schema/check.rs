@@ -225,7 +225,7 @@ fn check_fields(fields: &[Field]) -> Checked {
     fields.iter().try_for_each(|field| check_type(&field.ty))
 }
 
-fn check_type(ty: &Type) -> Checked {
+pub(crate) fn check_type(ty: &Type) -> Checked {
     match ty {
         Type::Option(inner) => {
             // JSON and SQL have one null, which could not say which level is empty.

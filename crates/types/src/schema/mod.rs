@@ -1,6 +1,6 @@
 //! What a module declares: its tables and its reducers.
 
-mod check;
+pub(crate) mod check;
 
 use serde::{Deserialize, Serialize};
 

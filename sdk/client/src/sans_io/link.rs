@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use reprise_types::input::Claim;
-use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION, Welcome};
+use reprise_types::protocol::{ClientMessage, Rows, ServerMessage, VERSION, Welcome};
 use reprise_types::{Bytes, Error, ErrorCode, Malformed, Moment, probe, wire};
 
 use super::watch::Alarm;
@@ -160,6 +160,7 @@ impl Core {
                 self.view.subscribed(request, result, now, outbox)?;
             }
             ServerMessage::Rows { request, result } => {
+                result.iter().try_for_each(Rows::check)?;
                 self.queries.answered(request, result, outbox);
             }
             ServerMessage::Pong => self.watch.ponged(now),

@@ -1,7 +1,8 @@
 //! The cache, changes of view, and restoring a view on another node.
 
 use reprise_client::{Event, RowChange};
-use reprise_types::{ErrorCode, Position, QueryId};
+use reprise_types::protocol::{Freshness, Rows, ServerMessage};
+use reprise_types::{ErrorCode, Field, Position, QueryId, Type};
 
 use crate::stage::Op::{Move, Put, Remove, Signal};
 use crate::stage::{Ship, Stage, table};
@@ -152,4 +153,22 @@ fn a_node_that_breaks_the_protocol_stops_the_client() {
         assert!(matches!(stage.events[..], [Event::Closed(Some(_))]));
         assert_eq!(stage.core.position(), Position(10));
     }
+}
+
+#[test]
+fn rows_that_would_unpack_to_far_more_than_their_size_stop_the_client() {
+    let mut stage = Stage::watching(&[]);
+    let request = stage.core.query("ships".to_owned(), Freshness::Latest);
+    let nothings = Type::List(Box::new(Type::List(Box::new(Type::UNIT))));
+    let result = Ok(Rows {
+        position: Position(10),
+        columns: vec![Field::new("cargo", nothings)],
+        rows: Vec::new(),
+    });
+    stage.hear(ServerMessage::Rows { request, result });
+
+    assert!(matches!(
+        stage.events[..],
+        [Event::Rows { result: Err(_), .. }, Event::Closed(Some(_))]
+    ));
 }
