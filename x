@@ -11,6 +11,7 @@ Usage: ./x COMMAND
   test          Check formatting and lints, and run every test
   planted       Switch on each planted bug in turn, and see the simulator catch it
   chaos         Fail real nodes under load, and check every promise (--seconds N --seed S)
+  fuzz [T] [S]  Run the fuzz target T, or `all`, for S seconds each (60)
   demo          Run Lanternfall on three nodes, with simulated players (--seconds N ends it)
   bench NAME    Run a benchmark scenario (./x bench --help lists them)
 END
@@ -107,6 +108,30 @@ chaos() {
     exec "${CARGO_TARGET_DIR:-target}/release/reprise-chaos" "$@"
 }
 
+prepare_fuzzing() {
+    have c++ || install_packages build-essential
+    if ! cargo +nightly --version &>/dev/null; then
+        have rustup || fail "fuzzing needs a nightly Rust: see https://rustup.rs"
+        rustup toolchain install nightly --profile minimal
+    fi
+    have cargo-fuzz || cargo install --locked cargo-fuzz
+}
+
+# Any sanitizer lets libFuzzer see allocations, and this one slows nothing down. Its search for leaks
+# is turned off by the variable, since libFuzzer's own flag for that turns off the limit too.
+fuzz() {
+    local targets=${1:-all} seconds=${2:-60} target
+    prepare_fuzzing
+    cp Cargo.lock fuzz/
+    cargo run --manifest-path fuzz/Cargo.toml --example seeds
+    [ "$targets" = all ] && targets=$(cargo fuzz list)
+    for target in $targets; do
+        LSAN_OPTIONS=detect_leaks=0 cargo +nightly fuzz run --sanitizer leak --codegen-units 16 "$target" -- \
+            -max_total_time="$seconds" -max_len=20000 -len_control=20 -timeout=30 \
+            -malloc_limit_mb=64 -print_final_stats=1
+    done
+}
+
 command=${1:-help}
 shift || true
 case $command in
@@ -114,6 +139,7 @@ case $command in
     test) prepare; check "$@" ;;
     planted) prepare; planted "$@" ;;
     chaos) prepare; chaos "$@" ;;
+    fuzz) prepare; fuzz "$@" ;;
     demo) prepare; bench demo "$@" ;;
     bench) prepare; bench "$@" ;;
     help | -h | --help) usage ;;

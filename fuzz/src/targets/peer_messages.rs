@@ -1,0 +1,39 @@
+//! The decoding of what peers send. The node that reads them has no peers, so it acts on none: a
+//! peer has proved that it knows the cluster's secret, and Raft cannot survive one that lies.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reprise_node::{ReplicatorEvent, RequestKind, Tuning};
+
+use crate::rig::cluster::Cluster;
+use crate::rig::game::play;
+
+thread_local! {
+    static LONER: RefCell<Cluster> = RefCell::new(Cluster::start(1, &Tuning::default()));
+}
+
+pub fn run(bytes: &[u8]) {
+    LONER.with_borrow_mut(|node| {
+        node.tell_replicator(ReplicatorEvent::Peer(bytes.to_vec()));
+        node.pass(Duration::ZERO);
+    });
+}
+
+/// One message of each size that three nodes send as they start, play and hand over.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let mut cluster = Cluster::serving(3, &Tuning::default());
+    for (reducer, arguments) in play(0) {
+        let (reducer, key) = (reducer.into(), None);
+        cluster.insist(&RequestKind::Call {
+            reducer,
+            arguments,
+            key,
+        });
+        cluster.insist(&RequestKind::Failover);
+    }
+    let messages = cluster.peer_messages.into_iter().map(|it| (it.len(), it));
+    let by_size: BTreeMap<_, _> = messages.filter(|(size, _)| *size < 4096).collect();
+    by_size.into_values().collect()
+}
