@@ -84,10 +84,23 @@ check() {
     prepare_lints
     cargo fmt --all --check
     cargo clippy --locked --workspace --all-targets -- -D warnings
+    check_fuzz_targets
     cargo test --locked --workspace --no-fail-fast "$@"
     planted
     cargo build --locked --bin reprise --bin reprise-chaos
     "${CARGO_TARGET_DIR:-target}/debug/reprise-chaos" --seconds 30 --seed 1 --rate 1000
+}
+
+# They are outside the workspace, and take its versions of whatever they share with it.
+prepare_fuzz_targets() {
+    have c++ || install_packages build-essential
+    cp Cargo.lock fuzz/
+}
+
+check_fuzz_targets() {
+    prepare_fuzz_targets
+    cargo fmt --manifest-path fuzz/Cargo.toml --check
+    cargo clippy --manifest-path fuzz/Cargo.toml --all-targets -- -D warnings
 }
 
 planted() {
@@ -109,7 +122,7 @@ chaos() {
 }
 
 prepare_fuzzing() {
-    have c++ || install_packages build-essential
+    prepare_fuzz_targets
     if ! cargo +nightly --version &>/dev/null; then
         have rustup || fail "fuzzing needs a nightly Rust: see https://rustup.rs"
         rustup toolchain install nightly --profile minimal
@@ -122,7 +135,6 @@ prepare_fuzzing() {
 fuzz() {
     local targets=${1:-all} seconds=${2:-60} target
     prepare_fuzzing
-    cp Cargo.lock fuzz/
     cargo run --manifest-path fuzz/Cargo.toml --example seeds
     [ "$targets" = all ] && targets=$(cargo fuzz list)
     for target in $targets; do

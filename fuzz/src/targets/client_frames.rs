@@ -7,7 +7,7 @@ use std::time::Duration;
 use reprise_node::{ConnectionId, GatewayEvent, RequestKind, Tuning};
 use reprise_types::input::Claim;
 use reprise_types::protocol::{ClientMessage, Freshness, ServerMessage, Subscribe, VERSION};
-use reprise_types::{Bytes, Position, QueryId, RequestId, Sequence, SessionId, wire};
+use reprise_types::{Bytes, Position, QueryId, RequestId, Sequence, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::rig::cluster::{ADMIN_TOKEN, Cluster, WORLD};
@@ -168,7 +168,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
                 },
             ),
             Step::Wait(3),
-            hello(1, Claim::Resume(SessionId(2)), 2),
+            hello(1, Claim::Open { nonce: 1 }, 2),
             Step::Wait(1),
             subscribe(1, sql, Some(Position(4))),
             Step::Say(1, ClientMessage::Withdraw { sequence }),
