@@ -160,6 +160,7 @@ impl Cluster {
 fn send(request: Request<impl ureq::AsSendBody>, timeout: Duration) -> Result<Response> {
     let config = Agent::config_builder()
         .http_status_as_error(false)
+        .max_redirects(0)
         .proxy(None)
         .timeout_global(Some(timeout));
     let response = Agent::from(config.build()).run(request)?;

@@ -210,7 +210,7 @@ impl Player {
                     self.seat
                         .note(Note::View(self.view.update(position, &delta)?));
                 }
-                ServerMessage::Update { .. } | ServerMessage::Pong => {}
+                ServerMessage::Update { .. } | ServerMessage::Pong | ServerMessage::Nodes(_) => {}
                 ServerMessage::Reply { sequence, answer } => self.hear(link, sequence, answer),
                 ServerMessage::Subscribed {
                     result: Ok(swap), ..

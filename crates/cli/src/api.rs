@@ -16,12 +16,19 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node answers within seconds, unless it is compiling a large module.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Which world, where, and as whom.
+/// A world of a cluster.
 #[derive(clap::Args)]
 pub(crate) struct Target {
     /// The world's name
     #[arg(long, short, env = "REPRISE_WORLD", value_parser = path_step)]
     pub(crate) world: String,
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+}
+
+/// Where, and as whom.
+#[derive(clap::Args)]
+pub(crate) struct Cluster {
     /// A node's URL, or several separated by commas
     #[arg(long = "url", value_name = "URL", env = "REPRISE_URL")]
     #[arg(value_delimiter = ',', required = true)]
@@ -38,10 +45,10 @@ pub(crate) fn path_step(name: &str) -> Result<String, &'static str> {
     (is_valid.then(|| name.to_owned())).ok_or("use only letters, digits, `-` and `_`")
 }
 
-/// A request about a world.
+/// A request to any node.
 pub(crate) struct Request {
     method: Method,
-    /// What follows the world's name.
+    /// What follows `/v1/`, or the world's name if it is sent to a [`Target`].
     path: String,
     body: Vec<u8>,
     key: Option<String>,
@@ -67,6 +74,20 @@ impl Request {
         }
     }
 
+    pub(crate) fn put(path: impl Into<String>, body: impl Into<Vec<u8>>) -> Self {
+        Self {
+            method: Method::PUT,
+            ..Self::post(path, body).repeatable()
+        }
+    }
+
+    pub(crate) fn delete(path: impl Into<String>) -> Self {
+        Self {
+            method: Method::DELETE,
+            ..Self::get(path)
+        }
+    }
+
     pub(crate) fn repeatable(mut self) -> Self {
         self.is_repeatable = true;
         self
@@ -85,6 +106,9 @@ pub(crate) struct Refusal {
     message: String,
     #[serde(skip)]
     status: u16,
+    /// Where the node sent us instead.
+    #[serde(skip)]
+    location: Option<String>,
 }
 
 impl From<Error> for Refusal {
@@ -93,6 +117,7 @@ impl From<Error> for Refusal {
             code: error.code.name().to_owned(),
             message: error.message,
             status: error.code.http_status(),
+            location: None,
         }
     }
 }
@@ -106,18 +131,41 @@ impl fmt::Display for Refusal {
 impl std::error::Error for Refusal {}
 
 impl Target {
+    pub(crate) fn send(&self, request: Request) -> Result<Value, Refusal> {
+        self.cluster.send(&self.address(request))
+    }
+
+    /// Asks one node, once, and follows no redirect.
+    pub(crate) fn send_to(&self, url: &str, request: Request) -> Result<Value, Refusal> {
+        self.cluster.send_to(url, &self.address(request))
+    }
+
+    fn address(&self, request: Request) -> Request {
+        let path = format!("worlds/{}/{}", self.world, request.path);
+        Request { path, ..request }
+    }
+}
+
+impl Cluster {
     /// Tries each node in turn until one gives an answer that another would not change.
     pub(crate) fn send(&self, request: &Request) -> Result<Value, Refusal> {
         let give_up_at = Instant::now() + PATIENCE;
         let mut unsettled = None;
         for url in self.urls.iter().cycle() {
-            let refusal = match self.send_to(url, request) {
+            let answer = match self.send_to(url, request) {
+                Err(Refusal {
+                    location: Some(location),
+                    ..
+                }) => self.attempt(&location, &location, request),
+                answer => answer,
+            };
+            let refusal = match answer {
                 Ok(answer) => return Ok(answer),
                 Err(refusal) => refusal,
             };
             let has_time = Instant::now() < give_up_at;
             match refusal.status {
-                503 if has_time => {}
+                307 | 503 if has_time => {}
                 504 if has_time && request.is_repeatable => unsettled = Some(refusal),
                 // A refusal speaks only for its own attempt.
                 status if status != 422 && request.key.is_some() => {
@@ -130,10 +178,15 @@ impl Target {
         unreachable!("there is at least one URL")
     }
 
-    pub(crate) fn send_to(&self, url: &str, request: &Request) -> Result<Value, Refusal> {
-        let (node, world) = (url.trim_end_matches('/'), &self.world);
-        let mut builder = http::Request::builder().method(request.method.clone());
-        builder = builder.uri(format!("{node}/v1/worlds/{world}/{}", request.path));
+    fn send_to(&self, url: &str, request: &Request) -> Result<Value, Refusal> {
+        let uri = format!("{}/v1/{}", url.trim_end_matches('/'), request.path);
+        self.attempt(url, &uri, request)
+    }
+
+    fn attempt(&self, url: &str, uri: &str, request: &Request) -> Result<Value, Refusal> {
+        let mut builder = http::Request::builder()
+            .method(request.method.clone())
+            .uri(uri);
         if let Some(token) = &self.token {
             builder = builder.header("Authorization", format!("Bearer {token}"));
         }
@@ -151,15 +204,18 @@ pub(crate) fn health(url: &str) -> Result<Value, Refusal> {
 fn exchange(url: &str, request: http::request::Builder, body: &[u8]) -> Result<Value, Refusal> {
     let config = Agent::config_builder()
         .http_status_as_error(false)
+        .max_redirects(0)
         .proxy(None);
     let config = config.timeout_connect(Some(CONNECT_TIMEOUT));
     let agent = Agent::from(config.timeout_global(Some(ANSWER_TIMEOUT)).build());
     let attempt = || {
         let mut response = agent.run(request.body(body)?)?;
         let body = response.body_mut().with_config().read_to_vec()?;
-        Ok((response.status().as_u16(), body))
+        let location = response.headers().get(http::header::LOCATION);
+        let location = location.and_then(|it| Some(it.to_str().ok()?.to_owned()));
+        Ok((response.status().as_u16(), location, body))
     };
-    let (status, body) = attempt().map_err(|error| describe(url, &error))?;
+    let (status, location, body) = attempt().map_err(|error| describe(url, &error))?;
 
     let strange = |_| {
         let message = format!("{url} answered {status}, but not as a Reprise node does");
@@ -171,7 +227,11 @@ fn exchange(url: &str, request: http::request::Builder, body: &[u8]) -> Result<V
     }
     let error = answer.get_mut("error").map(Value::take).unwrap_or_default();
     let refusal = serde_json::from_value(error).map_err(strange)?;
-    Err(Refusal { status, ..refusal })
+    Err(Refusal {
+        status,
+        location,
+        ..refusal
+    })
 }
 
 fn describe(url: &str, error: &ureq::Error) -> Error {

@@ -2,6 +2,7 @@
 
 mod api;
 mod cluster;
+mod fleet;
 mod node;
 mod output;
 mod requests;
@@ -54,6 +55,12 @@ enum Command {
     FailInput(requests::FailInput),
     /// Replay a stopped node's data folder, and check it against the hashes in its log
     Verify(verify::Verify),
+    /// List the cluster's nodes, or retire one
+    #[command(subcommand)]
+    Nodes(fleet::Nodes),
+    /// Add, remove or list a world's read copies
+    #[command(subcommand)]
+    Copy(fleet::Copies),
     /// Run whole clusters through faults in simulated time, and check every promise
     Sim(reprise_sim::Command),
 }
@@ -72,6 +79,8 @@ impl Command {
             Self::Failover(failover) => failover.run(output),
             Self::FailInput(fail) => fail.run(output),
             Self::Verify(verify) => verify.run(output),
+            Self::Nodes(command) => command.run(output),
+            Self::Copy(command) => command.run(output),
             Self::Sim(sim) => sim.run(output.json),
         }
     }

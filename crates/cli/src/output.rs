@@ -63,3 +63,7 @@ pub(crate) fn table(columns: &[&str], rows: &[Value]) -> String {
     }
     table.to_string()
 }
+
+pub(crate) fn list(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
+}

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use serde_json::{Map, Value, json};
 
 use crate::api::{Request, Target, path_step};
-use crate::output::{Output, plain, table};
+use crate::output::{Output, list, plain, table};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -34,7 +34,7 @@ impl Publish {
             Some(ceiling) => format!("publish?ceiling_us={ceiling}"),
             None => "publish".to_owned(),
         };
-        let answer = self.target.send(&Request::post(path, module))?;
+        let answer = self.target.send(Request::post(path, module))?;
         let (world, position) = (self.target.world, &answer["position"]);
         output.show(&answer, || {
             format!("published to {world} at position {position}")
@@ -61,7 +61,7 @@ impl Call {
         let body = arguments(&self.arguments)?.to_string();
         let key = (self.key).unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
         let request = Request::post(format!("call/{}", self.reducer), body);
-        let answer = self.target.send(&request.once_for(key))?;
+        let answer = self.target.send(request.once_for(key))?;
         output.show(&answer, || match (&answer["position"], &answer["value"]) {
             (position, Value::Null) => format!("committed at position {position}"),
             (position, value) => format!("committed at position {position}: {value}"),
@@ -103,7 +103,7 @@ impl Sql {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let freshness = if self.local { "local" } else { "latest" };
         let request = Request::post(format!("sql?freshness={freshness}"), self.query);
-        let answer = self.target.send(&request.repeatable())?;
+        let answer = self.target.send(request.repeatable())?;
         output.show(&answer, || {
             let (rows, position) = (list(&answer["rows"]), &answer["position"]);
             let Some(first) = rows.first().and_then(Value::as_object) else {
@@ -133,7 +133,7 @@ impl Logs {
     pub(crate) fn run(mut self, output: Output) -> Result<()> {
         loop {
             let request = Request::get(format!("logs?after={}", self.after));
-            let answer = self.target.send(&request)?;
+            let answer = self.target.send(request)?;
             for line in list(&answer["lines"]) {
                 output.show(line, || {
                     let fields = ["position", "level", "reducer", "message"];
@@ -159,15 +159,15 @@ pub(crate) struct Status {
 impl Status {
     /// Fails only if no node answers: one that is down is part of the picture.
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let ask = |url: &String| self.target.send_to(url, &Request::get("status"));
-        let mut answers: Vec<_> = self.target.urls.iter().map(ask).collect();
+        let ask = |url: &String| self.target.send_to(url, Request::get("status"));
+        let mut answers: Vec<_> = self.target.cluster.urls.iter().map(ask).collect();
         if answers.iter().all(Result::is_err) {
             answers.remove(0)?;
         }
 
         let absent =
             |url, refusal: &dyn ToString| json!({"node": url, "refusal": refusal.to_string()});
-        let copies = answers.into_iter().zip(&self.target.urls);
+        let copies = answers.into_iter().zip(&self.target.cluster.urls);
         let copies = copies.map(|(answer, url)| answer.unwrap_or_else(|why| absent(url, &why)));
         let copies: Vec<_> = copies.collect();
         if output.json {
@@ -189,7 +189,7 @@ pub(crate) struct Failover {
 
 impl Failover {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let answer = self.target.send(&Request::post("failover", ""))?;
+        let answer = self.target.send(Request::post("failover", ""))?;
         let (primary, epoch) = (plain(&answer["primary"]), &answer["epoch"]);
         output.show(&answer, || {
             format!("node {primary} is the primary in epoch {epoch}")
@@ -209,13 +209,9 @@ impl FailInput {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let position = self.position;
         let request = Request::post(format!("fail-input?position={position}"), "");
-        let answer = self.target.send(&request.repeatable())?;
+        let answer = self.target.send(request.repeatable())?;
         output.show(&answer, || {
             format!("every copy will fail the input at position {position} without running it")
         })
     }
-}
-
-fn list(value: &Value) -> &[Value] {
-    value.as_array().map_or(&[], Vec::as_slice)
 }

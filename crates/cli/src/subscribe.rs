@@ -26,8 +26,8 @@ impl Subscribe {
 
     async fn watch(self, output: Output) -> Result<()> {
         let config = Config {
-            token: self.target.token,
-            ..Config::new(self.target.urls)
+            token: self.target.cluster.token,
+            ..Config::new(self.target.cluster.urls)
         };
         let client = Client::connect(config, &self.target.world).await?;
         let (failures, mut failed) = mpsc::channel(1);

@@ -5,21 +5,21 @@ use std::time::Duration;
 use reprise_disk::snapshot::SnapshotOptions;
 use reprise_types::ration::Ration;
 use reprise_types::{ClusterId, NodeId};
+use serde::{Deserialize, Serialize};
 
 use crate::GatewayId;
-
-/// How many copies of a world vote.
-pub(crate) const VOTERS: usize = 3;
 
 /// Who a node is, and who its peers are.
 #[derive(Clone)]
 pub struct Config {
     /// The cluster that it belongs to.
     pub cluster: ClusterId,
-    /// Which of the members it is.
+    /// A founder's id, or the one that the directory gave it when it joined.
     pub node: NodeId,
-    /// The same list on every node. The first three vote, and the others only replay and serve.
-    pub members: Vec<Member>,
+    /// For people.
+    pub name: String,
+    /// The nodes that vote in every world: the same on every node, and three at most.
+    pub founders: Vec<Member>,
     /// Signs players' tokens. The same on every node.
     pub secret: [u8; 32],
     /// Whoever presents this is the owner of every world.
@@ -33,7 +33,7 @@ pub struct Config {
 }
 
 /// A node of the cluster.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Member {
     /// From 1.
     pub id: NodeId,
@@ -41,6 +41,8 @@ pub struct Member {
     pub name: String,
     /// Where clients reach it.
     pub url: String,
+    /// Where its peer port is.
+    pub peer: String,
 }
 
 /// The settings that trade one cost for another.
@@ -138,11 +140,12 @@ impl Default for Tuning {
 
 impl Config {
     pub(crate) fn voters(&self) -> impl Iterator<Item = NodeId> {
-        self.members.iter().take(VOTERS).map(|member| member.id)
+        self.founders.iter().map(|founder| founder.id)
     }
 
-    pub(crate) fn learners(&self) -> impl Iterator<Item = NodeId> {
-        self.members.iter().skip(VOTERS).map(|member| member.id)
+    /// Whether this node's copies vote. If not, they are read copies.
+    pub(crate) fn votes(&self) -> bool {
+        self.is_voter(self.node)
     }
 
     pub(crate) fn other_voters(&self) -> impl Iterator<Item = NodeId> {
@@ -153,9 +156,10 @@ impl Config {
         self.voters().any(|voter| voter == node)
     }
 
+    /// The name of a voter, or of this node.
     pub(crate) fn name(&self, node: NodeId) -> &str {
-        let member = self.members.iter().find(|member| member.id == node);
-        member.map_or("?", |member| &member.name)
+        let founder = self.founders.iter().find(|founder| founder.id == node);
+        founder.map_or(&self.name, |founder| &founder.name)
     }
 
     pub(crate) fn gateway_ids(&self) -> impl Iterator<Item = GatewayId> + use<> {

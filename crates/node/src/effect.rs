@@ -66,6 +66,8 @@ pub enum Effect {
     CloseClient(ConnectionId),
     /// Answers a [`GatewayEvent::Request`]. Only the gateway that took it does this.
     Respond(RequestId, Result<serde_json::Value, Error>),
+    /// Answers it with the URL of a node to ask instead.
+    Redirect(RequestId, String),
     /// Tells the operator.
     Report(Report),
 }

@@ -17,6 +17,7 @@ mod effect;
 mod executor;
 mod gateway;
 mod limits;
+mod listing;
 mod pending;
 mod refusals;
 mod replicator;
@@ -40,9 +41,10 @@ pub use breadcrumbs::Breadcrumbs;
 pub use config::{Config, Member, Tuning};
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
 pub use executor::{Executor, ExecutorEvent};
-pub use gateway::{Gateway, GatewayEvent, Request, RequestKind};
+pub use gateway::{FleetRequest, Gateway, GatewayEvent, Request, RequestKind};
 pub use replicator::{Replicator, ReplicatorEvent};
 pub use report::{Report, Severity};
+pub use reprise_world::directory::{MAX_FOUNDERS, Newcomer};
 pub use status::Role;
 pub use verify::{Verified, Verifier};
 
@@ -72,6 +74,10 @@ fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
 }
 
 impl Process {
+    fn empty_listing(&self) -> listing::Listing {
+        listing::Listing::of(&empty_world(WorldId::DIRECTORY, &self.runtime))
+    }
+
     fn tell_gateways(
         &self,
         world: WorldId,

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub(crate) const MAX_WAITING_INPUTS: usize = 1 << 16;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
+/// The messages of entries that may be on their way to a read copy that is far behind.
+pub(crate) const CATCH_UP_MESSAGES: usize = 4;
 /// Entries that an executor has been given and has not yet run.
 pub(crate) const MAX_UNEXECUTED_ENTRIES: u64 = 4096;
 /// Entries in one event for an executor, so that it speaks up now and then during a long replay.

@@ -54,6 +54,10 @@ pub enum Report {
     Throttled { world: WorldId, offence: String },
     /// A gateway began or ceased to refuse the calls that its world has no time for.
     Overloaded { world: WorldId, is_refusing: bool },
+    /// A read copy's state, snapshots and log are gone.
+    Dropped { world: WorldId },
+    /// The directory no longer lists this node, which has dropped its copies and can exit.
+    Retired,
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
 }
@@ -151,6 +155,11 @@ impl fmt::Display for Report {
                 ),
                 false => write!(out, "world {world}: a gateway admits every call again"),
             },
+            Self::Dropped { world } => write!(out, "world {world}: no copy is kept here"),
+            Self::Retired => write!(
+                out,
+                "this node has been retired; to join again, it needs an empty data folder"
+            ),
             Self::Drained => write!(out, "every world has been handed over"),
         }
     }

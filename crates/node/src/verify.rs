@@ -132,7 +132,7 @@ impl Verifier {
             Check::Attest(attestation) => Some(attestation.node),
             _ => None,
         });
-        let voters = witnesses.filter(|node| node.0 <= crate::config::VOTERS as u64);
+        let voters = witnesses.filter(|node| node.0 <= crate::MAX_FOUNDERS);
         Jury {
             node: self.node,
             voters: Vec::from_iter(voters.collect::<BTreeSet<_>>()),

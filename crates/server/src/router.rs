@@ -69,7 +69,8 @@ impl Router {
             | Effect::WriteLog { .. }
             | Effect::SendClient(..)
             | Effect::CloseClient(_)
-            | Effect::Respond(..) => unreachable!("a thread does its own I/O"),
+            | Effect::Respond(..)
+            | Effect::Redirect(..) => unreachable!("a thread does its own I/O"),
         }
     }
 

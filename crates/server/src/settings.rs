@@ -23,7 +23,7 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// Where peers are accepted.
     pub peer_listen: SocketAddr,
-    /// The other nodes.
+    /// The voters, other than this node.
     pub peers: Vec<Peer>,
 }
 

@@ -92,7 +92,7 @@ impl Reports {
                 Severity::Warning => tracing::warn!("{report}"),
                 Severity::Error => tracing::error!("{report}"),
             }
-            if report == Report::Drained {
+            if matches!(report, Report::Drained | Report::Retired) {
                 break;
             }
         }

@@ -23,6 +23,7 @@ mod command;
 pub mod dice;
 mod disk;
 mod faults;
+mod fleet;
 mod liveness;
 pub mod model;
 mod network;

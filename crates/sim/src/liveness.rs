@@ -46,6 +46,7 @@ impl Simulation {
             (self.owed_by_copies(&finish_line))
                 .or_else(|| self.owed_to_views(&finish_line))
                 .or_else(|| self.owed_to_timers())
+                .or_else(|| self.owed_to_operator())
         })
     }
 
@@ -64,7 +65,9 @@ impl Simulation {
     fn owed_by_copies(&self, finish_line: &[Position]) -> Option<String> {
         self.checker.worlds().find_map(|(world, realm)| {
             let (name, finish) = (&self.checker.histories[realm].name, finish_line[realm]);
-            let is_behind = |node: &NodeId| !self.has_caught_up(*node, world, finish);
+            let is_behind = |&node: &NodeId| {
+                self.is_placed(node, world) && !self.has_caught_up(node, world, finish)
+            };
             let behind: Vec<NodeId> = self.settings.node_ids().filter(is_behind).collect();
             let debt = || format!("{behind:?} have not caught up with position {finish} of {name}");
             (!self.storm.excuses(&behind)).then(debt)

@@ -20,7 +20,7 @@ pub(crate) const VOTERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 #[derive(Clone, Debug)]
 pub(crate) struct Settings {
-    /// Any beyond the third do not vote.
+    /// Any beyond the third join during the run, and do not vote.
     pub(crate) nodes: u64,
     pub(crate) worlds: usize,
     pub(crate) players: usize,
@@ -46,7 +46,7 @@ impl Settings {
         let weather = Weather::draw(dice);
         let players = dice.within(1..=6);
         Self {
-            nodes: if dice.one_in(4) { 4 } else { 3 },
+            nodes: *dice.weighted(&[(3, 8), (4, 3), (5, 1)]),
             worlds: *dice.weighted(&[(1, 4), (2, 2), (3, 1)]),
             players,
             gateways: dice.within(1..=3),
@@ -80,11 +80,13 @@ impl Settings {
             id,
             name: id.to_string(),
             url: url(id),
+            peer: id.to_string(),
         };
         Config {
             cluster: CLUSTER,
             node,
-            members: self.node_ids().map(member).collect(),
+            name: node.to_string(),
+            founders: VOTERS.map(member).into(),
             secret: [7; 32],
             admin_token: ADMIN_TOKEN.into(),
             gateways: self.gateways,

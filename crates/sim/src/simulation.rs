@@ -15,8 +15,9 @@ use crate::cluster::{Internal, Life, Machine, Packet};
 use crate::dice::Dice;
 use crate::disk::{Disk, Image};
 use crate::faults::{FaultEvent, Storm, Stray};
+use crate::fleet::Fleet;
 use crate::network::Network;
-use crate::settings::Settings;
+use crate::settings::{Settings, is_voter};
 use crate::trace::Trace;
 use crate::workloads::Workload;
 
@@ -32,6 +33,7 @@ pub(crate) struct Simulation {
     pub(crate) settings: Settings,
     pub(crate) storm: Storm,
     pub(crate) stray: Option<Stray>,
+    pub(crate) fleet: Fleet,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) machines: Vec<Machine>,
     pub(crate) network: Network,
@@ -53,6 +55,8 @@ pub(crate) enum Event {
     Player(usize, PlayerEvent),
     Caller(usize, CallerEvent),
     Fault(FaultEvent),
+    /// The operator may give an order.
+    Operate,
     /// See whether the run is over.
     Review,
 }
@@ -103,6 +107,7 @@ impl Simulation {
             callers: callers.collect(),
             requests: Requests::default(),
             stray: None,
+            fleet: Fleet::default(),
             finish_line: None,
             dice,
             settings,
@@ -134,6 +139,7 @@ impl Simulation {
                 Event::Player(player, event) => self.player_event(player, event)?,
                 Event::Caller(caller, event) => self.caller_event(caller, event)?,
                 Event::Fault(event) => self.fault_event(event)?,
+                Event::Operate => self.operate()?,
                 Event::Review if self.has_recovered()? => return self.last_checks(),
                 Event::Review => self.agenda.after(REVIEW_INTERVAL, Event::Review),
             }
@@ -156,6 +162,10 @@ impl Simulation {
         }
         for (time, event) in self.storm.first_events(&mut self.dice) {
             self.agenda.at(time, Event::Fault(event));
+        }
+        if self.settings.node_ids().any(|node| !is_voter(node)) {
+            self.agenda
+                .after(self.dice.millis(100..=1000), Event::Operate);
         }
         self.agenda.at(self.storm.ends, Event::Review);
     }

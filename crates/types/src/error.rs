@@ -89,6 +89,10 @@ error_codes! {
     UnknownPath = "unknown_path", 404;
     /// It tripped a fault in the server, and an operator decided that it should fail.
     Condemned = "condemned", 422;
+    /// No node of that name has joined.
+    UnknownNode = "unknown_node", 404;
+    /// This node has no copy of the world. The `Location` header names one that has.
+    Elsewhere = "elsewhere", 307;
 }
 
 impl ErrorCode {

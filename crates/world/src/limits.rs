@@ -34,3 +34,6 @@ pub const MIN_TIMER_PERIOD: Duration = Duration::from_millis(1);
 /// A repeating timer that is no later than this fires for every period that it missed, so that a
 /// failover loses none. One that is later fires once and skips the rest.
 pub const MAX_TIMER_CATCH_UP: Duration = Duration::from_secs(1);
+
+/// A node's URL, or its peer address, in the directory.
+pub const MAX_ADDRESS_BYTES: usize = 256;

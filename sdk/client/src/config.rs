@@ -7,7 +7,7 @@ use std::time::Duration;
 pub struct Config {
     /// The URLs of one or more nodes. The first connection goes to one of them at random.
     pub nodes: Vec<String>,
-    /// Whether to use the other nodes that they name, too.
+    /// Whether to use the other nodes that they name, too, and to spread over those that are added.
     pub discover: bool,
     /// The admin token, or a player's. Without one, the client becomes a new guest.
     pub token: Option<String>,

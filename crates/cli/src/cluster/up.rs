@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use std::{env, iter, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use reprise_node::MAX_FOUNDERS;
 use reprise_server::{Secrets, default_mark_folder, holder, mark_path};
 use reprise_types::NodeId;
 use serde_json::json;
@@ -22,11 +23,13 @@ use crate::output::Output;
 /// a node's port while it is down.
 const PORTS: Range<u16> = 10_000..32_000;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
+const FOUNDERS: usize = MAX_FOUNDERS as usize;
 const SECRETS: &str = "secrets.json";
 
 #[derive(clap::Args)]
 pub(crate) struct Up {
-    /// How many. The first three vote [default: 3, or as many as DIR already has]
+    /// How many. The first three vote, and the others hold a read copy of every world
+    /// [default: 3, or as many as DIR already has]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=26))]
     nodes: Option<u8>,
     /// The folder for their data, their logs and `cluster.json`
@@ -80,11 +83,19 @@ impl Up {
         ensure!(is_as_asked, "{folder} already holds a cluster of {count}");
 
         let member = |node: &Node| format!("--member={},{},{}", node.name, node.url, node.peer);
-        let members: Vec<_> = nodes.iter().map(member).collect();
-        for node in &mut nodes {
+        let members: Vec<_> = nodes.iter().take(FOUNDERS).map(member).collect();
+        let urls: Vec<_> = nodes.iter().take(FOUNDERS).map(|it| &*it.url).collect();
+        let join = format!("--join={}", urls.join(","));
+        for (place, node) in nodes.iter_mut().enumerate() {
             node.data = self.data.join(&node.name);
             node.log = node.data.with_extension("log");
-            node.command = self.command(node, &members)?;
+            let (url, peer) = (
+                format!("--url={}", node.url),
+                format!("--peer={}", node.peer),
+            );
+            let joining = [join.clone(), url, peer, "--every-world".to_owned()];
+            node.command =
+                self.command(node, if place < FOUNDERS { &members } else { &joining })?;
         }
         let token = secrets.token;
         Ok(Manifest { token, nodes })
@@ -108,7 +119,7 @@ impl Up {
         Ok(nodes.collect())
     }
 
-    fn command(&self, node: &Node, members: &[String]) -> Result<Vec<String>> {
+    fn command(&self, node: &Node, membership: &[String]) -> Result<Vec<String>> {
         let mut words = Vec::new();
         if !self.variables.is_empty() {
             words.push("env".to_owned());
@@ -118,38 +129,48 @@ impl Up {
         words.extend([text(&binary)?, "node", "--name", &node.name].map(str::to_owned));
         words
             .extend(["--data", text(&node.data)?, "--secrets", text(&secrets)?].map(str::to_owned));
-        words.extend(members.iter().chain(&self.node_arguments).cloned());
+        words.extend(membership.iter().chain(&self.node_arguments).cloned());
         Ok(words)
     }
 
+    /// The founders start together. The others join one at a time, so that their ids are in order.
     fn start(&self, manifest: &mut Manifest, started: &mut Vec<(usize, Child)>) -> Result<()> {
-        for (place, node) in manifest.nodes.iter_mut().enumerate() {
-            if let Some(pid) = holder(&node.data)? {
-                node.pid = pid;
-            } else {
+        let count = manifest.nodes.len();
+        let joiners = (FOUNDERS..count).map(|place| place..place + 1);
+        for wave in iter::once(0..count.min(FOUNDERS)).chain(joiners) {
+            for place in wave.clone() {
+                let node = &mut manifest.nodes[place];
+                if let Some(pid) = holder(&node.data)? {
+                    node.pid = pid;
+                    continue;
+                }
                 let process = spawn(node).with_context(|| format!("cannot start {}", node.name))?;
                 node.pid = process.id();
                 started.push((place, process));
             }
-        }
-        manifest.write(&self.data)?;
-
-        let give_up_at = Instant::now() + START_TIMEOUT;
-        for node in &manifest.nodes {
-            while let Err(refusal) = api::health(&node.url) {
-                for (place, process) in started.iter_mut() {
-                    if process.try_wait()?.is_some() {
-                        return Err(last_words(&manifest.nodes[*place]));
-                    }
-                }
-                if Instant::now() > give_up_at {
-                    bail!("{} is not serving: {refusal}", node.name);
-                }
-                thread::sleep(Duration::from_millis(20));
+            manifest.write(&self.data)?;
+            for node in &manifest.nodes[wave] {
+                await_health(node, manifest, started)?;
             }
         }
         Ok(())
     }
+}
+
+fn await_health(node: &Node, manifest: &Manifest, started: &mut [(usize, Child)]) -> Result<()> {
+    let give_up_at = Instant::now() + START_TIMEOUT;
+    while let Err(refusal) = api::health(&node.url) {
+        for (place, process) in started.iter_mut() {
+            if process.try_wait()?.is_some() {
+                return Err(last_words(&manifest.nodes[*place]));
+            }
+        }
+        if Instant::now() > give_up_at {
+            bail!("{} is not serving: {refusal}", node.name);
+        }
+        thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
 }
 
 /// In a process group of its own, so that Ctrl-C in this terminal does not reach it.

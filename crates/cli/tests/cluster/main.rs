@@ -10,6 +10,7 @@ mod durability;
 mod failover;
 mod folders;
 mod forgetting;
+mod read_copies;
 mod rig;
 mod runaways;
 mod snapshots;

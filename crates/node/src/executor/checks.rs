@@ -33,7 +33,7 @@ pub(crate) struct Jury {
     /// The node whose copy is being judged.
     pub node: NodeId,
     pub voters: Vec<NodeId>,
-    /// Every other node, whether or not it votes.
+    /// The voters that may want entries from this copy. None does from a read copy.
     pub others: Vec<NodeId>,
 }
 
@@ -53,7 +53,7 @@ pub(crate) struct CheckProgress {
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.
     pub is_disputed: bool,
-    /// Every other node has the log up to here.
+    /// Every other voter has the log up to here.
     pub held_by_all: LogIndex,
 }
 
@@ -68,11 +68,10 @@ pub(crate) struct Divergence {
 
 impl From<&Config> for Jury {
     fn from(config: &Config) -> Self {
-        let members = config.members.iter().map(|member| member.id);
         Self {
             node: config.node,
             voters: config.voters().collect(),
-            others: members.filter(|&member| member != config.node).collect(),
+            others: config.other_voters().filter(|_| config.votes()).collect(),
         }
     }
 }

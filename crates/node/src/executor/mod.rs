@@ -5,7 +5,6 @@
 
 mod checks;
 mod event;
-mod listing;
 mod offenders;
 mod quotas;
 mod reader;

@@ -8,11 +8,12 @@ use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_query::{Budget, Catalog};
 use reprise_types::input::Batch;
-use reprise_types::{Error, Identity, LogIndex, LogLine, Moment, WorldId, whereabouts, wire};
+use reprise_types::{
+    Digest, Error, Identity, LogIndex, LogLine, Moment, WorldId, whereabouts, wire,
+};
 use reprise_world::{Output, World};
 
 use super::checks::{Checks, Divergence, Jury};
-use super::listing::Listing;
 use super::offenders::{self, Offenders};
 use super::quotas::{Permit, Quotas};
 use super::reader::Reader;
@@ -20,6 +21,7 @@ use super::views::Views;
 use super::{Edition, Incarnation, State, ToExecutor};
 use crate::gateway::{Advance, Done, Ticket, ToGateway};
 use crate::limits::{MAX_INLINE_BYTES, MAX_LOG_LINES, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
+use crate::listing::Listing;
 use crate::replicator::{Effort, Fault, Progress, ToReplicator};
 use crate::{Effect, GatewayEvent, Process, ReplicatorEvent, Report};
 
@@ -37,7 +39,8 @@ pub(super) struct Running {
     /// `None` until the world has a module.
     views: Option<Views>,
     edition: Edition,
-    listing: Listing,
+    /// The hash of the tables when the directory last told the other actors of them.
+    listed: Option<Digest>,
     logs: VecDeque<LogLine>,
     /// When the first of the entries after `announced` was handed over.
     waiting_since: Option<Moment>,
@@ -73,7 +76,7 @@ impl Running {
                 incarnation,
                 publishes: 0,
             },
-            listing: Listing::default(),
+            listed: None,
             logs: VecDeque::new(),
             waiting_since: None,
             quotas: Quotas::default(),
@@ -209,8 +212,7 @@ impl Running {
         // Before anyone can see its effects, so that this node never agrees to fail one of its inputs.
         (self.process.breadcrumbs.reach(world)).fetch_max(index.0, Ordering::Relaxed);
         if world == WorldId::DIRECTORY {
-            self.listing
-                .announce(self.world.tables(), &self.process, effects);
+            self.list(effects);
         }
         if let Some(since) = self.waiting_since.take() {
             self.fan_out(since, effects);
@@ -239,6 +241,17 @@ impl Running {
             checks: self.checks.progress(),
         }));
         effects.push(Effect::Replicator(ReplicatorEvent::Local(world, progress)));
+    }
+
+    fn list(&mut self, effects: &mut Vec<Effect>) {
+        let hash = self.world.tables().hash();
+        if self.listed.replace(hash) != Some(hash) {
+            let (world, listing) = (WorldId::DIRECTORY, Listing::of(&self.world));
+            let listed = ToReplicator::Listed(listing.clone());
+            effects.push(Effect::Replicator(ReplicatorEvent::Local(world, listed)));
+            let news = || ToGateway::Listed(listing.clone());
+            self.process.tell_gateways(world, effects, news);
+        }
     }
 
     fn fan_out(&mut self, waiting_since: Moment, effects: &mut Vec<Effect>) {

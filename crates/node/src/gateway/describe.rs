@@ -73,6 +73,7 @@ impl Gateway {
             "receipts_hash": state.map(|(_, hashes)| hashes.receipts.to_string()),
             "node": config.name(config.node),
             "primary": status.primary.map(|primary| config.name(primary)),
+            "votes": config.votes(),
             "serving": status.refusal.is_none(),
             "refusal": status.refusal.as_ref().map(|error| &error.message),
             "stopped_at": status.stopped_at.and_then(|place| place.position),

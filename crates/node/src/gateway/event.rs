@@ -8,11 +8,13 @@ use reprise_types::{
     BootId, Bytes, Error, Identity, LogLine, Moment, Position, RequestId, SessionId, Timestamp,
     WorldId,
 };
+use reprise_world::directory::Newcomer;
 use reprise_world::{Bar, Hashes, Notice};
 
 use super::Ticket;
 use crate::ConnectionId;
 use crate::executor::Edition;
+use crate::listing::Listing;
 use crate::status::Status;
 
 /// An event for a [`Gateway`](super::Gateway).
@@ -40,7 +42,8 @@ pub enum GatewayEvent {
     },
     /// Its socket closed.
     Closed { connection: ConnectionId },
-    /// An HTTP request arrived. It gets exactly one [`Effect::Respond`](crate::Effect::Respond).
+    /// An HTTP request arrived. It gets exactly one [`Effect::Respond`](crate::Effect::Respond) or
+    /// [`Effect::Redirect`](crate::Effect::Redirect).
     Request {
         id: RequestId,
         request: Box<Request>,
@@ -72,9 +75,9 @@ pub enum RequestKind {
     },
     /// `{"position", "rows"}`.
     Sql { sql: String, freshness: Freshness },
-    /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "serving",
-    /// "refusal", "stopped_at", "overloaded", "refused"}` for this node's copy, and for the owner
-    /// `"throttled"`.
+    /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
+    /// "serving", "refusal", "stopped_at", "overloaded", "refused"}` for this node's copy, and for
+    /// the owner `"throttled"`.
     Status,
     /// `{"tables": [{"name", "columns"}], "reducers": [{"name", "parameters", "returns"}]}`.
     Schema,
@@ -93,13 +96,32 @@ pub enum RequestKind {
     Guest,
     /// `{"node"}` if this node serves the directory. Needs no token.
     Health,
+    /// About nodes and read copies.
+    Fleet(FleetRequest),
+}
+
+/// What the owner can ask of the directory. Nodes are given by name.
+#[derive(Clone, Debug)]
+pub enum FleetRequest {
+    /// `{"nodes": [{"id", "name", "url", "peer", "votes"}]}`. It ignores the request's world.
+    Nodes,
+    /// Lists a node, and answers as `Nodes` does.
+    Join(Newcomer),
+    /// Removes a node that has joined, and answers as `Nodes` does.
+    Retire(String),
+    /// `{"copies": [{"node", "url", "votes", "ready"}]}`.
+    Copies,
+    /// Gives a node a read copy, and answers as `Copies` does.
+    AddCopy(String),
+    /// Takes it away, and answers as `Copies` does.
+    RemoveCopy(String),
 }
 
 /// From the replicator, an executor or a job.
 pub enum ToGateway {
-    /// The directory gives this world a name.
-    Named(String),
-    /// The cluster's processes, as far as this node knows them.
+    /// The directory has changed.
+    Listed(Listing),
+    /// The voters' processes, as far as this node knows them.
     Boots(Vec<BootId>),
     /// The copy's standing has changed.
     Status(Status),

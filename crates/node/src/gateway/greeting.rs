@@ -81,7 +81,7 @@ impl Gateway {
             attachment,
         });
 
-        if self.names.contains_key(&greeting.name) {
+        if self.listing.world(&greeting.name).is_some() {
             self.on_located(slot);
         } else if let Some(refusal) = self.venues.get(WorldId::DIRECTORY).refusal() {
             return Err(refusal);
@@ -96,10 +96,13 @@ impl Gateway {
         let Stage::Greeting(greeting) = &mut self.connections[slot].stage else {
             return;
         };
-        let Some(&world) = self.names.get(&greeting.name) else {
+        let Some(world) = self.listing.world(&greeting.name) else {
             let error = unknown_world(&greeting.name);
             return self.close(slot, error);
         };
+        if !self.listing.is_here(world, &self.process.config) {
+            return self.send_elsewhere(slot, world);
+        }
         let venue = self.venues.get(world);
         if let Some(refusal) = venue.refusal() {
             return self.close(slot, refusal);
@@ -126,7 +129,6 @@ impl Gateway {
         } = greeting.attach.take().expect("it said hello");
         let catalog = self.venues.get(world).catalog.as_ref();
 
-        let members = self.process.config.members.iter();
         let welcome = ServerMessage::Welcome(Box::new(Welcome {
             identity,
             token: greeting.token.take(),
@@ -136,7 +138,7 @@ impl Gateway {
                 .expect("a world without a module has no sessions")
                 .schema()
                 .clone(),
-            nodes: members.map(|member| member.url.clone()).collect(),
+            nodes: self.listing.urls(world, &self.process.config),
         }));
         connection.outbox.say_at(position, &welcome);
         connection.stage = Stage::Playing(Box::new(Player {

@@ -16,6 +16,7 @@ mod shedding;
 mod ticket;
 mod venue;
 mod view;
+mod whereabouts;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,11 +30,12 @@ use slab::Slab;
 use self::connection::Connection;
 use self::errand::Errand;
 pub(crate) use self::event::{Advance, Done, ToGateway, Watching};
-pub use self::event::{GatewayEvent, Request, RequestKind};
+pub use self::event::{FleetRequest, GatewayEvent, Request, RequestKind};
 use self::outbox::Schedule;
 pub(crate) use self::ticket::Ticket;
 use self::venue::Venue;
 use crate::executor::ToExecutor;
+use crate::listing::Listing;
 use crate::replicator::ToReplicator;
 use crate::status::Status;
 use crate::{Actor, ConnectionId, Effect, ExecutorEvent, GatewayId, Now, Process, ReplicatorEvent};
@@ -47,7 +49,7 @@ pub struct Gateway {
     now: Moment,
     effects: Vec<Effect>,
 
-    names: BTreeMap<String, WorldId>,
+    listing: Listing,
     venues: Venues,
     boots: Vec<BootId>,
 
@@ -124,11 +126,11 @@ impl Gateway {
     pub(crate) fn new(id: GatewayId, process: Arc<Process>, random: ChaCha12Rng) -> Self {
         Self {
             id,
+            listing: process.empty_listing(),
             process,
             random,
             now: Moment::default(),
             effects: Vec::new(),
-            names: BTreeMap::new(),
             venues: Venues::default(),
             boots: Vec::new(),
             connections: Slab::new(),
@@ -142,7 +144,7 @@ impl Gateway {
 
     fn on_news(&mut self, world: WorldId, news: ToGateway) {
         match news {
-            ToGateway::Named(name) => drop(self.names.insert(name, world)),
+            ToGateway::Listed(listing) => self.on_listed(listing),
             ToGateway::Boots(boots) => self.boots = boots,
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(edition, _) if edition < self.venues.get(world).edition => {}

@@ -37,7 +37,10 @@ impl Gateway {
     }
 
     pub(super) fn sweep(&mut self) {
-        let is_waiting = self.sweep_connections() | self.sweep_partings() | self.sweep_errands();
+        let is_waiting = self.sweep_connections()
+            | self.sweep_partings()
+            | self.sweep_errands()
+            | self.sweep_readiness();
         if is_waiting {
             self.keep_sweeping();
         }

@@ -2,9 +2,9 @@
 
 use rand::Rng;
 use reprise_disk::WorldLog;
-use reprise_types::NodeId;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
+use reprise_types::{LogIndex, NodeId};
 
 use super::chores::Chores;
 use super::delivery::Delivery;
@@ -12,11 +12,12 @@ use super::entries::{Entries, Tip};
 use super::event::{Fault, ToReplicator};
 use super::intake::Intake;
 use super::keeper::Keeper;
-use super::message::Message;
+use super::message::{FollowMessage, Message};
 use super::pace::Pace;
 use super::poison::Poison;
+use super::read_copies::{Followers, Following, Tenancy};
 use super::reads::Reads;
-use super::service::Service;
+use super::service::{Parts, Service};
 use super::stage::{Ledger, Stage};
 use super::turn::Turn;
 use crate::{Effect, Executor};
@@ -33,10 +34,15 @@ pub(super) struct WorldCopy {
     service: Service,
     /// Whoever last sent it entries. Even a suspect hears from the primary.
     last_primary: Option<NodeId>,
+    tenancy: Tenancy,
+    /// Only a voter has any.
+    followers: Followers,
+    /// Only a read copy does.
+    following: Option<Following>,
 }
 
 impl WorldCopy {
-    pub(super) fn new(log: WorldLog, turn: &mut Turn<'_>) -> Self {
+    pub(super) fn new(log: WorldLog, is_held: bool, turn: &mut Turn<'_>) -> Self {
         start_executor(turn);
 
         let (index, epoch) = log.base;
@@ -57,11 +63,44 @@ impl WorldCopy {
             reads: Reads::default(),
             service: Service::default(),
             last_primary: None,
+            tenancy: Tenancy::new(is_held, turn.now()),
+            followers: Followers::default(),
+            following: (!turn.config().votes()).then(|| Following::new(turn)),
         }
+    }
+
+    /// Leaves the copy as if it were new. It keeps its executor, and the counts that tell news of
+    /// an old state or an old read from the present one.
+    fn vacate(&mut self, turn: &mut Turn<'_>) {
+        self.delivery.retire(turn);
+        self.reads.abandon();
+        self.poison = Poison::new(turn);
+        (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
+        self.following = Some(Following::new(turn));
+
+        let stage = self.stage.emptied(turn);
+        let stage = std::mem::replace(&mut self.stage, stage);
+        let keeper = std::mem::replace(&mut self.keeper, Keeper::new(LogIndex(0)));
+        turn.discard((stage, keeper));
+    }
+
+    /// The directory has changed, and says whether it wants a copy here. Returns whether the copy
+    /// needs a turn.
+    pub(super) fn on_listed(&mut self, is_wanted: bool) -> bool {
+        self.tenancy.want(is_wanted) || self.poison.docket.open_cases().next().is_some()
+    }
+
+    pub(super) fn is_vacant(&self) -> bool {
+        self.tenancy.is_vacant()
+    }
+
+    pub(super) fn is_serving(&self) -> bool {
+        self.service.is_serving()
     }
 
     pub(super) fn on_local(&mut self, message: ToReplicator, turn: &mut Turn<'_>) {
         match message {
+            _ if !self.tenancy.is_following() => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Sync(ticket) => self.reads.add(ticket),
             ToReplicator::Failover => self
@@ -96,6 +135,15 @@ impl WorldCopy {
     }
 
     pub(super) fn on_message(&mut self, from: NodeId, message: Message, turn: &mut Turn<'_>) {
+        if !self.tenancy.is_following() {
+            return turn.send(from, Message::Follow(FollowMessage::Quit));
+        }
+        if let Message::Follow(message) = message {
+            return self.on_follow(from, message, turn);
+        }
+        if self.following.as_ref().is_some_and(|it| !it.heeds(from)) {
+            return;
+        }
         if message.is_from_primary() {
             self.last_primary = Some(from);
         }
@@ -118,19 +166,58 @@ impl WorldCopy {
             (Message::Forward { inputs, checks }, Stage::Member(group)) if group.is_primary() => {
                 self.intake.add(inputs, checks);
             }
+            (Message::Forward { .. }, _) if !turn.config().is_voter(from) => {
+                turn.send(from, Message::Leaderless);
+            }
             (message, Stage::Member(group)) => group.on_message(from, message, turn),
             (message, Stage::Suspect(suspect)) => suspect.on_message(from, message, turn),
             (_, Stage::Joining { .. }) => {}
         }
     }
 
-    pub(super) fn on_peer_restarted(&mut self, peer: NodeId) {
+    fn on_follow(&mut self, from: NodeId, message: FollowMessage, turn: &mut Turn<'_>) {
+        let group = self.stage.group();
+        match (message, &mut self.following) {
+            (FollowMessage::Ask(nonce), None) => self.followers.on_asked(from, nonce, group, turn),
+            (FollowMessage::Quit, None) => self.followers.forget(from, group),
+            (FollowMessage::Admit(nonce), Some(following)) => following.on_admitted(from, nonce),
+            _ => {}
+        }
+    }
+
+    /// The peer's process is a new one, or is gone.
+    pub(super) fn forget_peer(&mut self, peer: NodeId) {
+        self.on_link_down(peer);
+        self.followers.forget(peer, self.stage.group());
         if let Some(group) = self.stage.group() {
             group.forget(peer);
         }
     }
 
+    pub(super) fn on_link_down(&mut self, peer: NodeId) {
+        self.following.iter_mut().for_each(|it| it.doubt(peer));
+    }
+
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
+        if self.tenancy.advance(turn) {
+            self.vacate(turn);
+        }
+        if self.tenancy.is_following() {
+            self.take_part(turn);
+        }
+        let parts = Parts {
+            stage: &self.stage,
+            keeper: &self.keeper,
+            docket: &self.poison.docket,
+            delivery: &self.delivery,
+            pace: &self.pace,
+            tenancy: &self.tenancy,
+        };
+        self.service.review(parts, &mut self.reads, turn);
+    }
+
+    fn take_part(&mut self, turn: &mut Turn<'_>) {
+        self.following.iter_mut().for_each(|it| it.advance(turn));
         self.stage.advance(turn);
         self.replicate(turn);
         self.keep_pace(turn);
@@ -144,19 +231,14 @@ impl WorldCopy {
         }
         self.execute(turn);
 
+        let held_by_learners = self.stage.group().map(|it| it.held_by_learners(turn));
+        let held_by_all = self.delivery.progress().checks.held_by_all;
+        let held_by_all = held_by_all.min(held_by_learners.unwrap_or_default());
         let dispensable = self
             .keeper
-            .dispensable(self.stage.entries(), &self.delivery, turn);
+            .dispensable(self.stage.entries(), held_by_all, turn);
         self.stage
             .trim(dispensable.min(self.delivery.delivered()), turn);
-        self.service.review(
-            &self.stage,
-            &self.keeper,
-            &self.poison.docket,
-            (&self.delivery, &self.pace),
-            &mut self.reads,
-            turn,
-        );
     }
 
     fn execute(&mut self, turn: &mut Turn<'_>) {
@@ -185,6 +267,7 @@ impl WorldCopy {
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = turn.host.is_willing_to_lead() && self.delivery.is_running();
         group.keep_a_primary(is_willing, turn);
+        self.followers.advance(group, turn);
 
         self.chores
             .propose(group, &self.delivery, &mut self.intake, turn);
@@ -210,7 +293,7 @@ impl WorldCopy {
     pub(super) fn awaits_flush(&self) -> bool {
         match &self.stage {
             Stage::Member(group) => group.awaits_flush(),
-            _ => true,
+            _ => !self.is_vacant(),
         }
     }
 

@@ -7,6 +7,7 @@ use reprise_types::{BootId, LogIndex, NodeId, Position, Timestamp, WorldId};
 
 use crate::executor::{CheckProgress, Divergence, Incarnation};
 use crate::gateway::Ticket;
+use crate::listing::Listing;
 
 /// An event for the [`Replicator`](super::Replicator).
 pub enum ReplicatorEvent {
@@ -53,8 +54,8 @@ pub enum ToReplicator {
     Faulted(Incarnation, Box<Fault>),
     /// A job has a result for the copy.
     Stir,
-    /// The directory lists this world. The boots are those of the processes that saw it created.
-    Listed(Vec<BootId>),
+    /// The directory has changed.
+    Listed(Listing),
 }
 
 /// How far an executor has come, and what the primary should log on the world's behalf.

@@ -62,6 +62,7 @@ pub(super) enum Message {
         base: Tip,
     },
     Snapshot(SnapshotMessage),
+    Follow(FollowMessage),
     /// The sender knows of no primary, so it is not one either.
     Leaderless,
     /// The sender votes, and its executor is far behind its log.
@@ -95,6 +96,17 @@ pub(super) enum Message {
     Trimmed {
         base: Tip,
     },
+}
+
+/// Between a read copy and a voter. The nonce names one life of the read copy.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum FollowMessage {
+    /// Asks to be sent the log.
+    Ask(u64),
+    /// The answer.
+    Admit(u64),
+    /// The read copy has been dropped.
+    Quit,
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

@@ -15,7 +15,9 @@ mod keeper;
 mod message;
 mod pace;
 mod peers;
+mod placement;
 mod poison;
+mod read_copies;
 mod reads;
 mod service;
 mod stage;
@@ -28,13 +30,14 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_disk::{RecordBody, Recovered, WorldLog};
-use reprise_types::{BootId, Moment, WorldId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use self::copy::WorldCopy;
 pub use self::event::ReplicatorEvent;
 pub(crate) use self::event::{Effort, Fault, Progress, ToReplicator};
 use self::message::{Body, Health};
 use self::peers::Peers;
+use self::placement::{Placement, unborn};
 use self::turn::{Host, Turn};
 use self::writes::Writes;
 use crate::alarms::Alarms;
@@ -47,6 +50,7 @@ pub struct Replicator {
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
     copies: BTreeMap<WorldId, WorldCopy>,
+    placement: Placement,
     /// Copies that get a turn at the next poll.
     stirred: BTreeSet<WorldId>,
     /// Copies that get a turn at the next flush.
@@ -81,8 +85,8 @@ impl Actor for Replicator {
                     copy.on_panic(reason, place, turn)
                 });
             }
-            ReplicatorEvent::Local(world, ToReplicator::Listed(boots)) => {
-                self.on_listed(world, &boots, now, effects);
+            ReplicatorEvent::Local(_, ToReplicator::Listed(listing)) => {
+                self.on_listed(listing, now, effects);
             }
             ReplicatorEvent::Local(world, message) => {
                 self.with_copy(world, now, effects, |copy, turn| {
@@ -96,12 +100,16 @@ impl Actor for Replicator {
         self.start(now, effects);
         self.review_links(now, effects);
         self.review_disk(now);
+        for peer in self.host.peers.prune(now.steady) {
+            self.forget_peer(peer);
+        }
 
         while let Some(world) = self.alarms.take_due(now.steady) {
             self.stirred.insert(world);
         }
         while let Some(world) = self.stirred.pop_first() {
             self.advance(world, now, effects);
+            self.obey_listing(now, effects);
         }
         self.host.writes.issue(now.steady, effects);
 
@@ -112,6 +120,7 @@ impl Actor for Replicator {
         };
         self.host.peers.ping(health, now, effects);
         self.review_leaving(effects);
+        self.review_retirement(effects);
     }
 
     fn deadline(&self) -> Option<Moment> {
@@ -137,7 +146,9 @@ impl Replicator {
 
         let peers = Peers::new(process.clone(), &mut random, now.steady);
         Self {
+            placement: Placement::default(),
             host: Host {
+                listing: process.empty_listing(),
                 process,
                 peers,
                 writes: Writes::default(),
@@ -145,6 +156,7 @@ impl Replicator {
                 is_leaving: false,
                 is_out_of_room: false,
                 next_trim_at: now.steady,
+                jobs: BTreeMap::new(),
             },
             recovered: Some(recovered),
             copies: BTreeMap::new(),
@@ -169,23 +181,23 @@ impl Replicator {
                     .writes
                     .push(world, RecordBody::Standing(log.standing));
             }
-            self.add_copy(world, log, now, effects);
+            // A read copy with an empty log has been dropped, or might as well have been.
+            let is_empty = log.entries.is_empty() && log.base == Default::default();
+            let is_held =
+                !is_empty || world == WorldId::DIRECTORY || self.host.process.config.votes();
+            self.add_copy(world, log, is_held, now, effects);
         }
         self.announce_boots(effects);
     }
 
-    fn on_listed(&mut self, world: WorldId, boots: &[BootId], now: Now, effects: &mut Vec<Effect>) {
-        if !self.copies.contains_key(&world) {
-            // A process that is older than the world cannot have forgotten anything about it.
-            let log = unborn(!boots.contains(&self.host.process.boot));
-            self.host
-                .writes
-                .push(world, RecordBody::Standing(log.standing));
-            self.add_copy(world, log, now, effects);
-        }
-    }
-
-    fn add_copy(&mut self, world: WorldId, log: WorldLog, now: Now, effects: &mut Vec<Effect>) {
+    fn add_copy(
+        &mut self,
+        world: WorldId,
+        log: WorldLog,
+        is_held: bool,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
         let mut turn = Turn {
             world,
             host: &mut self.host,
@@ -193,19 +205,18 @@ impl Replicator {
             clocks: now,
             alarm: None,
         };
-        self.copies.insert(world, WorldCopy::new(log, &mut turn));
+        self.copies
+            .insert(world, WorldCopy::new(log, is_held, &mut turn));
         self.stirred.insert(world);
     }
 
     fn receive(&mut self, bytes: &[u8], now: Now, effects: &mut Vec<Effect>) {
-        let Some(arrival) = self.host.peers.receive(bytes, now.steady) else {
+        let Host { peers, random, .. } = &mut self.host;
+        let Some(arrival) = peers.receive(bytes, random, now.steady) else {
             return;
         };
         if arrival.is_new_process {
-            self.copies
-                .values_mut()
-                .for_each(|copy| copy.on_peer_restarted(arrival.from));
-            self.stir_all();
+            self.forget_peer(arrival.from);
             self.announce_boots(effects);
         }
         self.review_links(now, effects);
@@ -223,9 +234,17 @@ impl Replicator {
         }
     }
 
+    fn forget_peer(&mut self, peer: NodeId) {
+        (self.copies.values_mut()).for_each(|copy| copy.forget_peer(peer));
+        self.stir_all();
+    }
+
     fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
         for (peer, up) in self.host.peers.review(now.steady) {
-            let peer = self.host.process.config.name(peer).to_owned();
+            if !up {
+                (self.copies.values_mut()).for_each(|copy| copy.on_link_down(peer));
+            }
+            let peer = self.host.listing.name(peer, &self.host.process.config);
             effects.push(Effect::Report(Report::Link { peer, up }));
             self.stir_all();
         }
@@ -261,8 +280,8 @@ impl Replicator {
 
     fn announce_boots(&self, effects: &mut Vec<Effect>) {
         let Host { process, peers, .. } = &self.host;
-        let members = process.config.members.iter();
-        let boots: Vec<_> = members.filter_map(|member| peers.boot(member.id)).collect();
+        let voters = process.config.voters();
+        let boots: Vec<_> = voters.filter_map(|voter| peers.boot(voter)).collect();
         process.tell_gateways(WorldId::DIRECTORY, effects, || {
             ToGateway::Boots(boots.clone())
         });
@@ -314,10 +333,4 @@ impl Replicator {
             self.writing.insert(world);
         }
     }
-}
-
-fn unborn(suspect: bool) -> WorldLog {
-    let mut log = WorldLog::default();
-    log.standing.suspect = suspect;
-    log
 }

@@ -45,11 +45,9 @@ impl Pace {
             self.tell_at = turn.wake_after(turn.tuning().ping_interval);
             self.on_lagging(node, turn);
 
-            let members = turn.config().members.iter().map(|member| member.id);
-            let peers: Vec<_> = members.filter(|&id| id != node).collect();
-            peers
-                .into_iter()
-                .for_each(|peer| turn.send(peer, Message::Lagging));
+            for peer in turn.host.listing.holders(turn.world, turn.config()) {
+                turn.send(peer, Message::Lagging);
+            }
         }
     }
 

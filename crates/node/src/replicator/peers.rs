@@ -4,6 +4,9 @@
 //! Messages cross it in order and at most once, and only between the two processes that shook
 //! hands. That matters for safety: once a peer has met a restarted node, nothing that the node said
 //! before it lost its memory can reach that peer.
+//!
+//! A node starts with a link to each voter. A voter makes one for any other node that calls, and
+//! forgets it after a long silence. Nodes without a vote have no links to each other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +24,7 @@ pub(super) struct Peers {
     links: BTreeMap<NodeId, Link>,
     sent: u64,
     next_ping: Moment,
+    started_at: Moment,
     last_awake: Moment,
 }
 
@@ -50,29 +54,29 @@ pub(super) struct Arrival {
 
 impl Peers {
     pub(super) fn new(process: Arc<Process>, random: &mut impl Rng, now: Moment) -> Self {
-        let config = &process.config;
-        let others = config
-            .members
-            .iter()
-            .filter(|member| member.id != config.node);
-        let mut link = || Link {
-            challenge: random.random(),
-            down_since: Some(now),
-            ..Link::default()
-        };
-        let links = others.map(|member| (member.id, link())).collect();
+        let voters = process.config.other_voters();
+        let links = voters
+            .map(|voter| (voter, Link::new(random, now)))
+            .collect();
         Self {
             process,
             links,
             sent: 0,
             next_ping: now,
+            started_at: now,
             last_awake: now,
         }
     }
 
-    pub(super) fn receive(&mut self, bytes: &[u8], now: Moment) -> Option<Arrival> {
+    pub(super) fn receive(
+        &mut self,
+        bytes: &[u8],
+        random: &mut impl Rng,
+        now: Moment,
+    ) -> Option<Arrival> {
         let envelope: Envelope = wire::decode(bytes).ok()?;
-        let link = self.links.get_mut(&envelope.from)?;
+        let link = self.links.entry(envelope.from);
+        let link = link.or_insert_with(|| Link::new(random, now));
 
         let is_new_process = link.boot != Some(envelope.boot);
         if is_new_process && !link.meet(&envelope, now) {
@@ -131,6 +135,17 @@ impl Peers {
         changed
     }
 
+    /// Drops the links to nodes without a vote that have long been out of reach, and returns those.
+    pub(super) fn prune(&mut self, now: Moment) -> Vec<NodeId> {
+        let config = &self.process.config;
+        let is_lost = |&peer: &NodeId, link: &mut Link| {
+            let lost_at = link.down_since.map(|since| since + config.tuning.node_lost);
+            lost_at.is_some_and(|lost_at| now >= lost_at) && !config.is_voter(peer)
+        };
+        let lost = self.links.extract_if(.., is_lost);
+        lost.map(|(peer, _)| peer).collect()
+    }
+
     pub(super) fn ping(&mut self, health: Health, now: Now, effects: &mut Vec<Effect>) {
         let is_due = now.steady >= self.next_ping;
         if is_due {
@@ -180,13 +195,17 @@ impl Peers {
     }
 
     pub(super) fn down_since(&self, node: NodeId) -> Option<Moment> {
-        self.links.get(&node)?.down_since
+        match self.links.get(&node) {
+            Some(link) => link.down_since,
+            None => (node != self.process.config.node).then_some(self.started_at),
+        }
     }
 
     pub(super) fn boot(&self, node: NodeId) -> Option<BootId> {
-        self.links
-            .get(&node)
-            .map_or(Some(self.process.boot), |link| link.boot)
+        match node == self.process.config.node {
+            true => Some(self.process.boot),
+            false => self.links.get(&node)?.boot,
+        }
     }
 
     /// Whether a majority of the voters is within reach, this node included.
@@ -239,6 +258,14 @@ impl Peers {
 }
 
 impl Link {
+    fn new(random: &mut impl Rng, now: Moment) -> Self {
+        Self {
+            challenge: random.random(),
+            down_since: Some(now),
+            ..Self::default()
+        }
+    }
+
     /// Takes an unknown process for the peer's current one, if it has echoed our challenge.
     fn meet(&mut self, envelope: &Envelope, now: Moment) -> bool {
         let Body::Ping(ping) = &envelope.body else {

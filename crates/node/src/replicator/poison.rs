@@ -118,7 +118,7 @@ impl Poison {
     fn motion(&mut self, stopped_at: Option<Place>, turn: &Turn<'_>) -> Option<Ruling> {
         let position = self.requested.take()?;
         let place = stopped_at.filter(|place| place.position == Some(position))?;
-        let copies = turn.config().members.iter().map(|it| it.id).collect();
+        let copies = turn.host.listing.holders(turn.world, turn.config());
         let is_new = self.docket.open_cases().all(|case| case.place != place);
         is_new.then_some(Ruling::Motion { place, copies })
     }
@@ -130,7 +130,15 @@ impl Poison {
         if reach.load(Ordering::Relaxed) >= entry.0 || self.docket.is_attested(entry) {
             return Some(Ruling::Objection { motion, node });
         }
-        let is_awaited = matches!(&case.verdict, Verdict::Open(nodes) if nodes.contains(&node));
+        let Verdict::Open(awaited) = &case.verdict else {
+            return None;
+        };
+        // A read copy that has been removed will never answer. The operator can move again.
+        let holders = turn.host.listing.holders(turn.world, turn.config());
+        if let Some(&node) = awaited.iter().find(|node| !holders.contains(node)) {
+            return Some(Ruling::Objection { motion, node });
+        }
+        let is_awaited = awaited.contains(&node);
         (is_awaited && stopped_at == Some(case.place)).then_some(Ruling::Consent { motion, node })
     }
 }

@@ -56,6 +56,14 @@ impl Reads {
         self.current_at = None;
     }
 
+    /// Forgets every reader. Answers to earlier rounds then serve no later one.
+    pub(super) fn abandon(&mut self) {
+        *self = Self {
+            round: self.round,
+            ..Self::default()
+        };
+    }
+
     pub(super) fn ask(&mut self, group: &mut Group, turn: &mut Turn<'_>) {
         if self.waiting.is_empty() || group.primary().is_none() || !turn.has_come(self.ask_at) {
             return;

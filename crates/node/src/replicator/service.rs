@@ -9,6 +9,7 @@ use super::delivery::Delivery;
 use super::group::Group;
 use super::keeper::Keeper;
 use super::pace::Pace;
+use super::read_copies::Tenancy;
 use super::reads::Reads;
 use super::stage::Stage;
 use super::turn::Turn;
@@ -26,16 +27,26 @@ pub(super) struct Service {
     is_stopped: bool,
 }
 
+/// The other parts of a copy, any of which may make it unfit.
+pub(super) struct Parts<'a> {
+    pub stage: &'a Stage,
+    pub keeper: &'a Keeper,
+    pub docket: &'a Docket,
+    pub delivery: &'a Delivery,
+    pub pace: &'a Pace,
+    pub tenancy: &'a Tenancy,
+}
+
 impl Service {
-    pub(super) fn review(
-        &mut self,
-        stage: &Stage,
-        keeper: &Keeper,
-        docket: &Docket,
-        (delivery, pace): (&Delivery, &Pace),
-        reads: &mut Reads,
-        turn: &mut Turn<'_>,
-    ) {
+    pub(super) fn review(&mut self, parts: Parts<'_>, reads: &mut Reads, turn: &mut Turn<'_>) {
+        let Parts {
+            stage,
+            keeper,
+            docket,
+            delivery,
+            pace,
+            tenancy,
+        } = parts;
         let stopped = keeper.stopped().or(self.dispute(delivery, turn));
         let (role, trouble) = match (stage, stopped) {
             (_, Some(reason)) => (
@@ -62,7 +73,7 @@ impl Service {
             }
         };
 
-        let refusal = match trouble {
+        let refusal = match tenancy.explain().map(str::to_owned).or(trouble) {
             Some(trouble) => {
                 reads.doubt();
                 Some(trouble)
@@ -83,6 +94,10 @@ impl Service {
             is_outrun: pace.is_outrun(turn),
         };
         self.announce(status, turn);
+    }
+
+    pub(super) fn is_serving(&self) -> bool {
+        (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
     }
 
     /// The third copy usually settles a dispute within a flush or two.

@@ -35,7 +35,7 @@ pub(super) struct Ledger {
 impl Stage {
     pub(super) fn new(ledger: Ledger, write: u64, turn: &mut Turn<'_>) -> Self {
         // No one relies on what a copy without a vote remembers.
-        match ledger.standing.suspect && turn.config().is_voter(turn.config().node) {
+        match ledger.standing.suspect && turn.config().votes() {
             true => Self::Suspect(Box::new(Suspect::new(ledger, turn))),
             false => Self::Joining {
                 ledger,
@@ -43,6 +43,15 @@ impl Stage {
                 was_suspect: false,
             },
         }
+    }
+
+    /// A read copy's stage once its log has been dropped.
+    pub(super) fn emptied(&self, turn: &mut Turn<'_>) -> Self {
+        let ledger = Ledger {
+            standing: self.standing(),
+            ..Ledger::default()
+        };
+        Self::new(ledger, 0, turn)
     }
 
     /// Moves on to the next stage, if it is time.

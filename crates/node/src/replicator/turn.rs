@@ -1,5 +1,6 @@
 //! What a copy can see and do when the replicator gives it a turn.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,12 +13,14 @@ use super::message::{Body, Message};
 use super::peers::Peers;
 use super::writes::Writes;
 use crate::executor::ToExecutor;
+use crate::listing::Listing;
 use crate::pending::Pending;
 use crate::{Config, Effect, ExecutorEvent, Now, Process, Report, Tuning};
 
 /// What a node's copies share.
 pub(super) struct Host {
     pub process: Arc<Process>,
+    pub listing: Listing,
     pub peers: Peers,
     pub writes: Writes,
     pub random: ChaCha12Rng,
@@ -26,6 +29,8 @@ pub(super) struct Host {
     /// Too many voters' disks are full for anything to be committed.
     pub is_out_of_room: bool,
     pub next_trim_at: Moment,
+    /// Held by each of a world's jobs while it works, so that they can be counted.
+    pub jobs: BTreeMap<WorldId, Arc<()>>,
 }
 
 impl Host {
@@ -116,11 +121,19 @@ impl Turn<'_> {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Pending<T> {
         let (pending, promise) = Pending::new(self.world);
+        let counted = self.host.jobs.entry(self.world).or_default().clone();
         self.effects
             .push(Effect::vital_job(self.world, name, move || {
-                promise.keep(work())
+                let result = work();
+                drop(counted);
+                promise.keep(result)
             }));
         pending
+    }
+
+    pub(super) fn has_jobs(&self) -> bool {
+        let counted = self.host.jobs.get(&self.world);
+        counted.is_some_and(|counted| Arc::strong_count(counted) > 1)
     }
 
     pub(super) fn discard(&mut self, large: impl Send + 'static) {

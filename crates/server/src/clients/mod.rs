@@ -18,7 +18,14 @@ use crate::clock;
 use crate::reactor::Reactor;
 use crate::router::Router;
 
-type Responder = oneshot::Sender<Result<serde_json::Value, Error>>;
+type Responder = oneshot::Sender<Result<Answer, Error>>;
+
+/// What a gateway says to an HTTP request that it does not refuse.
+pub(crate) enum Answer {
+    Json(serde_json::Value),
+    /// The URL of a node to ask instead.
+    Elsewhere(String),
+}
 
 /// What other threads give a gateway's.
 pub(crate) enum Mail {
@@ -97,21 +104,26 @@ impl GatewayThread {
     /// The other threads get their work first, since writing to sockets is the slow part.
     fn carry_out(&mut self) {
         let is_for_others = |effect: &mut Effect| {
-            use Effect::{CloseClient, Respond, SendClient};
-            !matches!(effect, SendClient(..) | CloseClient(_) | Respond(..))
+            use Effect::{CloseClient, Redirect, Respond, SendClient};
+            !matches!(
+                effect,
+                SendClient(..) | CloseClient(_) | Respond(..) | Redirect(..)
+            )
         };
         (self.router).deliver(self.effects.extract_if(.., is_for_others));
 
+        let mut answer = |id, answer| {
+            if let Some(responder) = self.responders.remove(&id) {
+                // The client may have gone.
+                _ = responder.send(answer);
+            }
+        };
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::SendClient(connection, bytes) => self.connections.send(connection, &bytes),
                 Effect::CloseClient(connection) => self.connections.close(connection),
-                Effect::Respond(id, result) => {
-                    if let Some(responder) = self.responders.remove(&id) {
-                        // The client may have gone.
-                        _ = responder.send(result);
-                    }
-                }
+                Effect::Respond(id, result) => answer(id, result.map(Answer::Json)),
+                Effect::Redirect(id, url) => answer(id, Ok(Answer::Elsewhere(url))),
                 _ => unreachable!("the router has taken the rest"),
             }
         }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use http_body_util::Full;
 use hyper::body::{Body, Incoming};
-use hyper::header::{CONTENT_TYPE, RETRY_AFTER};
+use hyper::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -21,7 +21,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{RwLock, Semaphore, SemaphorePermit, oneshot};
 
 use self::routes::Route;
-use crate::clients::Mail;
+use crate::clients::{Answer, Mail};
 use crate::limits;
 use crate::mailbox::Mailbox;
 
@@ -99,7 +99,10 @@ impl Front {
         let _room = self.reserve_room(&request)?;
         match routes::read(&mut request, self.admin_token).await? {
             Route::Connect(world) => upgrade::accept(request, world, self.pick(&self.sockets)),
-            Route::Ask(request) => Ok(respond(200, &self.ask(request).await?)),
+            Route::Ask(question) => Ok(match self.ask(question).await? {
+                Answer::Json(json) => respond(200, &json),
+                Answer::Elsewhere(node) => redirect(&node, request.uri()),
+            }),
         }
     }
 
@@ -114,7 +117,7 @@ impl Front {
         self.room.try_acquire_many(bytes).map_err(refusal)
     }
 
-    async fn ask(&self, request: Box<Request>) -> Result<Value, Error> {
+    async fn ask(&self, request: Box<Request>) -> Result<Answer, Error> {
         let stopping = |code: ErrorCode| code.because("this node is shutting down");
         let _in_flight = (self.door.try_read()).map_err(|_| stopping(ErrorCode::Unavailable))?;
 
@@ -133,6 +136,15 @@ fn respond(status: u16, body: &Value) -> HttpResponse {
     let builder = builder.header(CONTENT_TYPE, "application/json");
     let response = builder.body(format!("{body}\n").into());
     response.expect("the status and the header are valid")
+}
+
+fn redirect(node: &str, uri: &hyper::Uri) -> HttpResponse {
+    let message = format!("this node has no copy of that world; ask {node}");
+    let mut response = refusal(ErrorCode::Elsewhere.because(message));
+    let path = uri.path_and_query().map_or("", |path| path.as_str());
+    let location = format!("{node}{path}").try_into().ok();
+    (response.headers_mut()).extend(location.map(|location| (LOCATION, location)));
+    response
 }
 
 fn refusal(error: Error) -> HttpResponse {

@@ -3,10 +3,11 @@
 use std::str::FromStr;
 
 use http_body_util::BodyExt;
-use reprise_node::{Request, RequestKind};
+use reprise_node::{FleetRequest, Newcomer, Request, RequestKind};
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Position};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpRequest;
@@ -30,6 +31,21 @@ pub(super) async fn read(http: &mut HttpRequest, admin: blake3::Hash) -> Result<
     let kind = match (method.as_str(), world.is_empty(), steps) {
         ("GET", true, ["v1", "health"]) => RequestKind::Health,
         ("POST", true, ["v1", "guest"]) => RequestKind::Guest,
+        ("GET", true, ["v1", "nodes"]) => RequestKind::Fleet(FleetRequest::Nodes),
+        ("PUT", true, &["v1", "nodes", node]) => {
+            let newcomer = newcomer(node, &body(http, MAX_JSON_BYTES).await?)?;
+            RequestKind::Fleet(FleetRequest::Join(newcomer))
+        }
+        ("DELETE", true, &["v1", "nodes", node]) => {
+            RequestKind::Fleet(FleetRequest::Retire(node.to_owned()))
+        }
+        ("GET", false, ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
+        ("PUT", false, &["copies", node]) => {
+            RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned()))
+        }
+        ("DELETE", false, &["copies", node]) => {
+            RequestKind::Fleet(FleetRequest::RemoveCopy(node.to_owned()))
+        }
         ("GET", false, ["connect"]) => return Ok(Route::Connect(world)),
         ("GET", false, ["status"]) => RequestKind::Status,
         ("GET", false, ["schema"]) => RequestKind::Schema,
@@ -116,6 +132,24 @@ fn arguments(body: &[u8]) -> Result<Value, Error> {
     }
     serde_json::from_slice(body).map_err(|error| {
         ErrorCode::BadArguments.because(format!("the arguments are not JSON: {error}"))
+    })
+}
+
+fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {
+    #[derive(Deserialize)]
+    struct Body {
+        url: String,
+        peer: String,
+        #[serde(default)]
+        holds_every_world: bool,
+    }
+    let body: Body = serde_json::from_slice(body)
+        .map_err(|error| malformed(format!("that does not describe a node: {error}")))?;
+    Ok(Newcomer {
+        name: name.to_owned(),
+        url: body.url,
+        peer: body.peer,
+        holds_every_world: body.holds_every_world,
     })
 }
 

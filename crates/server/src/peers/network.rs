@@ -1,4 +1,4 @@
-//! Keeps one link to each peer. Of any two nodes, the later member dials the earlier.
+//! Keeps one link to each peer. Of any two nodes, the one with the higher id dials.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};

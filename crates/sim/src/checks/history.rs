@@ -84,7 +84,7 @@ impl History {
         self.replay.next_due()
     }
 
-    pub(super) fn tables(&self) -> &Tables {
+    pub(crate) fn tables(&self) -> &Tables {
         self.replay.tables()
     }
 

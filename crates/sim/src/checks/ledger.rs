@@ -50,6 +50,10 @@ impl Copy {
         LogIndex(self.base + same.count() as u64)
     }
 
+    fn is_dropped(&self, node: NodeId, world: WorldId) -> bool {
+        !is_voter(node) && world != WorldId::DIRECTORY && self.last() == LogIndex(0)
+    }
+
     fn is_trusted(&self) -> bool {
         self.standing.is_some_and(|standing| !standing.suspect)
     }
@@ -120,11 +124,14 @@ impl Ledger {
                 epochs: log.entries.iter().map(|entry| entry.epoch).collect(),
                 ..Copy::default()
             });
-            let kept = kept.unwrap_or_default().agreement(committed);
+            let kept = kept.unwrap_or_default();
+            // A record that drops a read copy may outlive a crash before it is synced.
+            let is_dropped = kept.is_dropped(node, world) && found.worlds.contains_key(&world);
+            let kept = kept.agreement(committed);
             let synced = copy.agreement(committed);
             require!(
                 Survival,
-                kept >= synced || self.harmed == Some(node),
+                kept >= synced || is_dropped || self.harmed == Some(node),
                 "node {node} had synced world {world} through entry {synced}, and its disk holds \
                  it only through {kept}"
             );
@@ -210,10 +217,14 @@ impl Ledger {
 
     /// A disk that has never heard of a world may have forgotten it.
     pub(crate) fn is_suspect(&self, node: NodeId, world: WorldId) -> bool {
-        !self
-            .copies
-            .get(&(node, world))
-            .is_some_and(Copy::is_trusted)
+        let absent = Copy::default();
+        let copy = self.copies.get(&(node, world)).unwrap_or(&absent);
+        !copy.is_trusted() && !copy.is_dropped(node, world)
+    }
+
+    pub(crate) fn has_entries(&self, node: NodeId, world: WorldId) -> bool {
+        let copy = self.copies.get(&(node, world));
+        copy.is_some_and(|copy| copy.last() > LogIndex(0))
     }
 
     pub(crate) fn harmed(&self) -> Option<NodeId> {

@@ -1,11 +1,12 @@
 //! Carrying out what the actors ask for, with the checks looking on.
 
 use reprise_node::{Effect, ExecutorEvent, Report, Role};
-use reprise_types::{NodeId, WorldId};
+use reprise_types::{ErrorCode, NodeId, WorldId};
 
 use super::{Address, Internal, Mail};
 use crate::checks::{Checked, Promise, require};
 use crate::faults::Cue;
+use crate::fleet::OPERATOR;
 use crate::simulation::Simulation;
 use crate::trace::Phase;
 
@@ -45,6 +46,12 @@ impl Simulation {
                 self.send_to_player(node, connection, frame)?
             }
             Effect::CloseClient(connection) => self.close_from_node(connection),
+            Effect::Respond(OPERATOR, Ok(_)) => {}
+            Effect::Respond(OPERATOR, Err(error)) => self.order_refused(&error)?,
+            Effect::Redirect(request, url) => {
+                // Like a refusal, it says that nothing ran. A caller then tries any node.
+                self.respond(node, request, Err(ErrorCode::Unavailable.because(url)))?
+            }
             Effect::Respond(request, response) => self.respond(node, request, response)?,
             Effect::Report(report) => self.hear(node, &report)?,
         }
@@ -123,7 +130,8 @@ impl Simulation {
                 );
             }
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
-            Report::Cleared { .. } => self.cue(Cue::Cleared, node),
+            Report::Retired => self.has_retired(node)?,
+            Report::Dropped { .. } | Report::Cleared { .. } => self.cue(Cue::Cleared, node),
             _ => {}
         }
         self.trace.detail(at, || text);

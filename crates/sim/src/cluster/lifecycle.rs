@@ -28,9 +28,9 @@ pub(crate) enum Ending {
 impl Simulation {
     /// Starts a node's process, unless it is running or has to stay down.
     pub(crate) fn start(&mut self, node: NodeId) -> Checked {
-        let time = self.now();
+        let (time, is_in_service) = (self.now(), self.is_in_service(node));
         let machine = self.machine(node);
-        if machine.process.is_some() || machine.down_until > time {
+        if machine.process.is_some() || machine.down_until > time || !is_in_service {
             return Ok(());
         }
         machine.has_power = true;

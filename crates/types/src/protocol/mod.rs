@@ -143,6 +143,8 @@ pub enum ServerMessage {
     Pong,
     /// The node is closing the connection. If the error is transient, try another node.
     Closing(Error),
+    /// The URLs of the nodes that serve the world, when they change or this node is not among them.
+    Nodes(Vec<String>),
 }
 
 impl ServerMessage {

@@ -204,7 +204,7 @@ impl Game {
                 };
                 (live.instance).call(&mut self.store, context, &mut self.emitted)?
             }
-            Rules::Directory => without_work(directory::run(&mut self.store, arguments)),
+            Rules::Directory => without_work(directory::run(&mut self.store, reducer, arguments)),
             Rules::Unpublished => unreachable!("an empty schema has no reducer to run"),
         };
 

@@ -1,8 +1,9 @@
 //! The world that lists the others.
 
 use reprise_types::input::Action;
-use reprise_types::{BootId, Data, ErrorCode, Identity, WorldId};
-use reprise_world::{World, directory};
+use reprise_types::{BootId, Data, ErrorCode, Identity, NodeId, WorldId};
+use reprise_world::World;
+use reprise_world::directory::{self, Newcomer};
 
 use crate::recorder;
 use crate::stage::*;
@@ -30,6 +31,69 @@ fn a_name_is_given_one_id_however_often_it_is_asked_for() {
         directory::find(restored.tables(), "val").as_ref(),
         worlds.get(1)
     );
+}
+
+fn join(name: &str, holds_every_world: bool) -> Action {
+    Action::Invoke(directory::join(&Newcomer {
+        name: name.into(),
+        url: format!("http://{name}:7001"),
+        peer: format!("{name}:7101"),
+        holds_every_world,
+    }))
+}
+
+fn copies(stage: &Stage) -> Vec<(u64, u64, bool)> {
+    let copies = directory::copies(stage.world.tables());
+    copies
+        .map(|it| (it.world.0, it.node.0, it.is_ready))
+        .collect()
+}
+
+#[test]
+fn a_node_keeps_its_id_until_it_retires_and_no_other_is_given_it() {
+    let mut stage = Stage::over(World::directory(runtime()));
+    let retire = Action::Invoke(directory::retire(NodeId(5)));
+
+    for action in [
+        join("d", false),
+        join("e", false),
+        join("d", false),
+        retire,
+        join("e", false),
+    ] {
+        value(stage.ask(action));
+    }
+
+    let tables = stage.world.tables();
+    let ids: Vec<_> = directory::nodes(tables).map(|node| node.id.0).collect();
+    assert_eq!(ids, [4, 6]);
+    let retired = (1..=7).filter(|&id| directory::is_retired(tables, NodeId(id)));
+    assert_eq!(retired.collect::<Vec<_>>(), [5]);
+}
+
+#[test]
+fn a_node_that_holds_every_world_gets_old_and_new_ones_and_loses_them_when_it_retires() {
+    let mut stage = Stage::over(World::directory(runtime()));
+    for action in [
+        create("old", 1),
+        join("d", true),
+        join("e", false),
+        create("new", 1),
+    ] {
+        value(stage.ask(action));
+    }
+    assert_eq!(copies(&stage), [(1, 4, false), (2, 4, false)]);
+
+    for invocation in [
+        directory::add_copy(WorldId(2), NodeId(5)),
+        directory::mark_ready(WorldId(2), NodeId(5)),
+        directory::add_copy(WorldId(2), NodeId(5)),
+        directory::retire(NodeId(4)),
+        directory::mark_ready(WorldId(1), NodeId(4)),
+    ] {
+        value(stage.ask(Action::Invoke(invocation)));
+    }
+    assert_eq!(copies(&stage), [(2, 5, true)]);
 }
 
 #[test]

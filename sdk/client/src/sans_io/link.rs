@@ -57,7 +57,7 @@ impl Core {
         (link.phase == phase && !link.is_broken).then_some(link.id)
     }
 
-    /// Pings a quiet link, leaves a dead one, and opens one if there is none.
+    /// Pings a quiet link, leaves a dead one or one that it meant to leave, and opens one if there is none.
     pub(super) fn tend_link(&mut self, now: Moment) {
         match &self.link {
             Some(link) if link.is_broken => {
@@ -66,6 +66,13 @@ impl Core {
             }
             Some(_) => self.mind_silence(now),
             None => {}
+        }
+        if let Some(url) = self.nodes.take_move(now)
+            && self.link.as_ref().is_some_and(|link| link.url != url)
+        {
+            probe::reached("client: moved to a new node");
+            let message = format!("moving to {url}, which has begun to serve the world");
+            self.leave(ErrorCode::Unavailable.because(message), false, now);
         }
         if self.link.is_none() {
             self.open(now);
@@ -165,8 +172,19 @@ impl Core {
             }
             ServerMessage::Pong => self.watch.ponged(now),
             ServerMessage::Closing(error) => self.turned_away(error, now),
+            ServerMessage::Nodes(urls) => self.told_of_nodes(&urls, now),
         }
         Ok(())
+    }
+
+    fn told_of_nodes(&mut self, urls: &[String], now: Moment) {
+        if !self.config.discover {
+            return;
+        }
+        if self.link_in(Phase::Welcomed).is_some() {
+            self.nodes.consider_moving(urls, now, &mut self.random);
+        }
+        self.nodes.learn(urls, &mut self.random);
     }
 
     fn welcomed(&mut self, welcome: Welcome, now: Moment) -> Result<(), Malformed> {

@@ -17,19 +17,20 @@ impl Gateway {
     ) -> Result<Step, Error> {
         let status = self.venues.get(world).status.clone();
         let status = status.expect("only a copy with a status is asked");
-        let config = &self.process.config;
+        let name = |node| self.listing.name(node, &self.process.config);
         let case = status.case.filter(|it| it.place.position == Some(position));
 
         let obstacle = match case.map(|case| case.verdict) {
             Some(Verdict::Carried) => return Ok(Step::Respond(json!({"position": position}))),
             Some(Verdict::Dismissed(node)) => {
                 return Err(ErrorCode::Superseded.because(format!(
-                    "node {} knows that the input has been executed, so it cannot be failed",
-                    config.name(node)
+                    "node {} knows that the input has been executed, or has lost its read copy \
+                     before it could say, so the motion is dismissed",
+                    name(node)
                 )));
             }
             Some(Verdict::Open(awaited)) => {
-                let names: Vec<_> = awaited.iter().map(|&node| config.name(node)).collect();
+                let names: Vec<_> = awaited.iter().map(|&node| name(node)).collect();
                 let names = names.join(" and ");
                 format!("the motion is logged, and waits for node {names} to stop at that input")
             }

@@ -4,6 +4,7 @@
 //! the top; see [`steps`].
 
 mod condemn;
+mod fleet;
 mod steps;
 
 use std::sync::Arc;
@@ -63,6 +64,8 @@ enum Wait {
 enum Step {
     Wait(Wait),
     Respond(Json),
+    /// To the URL of a node that holds the world.
+    Redirect(String),
 }
 
 impl Gateway {
@@ -144,6 +147,10 @@ impl Gateway {
                 self.keep_sweeping();
             }
             Ok(Step::Respond(json)) => self.respond(errand.asker, Ok(json)),
+            Ok(Step::Redirect(url)) => match errand.asker {
+                Asker::Http(id) => self.effects.push(Effect::Redirect(id, url)),
+                asker => self.fail(asker, ErrorCode::Unavailable.because(format!("ask {url}"))),
+            },
             Err(error) => self.fail(errand.asker, error),
         }
     }

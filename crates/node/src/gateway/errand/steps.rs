@@ -21,7 +21,7 @@ use crate::gateway::{Done, Gateway, RequestKind, Ticket, describe, unknown_world
 use crate::replicator::ToReplicator;
 use crate::{Effect, Process, token};
 
-type Stepped = Result<Step, Error>;
+pub(super) type Stepped = Result<Step, Error>;
 
 impl Gateway {
     pub(super) fn step(&mut self, ticket: Ticket, errand: &mut Errand) -> Stepped {
@@ -45,6 +45,7 @@ impl Gateway {
             | RequestKind::Logs { .. }
             | RequestKind::Failover
             | RequestKind::FailInput { .. }
+            | RequestKind::Fleet(_)
                 if errand.caller != Identity::OWNER =>
             {
                 return Err(ErrorCode::Forbidden.because("that needs the admin token"));
@@ -52,13 +53,19 @@ impl Gateway {
             RequestKind::Publish { module, .. } if !errand.is_compiled => {
                 return Ok(self.compile(ticket, module.clone()));
             }
+            // The motion must name every read copy.
+            RequestKind::FailInput { .. } if errand.synced.is_none() => {
+                return Ok(self.sync(WorldId::DIRECTORY, ticket));
+            }
+            RequestKind::Fleet(request) => return self.manage(ticket, errand, request),
             _ => {}
         }
 
-        errand.world = errand
-            .world
-            .or_else(|| self.names.get(&errand.name).copied());
+        errand.world = errand.world.or_else(|| self.listing.world(&errand.name));
         match (errand.world, &errand.kind) {
+            (Some(world), _) if !self.listing.is_here(world, &self.process.config) => {
+                Ok(Step::Redirect(self.any_holder(world)))
+            }
             (Some(world), _) => self.step_in(world, ticket, errand),
             (None, _) if errand.synced.is_none() => Ok(self.sync(WorldId::DIRECTORY, ticket)),
             (None, RequestKind::Publish { .. }) => {
@@ -119,7 +126,8 @@ impl Gateway {
             RequestKind::Status
             | RequestKind::FailInput { .. }
             | RequestKind::Guest
-            | RequestKind::Health => {
+            | RequestKind::Health
+            | RequestKind::Fleet(_) => {
                 unreachable!("a copy that has synced has a status, and the others need no world")
             }
         };
@@ -201,7 +209,7 @@ impl Gateway {
         Step::Wait(Wait::Result)
     }
 
-    fn propose(
+    pub(super) fn propose(
         &mut self,
         world: WorldId,
         ticket: Ticket,
@@ -239,7 +247,7 @@ impl Gateway {
         }))
     }
 
-    fn sync(&mut self, world: WorldId, ticket: Ticket) -> Step {
+    pub(super) fn sync(&mut self, world: WorldId, ticket: Ticket) -> Step {
         self.tell_replicator(world, ToReplicator::Sync(ticket));
         Step::Wait(Wait::Sync(world))
     }

@@ -4,6 +4,7 @@
 //! from what the node knows of its peers; see [`election`].
 
 mod election;
+mod learners;
 mod primary;
 mod translate;
 

@@ -76,20 +76,23 @@ impl Group {
             self.disbelieve();
         }
         if self.is_primary() && !planted("trust-old-acknowledgements") {
-            self.reign().acknowledged.remove(&peer);
-            let next = self.last_index().0 + 1;
-            let raft = &mut self.node.raft;
-            let fresh = Progress::new(next, raft.max_inflight);
-            *raft
-                .mut_prs()
-                .get_mut(peer.0)
-                .expect("every peer has a copy") = fresh;
-            raft.msgs.retain(|message| message.to != peer.0);
+            self.forget_acknowledgements(peer);
+            let fresh = Progress::new(self.last_index().0 + 1, self.node.raft.max_inflight);
+            if let Some(progress) = self.node.raft.mut_prs().get_mut(peer.0) {
+                *progress = fresh;
+            }
         }
+    }
+
+    /// Also drops what was about to be sent on the strength of them.
+    pub(super) fn forget_acknowledgements(&mut self, peer: NodeId) {
+        self.reign().acknowledged.remove(&peer);
+        self.node.raft.msgs.retain(|message| message.to != peer.0);
     }
 
     pub(super) fn lead(&mut self, turn: &mut Turn<'_>) {
         if self.is_primary() {
+            self.pace_learners(turn);
             self.count_held_acknowledgements();
             self.send_heartbeats(turn);
             self.hand_over(turn);

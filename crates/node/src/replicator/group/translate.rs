@@ -109,7 +109,7 @@ impl Storage {
         };
         let members = (
             config.voters().map(|it| it.0),
-            config.learners().map(|it| it.0),
+            (!config.votes()).then_some(config.node.0),
         );
         Self {
             entries,

@@ -279,14 +279,13 @@ impl Keeper {
     pub(super) fn dispensable(
         &self,
         log: &Entries,
-        delivery: &Delivery,
+        held_by_all: LogIndex,
         turn: &Turn<'_>,
     ) -> LogIndex {
         let is_too_long = log.bytes() > self.saver.longest_log(turn.tuning());
         let needed = self.shelf.dispensable().filter(|_| self.restore.is_none());
         // A peer that is a little behind would rather have entries than a whole snapshot.
-        let is_unwanted =
-            |index: &_| is_too_long || *index <= delivery.progress().checks.held_by_all;
+        let is_unwanted = |index: &_| is_too_long || *index <= held_by_all;
         needed.filter(is_unwanted).unwrap_or_default()
     }
 }

@@ -218,11 +218,7 @@ impl Saver {
     fn is_due(&self, effort: Effort, turn: &Turn<'_>) -> bool {
         let config = turn.config();
         // Each node takes its first at a different point, which keeps the later ones apart too.
-        let place = config
-            .members
-            .iter()
-            .position(|it| it.id == config.node)
-            .unwrap_or(0) as u64;
+        let place = config.node.0 - 1;
         let thirds = if self.saved.is_none() {
             3 - place % 3
         } else {

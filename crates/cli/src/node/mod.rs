@@ -1,5 +1,7 @@
 //! `reprise node`: turns flags into a server's settings, and runs it.
 
+mod join;
+
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
@@ -7,18 +9,21 @@ use std::str::FromStr;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use anyhow::{Context, Result, bail, ensure};
-use reprise_node::{Config, Member, Tuning};
+use anyhow::{Context, Result, ensure};
+use reprise_node::{Config, MAX_FOUNDERS, Member, Newcomer, Tuning};
 use reprise_server::{Peer, Secrets, Settings, default_mark_folder, mark_path};
 use reprise_types::NodeId;
+
+use self::join::Membership;
+use crate::api::{Cluster, path_step};
 
 /// A gateway for every so many cores, unless the operator chooses.
 const CORES_PER_GATEWAY: usize = 8;
 
 #[derive(clap::Args)]
 pub(crate) struct Node {
-    /// Which of the members this node is
-    #[arg(long)]
+    /// This node's name
+    #[arg(long, value_parser = path_step)]
     name: String,
     /// Its own folder, which is made if it is missing
     #[arg(long, value_name = "DIR")]
@@ -26,10 +31,23 @@ pub(crate) struct Node {
     /// The cluster's secrets, from `reprise cluster secrets`
     #[arg(long, value_name = "FILE")]
     secrets: PathBuf,
-    /// A node of the cluster: its name, the URL that clients are given, and where this node reaches
-    /// its peer port. Name every node, this one too, in the same order on each. The first three vote
-    #[arg(long = "member", value_name = "NAME,URL,HOST:PORT", required = true)]
+    /// A node that founds the cluster, and votes in every world: its name, the URL that clients are
+    /// given, and where this node reaches its peer port. Name all three, in the same order on each
+    #[arg(long = "member", value_name = "NAME,URL,HOST:PORT")]
+    #[arg(required_unless_present = "join", conflicts_with = "join")]
     members: Vec<Listed>,
+    /// Join the cluster that has a node at this URL, to hold read copies. Later starts ask no one
+    #[arg(long, value_name = "URL", requires = "url", requires = "peer")]
+    join: Option<String>,
+    /// With --join: the URL that clients are given for this node
+    #[arg(long, requires = "join")]
+    url: Option<String>,
+    /// With --join: where this node's peer port is
+    #[arg(long, value_name = "HOST:PORT", requires = "join")]
+    peer: Option<String>,
+    /// With --join: be given a read copy of every world, now and as they are created
+    #[arg(long, requires = "join")]
+    every_world: bool,
     /// Where to accept clients [default: loopback, on the port of this node's URL]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -91,52 +109,83 @@ impl Node {
     }
 
     fn settings(self) -> Result<Settings> {
-        let names: BTreeSet<_> = self.members.iter().map(|member| &member.name).collect();
-        ensure!(
-            names.len() == self.members.len(),
-            "two members share a name"
-        );
-        let Some((node, own)) = self.numbered().find(|(_, it)| it.name == self.name) else {
-            bail!("no --member is named `{}`", self.name);
+        let secrets = Secrets::read(&self.secrets)?;
+        let Membership { own, founders } = match &self.join {
+            Some(url) => self.as_newcomer(url, &secrets)?,
+            None => self.as_founder()?,
         };
-        let others = self.numbered().filter(|&(id, _)| id != node);
-        let peers =
-            others.map(|(node, it)| resolve(&it.peer).map(|address| Peer { node, address }));
+        let others = founders.iter().filter(|founder| founder.id != own.id);
+        let peers = others.map(|it| {
+            resolve(&it.peer).map(|address| Peer {
+                node: it.id,
+                address,
+            })
+        });
+        let peers = peers.collect::<Result<_>>()?;
 
-        let config = self.config(node)?;
+        let config = self.config(own.id, founders, secrets);
         Ok(Settings {
             listen: self.listen.map_or_else(|| on_loopback(&own.url), Ok)?,
             peer_listen: (self.peer_listen).map_or_else(|| on_loopback(&own.peer), Ok)?,
-            peers: peers.collect::<Result<_>>()?,
+            peers,
             mark_folder: self.mark_folder(&config),
             data: self.data.clone(),
             config,
         })
     }
 
-    fn numbered(&self) -> impl Iterator<Item = (NodeId, &Listed)> {
-        (1..).map(NodeId).zip(&self.members)
-    }
-
-    fn config(&self, node: NodeId) -> Result<Config> {
-        let secrets = Secrets::read(&self.secrets)?;
-        let members = self.numbered().map(|(id, listed)| Member {
-            id,
+    fn as_founder(&self) -> Result<Membership> {
+        let names: BTreeSet<_> = self.members.iter().map(|member| &member.name).collect();
+        ensure!(
+            names.len() == self.members.len(),
+            "two members share a name"
+        );
+        ensure!(
+            names.len() as u64 <= MAX_FOUNDERS,
+            "a cluster has at most {MAX_FOUNDERS} founders; start the other nodes with --join"
+        );
+        let founders = (1..).zip(&self.members).map(|(id, listed)| Member {
+            id: NodeId(id),
             name: listed.name.clone(),
             url: listed.url.trim_end_matches('/').to_owned(),
+            peer: listed.peer.clone(),
         });
+        let founders: Vec<_> = founders.collect();
+        let own = founders.iter().find(|it| it.name == self.name).cloned();
+        let own = own.with_context(|| format!("no --member is named `{}`", self.name))?;
+        Ok(Membership { own, founders })
+    }
+
+    fn as_newcomer(&self, join: &str, secrets: &Secrets) -> Result<Membership> {
+        let given = self.url.as_ref().zip(self.peer.as_ref());
+        let (url, peer) = given.expect("--join requires --url and --peer");
+        let own = Newcomer {
+            name: self.name.clone(),
+            url: url.trim_end_matches('/').to_owned(),
+            peer: peer.clone(),
+            holds_every_world: self.every_world,
+        };
+        let cluster = Cluster {
+            urls: join.split(',').map(str::to_owned).collect(),
+            token: Some(secrets.token.clone()),
+        };
+        Membership::recall_or_join(&self.data, &cluster, &own)
+    }
+
+    fn config(&self, node: NodeId, founders: Vec<Member>, secrets: Secrets) -> Config {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let gateways = u8::try_from(cores.div_ceil(CORES_PER_GATEWAY)).unwrap_or(u8::MAX);
-        Ok(Config {
+        Config {
             cluster: secrets.cluster(),
             node,
-            members: members.collect(),
+            name: self.name.clone(),
+            founders,
             secret: secrets.secret,
             admin_token: secrets.token,
             gateways: self.gateways.unwrap_or(gateways),
             vouched: self.vouch,
             tuning: self.tuning(),
-        })
+        }
     }
 
     fn tuning(&self) -> Tuning {

@@ -1,0 +1,289 @@
+//! Nodes that join a running cluster, and the read copies that they are given and lose.
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+
+use reprise_client::{Config, Event};
+use reprise_harness::Cluster;
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::rig::{Crowd, NODES, Player, Stage, assert_says, find, others, wait_until};
+
+/// So that a log is soon trimmed, and a new copy needs a snapshot.
+const FREQUENT_SNAPSHOTS: [&str; 2] = ["--snapshot-replay-ms=1", "--snapshot-log-bytes=2000"];
+const WORLD: &str = "mischief";
+
+/// A node that is not one of the founders.
+struct Newcomer {
+    /// It alone, for requests.
+    api: Cluster,
+    folder: TempDir,
+    command: Command,
+    process: Child,
+}
+
+impl Newcomer {
+    fn join(stage: &Stage, name: &str) -> Self {
+        let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [public, peer] = ports.map(|port| port.local_addr().unwrap());
+        let (folder, url) = (TempDir::new().unwrap(), format!("http://{public}"));
+
+        let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+        command.args([
+            "node",
+            "--no-mark",
+            "--name",
+            name,
+            "--join",
+            &stage.urls[1],
+        ]);
+        command.args(["--url", &url, "--peer", &peer.to_string()]);
+        command.arg("--data").arg(folder.path().join("data"));
+        command.arg("--secrets");
+        command.arg(stage.data(0).with_file_name("secrets.json"));
+        command.stdout(Stdio::null());
+        command.stderr(fs::File::create(folder.path().join("log")).unwrap());
+
+        let node = Self {
+            api: Cluster {
+                urls: vec![url],
+                ..Cluster::clone(stage)
+            },
+            process: command.spawn().unwrap(),
+            folder,
+            command,
+        };
+        node.wait_for_health();
+        node
+    }
+
+    fn url(&self) -> &str {
+        &self.api.urls[0]
+    }
+
+    fn log(&self) -> String {
+        fs::read_to_string(self.folder.path().join("log")).unwrap()
+    }
+
+    fn wait_for_health(&self) {
+        wait_until("the new node to follow the directory", || {
+            (self.api.http(0, "GET", "health", "", &[])).is_ok_and(|it| it.status == 200)
+        });
+    }
+
+    fn kill(&mut self) {
+        self.process.kill().unwrap();
+        self.process.wait().unwrap();
+    }
+
+    fn restart(&mut self) {
+        self.process = self.command.spawn().unwrap();
+    }
+
+    fn has_snapshots(&self) -> bool {
+        let files = fs::read_dir(self.folder.path().join("data")).unwrap();
+        let mut names = files.filter_map(|file| file.ok()?.file_name().into_string().ok());
+        names.any(|name| name.starts_with("snapshot-1-"))
+    }
+
+    /// Waits until it serves, and has what the voters have.
+    fn assert_level_with(&self, stage: &Stage) {
+        let voter = stage.running().next().unwrap();
+        let (own, theirs) = find("the read copy to be level", || {
+            let (own, theirs) = (self.api.status(0, WORLD).ok()?, stage.copy(voter, WORLD));
+            (own["serving"] == true && own["position"] == theirs["position"])
+                .then_some((own, theirs))
+        });
+        assert_eq!(own["hash"], theirs["hash"]);
+        assert_eq!(own["votes"], false);
+    }
+}
+
+impl Drop for Newcomer {
+    fn drop(&mut self) {
+        _ = self.process.kill().and_then(|()| self.process.wait());
+        if std::thread::panicking() {
+            eprintln!("--- the node that joined\n{}", self.log());
+        }
+    }
+}
+
+/// Runs a client command, and returns its JSON.
+fn reprise(stage: &Stage, words: &str) -> Json {
+    let mut command = stage.command();
+    let output = command
+        .args(words.split(' '))
+        .arg("--json")
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{words}: {output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn add_copy(stage: &Stage) {
+    reprise(stage, "copy add d --world mischief");
+    wait_until("the read copy to be ready", || {
+        reprise(stage, "copy list --world mischief")["copies"][3]["ready"] == true
+    });
+}
+
+fn last_node(player: &Player) -> Option<String> {
+    player.events().into_iter().rev().find_map(|it| match it {
+        Event::Connected { url, .. } => Some(url),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_read_copy_is_added_removed_and_added_again_while_the_world_is_busy() {
+    let stage = Stage::start(WORLD, &[WORLD], &FREQUENT_SNAPSHOTS);
+    let crowd = Crowd::gather(&stage);
+    let node = Newcomer::join(&stage, "d");
+    wait_until("a second snapshot on every voter", || {
+        let count = |node| {
+            stage
+                .log(node)
+                .unwrap()
+                .matches("world 1: snapshot at")
+                .count()
+        };
+        NODES.into_iter().all(|node| count(node) >= 2)
+    });
+
+    add_copy(&stage);
+    assert!(node.has_snapshots());
+    let player = Player::connect(&Config::new([node.url()]), WORLD);
+    assert_eq!(player.run::<u64>("bump", &("own".to_owned(),)), 1);
+
+    reprise(&stage, "copy remove d --world mischief");
+    wait_until("the copy to be dropped", || {
+        node.log().contains("world 1: no copy is kept here")
+    });
+    assert!(!node.has_snapshots());
+    assert_eq!(player.run::<u64>("bump", &("own".to_owned(),)), 2);
+    crowd.make_progress();
+
+    add_copy(&stage);
+    crowd.make_progress();
+    crowd.disperse().assert_kept(&stage);
+    node.assert_level_with(&stage);
+}
+
+#[test]
+fn a_node_without_a_copy_sends_callers_and_players_to_one_that_has() {
+    let stage = Stage::with(WORLD);
+    let node = Newcomer::join(&stage, "d");
+
+    let response = stage.insist([0], |_| node.api.sql(0, WORLD, "SELECT * FROM tally"));
+    assert_eq!(response.status, 307);
+    let bumped = reprise(
+        &stage,
+        &format!("call bump name=own -w mischief --url {}", node.url()),
+    );
+    assert_eq!(bumped["value"], 1);
+
+    let player = Player::connect(&Config::new([node.url()]), WORLD);
+    assert_eq!(player.run::<u64>("bump", &("own".to_owned(),)), 2);
+}
+
+#[test]
+fn some_of_the_players_who_are_already_connected_move_to_a_new_read_copy() {
+    let stage = Stage::with(WORLD);
+    let node = Newcomer::join(&stage, "d");
+    // Each moves with a chance of one in four, so all stay once in ten million runs.
+    let players: Vec<_> = (0..56).map(|_| Player::starting_at(&stage, 0)).collect();
+
+    add_copy(&stage);
+
+    let moved = find("a player to move", || {
+        (players.iter()).find(|it| last_node(it).as_deref() == Some(node.url()))
+    });
+    assert_eq!(moved.run::<u64>("bump", &("own".to_owned(),)), 1);
+}
+
+#[test]
+fn a_read_copy_follows_a_new_primary_and_never_stands_in_for_a_voter() {
+    let mut stage = Stage::with(WORLD);
+    let node = Newcomer::join(&stage, "d");
+    add_copy(&stage);
+    let bump = || {
+        let arguments = json!({"name": "own"});
+        node.api.call(0, WORLD, "bump", &arguments, None)
+    };
+
+    let primary = stage.leader();
+    stage.kill(primary).unwrap();
+    assert_eq!(stage.insist([0], |_| bump()).status, 200);
+
+    stage.kill(others(primary)[0]).unwrap();
+    let status = bump().unwrap().status;
+    assert!([503, 504].contains(&status), "one voter answered {status}");
+
+    stage.restart(primary).unwrap();
+    node.assert_level_with(&stage);
+}
+
+#[test]
+fn a_node_that_has_joined_keeps_its_id_through_a_restart_and_a_lost_disk() {
+    let mut stage = Stage::with(WORLD);
+    let mut node = Newcomer::join(&stage, "d");
+    add_copy(&stage);
+    stage.run("bump", json!({"name": "own"}));
+    let nodes = reprise(&stage, "nodes list");
+
+    node.kill();
+    fs::remove_dir_all(node.folder.path().join("data")).unwrap();
+    node.restart();
+    node.assert_level_with(&stage);
+
+    // It remembers who it is, so it does not need the node that it joined by.
+    node.kill();
+    stage.kill(1).unwrap();
+    node.restart();
+    node.assert_level_with(&stage);
+    assert_eq!(reprise(&stage, "nodes list"), nodes);
+}
+
+#[test]
+fn a_retired_node_lets_its_players_go_and_exits_and_its_id_is_not_given_again() {
+    let stage = Stage::with(WORLD);
+    let mut node = Newcomer::join(&stage, "d");
+    add_copy(&stage);
+    let player = Player::connect(&Config::new([node.url()]), WORLD);
+
+    reprise(&stage, "nodes retire d");
+
+    let exit = find("the node to exit", || node.process.try_wait().unwrap());
+    assert!(exit.success());
+    assert_says(node.log(), "this node has been retired");
+    assert_eq!(player.run::<u64>("bump", &("own".to_owned(),)), 1);
+
+    let _successor = Newcomer::join(&stage, "d");
+    assert_eq!(reprise(&stage, "nodes list")["nodes"][3]["id"], 5);
+    let copies = reprise(&stage, "copy list --world mischief");
+    assert_eq!(copies["copies"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn founders_strangers_and_players_cannot_be_given_or_give_such_orders() {
+    let stage = Stage::with(WORLD);
+    let order = |method, path, token: &str| {
+        let response = stage.insist([0], |node| stage.http(node, method, path, token, &[]));
+        response.body["error"]["message"].to_string()
+    };
+    let (owner, guest) = (&stage.token, Player::starting_at(&stage, 0).token);
+
+    assert_says(order("DELETE", "nodes/a", owner), "founded the cluster");
+    assert_says(
+        order("DELETE", "worlds/mischief/copies/a", owner),
+        "founded the cluster",
+    );
+    assert_says(
+        order("PUT", "worlds/mischief/copies/d", owner),
+        "no node named `d`",
+    );
+    assert_says(order("GET", "worlds/vale/copies", owner), "no world `vale`");
+    assert_says(order("GET", "nodes", &guest), "admin token");
+}

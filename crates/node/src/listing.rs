@@ -1,0 +1,88 @@
+//! What the directory says, as of one position. Its executor hands a frozen view of its tables to
+//! the other actors whenever they change, so that no one ever has to ask it anything.
+
+use std::sync::Arc;
+
+use reprise_store::Tables;
+use reprise_types::{NodeId, Position, WorldId};
+use reprise_world::{World, directory};
+
+use crate::{Config, Member};
+
+/// The worlds, the nodes that have joined, and their read copies.
+#[derive(Clone)]
+pub struct Listing {
+    position: Position,
+    tables: Arc<Tables>,
+}
+
+impl Listing {
+    pub(crate) fn of(directory: &World) -> Self {
+        Self {
+            position: directory.position(),
+            tables: Arc::new(directory.tables().clone()),
+        }
+    }
+
+    /// Takes the news and returns what it replaces, unless it comes from a copy of the directory
+    /// that is being rebuilt and has not yet got back to where it was.
+    pub(crate) fn update(&mut self, news: Self) -> Option<Self> {
+        (news.position >= self.position).then(|| std::mem::replace(self, news))
+    }
+
+    pub(crate) fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
+    pub(crate) fn world(&self, name: &str) -> Option<WorldId> {
+        directory::find(&self.tables, name).map(|world| world.id)
+    }
+
+    /// Whether this node is meant to have a copy of a listed world.
+    pub(crate) fn is_here(&self, world: WorldId, config: &Config) -> bool {
+        config.votes() || directory::copy(&self.tables, world, config.node).is_some()
+    }
+
+    /// The founders, and then the nodes that have joined.
+    pub(crate) fn members(&self, config: &Config) -> impl Iterator<Item = Member> {
+        let joined = directory::nodes(&self.tables).map(Member::from);
+        config.founders.iter().cloned().chain(joined)
+    }
+
+    pub(crate) fn member(&self, node: NodeId, config: &Config) -> Option<Member> {
+        let founder = config.founders.iter().find(|it| it.id == node).cloned();
+        founder.or_else(|| directory::node(&self.tables, node).map(Member::from))
+    }
+
+    /// The nodes that have a copy of a world, or are getting one.
+    pub(crate) fn holders(&self, world: WorldId, config: &Config) -> Vec<NodeId> {
+        let copies = directory::copies_of(&self.tables, world).into_iter();
+        config.voters().chain(copies.map(|it| it.node)).collect()
+    }
+
+    /// A node's name, or its id if it is not listed.
+    pub(crate) fn name(&self, node: NodeId, config: &Config) -> String {
+        let member = self.member(node, config);
+        member.map_or_else(|| node.to_string(), |member| member.name)
+    }
+
+    /// Where clients can be served a world: the founders, and the read copies that have caught up.
+    pub(crate) fn urls(&self, world: WorldId, config: &Config) -> Vec<String> {
+        let copies = directory::copies_of(&self.tables, world).into_iter();
+        let ready = copies.filter(|copy| copy.is_ready).map(|copy| copy.node);
+        let nodes = config.voters().chain(ready);
+        let members = nodes.filter_map(|node| self.member(node, config));
+        members.map(|member| member.url).collect()
+    }
+}
+
+impl From<directory::NodeRow> for Member {
+    fn from(directory::NodeRow { id, about }: directory::NodeRow) -> Self {
+        Self {
+            id,
+            name: about.name,
+            url: about.url,
+            peer: about.peer,
+        }
+    }
+}

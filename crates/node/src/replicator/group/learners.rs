@@ -1,0 +1,66 @@
+//! Read copies as Raft sees them: learners, which are sent the log and count for nothing.
+//!
+//! No quorum changes when one comes or goes, so each voter changes its own configuration, and the
+//! change is never logged.
+
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use reprise_types::{LogIndex, NodeId};
+
+use super::Group;
+use crate::limits::CATCH_UP_MESSAGES;
+use crate::replicator::turn::Turn;
+
+impl Group {
+    pub(in crate::replicator) fn admit(&mut self, node: NodeId) {
+        if self.node.raft.prs().get(node.0).is_none() {
+            self.change(ConfChangeType::AddLearnerNode, node);
+        }
+    }
+
+    pub(in crate::replicator) fn dismiss(&mut self, node: NodeId) {
+        if self.node.raft.prs().conf().learners().contains(&node.0) {
+            self.change(ConfChangeType::RemoveNode, node);
+            self.forget_acknowledgements(node);
+        }
+    }
+
+    fn change(&mut self, change_type: ConfChangeType, node: NodeId) {
+        let change = ConfChangeSingle {
+            change_type,
+            node_id: node.0,
+            ..Default::default()
+        };
+        let change = ConfChangeV2 {
+            changes: vec![change].into(),
+            ..Default::default()
+        };
+        let changed = self.node.raft.apply_conf_change(&change);
+        changed.expect("a learner can always come or go");
+    }
+
+    /// Raft sends a copy that is far behind a whole window of full messages in one turn. A narrow
+    /// window keeps a new read copy from holding up the primary's thread.
+    pub(super) fn pace_learners(&mut self, turn: &Turn<'_>) {
+        let (last, usual) = (self.last_index().0, turn.tuning().messages_in_flight);
+        for (&id, progress) in self.node.raft.mut_prs().iter_mut() {
+            if !turn.config().is_voter(NodeId(id)) {
+                let is_far_behind = progress.matched + (usual as u64) < last;
+                let window = if is_far_behind {
+                    CATCH_UP_MESSAGES.min(usual)
+                } else {
+                    usual
+                };
+                progress.ins.set_cap(window);
+            }
+        }
+    }
+
+    /// How much of the log every read copy within reach has. Only the primary knows.
+    pub(in crate::replicator) fn held_by_learners(&self, turn: &Turn<'_>) -> LogIndex {
+        let progress = self.node.raft.prs().iter().filter(|&(&id, _)| {
+            let node = NodeId(id);
+            self.is_primary() && !turn.config().is_voter(node) && turn.host.peers.is_up(node)
+        });
+        LogIndex(progress.map(|(_, it)| it.matched).min().unwrap_or(u64::MAX))
+    }
+}

@@ -1,0 +1,55 @@
+//! A read copy's side of getting the log: it asks every voter to send it, should that one lead.
+//!
+//! A primary remembers how far each copy has come, and a read copy that was dropped and added again
+//! has come nowhere. So each life of a copy has a nonce, and the copy heeds a voter only once that
+//! voter has echoed it. Messages keep their order, so whatever follows the echo is meant for this life.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use reprise_types::{Moment, NodeId};
+
+use crate::replicator::message::{FollowMessage, Message};
+use crate::replicator::turn::Turn;
+
+pub(in crate::replicator) struct Following {
+    nonce: u64,
+    admitted_by: BTreeSet<NodeId>,
+    ask_at: Moment,
+}
+
+impl Following {
+    pub(in crate::replicator) fn new(turn: &mut Turn<'_>) -> Self {
+        Self {
+            nonce: turn.host.random.random(),
+            admitted_by: BTreeSet::new(),
+            ask_at: turn.now(),
+        }
+    }
+
+    pub(in crate::replicator) fn heeds(&self, voter: NodeId) -> bool {
+        self.admitted_by.contains(&voter)
+    }
+
+    pub(in crate::replicator) fn on_admitted(&mut self, voter: NodeId, nonce: u64) {
+        self.admitted_by
+            .extend((nonce == self.nonce).then_some(voter));
+    }
+
+    /// A voter that has restarted, or has been out of reach, may have forgotten this copy.
+    pub(in crate::replicator) fn doubt(&mut self, voter: NodeId) {
+        self.admitted_by.remove(&voter);
+    }
+
+    pub(in crate::replicator) fn advance(&mut self, turn: &mut Turn<'_>) {
+        let is_owed = |voter: &NodeId| !self.heeds(*voter) && turn.host.peers.is_up(*voter);
+        let voters: Vec<_> = turn.config().voters().filter(is_owed).collect();
+        if voters.is_empty() || !turn.has_come(self.ask_at) {
+            return;
+        }
+        for voter in voters {
+            turn.send(voter, Message::Follow(FollowMessage::Ask(self.nonce)));
+        }
+        self.ask_at = turn.wake_after(turn.tuning().peer_retry);
+    }
+}
