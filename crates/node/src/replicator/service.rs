@@ -147,9 +147,14 @@ impl Service {
         if old == Some(&status) {
             return;
         }
-        let Status { role, epoch, .. } = status;
-        let world = turn.world;
-        if old.is_none_or(|old| (old.role, old.epoch) != (role, epoch)) {
+        // A copy that has stopped can still be elected, and no election may go unreported.
+        let (world, node) = (turn.world, turn.config().node);
+        let part = |it: &Status| match it.primary == Some(node) {
+            true => (Role::Primary, it.epoch),
+            false => (it.role, it.epoch),
+        };
+        let (role, epoch) = part(&status);
+        if old.map(part) != Some((role, epoch)) {
             turn.report(Report::Role { world, role, epoch });
         }
         if old.is_none_or(|old| old.refusal != status.refusal) {
