@@ -69,7 +69,8 @@ impl Newcomer {
 
     fn wait_for_health(&self) {
         wait_until("the new node to follow the directory", || {
-            (self.api.http(0, "GET", "health", "", &[])).is_ok_and(|it| it.status == 200)
+            let health = self.api.http(0, "GET", "health", &self.api.token, &[]);
+            health.is_ok_and(|it| it.status == 200)
         });
     }
 
