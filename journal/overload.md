@@ -66,3 +66,7 @@ with a load average of 70 to 100. The peak was 50,000 answers a second, and 1.99
 
 The first figure flatters. Lanternfall's players regain 20 stamina a second, so at 67 actions a second many are
 denied, which is cheap. The second is harsh for the same reason. That is why the benchmark prints both.
+
+A release build with 5,000 players, at a load average of 90 to 130, showed a flaw in the benchmark. One slow step
+ended the search at 33,000 a second, and the "overload" then answered 1.72 times that. The search now takes
+three such steps in a row.

@@ -55,7 +55,16 @@ One run of `runaway` with 2,000 players, 5 s stretches and an unoptimised (`opt-
 `stop_ms` was 2.2 and the longest stall 43 ms. Of 1,501 long loops, 13 ran. No gather was refused from a
 second after the cure.
 
+A release build with 5,000 players, at a load average of 90, had a p99 of 102 ms before anything looped. In the
+second and third stretches it was overloaded: 24,909 other actions were refused, and a replica shed its players.
+We could not tell how much of that was the loops and how much the other work on the machine.
+
 ## What went wrong
 
 A breeding timer went into the `mischief` module for a test. The simulator calls that module's reducers at
 random, and spent minutes in its model feeding rabbits. They now breed for ever only when asked by name.
+
+The simulator then found a real bug, in 2 of 600 seeds (51 and 528). Tabs were paid off by the world's time,
+which never goes back. So when the cluster's clocks were put back by 25 s, that time stood still, and a bar with
+3 ms to run lasted until they had caught up. Tabs now also count the time that passes between batches while the
+world's is waiting.

@@ -65,6 +65,8 @@ pub(crate) struct Tabs {
     ration: Option<Ration>,
     open: BTreeMap<ReducerId, BTreeMap<Party, Tab>>,
     sweep_at: Timestamp,
+    /// The time on the latest batch, which may be behind the world's.
+    last_stamp: Timestamp,
     /// A session's id is the position where it was opened, so two marks tell every session's age.
     last_regular: SessionId,
     next_regulars: (SessionId, Timestamp),
@@ -137,6 +139,24 @@ impl Tabs {
     /// There are at most a few thousand tabs, since each stands for recent work, and usually none.
     pub(crate) fn hash(&self) -> u128 {
         self.ration.map_or(0, |_| xxh3_128(&wire::encode(self)))
+    }
+
+    /// Takes a batch's time, before the world does. After the cluster's clocks are put back, the
+    /// world's time stands still until they catch up, and debts must still be paid meanwhile.
+    pub(crate) fn on_stamp(&mut self, stamp: Timestamp, clock: &Clock) {
+        let last = std::mem::replace(&mut self.last_stamp, stamp);
+        let unseen = stamp.min(clock.time).since(last);
+        if unseen.is_zero() {
+            return;
+        }
+        self.sweep_at = self.sweep_at - unseen;
+        self.next_regulars.1 = self.next_regulars.1 - unseen;
+        for tab in self.open.values_mut().flat_map(BTreeMap::values_mut) {
+            reached("world: a tab is paid while time stands still");
+            tab.work_paid_at = tab.work_paid_at - unseen;
+            tab.waste_paid_at = tab.waste_paid_at - unseen;
+            tab.barred = tab.barred.map(|(until, cause)| (until - unseen, cause));
+        }
     }
 
     /// Ends probations, and drops the tabs that have been paid.

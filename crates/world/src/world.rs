@@ -58,6 +58,7 @@ impl World {
     /// this copy, and all that it appended to `out`, must be thrown away.
     pub fn apply(&mut self, batch: &Batch, out: &mut Output) -> Result<(), HostFault> {
         if !batch.inputs.is_empty() {
+            self.game.tabs.on_stamp(batch.time, &self.clock);
             self.clock.begin_batch(batch);
         }
         (batch.inputs.iter()).try_for_each(|input| self.apply_input(input, out))?;

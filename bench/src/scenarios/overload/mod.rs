@@ -27,10 +27,14 @@ const STEP: Duration = Duration::from_secs(2);
 const STEP_FACTOR: f64 = 1.3;
 /// A step is too much when less than this share of its actions is answered during it.
 const KEEPING_UP: f64 = 0.9;
+/// The search ends after so many such steps in a row, since one may be only a hiccup.
+const STEPS_TOO_MUCH: u32 = 3;
 const AFTERMATH: Duration = Duration::from_secs(10);
 const MEMORY_SAMPLE_GAP: Duration = Duration::from_millis(100);
 /// Things are normal in a slice that has no miss, and a p99 within this factor of the steady one.
 const NORMAL_FACTOR: f64 = 2.0;
+/// And within this, however bad the steady one was.
+const NORMAL_MS: f64 = 100.0;
 const SLICE: Duration = Duration::from_millis(500);
 
 struct Trial {
@@ -95,7 +99,7 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
 }
 
 fn find_peak(game: &Game, venue: &Venue, players: u32) -> Result<(Window, f64)> {
-    let (mut pace, mut best) = (USUAL_PACE, (Window::default(), 0.0));
+    let (mut pace, mut too_much, mut best) = (USUAL_PACE, 0, (Window::default(), 0.0));
     loop {
         game.dials().set_pace(pace);
         let before = game.dials().answers();
@@ -107,7 +111,12 @@ fn find_peak(game: &Game, venue: &Venue, players: u32) -> Result<(Window, f64)> 
         if per_s > best.1 {
             best = (window, per_s);
         }
-        if per_s < KEEPING_UP * offered {
+        too_much = if per_s < KEEPING_UP * offered {
+            too_much + 1
+        } else {
+            0
+        };
+        if too_much == STEPS_TOO_MUCH {
             anyhow::ensure!(best.1 > 0.0, "the world answers nothing");
             return Ok(best);
         }
@@ -151,7 +160,7 @@ impl Trial {
             goodput / peak_per_s,
             "answers a second, over those at the peak",
         );
-        let recovered = self.recovery(history, steady_p99 * NORMAL_FACTOR);
+        let recovered = self.recovery(history, NORMAL_MS.min(steady_p99 * NORMAL_FACTOR));
         let recovery = recovered.map(|at| at.since(self.aftermath.start).as_secs_f64());
         report.add(
             "recovery_s",

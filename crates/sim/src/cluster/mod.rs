@@ -183,9 +183,13 @@ impl Simulation {
     }
 
     fn wake(&mut self, node: NodeId, address: Address) {
+        let now = self.now();
         let schedule = self.process(node).schedule(address);
         if !std::mem::replace(&mut schedule.is_woken, true) {
-            let time = schedule.busy_until.max(self.hand_over_time());
+            let fed_at = schedule
+                .starved
+                .map_or(now, |(gap, until)| until.min(now + gap));
+            let time = schedule.busy_until.max(fed_at).max(self.hand_over_time());
             self.schedule(node, time, Internal::Turn(address));
         }
     }

@@ -1,6 +1,7 @@
 //! One run of a node: its actors, and what is waiting for each.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use reprise_disk::Log;
 use reprise_node::{
@@ -54,6 +55,8 @@ pub(crate) struct Schedule {
     pub(super) alarm: Option<Moment>,
     /// Its thread has other things to do until then.
     pub(crate) busy_until: Moment,
+    /// How long it waits for each turn, and until when.
+    pub(crate) starved: Option<(Duration, Moment)>,
 }
 
 impl<A: Actor> Seat<A> {

@@ -7,7 +7,7 @@ use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{Moment, NodeId};
 
 use super::{Blow, Fault, FaultEvent};
-use crate::cluster::{Ending, Mail};
+use crate::cluster::{Address, Ending, Mail};
 use crate::disk::Image;
 use crate::simulation::{Event, Simulation};
 
@@ -75,6 +75,34 @@ impl Simulation {
         let process = self.machine(node).process.as_mut()?;
         process.schedule(address).busy_until = until;
         Blow::lasting([node], format!("node {node} has no thread for {address:?}"))
+    }
+
+    /// Overload, as the actors see it: they still get turns, but each is a long time coming.
+    pub(super) fn starve(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
+        let nodes: Vec<_> = match self.dice.one_in(2) {
+            true => self.settings.node_ids().collect(),
+            false => vec![node],
+        };
+        let (gap, are_gateways) = (self.dice.millis(20..=2000), self.dice.one_in(2));
+        let is_starved = |address: &Address| match address {
+            Address::Replicator => false,
+            Address::Gateway(_) => are_gateways,
+            Address::Executor(_) => !are_gateways,
+        };
+        for &node in &nodes {
+            if let Some(process) = &mut self.machine(node).process {
+                for address in process.addresses().into_iter().filter(is_starved) {
+                    process.schedule(address).starved = Some((gap, until));
+                }
+            }
+        }
+        let who = if are_gateways {
+            "gateways"
+        } else {
+            "executors"
+        };
+        let text = format!("the {who} of {nodes:?} get a turn only every {gap:?}");
+        Blow::lasting(nodes, text)
     }
 
     pub(super) fn stall_disks(&mut self, nodes: Vec<NodeId>, until: Moment) -> Option<Blow> {

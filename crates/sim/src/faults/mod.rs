@@ -31,6 +31,7 @@ pub(crate) enum Fault {
     HandOver,
     Pause,
     BusyThread,
+    Starvation,
     DiskStall,
     EveryDiskStalls,
     DiskError,
@@ -55,7 +56,7 @@ pub(crate) enum Fault {
 }
 
 /// Each fault, and its weight in a seed that has it.
-const FAULTS: [(Fault, u32); 29] = [
+const FAULTS: [(Fault, u32); 30] = [
     (Fault::Stop(Ending::Crash), 10),
     (Fault::Stop(Ending::PowerCut), 6),
     (Fault::StopAmidDiskWork(Ending::Crash), 4),
@@ -64,6 +65,7 @@ const FAULTS: [(Fault, u32); 29] = [
     (Fault::HandOver, 3),
     (Fault::Pause, 6),
     (Fault::BusyThread, 5),
+    (Fault::Starvation, 5),
     (Fault::DiskStall, 6),
     (Fault::EveryDiskStalls, 1),
     (Fault::DiskError, 3),
@@ -231,6 +233,7 @@ impl Simulation {
             Fault::HandOver => self.hand_over(node, until),
             Fault::Pause => self.pause(node, until),
             Fault::BusyThread => self.busy_thread(node, until),
+            Fault::Starvation => self.starve(node, until),
             Fault::DiskStall => self.stall_disks(vec![node], until),
             Fault::EveryDiskStalls => self.stall_disks(self.settings.node_ids().collect(), until),
             Fault::DiskError => self.arm_disk_error(node),

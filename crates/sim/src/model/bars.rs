@@ -13,11 +13,21 @@ pub(super) struct Bars {
     coming: Vec<Bar>,
     /// Whether the present input was throttled, which is how the model learns its caller's crowd.
     is_throttled: bool,
+    last_stamp: Timestamp,
 }
 
 impl Bars {
     pub(super) fn expect(&mut self, coming: Vec<Bar>, is_throttled: bool) {
         (self.coming, self.is_throttled) = (coming, is_throttled);
+    }
+
+    /// Bars also run out while the world's time waits for clocks that were put back.
+    pub(super) fn on_stamp(&mut self, stamp: Timestamp, time: Timestamp) {
+        let passed = stamp.since(std::mem::replace(&mut self.last_stamp, stamp));
+        let unseen = passed.saturating_sub(stamp.since(time));
+        self.until
+            .values_mut()
+            .for_each(|until| *until = *until - unseen);
     }
 
     /// The transaction at `position` has run.

@@ -141,6 +141,7 @@ impl Model {
         seed: [u8; 16],
         hints: Hints,
     ) -> Step {
+        self.bars.on_stamp(time, self.time);
         (self.time, self.seed) = (self.time.max(time), seed);
         self.position.0 += 1;
         self.bars.expect(hints.bars, hints.is_throttled);

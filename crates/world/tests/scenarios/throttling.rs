@@ -169,6 +169,18 @@ fn a_bar_outlasts_a_snapshot_and_ends_with_a_publish() {
 }
 
 #[test]
+fn a_bar_ends_on_time_though_the_clocks_have_been_put_back() {
+    let mut town = Town::new();
+    let vandal = town.join(2);
+    town.stage.now = town.stage.now - 3600 * SECOND;
+    town.call(&[vandal; 10], &dither(true));
+
+    assert_eq!(town.call(&[vandal], &dither(false)), 0);
+    town.stage.wait(SECOND);
+    assert_eq!(town.call(&[vandal], &dither(false)), 1);
+}
+
+#[test]
 fn timers_that_breed_are_held_back_and_others_fire_on_time() {
     let mut stage = Town::new().stage;
     let count = |stage: &Stage, name: &str| {
