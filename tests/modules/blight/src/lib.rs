@@ -9,10 +9,12 @@ use reprise_module::prelude::*;
 #[table]
 #[derive(Clone, Debug, PartialEq)]
 pub struct Blight {
+    /// Always 0.
     #[key]
     pub id: u8,
 }
 
+/// Starts or cures the blight.
 #[reducer(owner)]
 pub fn set_blight(tx: &mut Tx, is_blighted: bool) -> Result {
     match is_blighted {
@@ -31,6 +33,7 @@ pub fn gather_or_loop(tx: &mut Tx, vein: u64) -> Result<Haul> {
     lanternfall::mining::gather(tx, vein)
 }
 
+/// Loops until its budget is gone.
 #[reducer]
 pub fn spin(_: &mut Tx) -> Result {
     loop {
