@@ -8,7 +8,7 @@ use anyhow::Result;
 
 use crate::Options;
 use crate::clock;
-use crate::lanternfall::{Game, Replies, Size};
+use crate::lanternfall::{Game, Replies, Size, USUAL_TOWN};
 use crate::venue::Venue;
 
 const PLAYERS: u32 = 500;
@@ -21,6 +21,7 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
     let size = Size {
         players: options.players.unwrap_or(PLAYERS),
         gigabytes: options.gb.unwrap_or(0.0),
+        town: USUAL_TOWN,
     };
     let game = Game::start(&venue, size, seed)?;
     introduce(&venue)?;

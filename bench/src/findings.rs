@@ -19,6 +19,12 @@ impl Findings {
         }
     }
 
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.count += other.count;
+        self.examples.extend_from_slice(&other.examples);
+        self.examples.truncate(MAX_EXAMPLES);
+    }
+
     pub(crate) fn note(&mut self, check: Check) {
         check.unwrap_or_else(|what| self.add(what));
     }

@@ -39,6 +39,10 @@ struct Arguments {
 enum Scenario {
     /// Lanternfall: 5,000 players at 6 actions a second each, over 1 GB of state
     BusyWorld,
+    /// The busy world with more and more players, until it is no longer prompt
+    Capacity(scenarios::capacity::Search),
+    /// The busy world with 1,000 of its players in one place
+    Crowd,
     /// The busy world, while its nodes are killed, paused, cut off, stalled and handed over from
     Failover(scenarios::failover::Plan),
     /// The busy world over 20 GB, through snapshots, a rebuild and a cold start
@@ -92,6 +96,12 @@ fn main() -> ExitCode {
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let result = match scenario {
         Scenario::BusyWorld => measure(scenarios::busy_world::run, &options, seed),
+        Scenario::Capacity(search) => measure(
+            |options, seed| scenarios::capacity::run(&search, options, seed),
+            &options,
+            seed,
+        ),
+        Scenario::Crowd => measure(scenarios::crowd::run, &options, seed),
         Scenario::Failover(plan) => measure(
             |options, seed| scenarios::failover::run(&plan, options, seed),
             &options,

@@ -11,12 +11,17 @@ pub(crate) struct Report {
     /// The scenario, and what it ran on.
     title: String,
     lines: Vec<Line>,
+    /// By name: lists of rows, such as one for each size that a search tried.
+    series: BTreeMap<&'static str, Vec<Row>>,
     findings: Findings,
     /// What went badly without being wrong, and how often.
     troubles: BTreeMap<String, u64>,
     /// Of several runs, the one with the most of this is the worst.
     badness: f64,
 }
+
+/// Figures by name. The rows of one series have the same names.
+pub(crate) type Row = Vec<(&'static str, Json)>;
 
 enum Line {
     Heading(&'static str),
@@ -32,6 +37,7 @@ impl Report {
         let mut report = Self {
             title,
             lines: Vec::new(),
+            series: BTreeMap::new(),
             findings,
             troubles: BTreeMap::new(),
             badness,
@@ -53,15 +59,45 @@ impl Report {
         value: impl Into<Json>,
         meaning: &'static str,
     ) {
-        let value = match value.into() {
-            Json::Number(number) if number.is_f64() => json!(number.as_f64().map(round)),
-            other => other,
-        };
         self.lines.push(Line::Figure {
             key: key.into(),
-            value,
+            value: rounded(value.into()),
             meaning,
         });
+    }
+
+    /// Changes a figure that has been added.
+    pub(crate) fn set(&mut self, name: &str, new: impl Into<Json>) {
+        let new = rounded(new.into());
+        for line in &mut self.lines {
+            match line {
+                Line::Figure { key, value, .. } if key == name => value.clone_from(&new),
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn get(&self, name: &str) -> Option<f64> {
+        self.figures().get(name)?.as_f64()
+    }
+
+    pub(crate) fn add_row(&mut self, series: &'static str, row: Row) {
+        let row = row.into_iter().map(|(key, value)| (key, rounded(value)));
+        self.series.entry(series).or_default().push(row.collect());
+    }
+
+    pub(crate) fn findings(&self) -> &Findings {
+        &self.findings
+    }
+
+    /// Counts the wrong answers of another part of the same run.
+    pub(crate) fn add_findings(&mut self, findings: &Findings) {
+        self.findings.merge(findings);
+        self.set("wrong_answers", self.findings.count);
+    }
+
+    pub(crate) fn set_badness(&mut self, badness: f64) {
+        self.badness = badness;
     }
 
     pub(crate) fn trouble(&mut self, what: String) {
@@ -79,25 +115,60 @@ impl Report {
         });
         figures.collect()
     }
+
+    fn object(&self) -> Map<String, Json> {
+        let mut object = self.figures();
+        for (name, rows) in &self.series {
+            let rows = rows.iter().map(|row| Json::from_iter(row.clone()));
+            object.insert((*name).to_owned(), rows.collect());
+        }
+        object
+    }
 }
 
-fn round(value: f64) -> f64 {
-    let scale = if value.abs() < 1000.0 { 100.0 } else { 1.0 };
-    (value * scale).round() / scale
+fn rounded(value: Json) -> Json {
+    let Some(number) = value.as_f64().filter(|_| value.is_f64()) else {
+        return value;
+    };
+    let scale = if number.abs() < 1000.0 { 100.0 } else { 1.0 };
+    json!((number * scale).round() / scale)
+}
+
+fn text(value: &Json) -> String {
+    match value {
+        Json::Null => "-".to_owned(),
+        Json::String(words) => words.clone(),
+        value => value.to_string().trim_end_matches(".0").to_owned(),
+    }
+}
+
+/// A blank line, the names, and a line for each row.
+fn series_lines(rows: &[Row]) -> Vec<String> {
+    let mut lines = vec![String::new(); 1 + rows.len()];
+    for (column, (key, first)) in rows[0].iter().enumerate() {
+        let mut cells = vec![(*key).to_owned()];
+        cells.extend(rows.iter().map(|row| text(&row[column].1)));
+        let width = cells.iter().map(String::len).max().unwrap_or(0);
+        for (line, cell) in lines.iter_mut().zip(cells) {
+            line.push_str(&match first.is_string() {
+                true => format!("  {cell:<width$}"),
+                false => format!("  {cell:>width$}"),
+            });
+        }
+    }
+    lines.insert(0, String::new());
+    lines
 }
 
 /// A column for each run of one scenario.
 pub(crate) fn table(runs: &[Report]) -> String {
     let columns: Vec<_> = runs.iter().map(Report::figures).collect();
-    let cell = |value: &Json| match value {
-        Json::Null => format!("{:>12}", "-"),
-        value => format!("{:>12}", value.to_string().trim_end_matches(".0")),
-    };
+    let cell = |value: Option<&Json>| format!("{:>12}", text(value.unwrap_or(&Json::Null)));
 
     let figures = runs[0].lines.iter().map(|line| match line {
         Line::Heading(heading) => format!("\n{heading}"),
         Line::Figure { key, meaning, .. } => {
-            let cells: String = columns.iter().map(|run| cell(&run[key])).collect();
+            let cells: String = columns.iter().map(|run| cell(run.get(key))).collect();
             format!("  {key:<28}{cells}   {meaning}")
         }
     });
@@ -106,6 +177,8 @@ pub(crate) fn table(runs: &[Report]) -> String {
 
     let mut lines = vec![format!("\n{}", runs[0].title), String::new()];
     lines.extend(figures);
+    let series = runs.iter().flat_map(|run| run.series.values());
+    lines.extend(series.flat_map(|rows| series_lines(rows)));
     lines.push(String::new());
     lines.extend(troubles.map(|(what, count)| format!("{count} times, {what}")));
     lines.extend(wrongs.map(|what| format!("WRONG: {what}")));
@@ -120,10 +193,10 @@ pub(crate) fn json(runs: &[Report]) -> Json {
     };
     let worst = runs.iter().max_by(by_badness).expect("there was a run");
 
-    let mut object = worst.figures();
+    let mut object = worst.object();
     object.insert("set_up".to_owned(), json!(worst.title));
     if runs.len() > 1 {
-        let runs = runs.iter().map(|run| Json::Object(run.figures()));
+        let runs = runs.iter().map(|run| Json::Object(run.object()));
         object.insert("runs".to_owned(), runs.collect());
     }
     Json::Object(object)

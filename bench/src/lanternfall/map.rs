@@ -5,6 +5,8 @@
 
 use rand::Rng;
 
+use super::Size;
+
 const CHUNK_TILES: u32 = 16;
 const CHUNKS_PER_ROW: u32 = 1000;
 pub(super) const VEINS_PER_CHUNK: u32 = 4;
@@ -13,9 +15,10 @@ const PLOT_CHUNKS: u32 = 8;
 
 /// With the towns, this gives an action a little over 50 watchers.
 const PLAYERS_PER_CHUNK: f64 = 4.4;
-/// Of every this many players, the first `TOWN_PLAYERS` share one home.
+/// Of every this many players, some share one home.
 const PLAYERS_PER_TOWN: u32 = 5000;
-const TOWN_PLAYERS: u32 = 300;
+/// How many do, in the busy world.
+pub(crate) const USUAL_TOWN: u32 = 300;
 
 /// Its `x` and `y`.
 pub(super) type Tile = (u32, u32);
@@ -80,18 +83,20 @@ pub(super) fn distance(from: Tile, to: Tile) -> u32 {
 pub(super) struct Map {
     homes_across: u32,
     towns_across: u32,
+    town: u32,
 }
 
 impl Map {
     const MARGIN: u32 = 2;
 
-    pub(super) fn for_players(players: u32) -> Self {
+    pub(super) fn of(Size { players, town, .. }: Size) -> Self {
         let side = |area: f64| (area.sqrt().round() as u32).max(1);
         let countryside =
-            f64::from(players) * (1.0 - TOWN_PLAYERS as f64 / PLAYERS_PER_TOWN as f64);
+            f64::from(players) * (1.0 - f64::from(town) / f64::from(PLAYERS_PER_TOWN));
         Self {
             homes_across: side(countryside / PLAYERS_PER_CHUNK),
             towns_across: (players.div_ceil(PLAYERS_PER_TOWN) - 1).isqrt() + 1,
+            town,
         }
     }
 
@@ -112,15 +117,16 @@ impl Map {
 
     /// Where the player in this seat lives. Townspeople's seats are spread evenly among the rest.
     pub(super) fn home(&self, seat: u32, random: &mut impl Rng) -> Chunk {
-        let (town, place) = (seat / PLAYERS_PER_TOWN, seat % PLAYERS_PER_TOWN);
-        let (x, y) = if place * TOWN_PLAYERS % PLAYERS_PER_TOWN < TOWN_PLAYERS {
-            let centre = |step| (2 * step + 1) * self.homes_across / (2 * self.towns_across);
-            let across = self.towns_across;
-            (centre(town % across), centre(town / across))
-        } else {
-            let mut anywhere = || random.random_range(0..self.homes_across);
-            (anywhere(), anywhere())
-        };
-        Chunk::at(x + Self::MARGIN, y + Self::MARGIN)
+        if seat % PLAYERS_PER_TOWN * self.town % PLAYERS_PER_TOWN < self.town {
+            return self.town_centre(seat / PLAYERS_PER_TOWN);
+        }
+        let mut anywhere = || Self::MARGIN + random.random_range(0..self.homes_across);
+        Chunk::at(anywhere(), anywhere())
+    }
+
+    pub(super) fn town_centre(&self, number: u32) -> Chunk {
+        let across = self.towns_across;
+        let centre = |step| Self::MARGIN + (2 * step + 1) * self.homes_across / (2 * across);
+        Chunk::at(centre(number % across), centre(number / across))
     }
 }

@@ -13,6 +13,7 @@ mod model;
 mod notes;
 mod outage;
 mod player;
+mod town;
 mod watchers;
 
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use crate::venue::Venue;
 pub(crate) use dials::{Dials, USUAL_PACE};
 pub(crate) use figures::{History, Replies};
 use map::Map;
+pub(crate) use map::USUAL_TOWN;
 use market::Market;
 use model::Model;
 use notes::Notes;
@@ -43,9 +45,10 @@ const SLEEPERS_PER_CALL: u64 = 200;
 
 /// The time between two players' first arrivals.
 const ARRIVAL_GAP: Duration = Duration::from_millis(1);
-const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long after the last arrival everyone must be in.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for the first offers to expire, so that every kind of timer is running.
-const WARM_UP: Duration = Duration::from_secs(10);
+pub(crate) const WARM_UP: Duration = Duration::from_secs(10);
 /// Play goes on this long after the measuring, so that the last actions are seen under load.
 const COOL_DOWN: Duration = Duration::from_secs(1);
 
@@ -53,6 +56,8 @@ const COOL_DOWN: Duration = Duration::from_secs(1);
 pub(crate) struct Size {
     pub(crate) players: u32,
     pub(crate) gigabytes: f64,
+    /// How many of every 5,000 players share one home.
+    pub(crate) town: u32,
 }
 
 /// A world with players in it.
@@ -85,7 +90,7 @@ struct Commons {
 impl Game {
     /// Builds the world, and returns once every player is in it.
     pub(crate) fn start(venue: &Venue, size: Size, seed: u64) -> Result<Self> {
-        let map = Map::for_players(size.players);
+        let map = Map::of(size);
         let owner = Owner::connect(venue)?;
         owner.call_all("build_map", map.plots())?;
         load_sleepers(&owner, size.gigabytes, seed)?;
@@ -113,12 +118,13 @@ impl Game {
             seed,
         };
         let all_in = || (game.players_present() >= size.players).then_some(());
-        reprise_harness::wait_for("every player to enter", ARRIVAL_TIMEOUT, all_in).map_err(
-            |error| match game.take_notes().iter().find_map(|it| it.faults.first()) {
+        let limit = ARRIVAL_GAP * size.players + ARRIVAL_TIMEOUT;
+        reprise_harness::wait_for("every player to enter", limit, all_in).map_err(|error| {
+            match game.take_notes().iter().find_map(|it| it.faults.first()) {
                 Some(fault) => error.context(fault.clone()),
                 None => error,
-            },
-        )?;
+            }
+        })?;
         Ok(game)
     }
 

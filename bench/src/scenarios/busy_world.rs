@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use crate::Options;
-use crate::lanternfall::{Game, Size};
+use crate::lanternfall::{Game, Size, USUAL_TOWN};
 use crate::report::Report;
 use crate::venue::Venue;
 
@@ -18,7 +18,7 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
     let game = Game::start(&venue, size(options), seed)?;
     game.warm_up();
 
-    let length = Duration::from_secs(options.seconds.unwrap_or(SECONDS));
+    let length = length(options);
     eprintln!("Measuring for {length:?}");
     let costs = game.play(&venue, length)?;
 
@@ -30,5 +30,10 @@ pub(super) fn size(options: &Options) -> Size {
     Size {
         players: options.players.unwrap_or(PLAYERS),
         gigabytes: options.gb.unwrap_or(GIGABYTES),
+        town: USUAL_TOWN,
     }
+}
+
+pub(super) fn length(options: &Options) -> Duration {
+    Duration::from_secs(options.seconds.unwrap_or(SECONDS))
 }

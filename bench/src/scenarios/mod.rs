@@ -2,6 +2,8 @@
 //! them.
 
 pub(crate) mod busy_world;
+pub(crate) mod capacity;
+pub(crate) mod crowd;
 pub(crate) mod failover;
 pub(crate) mod large_world;
 pub(crate) mod overload;
