@@ -118,8 +118,11 @@ fn measure_resuming(world: &mut World, views: &[Vec<LiveQuery>]) {
     let mut resume = |what: &str, from, views: &[Vec<LiveQuery>]| {
         let tables = world.store.tables();
         let bytes: usize = time(what, views.len(), || {
-            let one =
-                |view: &Vec<_>| history.resume(tables, Position(from), view, Budget::UNLIMITED);
+            let one = |view: &Vec<_>| {
+                history
+                    .since(Position(from))?
+                    .resume(tables, view, Budget::UNLIMITED)
+            };
             views
                 .iter()
                 .map(one)

@@ -1,9 +1,11 @@
 //! The way in: a schema with its visibility rules, which turns text into queries for a viewer.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, PoisonError, RwLock};
 
 use reprise_types::{Error, ErrorCode, Identity, Schema, Table, TableId, Visibility, probe};
 
+use crate::limits::{MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
 use crate::plan::{Filter, Scope};
 use crate::sql::{self, Condition, Select};
 use crate::{LiveQuery, Query, bad_query};
@@ -14,6 +16,9 @@ pub struct Catalog {
     schema: Arc<Schema>,
     /// By table.
     rules: Vec<Option<Condition>>,
+    /// Live queries that are the same for every player, by their text. Neighbours ask for the same
+    /// ones, and when a node is lost its players all ask for their whole views at once.
+    shared: RwLock<BTreeMap<Box<str>, LiveQuery>>,
 }
 
 impl Catalog {
@@ -27,7 +32,11 @@ impl Catalog {
         };
         let rules = schema.tables.iter().enumerate().map(compile);
         let rules = rules.collect::<Result<_, _>>()?;
-        Ok(Self { schema, rules })
+        Ok(Self {
+            schema,
+            rules,
+            shared: RwLock::default(),
+        })
     }
 
     /// The schema that its queries can be run on.
@@ -44,9 +53,32 @@ impl Catalog {
 
     /// Plans a query to be kept up to date, over the rows that `viewer` may see.
     pub fn live(&self, sql: &str, viewer: Identity) -> Result<LiveQuery, Error> {
+        let shared = self.shared.read().unwrap_or_else(PoisonError::into_inner);
+        if let Some(query) = shared.get(sql) {
+            return Ok(query.clone());
+        }
+        drop(shared);
+
         let select = LiveQuery::normalize(sql::parse_select(sql)?)?;
         let (scope, filter) = self.bind(&select, viewer)?;
-        LiveQuery::plan(&self.schema, &scope, filter)
+        let query = LiveQuery::plan(&self.schema, &scope, filter)?;
+        if sql.len() <= MAX_SHARED_PLAN_TEXT && self.is_impersonal(sql, &select) {
+            let mut shared = self.shared.write().unwrap_or_else(PoisonError::into_inner);
+            if shared.len() >= MAX_SHARED_PLANS {
+                shared.clear();
+            }
+            shared.insert(sql.into(), query.clone());
+        }
+        Ok(query)
+    }
+
+    /// Whether it reads only public tables, and cannot mention `:caller`.
+    fn is_impersonal(&self, sql: &str, select: &Select) -> bool {
+        let is_public = |name: &str| {
+            let table = self.schema.table_id(name).map(|id| self.schema.table(id));
+            table.is_some_and(|table| table.visibility == Visibility::Public)
+        };
+        !sql.contains(':') && select.tables.iter().all(|from| is_public(&from.table))
     }
 
     /// Finds the tables, and makes one filter of the query's conditions and their rules.

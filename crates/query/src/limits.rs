@@ -37,10 +37,16 @@ pub const MAX_JOIN_CREDIT_ROWS: usize = 250_000;
 /// What one batch may yield for all live queries together.
 pub const MAX_ADVANCE_BYTES: usize = 512 << 20;
 
+/// The plans of live queries that a catalog remembers, and the longest text that one may have.
+pub(crate) const MAX_SHARED_PLANS: usize = 16 << 10;
+pub(crate) const MAX_SHARED_PLAN_TEXT: usize = 160;
+
 /// Log entries that a client can resume across.
 pub(crate) const MAX_HISTORY_ENTRIES: usize = 16 << 10;
 /// Changes in a segment of history, which is indexed and forgotten as a whole.
 pub(crate) const MAX_SEGMENT_CHANGES: usize = 16 << 10;
+/// A segment with this many ends early if a resume is reading it.
+pub(crate) const MIN_SEGMENT_CHANGES: usize = 256;
 /// A segment holds about this fraction of a history's bytes at most.
 pub(crate) const SEGMENTS_PER_HISTORY: usize = 16;
 /// Indexes on a segment. A query that needs another reads all of it.

@@ -1,8 +1,8 @@
 //! Queries that are kept up to date.
 //!
 //! A [`LiveQuery`] loads its rows once. After that [`Feeds`] turns each batch of changes into
-//! operations for the queries that they touch, and [`History`] does the same for a client that
-//! has been away.
+//! operations for the queries that they touch, and the [`Past`] that a [`History`] keeps does
+//! the same for a client that has been away.
 
 mod anchor;
 mod feeds;
@@ -12,6 +12,7 @@ mod matcher;
 mod merge;
 mod open;
 mod outbox;
+mod past;
 mod query;
 mod segment;
 mod step;
@@ -21,4 +22,5 @@ pub use history::History;
 pub use merge::merge_delta;
 pub use open::FeedId;
 pub use outbox::FeedChanges;
+pub use past::Past;
 pub use query::LiveQuery;

@@ -1,6 +1,8 @@
 //! A run of one table's recent changes. Adding one is a copy. Indexes are built only when a client
 //! resumes, and then serve everyone who comes after it.
 
+use std::sync::OnceLock;
+
 use reprise_types::{Error, Position, Table, TableId};
 
 use super::anchor::{Anchor, Mark, Shape};
@@ -9,14 +11,16 @@ use crate::Budget;
 use crate::limits::{MAX_SEGMENT_CHANGES, MAX_SEGMENT_INDEXES};
 use crate::plan::RowRef;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Segment {
     entries: Vec<Entry>,
     bytes: Vec<u8>,
-    indexes: Vec<Index>,
+    /// Whichever thread first needs one builds it.
+    indexes: [OnceLock<Index>; MAX_SEGMENT_INDEXES],
 }
 
 /// A change, or an event, which is kept as a change with no key.
+#[derive(Clone)]
 struct Entry {
     /// Where its log entry ended.
     position: Position,
@@ -24,16 +28,18 @@ struct Entry {
     bounds: [u32; 4],
 }
 
+#[derive(Clone)]
 struct Index {
     shape: Shape,
     /// Each entry's place, under the marks of its row before and after. Sorted.
     marks: Vec<(Mark, u32)>,
-    /// How many entries it covers.
-    covered: usize,
 }
 
 impl Segment {
     pub(super) fn push(&mut self, position: Position, step: &Step<'_>) {
+        if self.indexes[0].get().is_some() {
+            self.indexes = Default::default();
+        }
         let mut bounds = [self.bytes.len() as u32; 4];
         for (end, part) in bounds[1..]
             .iter_mut()
@@ -73,6 +79,10 @@ impl Segment {
             .map_or(Position(0), |entry| entry.position)
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     pub(super) fn is_full(&self, max_bytes: usize) -> bool {
         self.entries.len() >= MAX_SEGMENT_CHANGES || self.bytes.len() >= max_bytes
     }
@@ -82,6 +92,7 @@ impl Segment {
         let marks: usize = self
             .indexes
             .iter()
+            .map_while(OnceLock::get)
             .map(|index| index.marks.capacity())
             .sum();
         self.bytes.capacity()
@@ -92,7 +103,7 @@ impl Segment {
     /// Shows `found` the place of each entry since `from` that has a row under one of the anchors,
     /// and perhaps of others since then. With no anchors to go by, it shows them all.
     pub(super) fn search(
-        &mut self,
+        &self,
         table: &Table,
         anchors: Option<&[Anchor]>,
         from: Position,
@@ -101,16 +112,14 @@ impl Segment {
     ) -> Result<(), Error> {
         let first = self.entries.partition_point(|entry| entry.position <= from) as u32;
         let mut since = first..self.entries.len() as u32;
-        let anchors = anchors.filter(|it| it.len() < since.len() && self.index_for(table, it));
+        let is_indexed = |anchor: &Anchor| self.index(table, anchor.shape).is_some();
+        let anchors = anchors.filter(|it| it.len() < since.len() && it.iter().all(is_indexed));
         let Some(anchors) = anchors else {
             return since.try_for_each(|place| budget.spend_rows(1).map(|()| found(place)));
         };
 
         for anchor in anchors {
-            let index = self
-                .indexes
-                .iter()
-                .find(|index| index.shape == anchor.shape);
+            let index = self.index(table, anchor.shape);
             let marks = &index.expect("it was just built").marks;
             let start = marks.partition_point(|&entry| entry < (anchor.first, first));
 
@@ -128,41 +137,23 @@ impl Segment {
         Ok(())
     }
 
-    /// Brings an index for each of the anchors' shapes up to date, if there is room for them all.
-    fn index_for(&mut self, table: &Table, anchors: &[Anchor]) -> bool {
-        let mut indexes = std::mem::take(&mut self.indexes);
-        let is_done = anchors
-            .chunk_by(|left, right| left.shape == right.shape)
-            .all(|run| {
-                let shape = run[0].shape;
-                let has_room = indexes.len() < MAX_SEGMENT_INDEXES;
-                if has_room && indexes.iter().all(|index| index.shape != shape) {
-                    indexes.push(Index {
-                        shape,
-                        marks: Vec::new(),
-                        covered: 0,
-                    });
-                }
-                let index = indexes.iter_mut().find(|index| index.shape == shape);
-                index.map(|index| self.catch_up(index, table)).is_some()
-            });
-        self.indexes = indexes;
-        is_done
+    /// The index of one shape, if it has been built or there is room for it.
+    fn index(&self, table: &Table, shape: Shape) -> Option<&Index> {
+        let indexes = self.indexes.iter();
+        let mut indexes = indexes.map(|slot| slot.get_or_init(|| self.build_index(table, shape)));
+        indexes.find(|index| index.shape == shape)
     }
 
-    fn catch_up(&self, index: &mut Index, table: &Table) {
-        if index.covered == self.entries.len() {
-            return;
-        }
-        for place in index.covered as u32..self.entries.len() as u32 {
+    fn build_index(&self, table: &Table, shape: Shape) -> Index {
+        let mut marks = Vec::with_capacity(self.entries.len());
+        for place in 0..self.entries.len() as u32 {
             let [_, before, after] = self.parts(place);
-            let mark = |row| (index.shape.mark(RowRef::new(table, row)), place);
+            let mark = |row| (shape.mark(RowRef::new(table, row)), place);
             let (before, after) = (before.map(mark), after.map(mark));
-            index.marks.extend(before.filter(|_| before != after));
-            index.marks.extend(after);
+            marks.extend(before.filter(|_| before != after));
+            marks.extend(after);
         }
-        index.covered = self.entries.len();
-        // The stable sort makes use of the part that is already in order.
-        index.marks.sort();
+        marks.sort_unstable();
+        Index { shape, marks }
     }
 }

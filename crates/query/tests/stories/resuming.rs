@@ -40,7 +40,9 @@ fn resume(
         },
     );
     Some(describe(
-        &history.resume(game.store.tables(), Position(from), &queries, budget)?[0],
+        &history
+            .since(Position(from))?
+            .resume(game.store.tables(), &queries, budget)?[0],
     ))
 }
 
@@ -109,4 +111,22 @@ fn a_resume_pays_for_its_own_changes_and_not_for_everyone_elses() {
         resume(&game, &mut history, 0, "SELECT * FROM location", 100),
         None
     );
+}
+
+#[test]
+fn a_past_stays_as_it_was_while_the_history_goes_on() {
+    // Once with a last segment that is copied, and once with one that is ended early.
+    for end in [3, 1003] {
+        let (mut game, mut history) = (Game::with_crowd(1000), History::new(1 << 20));
+        walk(&mut game, &mut history, 0..end);
+        let from = 10 * (end - 2);
+        let past = history.since(Position(from)).unwrap();
+        let frozen = game.store.freeze();
+        walk(&mut game, &mut history, end..end + 1);
+
+        let then = past.resume(&frozen, &[game.live(ANN, FIRST_CHUNK)], Budget::UNLIMITED);
+        assert_eq!(describe(&then.unwrap()[0]).len(), 2);
+        let now = resume(&game, &mut history, from, FIRST_CHUNK, 100);
+        assert_eq!(now.unwrap().len(), 3);
+    }
 }

@@ -110,16 +110,26 @@ fn hidden_events_and_removals_reach_neither_a_feed_nor_a_resume() {
 
     let mut history = History::new(1 << 20);
     history.record(Position(0), Position(1), &changes, events);
-    let resumed = history
-        .resume(
-            game.store.tables(),
-            Position(0),
-            &queries,
-            Budget::UNLIMITED,
-        )
+    let past = history.since(Position(0)).unwrap();
+    let resumed = past
+        .resume(game.store.tables(), &queries, Budget::UNLIMITED)
         .unwrap();
     assert_eq!(
         [describe(&resumed[0]), describe(&resumed[1])],
         [vec!["event hi"], vec![]]
     );
+}
+
+#[test]
+fn a_plan_made_for_one_player_is_not_given_to_another() {
+    let game = game_with_items();
+    for sql in [
+        "SELECT * FROM item",
+        "SELECT a.* FROM avatar a JOIN item i ON a.entity = i.id",
+        &format!("SELECT * FROM avatar WHERE :caller = 0x{:032x}", ANN.0),
+    ] {
+        assert_ne!(game.live(ANN, sql), game.live(BOB, sql), "{sql}");
+    }
+    game.live(Identity::OWNER, "SELECT * FROM secret");
+    assert!(game.catalog.live("SELECT * FROM secret", ANN).is_err());
 }
