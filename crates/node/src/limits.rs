@@ -72,9 +72,14 @@ pub(crate) const MAX_LOG_LINES: usize = 4096;
 pub(crate) const MAX_UNANNOUNCED: usize = 1024;
 /// The recent changes that a copy keeps, so that clients can resume their views.
 pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
-/// A resume may read this many times what a query may on the world's own thread. It cannot move to
-/// another, and a player in a crowd misses thousands of changes in a second.
-pub(crate) const RESUME_ROWS_FACTOR: usize = 10;
+/// A resume may read this many times what a query may on the world's own thread, since a player in
+/// a crowd misses thousands of changes in a second.
+pub(crate) const RESUME_ROWS_FACTOR: usize = 25;
+/// Views that wait to be resumed. More are reloaded.
+pub(crate) const MAX_WAITING_RESUMES: usize = 1 << 15;
+/// The views that are resumed from one frozen state, and by one job.
+pub(crate) const RESUMES_PER_ROUND: usize = 256;
+pub(crate) const RESUMES_PER_JOB: usize = 8;
 /// How often a gateway tells a world of a closed connection without hearing that it was heard.
 pub(crate) const MAX_DETACH_TRIES: u8 = 100;
 

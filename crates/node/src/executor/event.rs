@@ -10,6 +10,7 @@ use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Moment, Position};
 use reprise_world::{Frozen, World};
 
 use super::Divergence;
+use super::resumes::Missed;
 use crate::gateway::Ticket;
 use crate::pending::Promise;
 
@@ -59,6 +60,11 @@ pub enum ToExecutor {
         edition: Edition,
         viewer: Identity,
         feeds: Vec<FeedId>,
+    },
+    /// A job has worked out what some views had missed.
+    Resumed {
+        edition: Edition,
+        views: Vec<(Ticket, Missed)>,
     },
     /// This player watched a feed that was too costly to follow.
     Blame(Identity),

@@ -8,6 +8,7 @@ mod event;
 mod offenders;
 mod quotas;
 mod reader;
+mod resumes;
 mod running;
 mod views;
 
@@ -66,6 +67,7 @@ impl Actor for Executor {
     fn poll(&mut self, _now: Now, effects: &mut Vec<Effect>) {
         if let Some(running) = &mut self.running {
             running.announce(effects);
+            running.resume_views(effects);
         }
     }
 

@@ -344,7 +344,7 @@ impl Running {
             ToExecutor::Watch(watch) if watch.edition == self.edition => {
                 match self.permit(watch.viewer, now, effects) {
                     Ok(permit) => {
-                        self.with_views(|views, reader| Some(views.watch(watch, permit, reader)))
+                        self.with_views(|views, reader| views.watch(watch, permit, reader))
                     }
                     Err(error) => Some(watch.ticket.done(world, Done::Watching(Err(error)))),
                 }
@@ -352,6 +352,14 @@ impl Running {
             ToExecutor::Loaded { ticket, rows } => {
                 self.with_views(|views, reader| views.on_loaded(ticket, rows, reader))
             }
+            ToExecutor::Resumed {
+                edition,
+                views: resumed,
+            } if edition == self.edition => self.with_views(|views, reader| {
+                let finish = |(ticket, missed)| views.on_resumed(ticket, missed, reader);
+                effects.extend(resumed.into_iter().map(finish));
+                None
+            }),
             ToExecutor::Release {
                 ticket,
                 edition,
@@ -362,9 +370,16 @@ impl Running {
                 None
             }),
             // These are about feeds that have ended, and whose connections have been closed.
-            ToExecutor::Watch(_) | ToExecutor::Release { .. } => None,
+            ToExecutor::Watch(_) | ToExecutor::Resumed { .. } | ToExecutor::Release { .. } => None,
         };
         effects.extend(effect);
+    }
+
+    /// Everything that has run must have been announced.
+    pub(super) fn resume_views(&mut self, effects: &mut Vec<Effect>) {
+        if let (reader, Some(views)) = self.reader() {
+            views.resume(&reader, effects);
+        }
     }
 
     fn permit(

@@ -14,11 +14,11 @@ use reprise_world::{Event, Output};
 
 use super::quotas::Permit;
 use super::reader::{Reader, is_too_costly};
+use super::resumes::{Missed, Resume, Resumes};
 use super::{ExecutorEvent, ToExecutor, Watch};
 use crate::gateway::{Done, Ticket, Watching};
 use crate::limits::{
-    MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES, MAX_READER_UNINDEXED, RESUME_ROWS_FACTOR,
-    ROWS_PER_QUERY,
+    MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES, MAX_READER_UNINDEXED, ROWS_PER_QUERY,
 };
 use crate::{Config, Effect, GatewayId};
 
@@ -30,6 +30,7 @@ pub(super) struct Views {
     /// Each viewer's part of the comparisons that are made on every change, if it is any.
     unindexed: BTreeMap<Identity, usize>,
     loading: BTreeMap<Ticket, Loading>,
+    resumes: Resumes,
 }
 
 /// Feeds whose first rows a job is reading.
@@ -50,6 +51,7 @@ impl Views {
             held: vec![0; config.gateways.into()],
             unindexed: BTreeMap::new(),
             loading: BTreeMap::new(),
+            resumes: Resumes::default(),
         };
         views.remember(position, position, &[], &[]);
         views
@@ -78,35 +80,83 @@ impl Views {
                 .values_mut()
                 .for_each(|loading| loading.keep(&changes));
         }
+        self.resumes.keep(&changes);
         changes
     }
 
-    pub(super) fn watch(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
+    pub(super) fn watch(
+        &mut self,
+        watch: Watch,
+        permit: Permit,
+        reader: &Reader<'_>,
+    ) -> Option<Effect> {
+        permit.charge(watch.queries.len() * ROWS_PER_QUERY);
+        match watch.resume_from {
+            Some(from) if self.resumes.has_room() => self.resumes.add(from, watch, permit),
+            _ => return Some(self.load(watch, permit, reader)),
+        }
+        None
+    }
+
+    /// Begins a round of resumes, if one is due.
+    pub(super) fn resume(&mut self, reader: &Reader<'_>, effects: &mut Vec<Effect>) {
+        let mut round = Vec::new();
+        while let Some((from, watch, permit)) = self.resumes.take_due(round.len()) {
+            let Some(past) = self.history.since(from) else {
+                effects.push(self.load(watch, permit, reader));
+                continue;
+            };
+            match self.open(watch.ticket.gateway(), watch.viewer, &watch.queries) {
+                Ok(feeds) => round.push((
+                    Resume {
+                        watch,
+                        permit,
+                        feeds,
+                    },
+                    past,
+                )),
+                Err(error) => {
+                    effects.push(watch.ticket.done(reader.world, Done::Watching(Err(error))))
+                }
+            }
+        }
+        self.resumes.begin_round(round, reader, effects);
+    }
+
+    pub(super) fn on_resumed(
+        &mut self,
+        ticket: Ticket,
+        missed: Missed,
+        reader: &Reader<'_>,
+    ) -> Effect {
+        let (
+            Resume {
+                watch,
+                permit,
+                feeds,
+            },
+            missed,
+        ) = self.resumes.end(ticket, missed);
+        let Some(missed) = missed else {
+            reached("node: a resume is given up for a reload");
+            self.release(ticket.gateway(), watch.viewer, &feeds);
+            return self.load(watch, permit, reader);
+        };
+        reached("node: a view is resumed");
+        self.finish((ticket, watch.viewer), feeds, Ok(missed), true, reader)
+    }
+
+    fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
         let Watch {
             ticket,
             viewer,
             queries,
-            resume_from,
             ..
         } = watch;
-        permit.charge(queries.len() * ROWS_PER_QUERY);
         let feeds = match self.open(ticket.gateway(), viewer, &queries) {
             Ok(feeds) => feeds,
             Err(error) => return ticket.done(reader.world, Done::Watching(Err(error))),
         };
-
-        let budget = Budget {
-            rows: reader.inline.rows * RESUME_ROWS_FACTOR,
-            ..reader.inline
-        };
-        let resume = |from| {
-            permit.charge(budget.rows);
-            self.history.resume(reader.tables, from, &queries, budget)
-        };
-        if let Some(missed) = resume_from.and_then(resume) {
-            reached("node: a view is resumed");
-            return self.finish((ticket, viewer), feeds, Ok(missed), true, reader);
-        }
 
         let rows = load(&queries, reader.tables, reader.inline, &permit);
         if !rows.as_ref().is_err_and(is_too_costly) {
