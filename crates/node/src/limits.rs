@@ -34,6 +34,10 @@ pub(crate) const MAX_ERRANDS: usize = 1 << 13;
 pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
 /// How long a publish may take, compiling included.
 pub(crate) const PUBLISH_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time between two clients that a gateway sends away when its node is stopping...
+pub(crate) const FAREWELL_GAP: Duration = Duration::from_millis(2);
+/// ...unless they would then take longer than this in all.
+pub(crate) const MAX_FAREWELL_TIME: Duration = Duration::from_secs(1);
 /// How long a client may leave its socket full.
 pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
 

@@ -38,6 +38,8 @@ pub struct Status {
     pub(crate) primary: Option<NodeId>,
     /// Why clients should go elsewhere, if they should.
     pub(crate) refusal: Option<Error>,
+    /// Whether that is only because the node is about to stop, so that they need not hurry.
+    pub(crate) is_leaving: bool,
     /// Whether its executor has a world to read.
     pub(crate) has_state: bool,
     pub(crate) is_out_of_room: bool,

@@ -136,6 +136,10 @@ impl Gateway {
                 },
                 true,
             ) => {
+                // Another node will answer it, where this one would refuse.
+                if let Some(farewell) = &self.farewell {
+                    return Err(farewell.reason.clone());
+                }
                 self.on_query(slot, request, sql, freshness);
             }
         }

@@ -9,6 +9,7 @@ mod describe;
 mod errand;
 mod event;
 mod fan_out;
+mod farewell;
 mod greeting;
 mod outbox;
 mod retry;
@@ -31,6 +32,7 @@ use self::connection::Connection;
 use self::errand::Errand;
 pub(crate) use self::event::{Advance, Done, ToGateway, Watching};
 pub use self::event::{FleetRequest, GatewayEvent, Request, RequestKind};
+use self::farewell::Farewell;
 use self::outbox::Schedule;
 pub(crate) use self::ticket::Ticket;
 use self::venue::Venue;
@@ -60,6 +62,7 @@ pub struct Gateway {
     schedule: Schedule,
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
+    farewell: Option<Farewell>,
 }
 
 #[derive(Default)]
@@ -105,6 +108,7 @@ impl Actor for Gateway {
             self.sweep();
         }
         self.review_backlogs();
+        self.bid_farewell();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_due(self.now) {
             self.write(slot);
@@ -115,7 +119,8 @@ impl Actor for Gateway {
     }
 
     fn deadline(&self) -> Option<Moment> {
-        [self.sweep_at, self.schedule.deadline()]
+        let farewell_at = self.farewell.as_ref().and_then(|it| it.next_at);
+        [self.sweep_at, self.schedule.deadline(), farewell_at]
             .into_iter()
             .flatten()
             .min()
@@ -139,6 +144,7 @@ impl Gateway {
             tickets_issued: 0,
             schedule: Schedule::default(),
             sweep_at: None,
+            farewell: None,
         }
     }
 
@@ -179,7 +185,10 @@ impl Gateway {
         let old = self.venues.get(world).status.replace(status.clone());
 
         if let Some(refusal) = &status.refusal {
-            self.close_all(world, refusal, |_| true);
+            match status.is_leaving {
+                true => self.begin_farewell(refusal),
+                false => self.close_all(world, refusal, |_| true),
+            }
             if !status.has_state {
                 self.abandon_reads(world, refusal);
             }

@@ -73,11 +73,14 @@ impl Service {
             }
         };
 
-        let refusal = match tenancy.explain().map(str::to_owned).or(trouble) {
+        let trouble = tenancy.explain().map(str::to_owned).or(trouble);
+        let is_leaving = turn.host.is_leaving && trouble.is_none();
+        let refusal = match trouble {
             Some(trouble) => {
                 reads.doubt();
                 Some(trouble)
             }
+            None if is_leaving => Some("this node is shutting down".to_owned()),
             None if reads.is_current(delivery, turn) => None,
             None => Some("this copy is catching up".to_owned()),
         };
@@ -87,6 +90,7 @@ impl Service {
             epoch: stage.epoch(),
             primary: stage.primary(),
             refusal,
+            is_leaving,
             has_state: delivery.is_running(),
             is_out_of_room: turn.host.is_out_of_room,
             stopped_at: keeper.stopped_at(),
@@ -124,9 +128,7 @@ impl Service {
         let since = self.leaderless_since.unwrap_or(turn.now());
         self.leaderless_since = group.primary().is_none().then_some(since);
 
-        if turn.host.is_leaving {
-            Some("this node is shutting down")
-        } else if !turn.host.peers.reaches_majority() {
+        if !turn.host.peers.reaches_majority() {
             Some("this node cannot reach its peers")
         } else if turn.host.writes.is_stalled() {
             Some("this node's disk is stalled or full")

@@ -10,6 +10,7 @@ use tungstenite::protocol::frame::coding::OpCode;
 
 use super::Upgraded;
 use super::websocket::{self, Decoder, Message};
+use crate::http::Pass;
 use crate::reactor::{Reactor, Ready};
 use crate::socket::Socket;
 use crate::{clock, limits};
@@ -35,6 +36,7 @@ struct Connection {
     socket: Socket,
     decoder: Decoder,
     stage: Stage,
+    _pass: Pass,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,6 +89,7 @@ impl Connections {
             socket,
             decoder: Decoder::default(),
             stage: Stage::Open,
+            _pass: upgraded.pass,
         };
         self.open.insert(id, connection);
         self.shared.news.push(GatewayEvent::Opened {

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
 use std::thread;
 
 use reprise_node::{ConnectionId, GatewayEvent};
@@ -66,6 +67,9 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
         stream,
         world: "bank".to_owned(),
         early: Bytes::new(),
+        pass: Arc::new(tokio::sync::RwLock::new(()))
+            .try_read_owned()
+            .unwrap(),
     };
     server.connections.add(upgraded, &server.reactor);
     assert!(matches!(server.next(), GatewayEvent::Opened { .. }));

@@ -18,7 +18,7 @@ use reprise_node::Request;
 use reprise_types::{Bytes, Error, ErrorCode};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{RwLock, Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, SemaphorePermit, oneshot};
 
 use self::routes::Route;
 use crate::clients::{Answer, Mail};
@@ -28,14 +28,17 @@ use crate::mailbox::Mailbox;
 type HttpRequest = hyper::Request<Incoming>;
 type HttpResponse = hyper::Response<Full<Bytes>>;
 
+/// Held by each request and WebSocket that a gateway has.
+pub(crate) type Pass = OwnedRwLockReadGuard<()>;
+
 pub(crate) struct Front {
     gateways: Vec<Arc<Mailbox<Mail>>>,
     /// Counted apart, so that no pattern of requests can put all the players on one gateway.
     requests: AtomicUsize,
     sockets: AtomicUsize,
     admin_token: blake3::Hash,
-    /// Shared by the requests that a gateway has, and taken whole to close.
-    door: RwLock<()>,
+    /// Shared by every [`Pass`], and taken whole to close.
+    door: Arc<RwLock<()>>,
     /// A permit for each byte of a large body.
     room: Semaphore,
 }
@@ -47,7 +50,7 @@ impl Front {
             requests: AtomicUsize::new(0),
             sockets: AtomicUsize::new(0),
             admin_token: blake3::hash(admin_token.as_bytes()),
-            door: RwLock::new(()),
+            door: Arc::default(),
             room: Semaphore::new(limits::MAX_BODY_BYTES_IN_FLIGHT),
         })
     }
@@ -75,8 +78,9 @@ impl Front {
         }
     }
 
-    /// Waits for the requests in flight to be answered. From now until the result is dropped, others
-    /// are told that they did not run, which a connection cut by the exit could not tell them.
+    /// Waits for the requests in flight to be answered, and for the WebSockets to be sent elsewhere.
+    /// From now until the result is dropped, other requests are told that they did not run, which a
+    /// connection cut by the exit could not tell them.
     pub(crate) async fn close(&self) -> impl Sized {
         self.door.write().await
     }
@@ -98,7 +102,9 @@ impl Front {
     async fn answer(&self, mut request: HttpRequest) -> Result<HttpResponse, Error> {
         let _room = self.reserve_room(&request)?;
         match routes::read(&mut request, self.admin_token).await? {
-            Route::Connect(world) => upgrade::accept(request, world, self.pick(&self.sockets)),
+            Route::Connect(world) => {
+                upgrade::accept(request, world, self.pick(&self.sockets), self.pass()?)
+            }
             Route::Ask(question) => Ok(match self.ask(question).await? {
                 Answer::Json(json) => respond(200, &json),
                 Answer::Elsewhere(node) => redirect(&node, request.uri()),
@@ -118,17 +124,23 @@ impl Front {
     }
 
     async fn ask(&self, request: Box<Request>) -> Result<Answer, Error> {
-        let stopping = |code: ErrorCode| code.because("this node is shutting down");
-        let _in_flight = (self.door.try_read()).map_err(|_| stopping(ErrorCode::Unavailable))?;
-
+        let _in_flight = self.pass()?;
         let (responder, response) = oneshot::channel();
         (self.pick(&self.requests)).post([Mail::Request(request, responder)]);
         response.await.map_err(|_| stopping(ErrorCode::Unknown))?
     }
 
+    fn pass(&self) -> Result<Pass, Error> {
+        (self.door.clone().try_read_owned()).map_err(|_| stopping(ErrorCode::Unavailable))
+    }
+
     fn pick(&self, turn: &AtomicUsize) -> Arc<Mailbox<Mail>> {
         self.gateways[turn.fetch_add(1, Ordering::Relaxed) % self.gateways.len()].clone()
     }
+}
+
+fn stopping(code: ErrorCode) -> Error {
+    code.because("this node is shutting down")
 }
 
 fn respond(status: u16, body: &Value) -> HttpResponse {
