@@ -121,7 +121,7 @@ fn measure_resuming(world: &mut World, views: &[Vec<LiveQuery>]) {
             let one = |view: &Vec<_>| {
                 history
                     .since(Position(from))?
-                    .resume(tables, view, Budget::UNLIMITED)
+                    .resume(tables, view, &mut { Budget::UNLIMITED })
             };
             views
                 .iter()

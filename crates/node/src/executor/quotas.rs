@@ -34,6 +34,7 @@ struct Debt {
 }
 
 /// Leave to make one read.
+#[derive(Clone)]
 pub(super) struct Permit {
     pub is_owners: bool,
     rows: Arc<AtomicU64>,

@@ -42,6 +42,14 @@ pub(super) struct Resume {
     pub feeds: Vec<FeedId>,
 }
 
+/// What a job needs of one.
+struct Task {
+    ticket: Ticket,
+    queries: Arc<[LiveQuery]>,
+    permit: Permit,
+    past: Past,
+}
+
 impl Resumes {
     pub(super) fn has_room(&self) -> bool {
         self.waiting.len() < MAX_WAITING_RESUMES
@@ -69,13 +77,15 @@ impl Resumes {
         };
         let mut tasks = Vec::new();
         for (resume, past) in round {
-            let Watch {
-                ticket, queries, ..
-            } = &resume.watch;
-            resume.permit.charge(budget.rows);
-            tasks.push((*ticket, queries.clone(), past));
+            let ticket = resume.watch.ticket;
+            tasks.push(Task {
+                ticket,
+                queries: resume.watch.queries.clone(),
+                permit: resume.permit.clone(),
+                past,
+            });
             (self.backlog).extend(resume.feeds.iter().map(|&feed| (feed, Vec::new())));
-            self.running.insert(*ticket, resume);
+            self.running.insert(ticket, resume);
         }
         while !tasks.is_empty() {
             let share = tasks.drain(..tasks.len().min(RESUMES_PER_JOB));
@@ -115,15 +125,12 @@ impl Resumes {
 }
 
 /// It is vital, since no other round could begin if it never answered.
-fn job(
-    tasks: Vec<(Ticket, Arc<[LiveQuery]>, Past)>,
-    budget: Budget,
-    reader: &Reader<'_>,
-) -> Effect {
+fn job(tasks: Vec<Task>, budget: Budget, reader: &Reader<'_>) -> Effect {
     let (world, edition, tables) = (reader.world, reader.edition, reader.tables.clone());
     Effect::vital_job(world, "resume views", move || {
-        let resume = |(ticket, queries, past): &(_, Arc<[_]>, Past)| {
-            (*ticket, past.resume(&tables, queries, budget))
+        let resume = |task: &Task| {
+            let read = |left: &mut _| task.past.resume(&tables, &task.queries, left);
+            (task.ticket, task.permit.spend(budget, read))
         };
         let views = tasks.iter().map(resume).collect();
         Effect::Executor(

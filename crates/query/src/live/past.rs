@@ -38,7 +38,7 @@ struct Place {
 struct Search<'a> {
     past: &'a Past,
     tables: &'a Tables,
-    budget: Budget,
+    budget: &'a mut Budget,
     found: Vec<Place>,
 }
 
@@ -50,7 +50,7 @@ impl Past {
         &self,
         tables: &Tables,
         queries: &[LiveQuery],
-        budget: Budget,
+        budget: &mut Budget,
     ) -> Option<Vec<Bytes>> {
         let mut search = Search {
             past: self,
@@ -76,10 +76,10 @@ impl Past {
         tables: &Tables,
         found: &[Place],
         queries: &[LiveQuery],
-        mut budget: Budget,
+        budget: &mut Budget,
     ) -> Option<Vec<Bytes>> {
         // The budget has paid for every anchor, so there are too few for collisions to matter.
-        let mut feeds = Feeds::with_ceiling(0, budget);
+        let mut feeds = Feeds::with_ceiling(0, *budget);
         let ids = queries.iter().map(|query| feeds.open(query.clone()).ok());
         let ids: Vec<_> = ids.collect::<Option<_>>()?;
 
@@ -136,8 +136,7 @@ impl Search<'_> {
         };
 
         // On the far side, only rows that join one that passed the near side's filter can matter.
-        let mut values =
-            query.link_values(near, &query.access(near), self.tables, &mut self.budget)?;
+        let mut values = query.link_values(near, &query.access(near), self.tables, self.budget)?;
         let table = self.tables.schema().table(link[near].table);
         let earlier = self.found[start..]
             .iter()
@@ -165,7 +164,7 @@ impl Search<'_> {
                     entry,
                 })
             };
-            changes.search(definition, anchors, self.past.from, &mut self.budget, found)?;
+            changes.search(definition, anchors, self.past.from, self.budget, found)?;
         }
         Ok(())
     }

@@ -95,7 +95,8 @@ fn resuming_from_any_kept_position_equals_the_query_run_afresh() {
 
             let now = story.world.store.tables();
             let past = story.history.since(position(entry));
-            let Some(resumed) = past.and_then(|it| it.resume(now, &queries, Budget::UNLIMITED))
+            let Some(resumed) =
+                past.and_then(|it| it.resume(now, &queries, &mut { Budget::UNLIMITED }))
             else {
                 assert!(max_bytes < 100_000, "only forgetting is a reason to refuse");
                 continue;

@@ -32,7 +32,7 @@ fn resume(
     sql: &str,
     rows: usize,
 ) -> Option<Vec<String>> {
-    let (queries, budget) = (
+    let (queries, mut budget) = (
         [game.live(ANN, sql)],
         Budget {
             rows,
@@ -42,7 +42,7 @@ fn resume(
     Some(describe(
         &history
             .since(Position(from))?
-            .resume(game.store.tables(), &queries, budget)?[0],
+            .resume(game.store.tables(), &queries, &mut budget)?[0],
     ))
 }
 
@@ -124,7 +124,9 @@ fn a_past_stays_as_it_was_while_the_history_goes_on() {
         let frozen = game.store.freeze();
         walk(&mut game, &mut history, end..end + 1);
 
-        let then = past.resume(&frozen, &[game.live(ANN, FIRST_CHUNK)], Budget::UNLIMITED);
+        let then = past.resume(&frozen, &[game.live(ANN, FIRST_CHUNK)], &mut {
+            Budget::UNLIMITED
+        });
         assert_eq!(describe(&then.unwrap()[0]).len(), 2);
         let now = resume(&game, &mut history, from, FIRST_CHUNK, 100);
         assert_eq!(now.unwrap().len(), 3);

@@ -112,7 +112,7 @@ fn hidden_events_and_removals_reach_neither_a_feed_nor_a_resume() {
     history.record(Position(0), Position(1), &changes, events);
     let past = history.since(Position(0)).unwrap();
     let resumed = past
-        .resume(game.store.tables(), &queries, Budget::UNLIMITED)
+        .resume(game.store.tables(), &queries, &mut { Budget::UNLIMITED })
         .unwrap();
     assert_eq!(
         [describe(&resumed[0]), describe(&resumed[1])],
