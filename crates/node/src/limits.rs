@@ -10,8 +10,8 @@ pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 pub(crate) const CATCH_UP_MESSAGES: usize = 4;
 /// Entries that an executor has been given and has not yet run.
 pub(crate) const MAX_UNEXECUTED_ENTRIES: u64 = 4096;
-/// Entries in one event for an executor, so that it speaks up now and then during a long replay.
-pub(crate) const MAX_DELIVERY_BYTES: usize = 256 << 10;
+/// About the entries in one event for an executor. Its results leave between events.
+pub(crate) const MAX_DELIVERY_BYTES: usize = 512;
 /// Reads that wait for a primary. More are dropped, and time out.
 pub(crate) const MAX_WAITING_READS: usize = 1 << 16;
 /// No retry waits longer than this, however many have gone before.
@@ -72,8 +72,10 @@ pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
 /// The module's log lines that a copy remembers.
 pub(crate) const MAX_LOG_LINES: usize = 4096;
 /// The changes and notices that an executor gathers before it tells the gateways, even if it has
-/// more entries waiting.
-pub(crate) const MAX_UNANNOUNCED: usize = 1024;
+/// more entries waiting. The first actions of a flush have waited longest, and decide the tail.
+pub(crate) const MAX_UNANNOUNCED: usize = 64;
+/// The writes that are merely due which a gateway makes before it looks for calls and replies again.
+pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 8;
 /// The recent changes that a copy keeps, so that clients can resume their views.
 pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A resume may read this many times what a query may on the world's own thread, since a player in

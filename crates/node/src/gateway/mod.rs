@@ -38,6 +38,7 @@ pub(crate) use self::ticket::Ticket;
 use self::venue::Venue;
 use crate::executor::ToExecutor;
 use crate::listing::Listing;
+use crate::limits::UNHURRIED_WRITES_PER_POLL;
 use crate::replicator::ToReplicator;
 use crate::status::Status;
 use crate::{Actor, ConnectionId, Effect, ExecutorEvent, GatewayId, Now, Process, ReplicatorEvent};
@@ -110,8 +111,13 @@ impl Actor for Gateway {
         self.review_backlogs();
         self.bid_farewell();
         self.submit_proposals();
-        while let Some(slot) = self.schedule.take_due(self.now) {
+        while let Some(slot) = self.schedule.take_urgent() {
             self.write(slot);
+        }
+        for _ in 0..UNHURRIED_WRITES_PER_POLL {
+            if let Some(slot) = self.schedule.take_due(self.now) {
+                self.write(slot);
+            }
         }
         // Writing can close a connection, which the world has to be told.
         self.submit_proposals();

@@ -125,13 +125,16 @@ impl Schedule {
         self.later.push(Reverse((due, slot)));
     }
 
-    /// The next slot to write to, those with a reply first. It may have been written to since.
+    /// The next slot that has a reply.
+    pub(super) fn take_urgent(&mut self) -> Option<usize> {
+        self.urgent.pop()
+    }
+
+    /// The next slot whose turn has come. It may have been written to since.
     pub(super) fn take_due(&mut self, now: Moment) -> Option<usize> {
-        self.urgent.pop().or_else(|| {
-            let &Reverse((_, slot)) = self.later.peek().filter(|next| next.0.0 <= now)?;
-            self.later.pop();
-            Some(slot)
-        })
+        let &Reverse((_, slot)) = self.later.peek().filter(|next| next.0.0 <= now)?;
+        self.later.pop();
+        Some(slot)
     }
 
     pub(super) fn deadline(&self) -> Option<Moment> {
