@@ -77,7 +77,7 @@ struct Options {
     /// Ends with one line of JSON: the worst run, and all of them under `runs`
     #[arg(long, global = true)]
     json: bool,
-    /// Threads for the simulated players [default: a quarter of the cores]
+    /// Threads for the simulated players [default: a quarter to a half of the cores]
     #[arg(long, global = true, value_parser = clap::value_parser!(u32).range(1..))]
     threads: Option<u32>,
     /// Drives the cluster with these nodes, separated by commas, instead of starting one
@@ -86,6 +86,9 @@ struct Options {
     /// Publishes this build of the scenario's module, for a machine that cannot compile one
     #[arg(long, global = true, value_name = "FILE")]
     module: Option<std::path::PathBuf>,
+    /// Keeps every player on the node that is primary at the start
+    #[arg(long, global = true)]
+    primary_only: bool,
     /// That cluster's admin token
     #[arg(long, global = true, env = "REPRISE_TOKEN", hide_env_values = true)]
     token: Option<String>,

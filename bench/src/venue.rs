@@ -7,6 +7,7 @@ use reprise_harness::{Cluster, LocalCluster, STANDARD_FLUSH, Usage};
 use crate::Options;
 
 const STANDARD_NODES: usize = 3;
+const PLAYERS_PER_THREAD: usize = 900;
 
 /// A cluster with a new world on it.
 pub(crate) struct Venue {
@@ -16,6 +17,8 @@ pub(crate) struct Venue {
     pub(crate) local: Option<LocalCluster>,
     /// For the simulated players.
     pub(crate) threads: usize,
+    /// The one node that players may use, if they have no choice.
+    only_node: Option<usize>,
 }
 
 impl Venue {
@@ -28,9 +31,11 @@ impl Venue {
             None => reprise_builder::bundled_module(example)?,
         };
         let binary = std::env::current_exe()?.with_file_name("reprise");
-        let threads = (options.threads).map_or(cores().div_ceil(4), |it| it as usize);
+        let needed = options.players.unwrap_or(0) as usize / PLAYERS_PER_THREAD;
+        let usual = needed.clamp(cores().div_ceil(4), cores().div_ceil(2));
+        let threads = options.threads.map_or(usual, |it| it as usize);
 
-        let venue = if options.url.is_empty() {
+        let mut venue = if options.url.is_empty() {
             eprintln!("Starting {STANDARD_NODES} nodes");
             let local = LocalCluster::start(binary, STANDARD_NODES, STANDARD_FLUSH)?;
             Self {
@@ -38,6 +43,7 @@ impl Venue {
                 world: example.to_owned(),
                 local: Some(local),
                 threads,
+                only_node: None,
             }
         } else {
             let urls = options.url.clone();
@@ -51,9 +57,13 @@ impl Venue {
                 world: format!("{example}_{:08x}", rand::random::<u32>()),
                 local: None,
                 threads,
+                only_node: None,
             }
         };
         venue.cluster.publish(&venue.world, &module)?;
+        if options.primary_only {
+            venue.only_node = Some(venue.cluster.primary(&venue.world)?);
+        }
         Ok(venue)
     }
 
@@ -65,7 +75,13 @@ impl Venue {
 
     /// How a new guest finds the world.
     pub(crate) fn guest(&self) -> Config {
-        Config::new(&self.cluster.urls)
+        match self.only_node {
+            Some(node) => Config {
+                discover: false,
+                ..Config::new([&self.cluster.urls[node]])
+            },
+            None => Config::new(&self.cluster.urls),
+        }
     }
 
     /// What the nodes have used, if they are ours to look at.

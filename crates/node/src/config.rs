@@ -119,7 +119,7 @@ impl Default for Tuning {
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
             request_timeout: Duration::from_secs(5),
-            write_interval: Duration::from_millis(14),
+            write_interval: Duration::from_millis(18),
             inline_rows: 2000,
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,

@@ -114,3 +114,5 @@ pub(crate) const EVIDENCE_FILES: u32 = 4;
 pub(crate) const MAX_REBUILDS: u32 = 16;
 /// Once may be the machine's fault. Twice at one place is the input's.
 pub(crate) const ABORTS_BEFORE_QUARANTINE: usize = 2;
+/// A gateway with more connections than this writes to each less often, down to half as often.
+pub(crate) const CONNECTIONS_AT_FULL_PACE: u32 = 900;

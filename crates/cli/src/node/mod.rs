@@ -76,6 +76,9 @@ pub(crate) struct Node {
     /// as much is kept for a copy that falls behind [default: 16777216]
     #[arg(long, value_name = "BYTES", env = "REPRISE_SNAPSHOT_LOG_BYTES")]
     snapshot_log_bytes: Option<u64>,
+    /// The least time between two updates to one client. Replies never wait for it [default: 18]
+    #[arg(long, value_name = "MS", env = "REPRISE_WRITE_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(..=1000))]
+    write_interval_ms: Option<u64>,
 }
 
 /// A `--member`.
@@ -194,6 +197,8 @@ impl Node {
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),
             snapshot_log_bytes: self.snapshot_log_bytes.unwrap_or(usual.snapshot_log_bytes),
+            write_interval: (self.write_interval_ms)
+                .map_or(usual.write_interval, Duration::from_millis),
             ..usual
         }
     }

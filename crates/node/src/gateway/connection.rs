@@ -8,7 +8,7 @@ use reprise_types::{Answer, Error, ErrorCode, Identity, Moment, Sequence, Sessio
 
 use super::calls::Calls;
 use super::greeting::Greeting;
-use super::outbox::Outbox;
+use super::outbox::{Outbox, write_interval};
 use super::ticket::MAX_SLOTS;
 use super::venue::Parting;
 use super::view::View;
@@ -171,6 +171,7 @@ impl Gateway {
         sequence: Sequence,
         answer: Answer,
     ) {
+        let connections = self.connections.len();
         if let Answer::Refused(error) | Answer::NeverRuns(error) = &answer {
             self.process.refusals.count(error);
         }
@@ -180,7 +181,8 @@ impl Gateway {
         if !self.venues.get(world).admission.is_limiting() {
             self.hurry(slot);
         } else if !outbox.is_scheduled() {
-            (self.schedule).soon(slot, outbox, &self.process.config.tuning, self.now);
+            let interval = write_interval(&self.process.config.tuning, connections);
+            self.schedule.soon(slot, outbox, interval, self.now);
         }
     }
 

@@ -6,11 +6,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::time::Duration;
 
 use reprise_types::protocol::{ServerMessage, delta};
 use reprise_types::{Moment, Position, QueryId, wire};
 
 use crate::Tuning;
+use crate::limits::CONNECTIONS_AT_FULL_PACE;
 
 /// Writes are due on multiples of this, so that many share one wake-up.
 const GRAIN_US: i64 = 1000;
@@ -39,6 +41,13 @@ pub(super) struct Outbox {
 pub(super) struct Schedule {
     urgent: Vec<usize>,
     later: BinaryHeap<Reverse<(Moment, usize)>>,
+}
+
+/// The least time between two writes to a client. A gateway with very many stretches it, so that it
+/// stays prompt with their replies.
+pub(super) fn write_interval(tuning: &Tuning, connections: usize) -> Duration {
+    let usual = tuning.write_interval;
+    (usual * connections as u32 / CONNECTIONS_AT_FULL_PACE).clamp(usual, usual * 2)
 }
 
 impl Outbox {
@@ -118,8 +127,14 @@ impl Schedule {
         }
     }
 
-    pub(super) fn soon(&mut self, slot: usize, outbox: &mut Outbox, tuning: &Tuning, now: Moment) {
-        let Moment(earliest) = outbox.last_write + tuning.write_interval;
+    pub(super) fn soon(
+        &mut self,
+        slot: usize,
+        outbox: &mut Outbox,
+        interval: Duration,
+        now: Moment,
+    ) {
+        let Moment(earliest) = outbox.last_write + interval;
         let due = Moment(earliest - earliest.rem_euclid(GRAIN_US)).max(now);
         outbox.due = Some(due);
         self.later.push(Reverse((due, slot)));

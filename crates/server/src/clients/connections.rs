@@ -10,7 +10,7 @@ use tungstenite::protocol::frame::coding::OpCode;
 
 use super::Upgraded;
 use super::websocket::{self, Decoder, Message};
-use crate::http::Pass;
+use crate::http::Seat;
 use crate::reactor::{Reactor, Ready};
 use crate::socket::Socket;
 use crate::{clock, limits};
@@ -36,7 +36,7 @@ struct Connection {
     socket: Socket,
     decoder: Decoder,
     stage: Stage,
-    _pass: Pass,
+    _seat: Seat,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,7 +89,7 @@ impl Connections {
             socket,
             decoder: Decoder::default(),
             stage: Stage::Open,
-            _pass: upgraded.pass,
+            _seat: upgraded.seat,
         };
         self.open.insert(id, connection);
         self.shared.news.push(GatewayEvent::Opened {

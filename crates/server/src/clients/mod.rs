@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use self::connections::Connections;
 use crate::clock;
-use crate::http::Pass;
+use crate::http::Seat;
 use crate::reactor::Reactor;
 use crate::router::Router;
 
@@ -41,8 +41,8 @@ pub(crate) struct Upgraded {
     pub(crate) world: String,
     /// What was read beyond the handshake.
     pub(crate) early: Bytes,
-    /// Keeps the process from exiting until the socket is gone.
-    pub(crate) pass: Pass,
+    /// Counts it against its gateway, and keeps the process from exiting, until it is gone.
+    pub(crate) seat: Seat,
 }
 
 pub(crate) struct GatewayThread {

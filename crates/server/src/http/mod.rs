@@ -2,6 +2,7 @@
 //! `docs/HTTP.md` describes the API.
 
 mod routes;
+mod seats;
 mod upgrade;
 
 use std::convert::Infallible;
@@ -21,6 +22,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, SemaphorePermit, oneshot};
 
 use self::routes::Route;
+pub(crate) use self::seats::{Seat, Seats};
 use crate::clients::{Answer, Mail};
 use crate::limits;
 use crate::mailbox::Mailbox;
@@ -33,9 +35,8 @@ pub(crate) type Pass = OwnedRwLockReadGuard<()>;
 
 pub(crate) struct Front {
     gateways: Vec<Arc<Mailbox<Mail>>>,
-    /// Counted apart, so that no pattern of requests can put all the players on one gateway.
     requests: AtomicUsize,
-    sockets: AtomicUsize,
+    seats: Seats,
     admin_token: blake3::Hash,
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
@@ -46,9 +47,9 @@ pub(crate) struct Front {
 impl Front {
     pub(crate) fn new(gateways: Vec<Arc<Mailbox<Mail>>>, admin_token: &str) -> Arc<Self> {
         Arc::new(Self {
+            seats: Seats::new(gateways.len()),
             gateways,
             requests: AtomicUsize::new(0),
-            sockets: AtomicUsize::new(0),
             admin_token: blake3::hash(admin_token.as_bytes()),
             door: Arc::default(),
             room: Semaphore::new(limits::MAX_BODY_BYTES_IN_FLIGHT),
@@ -103,7 +104,8 @@ impl Front {
         let _room = self.reserve_room(&request)?;
         match routes::read(&mut request, self.admin_token).await? {
             Route::Connect(world) => {
-                upgrade::accept(request, world, self.pick(&self.sockets), self.pass()?)
+                let (gateway, seat) = self.seats.take(self.pass()?);
+                upgrade::accept(request, world, self.gateways[gateway].clone(), seat)
             }
             Route::Ask(question) => Ok(match self.ask(question).await? {
                 Answer::Json(json) => respond(200, &json),
@@ -126,7 +128,8 @@ impl Front {
     async fn ask(&self, request: Box<Request>) -> Result<Answer, Error> {
         let _in_flight = self.pass()?;
         let (responder, response) = oneshot::channel();
-        (self.pick(&self.requests)).post([Mail::Request(request, responder)]);
+        self.next_gateway()
+            .post([Mail::Request(request, responder)]);
         response.await.map_err(|_| stopping(ErrorCode::Unknown))?
     }
 
@@ -134,8 +137,8 @@ impl Front {
         (self.door.clone().try_read_owned()).map_err(|_| stopping(ErrorCode::Unavailable))
     }
 
-    fn pick(&self, turn: &AtomicUsize) -> Arc<Mailbox<Mail>> {
-        self.gateways[turn.fetch_add(1, Ordering::Relaxed) % self.gateways.len()].clone()
+    fn next_gateway(&self) -> &Mailbox<Mail> {
+        &self.gateways[self.requests.fetch_add(1, Ordering::Relaxed) % self.gateways.len()]
     }
 }
 

@@ -9,7 +9,7 @@ use reprise_types::{Error, ErrorCode};
 use tokio::net::TcpStream;
 use tungstenite::handshake::server::create_response_with_body;
 
-use super::{HttpRequest, HttpResponse, Pass};
+use super::{HttpRequest, HttpResponse, Seat};
 use crate::clients::{Mail, Upgraded};
 use crate::mailbox::Mailbox;
 
@@ -17,26 +17,26 @@ pub(super) fn accept(
     mut request: HttpRequest,
     world: String,
     gateway: Arc<Mailbox<Mail>>,
-    pass: Pass,
+    seat: Seat,
 ) -> Result<HttpResponse, Error> {
     let response = create_response_with_body(&request, Full::default).map_err(|error| {
         ErrorCode::Malformed.because(format!("open this path as a WebSocket: {error}"))
     })?;
     let upgrade = hyper::upgrade::on(&mut request);
     tokio::spawn(async move {
-        if let Some(upgraded) = take_socket(upgrade, world, pass).await {
+        if let Some(upgraded) = take_socket(upgrade, world, seat).await {
             gateway.post([Mail::Upgraded(upgraded)]);
         }
     });
     Ok(response)
 }
 
-async fn take_socket(upgrade: OnUpgrade, world: String, pass: Pass) -> Option<Upgraded> {
+async fn take_socket(upgrade: OnUpgrade, world: String, seat: Seat) -> Option<Upgraded> {
     let parts = upgrade.await.ok()?.downcast::<TokioIo<TcpStream>>().ok()?;
     Some(Upgraded {
         stream: parts.io.into_inner().into_std().ok()?,
         world,
         early: parts.read_buf,
-        pass,
+        seat,
     })
 }

@@ -1,0 +1,68 @@
+//! Which gateway a new socket goes to.
+//!
+//! Every batch of changes wakes each gateway that has a watcher, and a wake-up costs as much as
+//! several writes. So players are packed onto as few gateways as can serve them promptly.
+
+use std::sync::Arc;
+
+use super::Pass;
+use crate::limits::SOCKETS_BEFORE_NEXT_GATEWAY;
+
+/// Counts a socket against its gateway, until it is dropped.
+pub(crate) struct Seat {
+    _counted: Arc<()>,
+    _pass: Pass,
+}
+
+pub(crate) struct Seats(Vec<Arc<()>>);
+
+impl Seats {
+    pub(crate) fn new(gateways: usize) -> Self {
+        Self((0..gateways).map(|_| Arc::new(())).collect())
+    }
+
+    /// The first gateway that is not yet busy, or else the least busy.
+    pub(crate) fn take(&self, _pass: Pass) -> (usize, Seat) {
+        let load = |(_, seats): &(usize, &Arc<()>)| {
+            Arc::strong_count(seats).max(SOCKETS_BEFORE_NEXT_GATEWAY)
+        };
+        let (gateway, seats) = self
+            .0
+            .iter()
+            .enumerate()
+            .min_by_key(load)
+            .expect("there is a gateway");
+        (
+            gateway,
+            Seat {
+                _counted: seats.clone(),
+                _pass,
+            },
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_gateway_fills_before_the_next_and_then_they_share() {
+        let seats = Seats::new(2);
+        let door = Arc::new(tokio::sync::RwLock::new(()));
+        let pass = || door.clone().try_read_owned().unwrap();
+        let take = |count| (0..count).map(|_| seats.take(pass())).collect::<Vec<_>>();
+        let on_first = |taken: &[(usize, Seat)]| taken.iter().filter(|it| it.0 == 0).count();
+
+        let early = take(SOCKETS_BEFORE_NEXT_GATEWAY);
+        let later = take(SOCKETS_BEFORE_NEXT_GATEWAY);
+        let last = take(100);
+        assert_eq!(
+            [on_first(&early), on_first(&later), on_first(&last)],
+            [early.len(), 0, 50]
+        );
+
+        drop(later);
+        assert_eq!(on_first(&take(100)), 0);
+    }
+}
