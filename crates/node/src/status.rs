@@ -40,6 +40,8 @@ pub struct Status {
     pub(crate) refusal: Option<Error>,
     /// Whether that is only because the node is about to stop, so that they need not hurry.
     pub(crate) is_leaving: bool,
+    /// Whether the refusal is one that waiting here is unlikely to end.
+    pub(crate) is_cut_off: bool,
     /// Whether its executor has a world to read.
     pub(crate) has_state: bool,
     pub(crate) is_out_of_room: bool,

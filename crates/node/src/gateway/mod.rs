@@ -198,6 +198,7 @@ impl Gateway {
             if !status.has_state {
                 self.abandon_reads(world, refusal);
             }
+            self.turn_errands_away(world);
         }
         if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
             self.on_new_primary(world);

@@ -68,6 +68,14 @@ impl Venue {
         }
     }
 
+    pub(super) fn cut_off(&self) -> Option<Error> {
+        self.status
+            .as_ref()
+            .filter(|it| it.is_cut_off)?
+            .refusal
+            .clone()
+    }
+
     pub(super) fn has_primary(&self) -> bool {
         self.status
             .as_ref()

@@ -84,6 +84,7 @@ impl Service {
             None if reads.is_current(delivery, turn) => None,
             None => Some("this copy is catching up".to_owned()),
         };
+        let is_cut_off = refusal.is_some() && self.cut_off(turn).is_some();
         let refusal = refusal.map(|reason| ErrorCode::Unavailable.because(reason));
         let status = Status {
             role,
@@ -91,6 +92,7 @@ impl Service {
             primary: stage.primary(),
             refusal,
             is_leaving,
+            is_cut_off,
             has_state: delivery.is_running(),
             is_out_of_room: turn.host.is_out_of_room,
             stopped_at: keeper.stopped_at(),
@@ -124,21 +126,27 @@ impl Service {
         pace: &Pace,
         turn: &mut Turn<'_>,
     ) -> Option<&'static str> {
-        let timeout = turn.tuning().peer_timeout;
         let since = self.leaderless_since.unwrap_or(turn.now());
         self.leaderless_since = group.primary().is_none().then_some(since);
 
+        if turn.host.is_leaving {
+            return Some("this node is shutting down");
+        }
+        self.cut_off(turn).or_else(|| {
+            let is_lagging = !group.is_primary() && pace.is_straggling(delivery, turn);
+            is_lagging.then_some("this copy is lagging")
+        })
+    }
+
+    /// Why nothing that this node is asked can get to the world and back, if it cannot.
+    fn cut_off(&self, turn: &mut Turn<'_>) -> Option<&'static str> {
+        let timeout = turn.tuning().peer_timeout;
         if !turn.host.peers.reaches_majority() {
             Some("this node cannot reach its peers")
         } else if turn.host.writes.is_stalled() {
             Some("this node's disk is stalled or full")
-        } else if self
-            .leaderless_since
-            .is_some_and(|since| turn.has_come(since + timeout))
-        {
+        } else if (self.leaderless_since).is_some_and(|since| turn.has_come(since + timeout)) {
             Some("this copy knows of no primary")
-        } else if !group.is_primary() && pace.is_straggling(delivery, turn) {
-            Some("this copy is lagging")
         } else {
             None
         }

@@ -67,9 +67,13 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
         stream,
         world: "bank".to_owned(),
         early: Bytes::new(),
-        pass: Arc::new(tokio::sync::RwLock::new(()))
-            .try_read_owned()
-            .unwrap(),
+        seat: crate::http::Seats::new(1)
+            .take(
+                Arc::new(tokio::sync::RwLock::new(()))
+                    .try_read_owned()
+                    .unwrap(),
+            )
+            .1,
     };
     server.connections.add(upgraded, &server.reactor);
     assert!(matches!(server.next(), GatewayEvent::Opened { .. }));

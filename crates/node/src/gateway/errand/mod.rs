@@ -4,6 +4,7 @@
 //! the top; see [`steps`].
 
 mod condemn;
+mod cut_off;
 mod fleet;
 mod steps;
 
@@ -143,7 +144,14 @@ impl Gateway {
     fn proceed(&mut self, ticket: Ticket, mut errand: Errand) {
         match self.step(ticket, &mut errand) {
             Ok(Step::Wait(wait)) => {
-                self.errands.insert(ticket, Errand { wait, ..errand });
+                errand.wait = wait;
+                if let Wait::Sync(world) = errand.wait
+                    && let Some(refusal) = self.venues.get(world).cut_off()
+                    && let Some(error) = errand.give_up(world, &refusal)
+                {
+                    return self.fail(errand.asker, error);
+                }
+                self.errands.insert(ticket, errand);
                 self.keep_sweeping();
             }
             Ok(Step::Respond(json)) => self.respond(errand.asker, Ok(json)),
