@@ -86,6 +86,7 @@ check() {
     cargo clippy --locked --workspace --all-targets -- -D warnings
     check_fuzz_targets
     cargo test --locked --workspace --no-fail-fast "$@"
+    same_trace
     planted
     cargo build --locked --bin reprise --bin reprise-chaos
     "${CARGO_TARGET_DIR:-target}/debug/reprise-chaos" --seconds 30 --seed 1 --rate 1000
@@ -101,6 +102,14 @@ check_fuzz_targets() {
     prepare_fuzz_targets
     cargo fmt --manifest-path fuzz/Cargo.toml --check
     cargo clippy --manifest-path fuzz/Cargo.toml --all-targets -- -D warnings
+}
+
+# The same seeds must leave the same trace in another process, built another way.
+same_trace() {
+    local seeds=(sim --seeds 0..40) plain optimised
+    plain=$("${CARGO_TARGET_DIR:-target}/debug/reprise" "${seeds[@]}")
+    optimised=$(planted "${seeds[@]}")
+    [ "${plain##* }" = "${optimised##* }" ] || fail "the simulator's traces differ: $plain $optimised"
 }
 
 planted() {

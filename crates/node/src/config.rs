@@ -66,7 +66,8 @@ pub struct Tuning {
     pub message_bytes: usize,
     /// How many messages of entries a replica may owe an answer for.
     pub messages_in_flight: usize,
-    /// A primary logs nothing more while this much is uncommitted. At least `message_bytes`.
+    /// A primary logs nothing more while this much is uncommitted. At least `message_bytes`, and
+    /// well above the largest module, or a busy world would never have room for a publish.
     pub uncommitted_bytes: usize,
     /// How long a gateway waits for an input's result before proposing it again.
     pub input_retry: Duration,

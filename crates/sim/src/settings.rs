@@ -113,7 +113,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         entry_gap: dice.micros(1..=20_000),
         entry_inputs: dice.magnitude(1..=64) as usize,
         message_bytes,
-        uncommitted_bytes: message_bytes.max(dice.magnitude(2 << 10..=32 << 20) as usize),
+        uncommitted_bytes: message_bytes.max(dice.magnitude(512 << 10..=32 << 20) as usize),
         messages_in_flight: dice.magnitude(4..=256) as usize,
         input_retry: dice.millis(100..=1000),
         request_timeout: dice.millis(1000..=5000),

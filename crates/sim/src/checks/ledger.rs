@@ -206,6 +206,14 @@ impl Ledger {
         (self.primaries.keys()).all(|(world, _)| !self.is_suspect(node, *world))
     }
 
+    /// Whether the node's disk has every committed entry of every world.
+    pub(crate) fn holds_all(&self, node: NodeId) -> bool {
+        self.committed.iter().all(|(world, committed)| {
+            let copy = self.copies.get(&(node, *world));
+            copy.is_some_and(|it| it.agreement(committed).0 >= committed.len() as u64)
+        })
+    }
+
     pub(crate) fn knows_every_world(&self, node: NodeId) -> bool {
         let knows = |world| {
             self.copies

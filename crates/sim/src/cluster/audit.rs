@@ -51,6 +51,23 @@ impl Simulation {
         Ok(())
     }
 
+    /// A snapshot that exists is whole, wherever the work on it was cut short.
+    pub(super) fn audit_interrupted_work(&mut self, node: NodeId) -> Checked {
+        if self.machine(node).was_damaged || self.stray.as_ref().is_some_and(|it| it.node == node) {
+            return Ok(());
+        }
+        let disk = Disk::new(self.machine(node).disk.durable(), Dice::new(0));
+        for (world, indexes) in snapshot::list(&disk).unwrap_or_default() {
+            for index in indexes {
+                self.load(&disk, world, index).map_err(|problem| {
+                    let snapshot = format!("a snapshot of world {world} at entry {index}");
+                    Promise::Survival.broken(format!("node {node} has {snapshot}, but {problem}"))
+                })?;
+            }
+        }
+        Ok(())
+    }
+
     /// Promises 2 and 4.
     fn audit_snapshots(
         &self,

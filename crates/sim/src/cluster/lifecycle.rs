@@ -34,8 +34,11 @@ impl Simulation {
             return Ok(());
         }
         machine.has_power = true;
-        machine.disk.reset();
         let disk = machine.disk.clone();
+        if disk.has_blown() {
+            self.audit_interrupted_work(node)?;
+        }
+        disk.reset();
 
         let (log, recovered) = match self.open_log(node, &disk, self.settings.has_marks) {
             Ok(opened) if !disk.has_blown() => opened,

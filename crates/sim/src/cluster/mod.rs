@@ -43,6 +43,8 @@ pub(crate) struct Machine {
     pub(crate) doom: (Ending, Duration),
     /// An operator vouches for the disk at the next start.
     pub(crate) is_vouched_for: bool,
+    /// Damaged files may lie about long after the node has caught up.
+    pub(crate) was_damaged: bool,
     pub(crate) backup: Option<Image>,
     pub(crate) crumbs: Crumbs,
 }
@@ -85,6 +87,7 @@ impl Machine {
             disk_stalled_until: Moment(0),
             doom: (Ending::Crash, Duration::ZERO),
             is_vouched_for: false,
+            was_damaged: false,
             backup: None,
             crumbs: Crumbs::default(),
         }

@@ -26,6 +26,8 @@ struct Device {
     mark: Option<Vec<u8>>,
     /// How many more operations succeed before the machine stops.
     fuse: Option<u32>,
+    /// Whether the fuse burns only at syncs of the folder, which are rare and delicate.
+    is_fuse_slow: bool,
     has_blown: bool,
     /// How many more operations succeed before one fails.
     error_in: Option<u32>,
@@ -42,6 +44,7 @@ impl Disk {
             contents: image.0,
             mark: None,
             fuse: None,
+            is_fuse_slow: false,
             has_blown: false,
             error_in: None,
             has_erred: false,
@@ -87,7 +90,14 @@ impl Disk {
 
     /// After so many more operations nothing has any effect, as if the process had died just then.
     pub(crate) fn light_fuse(&self, operations: u32) {
-        self.device().fuse = Some(operations);
+        let mut device = self.device();
+        (device.fuse, device.is_fuse_slow) = (Some(operations), false);
+    }
+
+    /// The same, counting only syncs of the folder.
+    pub(crate) fn light_slow_fuse(&self, syncs: u32) {
+        let mut device = self.device();
+        (device.fuse, device.is_fuse_slow) = (Some(syncs), true);
     }
 
     pub(crate) fn has_blown(&self) -> bool {
@@ -131,7 +141,7 @@ impl Disk {
 
 impl Device {
     fn burn_fuse(&mut self) -> io::Result<()> {
-        self.has_blown |= count_down(&mut self.fuse);
+        self.has_blown |= !self.is_fuse_slow && count_down(&mut self.fuse);
         match self.has_blown {
             true => Err(io::Error::other("the machine has stopped")),
             false => Ok(()),
@@ -206,7 +216,11 @@ impl Folder for Disk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.operate()?.contents.sync_names();
+        let device = &mut *self.device();
+        device.has_blown |= device.is_fuse_slow && count_down(&mut device.fuse);
+        device.burn_fuse()?;
+        device.roll_error()?;
+        device.contents.sync_names();
         Ok(())
     }
 }

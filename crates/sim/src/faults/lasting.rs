@@ -11,6 +11,9 @@ use crate::simulation::Simulation;
 /// Later than any run ends.
 const NEVER: Moment = Moment(1 << 40);
 
+/// Faults that may strike as the storm ends, so that recovering from them meets the lasting one.
+const PARTING: [Fault; 2] = [Fault::Blackout, Fault::Wipe];
+
 /// The faults that a cluster must be able to live with.
 const LASTING: [Fault; 9] = [
     Fault::Stop(Ending::Crash),
@@ -27,6 +30,12 @@ const LASTING: [Fault; 9] = [
 impl Simulation {
     pub(super) fn calm_down(&mut self) -> Checked {
         let now = self.now();
+        for fault in PARTING {
+            if self.dice.one_in(5) {
+                let victim = self.choose_victim();
+                self.inflict(fault, victim, now);
+            }
+        }
         self.trace.note(now, &[], "the storm is over".into());
         self.network.calm();
         for node in self.settings.node_ids() {
@@ -43,35 +52,45 @@ impl Simulation {
         for node in self.settings.node_ids().filter(|node| *node != victim) {
             self.start(node)?;
         }
-        let fault = *self.dice.pick(&LASTING);
-        if self.is_set_up() && self.dice.one_in(2) && self.can_do_without(victim, fault)? {
+        let mut bearable = LASTING.to_vec();
+        bearable.retain(|fault| self.is_set_up() && self.can_do_without(victim, *fault));
+        if let Some(&fault) = self.dice.pick_any(&bearable)
+            && self.dice.one_in(2)
+        {
             probe::reached("sim: a fault never heals");
             self.storm.casualties.push(victim);
             self.inflict(fault, victim, NEVER);
+            if let Fault::Stop(_) = fault {
+                (self.suspects_besides(victim).into_iter())
+                    .try_for_each(|it| self.vouch_for(it))?;
+            }
         }
         self.start(victim)
     }
 
     /// Progress is owed when all three can talk, or two copies that are not suspect. If a machine is
     /// gone for good and the other disks are intact, an operator can vouch for them.
-    fn can_do_without(&mut self, victim: NodeId, fault: Fault) -> Checked<bool> {
-        let ledger = &self.checker.ledger;
-        let others = VOTERS.into_iter().filter(|node| *node != victim);
-        let suspects: Vec<NodeId> = others.filter(|node| !ledger.is_trusted(*node)).collect();
-        let is_intact =
-            |node: &NodeId| ledger.harmed() != Some(*node) && ledger.knows_every_world(*node);
+    fn can_do_without(&self, victim: NodeId, fault: Fault) -> bool {
+        let (ledger, suspects) = (&self.checker.ledger, self.suspects_besides(victim));
+        let is_unharmed = |node| ledger.harmed() != Some(node);
         match fault {
             // A copy that has gone astray is outvoted only by both of the others.
-            _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => Ok(false),
-            Fault::DiskStall | Fault::DiskFull => Ok(true),
-            Fault::Stop(_) if suspects.iter().all(is_intact) => {
-                suspects
-                    .into_iter()
-                    .try_for_each(|node| self.vouch_for(node))?;
-                Ok(true)
+            _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
+            // A disk that is never read again is lost, and may not be the second that an entry was on.
+            Fault::DiskStall if ledger.harmed().is_some_and(|it| it != victim) => (VOTERS
+                .into_iter())
+            .any(|it| it != victim && is_unharmed(it) && ledger.holds_all(it)),
+            Fault::DiskStall | Fault::DiskFull => true,
+            Fault::Stop(_) => {
+                (suspects.into_iter()).all(|it| is_unharmed(it) && ledger.knows_every_world(it))
             }
-            _ => Ok(suspects.is_empty()),
+            _ => suspects.is_empty(),
         }
+    }
+
+    fn suspects_besides(&self, victim: NodeId) -> Vec<NodeId> {
+        let is_suspect = |node: &NodeId| *node != victim && !self.checker.ledger.is_trusted(*node);
+        VOTERS.into_iter().filter(is_suspect).collect()
     }
 
     fn vouch_for(&mut self, node: NodeId) -> Checked {

@@ -38,9 +38,13 @@ impl Simulation {
         ending: Ending,
         until: Moment,
     ) -> Option<Blow> {
-        let (operations, downtime) = (self.dice.magnitude(0..=60), until.since(self.now()));
+        let (count, is_slow) = (self.dice.magnitude(0..=60) as u32, self.dice.one_in(3));
+        let downtime = until.since(self.now());
         let machine = self.machine(node);
-        machine.disk.light_fuse(operations as u32);
+        match is_slow {
+            true => machine.disk.light_slow_fuse(count / 4),
+            false => machine.disk.light_fuse(count),
+        }
         machine.doom = (ending, downtime);
         self.dice.one_in(3).then_some(())?;
         self.take_down(node, ending, self.now())
@@ -153,6 +157,7 @@ impl Simulation {
         self.take_down(node, ending, until);
         self.checker.ledger.harm(node);
 
+        self.machine(node).was_damaged |= fault == Fault::Damage;
         let disk = &self.machine(node).disk;
         let harm = match (fault, backup) {
             (Fault::Damage, _) => disk.damage().unwrap_or("nothing is there to damage".into()),
