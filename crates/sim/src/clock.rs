@@ -21,6 +21,8 @@ pub(crate) struct Clock {
     calendar_start: Timestamp,
     /// How far ahead the calendar is.
     calendar_error_us: i64,
+    /// The furthest ahead that a fault has ever put it.
+    worst_error_us: i64,
 }
 
 impl Clock {
@@ -30,6 +32,7 @@ impl Clock {
             rate: MILLION + dice.within(-drift_ppm..=drift_ppm),
             steady_offset_us: 0,
             calendar_start: START,
+            worst_error_us: 0,
             calendar_error_us: dice.within(-50_000..=50_000),
         }
     }
@@ -41,6 +44,7 @@ impl Clock {
 
     pub(crate) fn set_calendar_error(&mut self, micros: i64) {
         self.calendar_error_us = micros;
+        self.worst_error_us = self.worst_error_us.max(micros);
     }
 
     pub(crate) fn leap(&mut self, span: Duration) {
@@ -53,6 +57,11 @@ impl Clock {
 
     pub(crate) fn calendar(&self, now: Moment) -> Timestamp {
         Timestamp(self.calendar_start.0 + self.counted(now) + self.calendar_error_us)
+    }
+
+    /// Later than this calendar has ever read, or than a peer could reckon it to read now.
+    pub(crate) fn beyond_any_reading(&self, now: Moment) -> Timestamp {
+        Timestamp(self.calendar_start.0 + now.0 * 11 / 10 + self.worst_error_us + MILLION / 10)
     }
 
     /// The first true time at which the steady clock reads `reading` or more.

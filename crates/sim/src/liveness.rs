@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use reprise_types::{NodeId, Position, WorldId};
+use reprise_types::{Moment, NodeId, Position, Timestamp, WorldId};
 
 use crate::checks::{Checked, Promise, require};
+use crate::clock::Clock;
 use crate::faults::Stray;
 use crate::settings::VOTERS;
 use crate::simulation::Simulation;
@@ -20,6 +21,7 @@ const TIMER_SLACK: Duration = Duration::from_secs(2);
 impl Simulation {
     /// Says whether nothing more is owed.
     pub(crate) fn has_recovered(&mut self) -> Checked<bool> {
+        self.review_time()?;
         let debt = self.debt().map(|debt| (Promise::Progress, debt));
         let Some((promise, debt)) = self.unhealed().map(|it| (Promise::SameHash, it)).or(debt)
         else {
@@ -31,6 +33,28 @@ impl Simulation {
             "{RECOVERY_BOUND:?} after the storm, {debt}"
         );
         Ok(false)
+    }
+
+    /// A world's time never goes back, so whatever the storm did to it is still there to be seen.
+    fn review_time(&mut self) -> Checked {
+        let now = self.now();
+        let middle = |read: fn(&Clock, Moment) -> Timestamp| {
+            let mut readings = [0, 1, 2].map(|voter| read(&self.machines[voter].clock, now));
+            readings.sort_unstable();
+            readings[1]
+        };
+        let (agreed, bound) = (middle(Clock::calendar), middle(Clock::beyond_any_reading));
+        for history in &mut self.checker.histories {
+            history.is_time_frozen = history.time() > agreed;
+            require!(
+                Promise::SoundTime,
+                history.time() <= bound,
+                "the time of {} is {:?} beyond any that two calendars have shown",
+                history.name,
+                history.time().since(bound)
+            );
+        }
+        Ok(())
     }
 
     fn unhealed(&self) -> Option<String> {

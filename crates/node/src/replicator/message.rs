@@ -115,6 +115,8 @@ pub(super) enum SnapshotMessage {
     /// Asks for one from this entry or later, to be taken if there is none.
     Want {
         first: LogIndex,
+        /// The asker's own state is lost or wrong, so the lender's is taken to be right.
+        is_desperate: bool,
     },
     Offer {
         index: LogIndex,

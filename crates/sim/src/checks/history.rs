@@ -40,6 +40,8 @@ pub(crate) struct History {
     keys: BTreeMap<Identity, Vec<(u128, Vec<Position>)>>,
     /// The highest position that has reached any client.
     pub(crate) seen: Position,
+    /// Whether the world's time is ahead of what the voters' calendars now agree on.
+    pub(crate) is_time_frozen: bool,
 }
 
 struct Checkpoint {
@@ -68,6 +70,7 @@ impl History {
             calls: BTreeMap::new(),
             keys: BTreeMap::new(),
             seen: Position(0),
+            is_time_frozen: false,
         }
     }
 
@@ -78,6 +81,10 @@ impl History {
 
     pub(crate) fn position(&self) -> Position {
         self.replay.position()
+    }
+
+    pub(crate) fn time(&self) -> Timestamp {
+        self.replay.time()
     }
 
     pub(crate) fn next_due(&self) -> Option<Timestamp> {

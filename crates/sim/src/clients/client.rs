@@ -7,7 +7,7 @@ use reprise_node::ConnectionId;
 use reprise_types::protocol::Rows;
 use reprise_types::{Error, Moment, RequestId, Sequence};
 
-use super::{choose_call, choose_query, excuse};
+use super::{choose_call, choose_query, excuse, is_final};
 use crate::checks::{Asked, Checked, History, Promise, SessionCalls, ViewCheck};
 use crate::dice::Dice;
 
@@ -148,11 +148,11 @@ impl Client {
         if let Some(position) = verdict.position() {
             self.view.includes(position, &self.core, history)?;
         }
-        let is_final = match &verdict {
-            Verdict::Refused(error) => !error.code.is_transient(),
+        let got_through = match &verdict {
+            Verdict::Refused(error) => is_final(error, history),
             _ => verdict.position().is_some(),
         };
-        self.has_got_through |= is_final && self.calm_calls.contains(&call);
+        self.has_got_through |= got_through && self.calm_calls.contains(&call);
         self.calls.settled(call, verdict, history)
     }
 

@@ -23,6 +23,7 @@ const ROUNDS_OF_PATIENCE: u32 = 4;
 
 pub(super) struct Fetch {
     first: LogIndex,
+    is_desperate: bool,
     transfer: Option<Transfer>,
     /// The job that has the receiver. It outlives its transfer, so that two never write at once.
     storing: Option<Pending<Result<Stored, SnapshotError>>>,
@@ -48,15 +49,23 @@ enum Stored {
 }
 
 impl Fetch {
-    pub(super) fn new(first: LogIndex, turn: &Turn<'_>) -> Self {
+    pub(super) fn new(first: LogIndex, is_desperate: bool, turn: &Turn<'_>) -> Self {
         Self {
             first,
+            is_desperate,
             transfer: None,
             storing: None,
             ask_at: turn.now(),
             silences: 0,
             shunned: None,
         }
+    }
+
+    /// Whether everyone has been asked, several times, and no one has made an offer.
+    pub(super) fn is_in_vain(&self) -> bool {
+        self.transfer.is_none()
+            && self.storing.is_none()
+            && self.silences > 2 * ROUNDS_WITHOUT_PRIMARY
     }
 
     pub(super) fn on_message(
@@ -170,7 +179,10 @@ impl Fetch {
             for peer in peers.collect::<Vec<_>>() {
                 turn.send(
                     peer,
-                    Message::Snapshot(SnapshotMessage::Want { first: self.first }),
+                    Message::Snapshot(SnapshotMessage::Want {
+                        first: self.first,
+                        is_desperate: self.is_desperate,
+                    }),
                 );
             }
         }

@@ -91,7 +91,7 @@ impl Keeper {
             .is_none_or(|restore| !restore.will_reach(base))
         {
             reached("node: a copy is too far behind for the log");
-            self.rebuild(Bounds::from(base), delivery, turn);
+            self.rebuild(Bounds::behind(base), delivery, turn);
         }
     }
 
@@ -218,8 +218,14 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) {
         match (message, &mut self.restore) {
-            (SnapshotMessage::Want { first }, _) => {
-                if !self.shelf.offer(from, first, turn) {
+            (
+                SnapshotMessage::Want {
+                    first,
+                    is_desperate,
+                },
+                _,
+            ) => {
+                if !self.shelf.offer(from, first, is_desperate, turn) {
                     self.saver.want(first);
                 }
             }
@@ -261,6 +267,10 @@ impl Keeper {
             return None;
         }
 
+        if restore.is_in_vain() {
+            reached("node: a copy that is behind goes back to its own state");
+            *restore = Restore::new(Bounds::from(log.base().index));
+        }
         restore.rebase(log.base().index);
         match restore.advance(primary, turn)? {
             Restored::Found(label) => return Some(label),
@@ -268,7 +278,13 @@ impl Keeper {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
                 delivery.restore(world, at, self.suspicion.take(), turn);
                 self.saver = Saver::from(snapshot.clone());
-                self.shelf.replace(snapshot);
+                // A log is cut only for a proven snapshot, and those before that one are removed.
+                let is_cut = log.base().index > LogIndex(0);
+                let proven = restore
+                    .take_oldest()
+                    .or(snapshot.clone())
+                    .filter(|_| is_cut);
+                self.shelf.replace(snapshot, proven);
                 (self.restore, self.stopped, self.stopped_at) = (None, None, None);
             }
         }

@@ -19,6 +19,8 @@ use crate::replicator::turn::Turn;
 pub(super) struct Restore {
     bounds: Bounds,
     step: Step,
+    /// The oldest of our own that would do.
+    oldest: Option<Snapshot>,
 }
 
 /// Which snapshots will do.
@@ -32,6 +34,9 @@ pub(super) struct Bounds {
     pub last_position: Position,
     /// A peer's from before here may be wrong.
     first_fetched: LogIndex,
+    /// Nothing is wrong with this copy, so the one bad copy may be the lender. A fault that came with
+    /// its snapshot would outvote the third, and so only one that a majority has borne out will do.
+    is_only_behind: bool,
 }
 
 enum Step {
@@ -46,6 +51,7 @@ enum Step {
 #[derive(Default)]
 struct Search {
     found: Option<Snapshot>,
+    oldest: Option<Snapshot>,
     damaged: Vec<SnapshotError>,
 }
 
@@ -63,11 +69,20 @@ impl From<LogIndex> for Bounds {
             before: LogIndex(u64::MAX),
             last_position: Position(u64::MAX),
             first_fetched: first,
+            is_only_behind: false,
         }
     }
 }
 
 impl Bounds {
+    /// For a copy whose log ends before a peer's begins, at `first`.
+    pub(super) fn behind(first: LogIndex) -> Self {
+        Self {
+            is_only_behind: true,
+            ..first.into()
+        }
+    }
+
     pub(super) fn avoiding(self, entries: Range<LogIndex>) -> Self {
         Self {
             before: entries.start,
@@ -82,7 +97,18 @@ impl Restore {
         Self {
             bounds,
             step: Step::Waiting(Moment(i64::MIN)),
+            oldest: None,
         }
+    }
+
+    /// Whether it had better go back to its own state. The peer that it was behind may have died, and
+    /// the other cannot prove a new snapshot without this copy's word.
+    pub(super) fn is_in_vain(&self) -> bool {
+        self.bounds.is_only_behind && matches!(&self.step, Step::Fetching(it) if it.is_in_vain())
+    }
+
+    pub(super) fn take_oldest(&mut self) -> Option<Snapshot> {
+        self.oldest.take()
     }
 
     pub(super) fn explain(&self) -> &'static str {
@@ -122,21 +148,27 @@ impl Restore {
                 );
             }
             Step::Waiting(_) => {}
-            Step::Opening(search) => match search.take()?.map(|it| it.conclude(turn)) {
-                Ok(Some(snapshot)) => return Some(self.load(snapshot, turn)),
-                Ok(None) if self.bounds.first == LogIndex(0) => {
-                    return Some(Restored::Loaded(
-                        Box::new(crate::empty_world(turn.world, &turn.host.process.runtime)),
-                        None,
-                    ));
+            Step::Opening(search) => {
+                match search.take()?.map(|it| it.conclude(&mut self.oldest, turn)) {
+                    Ok(Some(snapshot)) => return Some(self.load(snapshot, turn)),
+                    Ok(None) if self.bounds.first == LogIndex(0) => {
+                        return Some(Restored::Loaded(
+                            Box::new(crate::empty_world(turn.world, &turn.host.process.runtime)),
+                            None,
+                        ));
+                    }
+                    Ok(None) => {
+                        let first = self.bounds.first.max(self.bounds.first_fetched);
+                        self.step = Step::Fetching(Box::new(Fetch::new(
+                            first,
+                            !self.bounds.is_only_behind,
+                            turn,
+                        )));
+                        return self.advance(primary, turn);
+                    }
+                    Err(error) => self.fail(self.bounds.before, error.to_string(), turn),
                 }
-                Ok(None) => {
-                    let first = self.bounds.first.max(self.bounds.first_fetched);
-                    self.step = Step::Fetching(Box::new(Fetch::new(first, turn)));
-                    return self.advance(primary, turn);
-                }
-                Err(error) => self.fail(self.bounds.before, error.to_string(), turn),
-            },
+            }
             Step::Fetching(fetch) => {
                 return fetch.advance(primary, turn).map(|it| self.load(it, turn));
             }
@@ -210,8 +242,9 @@ fn find(folder: &dyn Folder, world: WorldId, bounds: Bounds) -> Result<Search, S
     {
         match Snapshot::open(folder, world, index) {
             Ok(snapshot) if snapshot.position() <= bounds.last_position => {
-                search.found = Some(snapshot);
-                break;
+                search.found.get_or_insert_with(|| snapshot.clone());
+                search.oldest = Some(snapshot);
+                continue;
             }
             Ok(_) => {}
             Err(damage @ SnapshotError::Damaged { .. }) => search.damaged.push(damage),
@@ -224,11 +257,12 @@ fn find(folder: &dyn Folder, world: WorldId, bounds: Bounds) -> Result<Search, S
 
 impl Search {
     /// A disk that damages files is worth hearing of, even when the copy can do without them.
-    fn conclude(self, turn: &mut Turn<'_>) -> Option<Snapshot> {
+    fn conclude(self, oldest: &mut Option<Snapshot>, turn: &mut Turn<'_>) -> Option<Snapshot> {
         for damage in self.damaged {
             let (world, problem) = (turn.world, damage.to_string());
             turn.report(Report::SnapshotFailed { world, problem });
         }
+        *oldest = self.oldest;
         self.found
     }
 }

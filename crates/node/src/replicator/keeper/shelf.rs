@@ -17,6 +17,10 @@ pub(super) struct Shelf {
     agreed: Option<Snapshot>,
     /// A newer one, which has been read back and awaits a majority.
     fresh: Option<Snapshot>,
+    /// Stands in for `agreed` after a restart, for lending only.
+    proven_earlier: Option<Snapshot>,
+    /// The proven one could not be read, so peers must make do with another.
+    has_lost_proven: bool,
     /// Those that peers are fetching, and until when they are kept.
     lent: Vec<(Snapshot, Moment)>,
     reads: Vec<Read>,
@@ -40,9 +44,10 @@ impl Shelf {
     }
 
     /// The copy has a new state, from this snapshot.
-    pub(super) fn replace(&mut self, snapshot: Option<Snapshot>) {
+    pub(super) fn replace(&mut self, snapshot: Option<Snapshot>, proven: Option<Snapshot>) {
         // Until a majority bears this one out, an older one may still be needed, so none is removed.
         (self.agreed, self.fresh, self.is_cluttered) = (None, snapshot, false);
+        self.proven_earlier = proven;
     }
 
     /// The state may have been wrong when the fresh snapshot was taken.
@@ -61,6 +66,7 @@ impl Shelf {
         let kept = self
             .agreed
             .iter()
+            .chain(&self.proven_earlier)
             .chain(&self.fresh)
             .chain(self.lent.iter().map(|(it, _)| it));
         (is_settled && std::mem::take(&mut self.is_cluttered)).then(|| kept.cloned().collect())
@@ -83,11 +89,20 @@ impl Shelf {
             .min()
     }
 
-    /// Offers a snapshot from `first` or later. Returns whether there is one.
-    pub(super) fn offer(&mut self, peer: NodeId, first: LogIndex, turn: &mut Turn<'_>) -> bool {
-        let mut snapshots = self.agreed.iter().chain(&self.fresh);
-        let Some(snapshot) = snapshots.find(|it| it.label().index >= first).cloned() else {
-            return false;
+    /// Offers a snapshot from `first` or later. Returns whether there is one, or soon may be.
+    pub(super) fn offer(
+        &mut self,
+        peer: NodeId,
+        first: LogIndex,
+        is_desperate: bool,
+        turn: &mut Turn<'_>,
+    ) -> bool {
+        let will_do = |it: &&Snapshot| it.label().index >= first;
+        let proven = self.agreed.iter().chain(&self.proven_earlier).find(will_do);
+        let fresh = self.fresh.iter().find(will_do);
+        let lends_any = is_desperate || self.has_lost_proven || planted("lend-unproven-snapshot");
+        let Some(snapshot) = proven.or(fresh.filter(|_| lends_any)).cloned() else {
+            return fresh.is_some();
         };
         let (index, manifest) = (snapshot.label().index, snapshot.manifest().clone());
         turn.send(
@@ -138,7 +153,7 @@ impl Shelf {
                 position: fresh.position(),
                 bytes: fresh.disk_bytes(),
             });
-            self.agreed = Some(fresh);
+            (self.agreed, self.proven_earlier, self.has_lost_proven) = (Some(fresh), None, false);
             self.is_cluttered = true;
         }
 
@@ -176,7 +191,9 @@ impl Shelf {
                 world: turn.world,
                 problem: error.to_string(),
             });
-            self.agreed.take_if(|it| is_it(it));
+            let lost =
+                [&mut self.agreed, &mut self.proven_earlier].map(|it| it.take_if(|it| is_it(it)));
+            self.has_lost_proven |= lost.iter().any(Option::is_some);
             self.fresh.take_if(|it| is_it(it));
             self.is_damaged = true;
         }
