@@ -12,6 +12,8 @@ pub(crate) const CATCH_UP_MESSAGES: usize = 4;
 pub(crate) const MAX_UNEXECUTED_ENTRIES: u64 = 4096;
 /// About the entries in one event for an executor. Its results leave between events.
 pub(crate) const MAX_DELIVERY_BYTES: usize = 512;
+/// A copy that is behind by fewer entries than this has been held up, and not overloaded.
+pub(crate) const LEAST_SWAMPING_ENTRIES: u64 = 256;
 /// Reads that wait for a primary. More are dropped, and time out.
 pub(crate) const MAX_WAITING_READS: usize = 1 << 16;
 /// No retry waits longer than this, however many have gone before.

@@ -161,7 +161,7 @@ impl WorldCopy {
             {
                 self.keeper.on_behind(base.index, &mut self.delivery, turn);
             }
-            (Message::Lagging, _) => self.pace.on_lagging(from, turn),
+            (Message::Lagging { is_swamped }, _) => self.pace.on_lagging(from, is_swamped, turn),
             (Message::Snapshot(message), _) => self.keeper.on_message(from, message, turn),
             (Message::Forward { inputs, checks }, Stage::Member(group)) if group.is_primary() => {
                 self.intake.add(inputs, checks);

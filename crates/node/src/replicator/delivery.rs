@@ -25,6 +25,8 @@ pub(super) struct Delivery {
     progress: Progress,
     /// The last entry of each delivery that has not been run, and when it was made.
     unexecuted: VecDeque<(LogIndex, Moment)>,
+    /// Whether it has ever run all that it was given. Until then it is replaying.
+    has_caught_up: bool,
     /// Whether the executor has a state, which is then that of `progress.incarnation`.
     is_running: bool,
 }
@@ -74,6 +76,7 @@ impl Delivery {
                 .pop_front_if(|(index, _)| *index <= progress.index)
                 .is_some()
             {}
+            self.has_caught_up |= progress.index > self.origin && self.unexecuted.is_empty();
             self.progress = progress;
         }
     }
@@ -97,6 +100,7 @@ impl Delivery {
                 ..Progress::default()
             },
             unexecuted: VecDeque::new(),
+            has_caught_up: false,
             is_running: true,
         };
         let state = Box::new(State {
@@ -137,6 +141,12 @@ impl Delivery {
 
     pub(super) fn progress(&self) -> &Progress {
         &self.progress
+    }
+
+    /// How many entries wait for an executor that has finished replaying.
+    pub(super) fn fresh_backlog(&self) -> u64 {
+        let backlog = self.delivered.0.saturating_sub(self.progress.index.0);
+        if self.has_caught_up { backlog } else { 0 }
     }
 
     /// When the oldest work that the executor has not done was given to it.

@@ -66,7 +66,10 @@ pub(super) enum Message {
     /// The sender knows of no primary, so it is not one either.
     Leaderless,
     /// The sender votes, and its executor is far behind its log.
-    Lagging,
+    Lagging {
+        /// Whether that is from a great deal of new work.
+        is_swamped: bool,
+    },
     /// Asks the primary to hand over.
     Failover,
     /// A suspect asks how far the receiver has come.

@@ -3,7 +3,8 @@
 //! A gateway slows down for its own copy's sake, but a replica also runs what the other nodes
 //! admit. So a copy that is behind says so. If it is the only one, it is no reason to slow the world
 //! down: it sends its clients elsewhere, and skips to a peer's snapshot if it still loses ground. If
-//! a majority is behind, their clients would only swamp the last, so they stay and the world slows.
+//! a majority is behind, their clients would only swamp the last, so they stay. The world slows
+//! only if they are swamped: refusing calls is no cure for a slow compile, a pause or a replay.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,7 @@ use reprise_types::{LogIndex, Moment, NodeId};
 use super::delivery::Delivery;
 use super::message::Message;
 use super::turn::Turn;
+use crate::limits::LEAST_SWAMPING_ENTRIES;
 
 /// How many peer time-outs an executor may fall behind before its peers are told.
 const TELL_TIMEOUTS: u32 = 2;
@@ -21,21 +23,33 @@ const SHED_TIMEOUTS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Pace {
-    /// The voters that are behind, and until when that is believed.
-    behind: BTreeMap<NodeId, Moment>,
+    /// The voters that are behind.
+    behind: BTreeMap<NodeId, Lag>,
     tell_at: Moment,
     /// The fewest entries that this copy has had left to run since it fell behind.
     least_backlog: Option<u64>,
 }
 
+struct Lag {
+    believed_until: Moment,
+    is_swamped: bool,
+}
+
 impl Pace {
-    pub(super) fn on_lagging(&mut self, voter: NodeId, turn: &Turn<'_>) {
-        self.behind
-            .insert(voter, turn.now() + turn.tuning().peer_timeout);
+    pub(super) fn on_lagging(&mut self, voter: NodeId, is_swamped: bool, turn: &Turn<'_>) {
+        let believed_until = turn.now() + turn.tuning().peer_timeout;
+        self.behind.insert(
+            voter,
+            Lag {
+                believed_until,
+                is_swamped,
+            },
+        );
     }
 
     pub(super) fn review(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) {
-        self.behind.retain(|_, until| !turn.has_come(*until));
+        self.behind
+            .retain(|_, lag| !turn.has_come(lag.believed_until));
 
         let node = turn.config().node;
         if !is_behind(delivery, TELL_TIMEOUTS, turn) {
@@ -43,26 +57,32 @@ impl Pace {
             self.least_backlog = None;
         } else if turn.config().is_voter(node) && turn.has_come(self.tell_at) {
             self.tell_at = turn.wake_after(turn.tuning().ping_interval);
-            self.on_lagging(node, turn);
+            let is_swamped = delivery.fresh_backlog() >= LEAST_SWAMPING_ENTRIES;
+            self.on_lagging(node, is_swamped, turn);
 
             for peer in turn.host.listing.holders(turn.world, turn.config()) {
-                turn.send(peer, Message::Lagging);
+                turn.send(peer, Message::Lagging { is_swamped });
             }
         }
     }
 
     /// Whether the world takes in more than most of its voters can run.
     pub(super) fn is_outrun(&self, turn: &Turn<'_>) -> bool {
-        let is_outrun = self.behind.len() * 2 > turn.config().voters().count();
-        if is_outrun {
+        let swamped = self.behind.values().filter(|lag| lag.is_swamped);
+        swamped.count() * 2 > turn.config().voters().count()
+    }
+
+    fn are_most_behind(&self, turn: &Turn<'_>) -> bool {
+        let are_most = self.behind.len() * 2 > turn.config().voters().count();
+        if are_most {
             reached("node: a majority of copies is behind");
         }
-        is_outrun
+        are_most
     }
 
     /// Whether this replica's clients would be better off elsewhere.
     pub(super) fn is_straggling(&self, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
-        is_behind(delivery, SHED_TIMEOUTS, turn) && !self.is_outrun(turn)
+        is_behind(delivery, SHED_TIMEOUTS, turn) && !self.are_most_behind(turn)
     }
 
     /// Whether this replica will never catch up. One that replays a long log is gaining all along.
