@@ -40,6 +40,10 @@ impl Contents {
         world.map_or(LogIndex(0), |world| world.summary.last)
     }
 
+    pub(super) fn worlds(&self) -> impl Iterator<Item = WorldId> {
+        self.worlds.keys().copied()
+    }
+
     pub(super) fn summaries(&self) -> impl Iterator<Item = Item> {
         let worlds = self.worlds.iter();
         worlds.map(|(&id, world)| Item::Summary(id, world.summary))

@@ -4,14 +4,14 @@
 //! frame at which that one ends, so the log is followed backwards from the head, to the floor that
 //! the last frame gives. Anything else in the folder is dead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use reprise_types::{probe, wire};
 
 use super::OpenError;
 use super::contents::Contents;
-use super::format::{Frame, Link, SegmentHeader, segment_name, segment_number};
+use super::format::{Frame, Item, Link, SegmentHeader, segment_name, segment_number};
 use super::limits::EVIDENCE_FILES;
 use super::scan::{Scanned, read_file};
 use crate::{Doubt, Folder, Owner};
@@ -164,13 +164,8 @@ impl Found {
     pub(super) fn replay(&mut self) -> Result<Contents, OpenError> {
         let mut contents = Contents::default();
         for segment in self.chain.iter().rev() {
-            let unreadable = |_| OpenError::Unreadable(segment_name(segment.number));
-            for frame in &segment.frames {
-                let mut items = &segment.bytes[frame.items.clone()];
-                while !items.is_empty() {
-                    contents.apply(wire::take(&mut items).map_err(unreadable)?, segment.number);
-                }
-            }
+            let replayed = replay_segment(segment, &mut contents);
+            replayed.ok_or_else(|| OpenError::Unreadable(segment_name(segment.number)))?;
         }
         if contents.cut_at_holes() {
             probe::reached("disk: lost entries to damage");
@@ -189,6 +184,25 @@ pub(super) fn find_owner(folder: &dyn Folder) -> io::Result<Option<Owner>> {
         }
     }
     Ok(None)
+}
+
+/// It must start with a summary of every world, or it would mean something else once the segments
+/// before it were gone.
+fn replay_segment(segment: &Scanned, contents: &mut Contents) -> Option<()> {
+    let mut unsummarized: BTreeSet<_> = contents.worlds().collect();
+    for frame in &segment.frames {
+        let mut items = &segment.bytes[frame.items.clone()];
+        while !items.is_empty() {
+            let item = wire::take(&mut items).ok()?;
+            match item {
+                Item::Summary(world, _) => _ = unsummarized.remove(&world),
+                _ if !unsummarized.is_empty() => return None,
+                _ => {}
+            }
+            contents.apply(item, segment.number);
+        }
+    }
+    unsummarized.is_empty().then_some(())
 }
 
 fn list_segments(folder: &dyn Folder) -> io::Result<BTreeMap<u64, u64>> {

@@ -3,6 +3,7 @@
 use reprise_disk::{Doubt, Entry, Folder, Log, LogError, OpenError, Owner};
 use reprise_disk::{Record, RecordBody, Recovered};
 use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::disk::Disk;
 use crate::{OWNER, open_as};
@@ -180,7 +181,7 @@ fn a_newer_format_is_refused() {
     let mut header = [0; 48];
     file.read_at(0, &mut header).unwrap();
     header[8] = 2;
-    let checksum = xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes();
+    let checksum = xxh3_64(&header).to_le_bytes();
     file.write_at(0, &[&header[..], &checksum].concat())
         .unwrap();
 
@@ -188,20 +189,38 @@ fn a_newer_format_is_refused() {
     assert!(matches!(opened, Err(OpenError::NewerFormat(2))));
 }
 
+/// Changes a segment's only frame, and puts its checksums right.
+fn forge(disk: &Disk, name: &str, change: impl FnOnce(&mut [u8])) {
+    let file = disk.open(name).unwrap();
+    let mut bytes = vec![0; file.len().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    let (header, frame) = bytes.split_at_mut(56);
+    change(frame);
+
+    let checksum = xxh3_64(&frame[56..]);
+    frame[40..48].copy_from_slice(&checksum.to_le_bytes());
+    let checksum = xxh3_64_with_seed(&frame[..48], xxh3_64(&header[16..40]));
+    frame[48..56].copy_from_slice(&checksum.to_le_bytes());
+    file.write_at(0, &bytes).unwrap();
+}
+
 #[test]
 fn a_frame_that_could_have_no_successor_is_not_believed() {
     let disk = disk_with(0);
-    let file = disk.open("log-0000000001").unwrap();
-    let mut headers = [0; 56 + 48];
-    file.read_at(0, &mut headers).unwrap();
-    headers[56..64].fill(0xff);
-    let seed = xxhash_rust::xxh3::xxh3_64(&headers[16..40]);
-    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&headers[56..], seed).to_le_bytes();
-    file.write_at(0, &[&headers[..], &checksum].concat())
-        .unwrap();
+    forge(&disk, "log-0000000001", |frame| frame[..8].fill(0xff));
 
     let (mut log, recovered) = open(&disk);
     assert_eq!(recovered.doubt, Some(Doubt::Empty));
     commit(&mut log, [1], 0);
     assert_eq!(open(&disk).1.worlds[&BUSY].entries.len(), 1);
+}
+
+#[test]
+fn a_segment_that_leaves_a_world_out_of_its_summaries_is_refused() {
+    let disk = disk_with(1);
+    open(&disk);
+    forge(&disk, "log-0000000002", |frame| frame[57] = IDLE.0 as u8);
+
+    let opened = open_as(&disk, OWNER, 1000);
+    assert!(matches!(opened, Err(OpenError::Unreadable(_))));
 }
