@@ -13,7 +13,7 @@ pub(super) const VERSION: u64 = 1;
 pub(super) const SEGMENT_HEADER_BYTES: usize = 56;
 pub(super) const FRAME_HEADER_BYTES: usize = 56;
 /// No segment or frame is really numbered so high, and counting on from one might overflow.
-const MAX_NUMBER: u64 = u64::MAX / 2;
+pub(super) const MAX_NUMBER: u64 = u64::MAX / 2;
 const MAGIC: u64 = u64::from_le_bytes(*b"RepriLog");
 
 pub(super) fn segment_name(number: u64) -> String {
@@ -148,7 +148,7 @@ impl Frame {
         let start = at + FRAME_HEADER_BYTES;
         let items = start..start.checked_add(usize::try_from(length).ok()?)?;
         let previous = Link {
-            sequence: sequence.checked_sub(1).filter(|&it| it < MAX_NUMBER)?,
+            sequence: sequence.checked_sub(1)?,
             checksum: previous,
         };
         (xxh3_64(segment.get(items.clone())?) == items_sum).then_some(Self {

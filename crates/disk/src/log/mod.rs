@@ -186,6 +186,10 @@ impl Log {
     /// Turns the pending records into a frame. If the disk is full, those very bytes are tried
     /// again, so a partial write never needs undoing.
     fn seal_frame(&mut self) -> Result<(), LogError> {
+        if self.last.sequence.max(self.segments.newest() + 1) >= format::MAX_NUMBER {
+            let problem = io::Error::other("it has run out of numbers");
+            return Err(LogError::Failed(problem));
+        }
         let rolls = self.must_roll();
         if rolls {
             self.roll()?;

@@ -205,14 +205,16 @@ fn forge(disk: &Disk, name: &str, change: impl FnOnce(&mut [u8])) {
 }
 
 #[test]
-fn a_frame_that_could_have_no_successor_is_not_believed() {
-    let disk = disk_with(0);
-    forge(&disk, "log-0000000001", |frame| frame[..8].fill(0xff));
+fn a_log_that_has_run_out_of_numbers_takes_nothing_that_it_could_not_read_back() {
+    let frames = disk_with(0);
+    forge(&frames, "log-0000000001", |frame| frame[..8].fill(0xff));
+    let segments = disk_with(0);
+    let last = segments.create(&format!("log-{}", u64::MAX / 2 - 1));
+    last.unwrap().write_at(0, b"stray").unwrap();
 
-    let (mut log, recovered) = open(&disk);
-    assert_eq!(recovered.doubt, Some(Doubt::Empty));
-    commit(&mut log, [1], 0);
-    assert_eq!(open(&disk).1.worlds[&BUSY].entries.len(), 1);
+    for disk in [frames, segments] {
+        assert!(matches!(open_as(&disk, OWNER, 1000), Err(OpenError::Io(_))));
+    }
 }
 
 #[test]
