@@ -151,6 +151,7 @@ impl Cluster {
                 let earlier = self.responses.insert(id, response);
                 assert!(earlier.is_none(), "a request was answered twice");
             }
+            Effect::Redirect(..) => unreachable!("every node has a copy of every world"),
             Effect::Report(report) => assert!(report.severity() != Severity::Error, "{report}"),
         }
         self.queue.extend(next.into_iter().map(|it| (node, it)));
@@ -163,11 +164,13 @@ impl Process {
             id: NodeId(id),
             name: format!("node-{id}"),
             url: format!("http://node-{id}"),
+            peer: format!("node-{id}:1"),
         };
         let config = Config {
             cluster: ClusterId(1),
             node,
-            members: (1..=count).map(member).collect(),
+            name: member(node.0).name,
+            founders: (1..=count).map(member).collect(),
             secret: [1; 32],
             admin_token: ADMIN_TOKEN.into(),
             gateways: 1,

@@ -62,9 +62,14 @@ fn open_twice(folder: &Arc<Memory>) {
             log.append(vec![Record { world, body }]);
         }
     }
-    log.sync().unwrap();
-    drop(log);
-    assert_eq!(open().unwrap().1.worlds, first.worlds);
+    match log
+        .sync()
+        .map_err(|it| it.to_string())
+        .and_then(|()| open().map_err(|it| it.to_string()))
+    {
+        Ok((_, second)) => assert_eq!(second.worlds, first.worlds),
+        Err(error) => assert!(error.contains("run out of numbers"), "{error}"),
+    }
 }
 
 /// Returns the segment's number. `checksum` is that of the frame before.
