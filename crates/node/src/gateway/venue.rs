@@ -68,12 +68,10 @@ impl Venue {
         }
     }
 
+    /// The refusal, if another node would do better. None would while too few disks have room.
     pub(super) fn cut_off(&self) -> Option<Error> {
-        self.status
-            .as_ref()
-            .filter(|it| it.is_cut_off)?
-            .refusal
-            .clone()
+        let status = self.status.as_ref()?;
+        (status.refusal.clone()).filter(|_| status.is_cut_off && !status.is_out_of_room)
     }
 
     pub(super) fn has_primary(&self) -> bool {

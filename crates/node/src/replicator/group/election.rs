@@ -33,7 +33,13 @@ pub(super) struct Election {
 
 impl Group {
     pub(in crate::replicator) fn keep_a_primary(&mut self, is_willing: bool, turn: &mut Turn<'_>) {
-        self.election.is_reluctant = !is_willing;
+        if std::mem::replace(&mut self.election.is_reluctant, !is_willing)
+            && is_willing
+            && self.election.failures == 0
+        {
+            // Its turn was put off for a reason that has passed, as when a new copy gets its state.
+            self.election.campaign_at = None;
+        }
 
         let peers = &turn.host.peers;
         let is_lost = match self.primary() {
