@@ -1,5 +1,6 @@
 //! A cluster of processes on this machine, and the faults that can be dealt to them.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::TcpStream;
 use std::ops::Deref;
@@ -53,6 +54,8 @@ struct Node {
     log: PathBuf,
     mark: Option<PathBuf>,
     command: Vec<String>,
+    #[serde(skip)]
+    variables: BTreeMap<String, String>,
 }
 
 impl LocalCluster {
@@ -121,8 +124,32 @@ impl LocalCluster {
         let words = &self.nodes[node].command;
         let mut command = Command::new(&words[0]);
         self.disk.mount(&mut command);
-        command.args(&words[1..]);
+        command.args(&words[1..]).envs(self.variables(node));
         command
+    }
+
+    /// Gives a node's later runs another binary.
+    pub fn set_binary(&mut self, node: usize, binary: &Path) {
+        self.nodes[node].command[0] = binary.display().to_string();
+    }
+
+    /// Gives a node's later runs an environment variable.
+    pub fn set_variable(&mut self, node: usize, name: &str, value: &str) {
+        (self.nodes[node].variables).insert(name.to_owned(), value.to_owned());
+    }
+
+    /// Those that have been set.
+    pub fn variables(&self, node: usize) -> &BTreeMap<String, String> {
+        &self.nodes[node].variables
+    }
+
+    /// Whether a running node has died by itself. If so, it can be started again.
+    pub fn has_died(&mut self, node: usize) -> Result<bool> {
+        let has_died = has_ended(self.pid(node)?);
+        if has_died {
+            self.set_pid(node, None)?;
+        }
+        Ok(has_died)
     }
 
     /// A node's process, unless it has been ended.
@@ -164,6 +191,14 @@ impl LocalCluster {
 
     /// The same, with more arguments for this one run.
     pub fn restart_with(&mut self, node: usize, arguments: &[&str]) -> Result<()> {
+        self.launch(node, arguments)?;
+        let address = self.nodes[node].url.trim_start_matches("http://");
+        let connect = || TcpStream::connect(address).ok().map(drop);
+        wait_for("the node to listen", PROCESS_TIMEOUT, connect)
+    }
+
+    /// The same, without waiting, for a node that may die at once.
+    pub fn launch(&mut self, node: usize, arguments: &[&str]) -> Result<()> {
         let log = File::options().append(true).open(&self.ended(node)?.log)?;
 
         let mut command = self.node_command(node);
@@ -172,10 +207,7 @@ impl LocalCluster {
         let mut process = command.stderr(log).spawn()?;
         self.set_pid(node, Some(process.id()))?;
         std::thread::spawn(move || process.wait());
-
-        let address = self.nodes[node].url.trim_start_matches("http://");
-        let connect = || TcpStream::connect(address).ok().map(drop);
-        wait_for("the node to listen", PROCESS_TIMEOUT, connect)
+        Ok(())
     }
 
     /// Freezes a node. Its sockets stay open.

@@ -17,6 +17,8 @@ use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId};
 
+use crate::limits::ABORTS_BEFORE_QUARANTINE;
+
 #[derive(Default)]
 pub(crate) struct Docket {
     /// The last entry that has been read.
@@ -114,8 +116,11 @@ impl Docket {
         (self.cases.iter()).filter(|case| case.verdict == Verdict::Carried)
     }
 
-    pub(crate) fn condemns(&self, place: Place) -> bool {
-        self.carried().any(|case| case.place == place)
+    /// Whether so many aborts at a place put it in quarantine. An input that has been condemned gets
+    /// as many tries again, since failing it may not help.
+    pub(crate) fn bars(&self, place: Place, aborts: usize) -> bool {
+        let is_condemned = self.carried().any(|case| case.place == place);
+        aborts >= ABORTS_BEFORE_QUARANTINE << u8::from(is_condemned)
     }
 
     /// Whether the log shows that some copy has executed `entry`.
@@ -145,4 +150,8 @@ impl Docket {
     pub(crate) fn is_pending_at(&self, index: LogIndex) -> bool {
         (self.open_cases().chain(self.carried())).any(|case| index < case.motion)
     }
+}
+
+pub(crate) fn quarantine_reason(place: Place) -> String {
+    format!("quarantined, because {place} keeps taking the process down")
 }

@@ -12,9 +12,8 @@ use reprise_types::whereabouts::{self, Place};
 use reprise_types::{LogIndex, NodeId, Position, WorldId, wire};
 use reprise_world::{Output, World};
 
-use crate::docket::Docket;
+use crate::docket::{Docket, quarantine_reason};
 use crate::executor::{Checks, Jury};
-use crate::limits::ABORTS_BEFORE_QUARANTINE;
 
 /// A node's data folder, which nothing else is using.
 pub struct Verifier {
@@ -61,56 +60,65 @@ impl Verifier {
     }
 
     fn replay(&self, id: WorldId, log: &WorldLog, verified: &mut Verified) -> Result<(), String> {
-        let mut snapshots = Vec::new();
-        let (origin, world) = self.load(id, log, &mut snapshots, &mut verified.problems)?;
-        let world = verified.world.insert(world);
-        verified.from = world.position();
-
         let mut docket = Docket::default();
         docket.rebase(log.base.0);
         committed(log).for_each(|(_, entry)| docket.read(entry));
+        let quarantines = self.quarantines(id, &docket);
+
+        let (origin, world, snapshots) =
+            self.load(id, log, &quarantines, &mut verified.problems)?;
+        let world = verified.world.insert(world);
+        verified.from = world.position();
         (docket.carried().filter_map(|case| case.place.position)).for_each(|it| world.condemn(it));
 
+        let ahead = quarantines.into_iter().filter(|it| it.entry > origin);
+        let quarantine = ahead.min_by_key(|place| place.entry);
+        let mut entries = (committed(log).filter(|(index, _)| *index > origin))
+            .take_while(|(index, _)| quarantine.is_none_or(|place| *index < place.entry));
         let mut replay = Replay {
             id,
             world,
             checks: Checks::new(self.jury(log), None),
             snapshots,
         };
-        let mut entries = committed(log).filter(|(index, _)| *index > origin);
-        let replayed = entries.try_for_each(|(index, entry)| {
-            self.admit(id, index, &docket)?;
-            replay.run(index, entry)
-        });
+        let replayed = entries.try_for_each(|(index, entry)| replay.run(index, entry));
         verified.agreed = replay.checks.progress().agreed;
-        replayed.and_then(|()| replay.finish())
+        replayed.and_then(|()| replay.finish())?;
+        quarantine.map_or(Ok(()), |place| Err(quarantine_reason(place)))
     }
 
-    /// Returns the oldest state that the log goes on from, and the entry that it stands after.
+    /// Returns the state to begin with, the entry that it stands after, and the sound snapshots from
+    /// there on. It is the oldest, unless a later one has got past a quarantine.
     fn load(
         &self,
         id: WorldId,
         log: &WorldLog,
-        sound: &mut Vec<Snapshot>,
+        quarantines: &[Place],
         problems: &mut Vec<String>,
-    ) -> Result<(LogIndex, World), String> {
+    ) -> Result<(LogIndex, World, Vec<Snapshot>), String> {
         let mut listed = snapshot::list(&*self.folder).map_err(|error| error.to_string())?;
         let indexes = listed.remove(&id).unwrap_or_default().into_iter().rev();
 
-        let mut oldest = None;
-        for index in indexes.filter(|index| *index >= log.base.0) {
+        let (mut floor, mut oldest, mut sound) = (log.base.0, None, Vec::new());
+        for index in indexes {
+            if index < floor {
+                break;
+            }
             match self.open(id, index) {
                 Ok((world, snapshot)) => {
+                    let passed = quarantines.iter().map(|place| place.entry);
+                    floor = passed.filter(|entry| *entry <= index).fold(floor, Ord::max);
                     sound.push(snapshot);
                     oldest = Some((index, world));
                 }
                 Err(problem) => problems.push(format!("the snapshot at entry {index}: {problem}")),
             }
         }
-        match log.base.0 {
-            LogIndex(0) => Ok((LogIndex(0), crate::empty_world(id, &self.runtime))),
-            base => oldest.ok_or_else(|| format!("no sound snapshot reaches entry {base}")),
-        }
+        let (origin, world) = match floor {
+            LogIndex(0) => (floor, crate::empty_world(id, &self.runtime)),
+            _ => oldest.ok_or_else(|| format!("no sound snapshot reaches entry {floor}"))?,
+        };
+        Ok((origin, world, sound))
     }
 
     fn open(
@@ -140,15 +148,12 @@ impl Verifier {
         }
     }
 
-    fn admit(&self, id: WorldId, index: LogIndex, docket: &Docket) -> Result<(), String> {
-        let here = (self.aborts.iter()).filter(|(world, it)| (*world, it.entry) == (id, index));
-        let mut here = here.filter(|(_, place)| !docket.condemns(*place));
-        here.nth(ABORTS_BEFORE_QUARANTINE - 1)
-            .map_or(Ok(()), |(_, place)| {
-                Err(format!(
-                    "quarantined, because {place} keeps taking the process down"
-                ))
-            })
+    /// The places at which a replay would take this process down too.
+    fn quarantines(&self, id: WorldId, docket: &Docket) -> Vec<Place> {
+        let places = self.aborts.iter().filter(|it| it.0 == id).map(|it| it.1);
+        let count = |place| places.clone().filter(|it| *it == place).count();
+        let barred = (places.clone()).filter(|&place| docket.bars(place, count(place)));
+        barred.collect()
     }
 }
 

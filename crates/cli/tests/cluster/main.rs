@@ -6,14 +6,19 @@
 mod bad_input;
 mod calls;
 mod commands;
+#[cfg(debug_assertions)]
+mod divergence;
 mod durability;
 mod failover;
 mod folders;
 mod forgetting;
+#[cfg(debug_assertions)]
+mod poison;
 mod read_copies;
 mod rig;
 mod runaways;
 mod snapshots;
 mod throttling;
+mod verify;
 mod views;
 mod visibility;

@@ -16,12 +16,11 @@ use super::keeper::Keeper;
 use super::turn::Turn;
 use crate::Report;
 use crate::docket::{Case, Docket, Verdict};
-use crate::limits::ABORTS_BEFORE_QUARANTINE;
 
 #[derive(Default)]
 pub(super) struct Poison {
     pub docket: Docket,
-    /// Where this binary has aborted too often, and how often.
+    /// Where this binary has aborted, and how often.
     aborts: Vec<(Place, usize)>,
     /// The input that an operator has asked this copy to move against.
     requested: Option<Position>,
@@ -93,10 +92,8 @@ impl Poison {
         }
     }
 
-    /// An input that has been condemned gets as many tries again, as failing it may not help.
     fn first_barred(&self, delivered: LogIndex) -> Option<Place> {
-        let allowed = |place| ABORTS_BEFORE_QUARANTINE << u8::from(self.docket.condemns(place));
-        let barred = (self.aborts.iter()).filter(|&&(place, count)| count >= allowed(place));
+        let barred = (self.aborts.iter()).filter(|&&(place, count)| self.docket.bars(place, count));
         let ahead = barred.filter(|(place, _)| place.entry > delivered);
         ahead.map(|&(place, _)| place).min_by_key(|it| it.entry)
     }

@@ -3,6 +3,7 @@
 mod crowd;
 pub(crate) mod files;
 mod player;
+mod sabotage;
 mod socket;
 mod stage;
 

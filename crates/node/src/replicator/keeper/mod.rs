@@ -26,7 +26,7 @@ use super::event::Fault;
 use super::message::SnapshotMessage;
 use super::turn::Turn;
 use crate::Report;
-use crate::docket::{Case, Docket};
+use crate::docket::{Case, Docket, quarantine_reason};
 use crate::executor::Divergence;
 use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
 
@@ -147,7 +147,7 @@ impl Keeper {
         delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) {
-        let reason = format!("quarantined, because {place} keeps taking the process down");
+        let reason = quarantine_reason(place);
         self.stop(reason, Some(place), delivery, turn);
         self.rebuild(Bounds::from(place.entry), delivery, turn);
     }

@@ -1,0 +1,103 @@
+//! Copies that execute the same input differently (promise 4).
+
+use std::fs;
+use std::time::Instant;
+
+use serde_json::{Value as Json, json};
+
+use crate::rig::files::files;
+use crate::rig::{NODES, Stage, assert_says, others, wait_until};
+
+fn stage() -> Stage {
+    Stage::sabotaged(&["split", "bystander"], |node| format!("split:{node}"))
+}
+
+/// Writes a note through `through` that each of `nodes` gets wrong in its own way.
+fn split(stage: &Stage, nodes: &[usize], through: usize) -> (String, Json) {
+    let text: String = nodes.iter().map(|it| format!("{{split:{it}}}")).collect();
+    let arguments = json!({"text": text});
+    let call = |node| stage.call(node, "split", "write", &arguments, Some("split"));
+    let mut answer = stage.insist([through], call).success().unwrap();
+    (text, answer["position"].take())
+}
+
+fn wait_for_report(stage: &Stage, node: usize, words: &str) {
+    wait_until(words, || stage.log(node).unwrap().contains(words));
+}
+
+fn is_caught_and_healed(stage: &Stage, odd: usize) {
+    let began = Instant::now();
+    let (text, position) = split(stage, &[odd], others(odd)[0]);
+    wait_for_report(stage, odd, "differs from the majority in table `note`");
+    println!("caught after {:?}", began.elapsed());
+
+    let first = format!("first differed at position {position}, in table `note`");
+    wait_for_report(stage, odd, &first);
+    stage.settle();
+    println!("healed after {:?}", began.elapsed());
+    assert_eq!(stage.notes(odd), ["before", &text]);
+
+    let evidence = || files(stage.data(odd), "evidence-");
+    wait_until("the evidence", || !evidence().is_empty());
+    let evidence = fs::read_to_string(&evidence()[0]).unwrap();
+    assert_says(&evidence, "table `note`");
+    assert_says(&evidence, &format!("\n{position} "));
+    for node in others(odd) {
+        assert!(!stage.log(node).unwrap().contains("rebuilding"));
+    }
+}
+
+#[test]
+fn a_replica_that_splits_is_caught_and_heals() {
+    let stage = stage();
+    is_caught_and_healed(&stage, others(stage.leader())[0]);
+}
+
+#[test]
+fn a_primary_that_splits_is_caught_and_heals() {
+    let stage = stage();
+    is_caught_and_healed(&stage, stage.leader());
+}
+
+#[test]
+fn three_different_hashes_stop_the_world_until_two_agree() {
+    let mut stage = stage();
+    let (text, _) = split(&stage, &[1, 2], 0);
+
+    for node in NODES {
+        wait_for_report(&stage, node, "no two agree");
+        wait_until("the copy to stop", || {
+            stage.copy(node, "split")["role"] == "stopped"
+        });
+        let write = stage.call(node, "split", "write", &json!({"text": "lost"}), None);
+        let read = stage.sql(node, "split", "SELECT * FROM note");
+        assert_eq!([write, read].map(|it| it.unwrap().status), [503, 503]);
+        stage.rows_from([node], "bystander", "SELECT * FROM note");
+    }
+
+    // One that replays correctly sides with the first, and the third is then the odd one out.
+    stage.upgrade(1);
+    stage.settle();
+    assert_eq!(stage.notes(2), ["before", &text]);
+}
+
+#[test]
+fn verify_names_the_table_in_which_a_replay_differs() {
+    let mut stage = stage();
+    let (_, position) = split(&stage, &[0], 1);
+    wait_for_report(&stage, 0, "first differed");
+    stage.run("write", json!({"text": "after"}));
+    stage.settle();
+    stage.kill(0).unwrap();
+
+    // `verify` is a new process with the same fault, so its replay goes wrong as the node's did.
+    let (report, is_sound) = stage.verify(0);
+    assert!(!is_sound);
+    let problem =
+        format!("at position {position} this copy differs from the majority in table `note`");
+    assert_says(&report["worlds"][1]["problems"][0], &problem);
+    assert_eq!(report["worlds"][2]["problems"], json!([]));
+
+    stage.set_variable(0, "REPRISE_SABOTAGE", "");
+    assert!(stage.verify(0).1);
+}

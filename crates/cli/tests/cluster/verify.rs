@@ -1,0 +1,71 @@
+//! `reprise verify`, on folders that are sound and on folders that are not.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::rig::files::{files, flip_a_bit};
+use crate::rig::{Stage, assert_says, wait_until};
+
+/// A stopped node whose world has a snapshot, and that world's hash.
+fn stopped_after_a_snapshot() -> (Stage, serde_json::Value) {
+    let mut stage = Stage::start("mischief", &["notes"], &["--snapshot-log-bytes", "1000"]);
+    wait_until("a snapshot", || {
+        stage.run("fill", json!({"count": 100}));
+        stage
+            .log(0)
+            .unwrap()
+            .matches("world 1: snapshot at")
+            .count()
+            > 1
+    });
+    let hash = stage.settle().remove(0);
+    // A log learns that an entry is committed from the write of a later one.
+    stage.run("count_calls", json!({}));
+    stage.settle();
+    stage.kill(0).unwrap();
+    (stage, hash)
+}
+
+#[test]
+fn a_sound_folder_is_replayed_to_the_same_hash_and_left_as_it_was() {
+    let (stage, hash) = stopped_after_a_snapshot();
+    let contents = || {
+        Vec::from_iter(
+            files(stage.data(0), "")
+                .iter()
+                .map(|it| fs::read(it).unwrap()),
+        )
+    };
+    let before = contents();
+
+    let (report, is_sound) = stage.verify(0);
+    assert!(is_sound, "{report}");
+    assert_eq!(report["worlds"][1]["world"], "notes");
+    assert_eq!(report["worlds"][1]["hash"], hash);
+    assert!(contents() == before, "the folder was touched");
+}
+
+#[test]
+fn damage_to_a_snapshot_or_to_the_log_is_named() {
+    let (stage, _) = stopped_after_a_snapshot();
+
+    files(stage.data(0), "snapshot-")
+        .iter()
+        .for_each(|it| flip_a_bit(it));
+    let (report, is_sound) = stage.verify(0);
+    assert!(!is_sound);
+    assert_says(&report["worlds"][1]["problems"], "damaged");
+    assert!(report["damage"].is_null());
+
+    flip_a_bit(&files(stage.data(0), "log-")[0]);
+    assert_says(&stage.verify(0).0["damage"], "is damaged or missing");
+}
+
+#[test]
+fn a_folder_that_a_node_is_using_is_refused() {
+    let stage = Stage::with("bank");
+    let (report, is_sound) = stage.verify(0);
+    assert!(!is_sound);
+    assert_says(report, "another process is using it");
+}
