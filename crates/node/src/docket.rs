@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use reprise_disk::Entry;
 use reprise_types::input::{Batch, Check, Ruling};
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId};
 
@@ -84,7 +84,7 @@ impl Docket {
         if !consents {
             reached("node: a motion to fail an input is dismissed");
             case.verdict = Verdict::Dismissed(node);
-        } else if awaited.is_empty() {
+        } else if awaited.len() <= usize::from(planted("condemn-by-majority")) {
             reached("node: a motion to fail an input is carried");
             case.verdict = Verdict::Carried;
         }

@@ -14,8 +14,8 @@ use crate::clock::Clock;
 use crate::cluster::{Internal, Life, Machine, Packet};
 use crate::dice::Dice;
 use crate::disk::{Disk, Image};
-use crate::faults::{FaultEvent, Storm, Stray};
 use crate::fleet::Fleet;
+use crate::faults::{FaultEvent, Poison, Storm, Stray};
 use crate::network::Network;
 use crate::settings::{Settings, is_voter};
 use crate::trace::Trace;
@@ -34,6 +34,7 @@ pub(crate) struct Simulation {
     pub(crate) storm: Storm,
     pub(crate) stray: Option<Stray>,
     pub(crate) fleet: Fleet,
+    pub(crate) poison: Option<Poison>,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) machines: Vec<Machine>,
     pub(crate) network: Network,
@@ -108,6 +109,7 @@ impl Simulation {
             requests: Requests::default(),
             stray: None,
             fleet: Fleet::default(),
+            poison: None,
             finish_line: None,
             dice,
             settings,

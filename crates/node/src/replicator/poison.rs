@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering;
 
 use reprise_types::input::{Check, Ruling};
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, Moment, Position};
 
@@ -33,7 +33,7 @@ impl Poison {
         let own = || all.iter().filter(|(world, _)| *world == turn.world);
         let counted = own().map(|abort| (abort.1, own().filter(|it| *it == abort).count()));
         Self {
-            aborts: counted.collect(),
+            aborts: counted.filter(|_| !planted("skip-quarantine")).collect(),
             ..Self::default()
         }
     }
@@ -76,7 +76,9 @@ impl Poison {
         delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) {
-        if let Some(case) = delivery.taint(&self.docket) {
+        if let Some(case) = delivery.taint(&self.docket)
+            && !planted("keep-condemned-state")
+        {
             reached("node: a state may have run an input that was then condemned");
             return keeper.start_before(case, log, delivery, turn);
         }
@@ -124,7 +126,8 @@ impl Poison {
     fn answer(&self, case: &Case, stopped_at: Option<Place>, turn: &Turn<'_>) -> Option<Ruling> {
         let (motion, node, entry) = (case.motion, turn.config().node, case.place.entry);
         let reach = turn.host.process.breadcrumbs.reach(turn.world);
-        if reach.load(Ordering::Relaxed) >= entry.0 || self.docket.is_attested(entry) {
+        let has_run = reach.load(Ordering::Relaxed) >= entry.0 || self.docket.is_attested(entry);
+        if has_run && !planted("never-object") {
             return Some(Ruling::Objection { motion, node });
         }
         let Verdict::Open(awaited) = &case.verdict else {

@@ -32,6 +32,9 @@ pub(crate) struct History {
     replay: World,
     /// Each committed entry, and the position after it.
     entries: Vec<(Entry, Position)>,
+    /// The committed entries after those, while the fate of a poison input in the first is open.
+    waiting: Option<Vec<Entry>>,
+    condemned: Option<Position>,
     /// The world after each input.
     checkpoints: BTreeMap<Position, Checkpoint>,
     runs: BTreeMap<Position, Run>,
@@ -65,6 +68,8 @@ impl History {
             model,
             replay,
             entries: Vec::new(),
+            waiting: None,
+            condemned: None,
             checkpoints: [(Position(0), Checkpoint { state, hashes })].into(),
             runs: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -131,8 +136,10 @@ impl History {
     /// whether the entry is the first to be.
     pub(super) fn is_new(&self, node: NodeId, index: LogIndex, entry: &Entry) -> Checked<bool> {
         let (name, place) = (&self.name, index.0 as usize - 1);
-        let Some((first, _)) = self.entries.get(place) else {
-            let is_next = place == self.entries.len();
+        let waiting = self.waiting.as_deref().unwrap_or_default();
+        let replayed = self.entries.get(place).map(|(entry, _)| entry);
+        let Some(first) = replayed.or_else(|| waiting.get(place - self.entries.len())) else {
+            let is_next = place == self.entries.len() + waiting.len();
             require!(
                 Survival,
                 is_next,
@@ -166,6 +173,7 @@ impl History {
     /// Whether a world that stands after the entry `index` is right, or comes right as the rest of
     /// the log is replayed on it.
     pub(crate) fn is_reached_from(&self, mut world: World, index: LogIndex) -> bool {
+        self.condemned.inspect(|&position| world.condemn(position));
         let rest = self.entries.iter().skip(index.0 as usize);
         let mut batches = rest.filter_map(|(entry, _)| wire::decode::<Batch>(&entry.data).ok());
         while self.checkpoints.get(&world.position()).map(|it| it.hashes) != Some(world.hashes()) {
@@ -179,8 +187,26 @@ impl History {
         true
     }
 
+    /// Puts off replaying from `index` on, if that entry is the next. Returns whether it is.
+    pub(crate) fn wait_at(&mut self, index: LogIndex) -> bool {
+        self.waiting = (index.0 as usize == self.entries.len() + 1).then(Vec::new);
+        self.waiting.is_some()
+    }
+
+    /// Replays what has been put off, without running whatever is condemned.
+    pub(crate) fn go_on(&mut self, condemned: Option<Position>) -> Checked {
+        self.condemned = condemned;
+        condemned.inspect(|&position| self.replay.condemn(position));
+        (self.model.iter_mut()).for_each(|model| model.condemned = condemned);
+        (self.waiting.take().iter().flatten()).try_for_each(|entry| self.extend(entry))
+    }
+
     /// Replays the next committed entry.
     pub(super) fn extend(&mut self, entry: &Entry) -> Checked {
+        if let Some(waiting) = &mut self.waiting {
+            waiting.push(entry.clone());
+            return Ok(());
+        }
         if !entry.data.is_empty() {
             let batch = wire::decode::<Batch>(&entry.data);
             let Batch {

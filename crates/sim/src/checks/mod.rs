@@ -61,6 +61,11 @@ impl Checker {
         Ok(&self.histories[self.realm(world)?])
     }
 
+    pub(crate) fn history_mut(&mut self, world: WorldId) -> Checked<&mut History> {
+        let realm = self.realm(world)?;
+        Ok(&mut self.histories[realm])
+    }
+
     /// A node is about to execute these entries.
     pub(crate) fn committed(
         &mut self,

@@ -5,8 +5,8 @@ use reprise_types::{ErrorCode, NodeId, WorldId};
 
 use super::{Address, Internal, Mail};
 use crate::checks::{Checked, Promise, require};
-use crate::faults::Cue;
 use crate::fleet::OPERATOR;
+use crate::faults::{Cue, OPERATORS_REQUEST};
 use crate::simulation::Simulation;
 use crate::trace::Phase;
 
@@ -25,6 +25,7 @@ impl Simulation {
                 self.pass(node, sender, Mail::Gateway(gateway, event))
             }
             Effect::Executor(world, mut event) => {
+                self.watch_poison(node, world, &event)?;
                 self.watch_commits(node, world, &mut event)?;
                 let generation = self.process(node).generation(world);
                 self.pass(node, sender, Mail::Executor(world, generation, event));
@@ -52,6 +53,7 @@ impl Simulation {
                 // Like a refusal, it says that nothing ran. A caller then tries any node.
                 self.respond(node, request, Err(ErrorCode::Unavailable.because(url)))?
             }
+            Effect::Respond(OPERATORS_REQUEST, _) => {}
             Effect::Respond(request, response) => self.respond(node, request, response)?,
             Effect::Report(report) => self.hear(node, &report)?,
         }
@@ -94,6 +96,7 @@ impl Simulation {
 
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
         let (at, text) = (self.now(), format!("node {node}: {report}"));
+        let is_poison = self.hear_of_poison(node, report)?;
         match *report {
             Report::Role { world, role, epoch } => {
                 self.trace.phase(Phase {
@@ -116,7 +119,7 @@ impl Simulation {
                     (self.stray.as_ref()).is_some_and(|it| (it.node, it.world) == (node, world));
                 require!(
                     Promise::SameHash,
-                    is_stray,
+                    is_stray || is_poison,
                     "with no fault to explain it, {text}"
                 );
                 self.trace.note(at, &[node], text);

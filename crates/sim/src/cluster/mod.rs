@@ -232,7 +232,7 @@ impl Simulation {
             (Ok(()), _) => {}
             (Err(reason), Address::Executor(world)) => {
                 probe::reached("sim: corrupt memory makes an executor panic");
-                self.fail_executor(node, world, reason);
+                self.fail_executor(node, world, reason, None);
                 return Ok(());
             }
             (Err(_), _) => {

@@ -76,6 +76,8 @@ impl Simulation {
         match fault {
             // A copy that has gone astray is outvoted only by both of the others.
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
+            // Every copy must consent before an input is failed.
+            _ if self.poison.is_some() => false,
             // A disk that is never read again is lost, and may not be the second that an entry was on.
             Fault::DiskStall if ledger.harmed().is_some_and(|it| it != victim) => (VOTERS
                 .into_iter())

@@ -11,6 +11,7 @@ use reprise_disk::Entry;
 use reprise_node::ReplicatorEvent;
 use reprise_store::Audit;
 use reprise_types::input::{Action, Batch, Input};
+use reprise_types::whereabouts::Place;
 use reprise_types::{NodeId, Position, WorldId, probe, wire};
 
 use super::{Blow, Fault};
@@ -40,6 +41,7 @@ pub(crate) struct Stray {
 impl Simulation {
     /// The fault model allows one bad copy at a time, so this and a harmed disk go to the same node.
     pub(super) fn lead_astray(&mut self, fault: Fault, node: NodeId) -> Option<Blow> {
+        self.poison.is_none().then_some(())?;
         let node = self.checker.ledger.harmed().unwrap_or(node);
         let worlds: Vec<_> = self.checker.worlds().skip(1).collect();
         let (world, _) = *self.dice.pick_any(&worlds)?;
@@ -62,7 +64,7 @@ impl Simulation {
             Fault::BitFlip => self.flip_bit(node, world)?,
             _ => {
                 self.copy(node, world)?;
-                self.fail_executor(node, world, "the simulator says so".into());
+                self.fail_executor(node, world, "the simulator says so".into(), None);
                 "panics".into()
             }
         };
@@ -82,7 +84,13 @@ impl Simulation {
     }
 
     /// Does what the server does when an executor panics.
-    pub(crate) fn fail_executor(&mut self, node: NodeId, world: WorldId, reason: String) {
+    pub(crate) fn fail_executor(
+        &mut self,
+        node: NodeId,
+        world: WorldId,
+        reason: String,
+        place: Option<Place>,
+    ) {
         if let Some(process) = &mut self.machine(node).process {
             process.end_executor(world);
         }
@@ -91,7 +99,7 @@ impl Simulation {
             Mail::Replicator(ReplicatorEvent::Panicked {
                 world,
                 reason,
-                place: None,
+                place,
             }),
         );
     }
@@ -110,6 +118,9 @@ impl Simulation {
 
     /// Promise 4, after each of an executor's turns.
     pub(crate) fn watch_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
+        if self.is_in_doubt(node, world) {
+            return Ok(());
+        }
         let found = self
             .copy(node, world)
             .map(|it| (it.position(), it.hashes()));
@@ -143,8 +154,10 @@ impl Simulation {
 
     /// Whether what the node says of this world is to be kept from clients.
     pub(crate) fn is_unreliable(&self, node: NodeId, realm: Realm) -> bool {
-        let world = self.stray.as_ref().map(|stray| stray.world);
-        self.is_tainted(node) && self.checker.world(realm).ok() == world
+        let stray = self.stray.as_ref().map(|stray| stray.world);
+        self.checker.world(realm).is_ok_and(|world| {
+            self.is_tainted(node) && Some(world) == stray || self.is_in_doubt(node, world)
+        })
     }
 
     /// Whether the node's copy has wrong hashes, or rows that do not bear its hashes out.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use reprise_types::{Moment, NodeId};
 
 pub(crate) use self::memory::Stray;
-pub(crate) use self::poison::Crumbs;
+pub(crate) use self::poison::{Crumbs, OPERATORS_REQUEST, Poison};
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
@@ -42,6 +42,7 @@ pub(crate) enum Fault {
     Misstep,
     BitFlip,
     ExecutorPanic,
+    Poison,
     ClockJump,
     EveryClockLeaps,
     Isolate,
@@ -76,6 +77,7 @@ const FAULTS: [(Fault, u32); 30] = [
     (Fault::Misstep, 2),
     (Fault::BitFlip, 2),
     (Fault::ExecutorPanic, 1),
+    (Fault::Poison, 4),
     (Fault::ClockJump, 3),
     (Fault::EveryClockLeaps, 1),
     (Fault::Isolate, 8),
@@ -108,6 +110,8 @@ pub(crate) enum FaultEvent {
     Strike(NodeId),
     /// A full disk has room again.
     Room(NodeId),
+    /// An operator tries something against a poison input.
+    Operator,
     /// The storm is over.
     Calm,
 }
@@ -177,6 +181,7 @@ impl Simulation {
     pub(crate) fn fault_event(&mut self, event: FaultEvent) -> Checked {
         match event {
             FaultEvent::Calm => return self.calm_down(),
+            FaultEvent::Operator => self.operate(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
             FaultEvent::Strike(node) => self.strike(node),
@@ -240,6 +245,7 @@ impl Simulation {
             Fault::DiskFull => self.fill_disk(node, until),
             Fault::Wipe | Fault::RollBack | Fault::Damage => self.harm_disk(fault, node, until),
             Fault::Misstep | Fault::BitFlip | Fault::ExecutorPanic => self.lead_astray(fault, node),
+            Fault::Poison => self.brew_poison(),
             Fault::ClockJump => self.jump_clock(node),
             Fault::EveryClockLeaps => self.leap_clocks(),
             Fault::Isolate => self.isolate(node, until),

@@ -1,12 +1,32 @@
-//! What a machine remembers of how its processes fared.
+//! An input that no binary but a fixed one can run, and an operator who deals with it.
+//!
+//! Whether the input runs or is condemned is not known when it is committed, so the history waits
+//! there. A copy that runs it meanwhile is in doubt, and is kept from clients until it serves. That
+//! settles the matter, or breaks a promise if the input has been condemned.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use reprise_node::Breadcrumbs;
-use reprise_types::WorldId;
+use reprise_disk::Entry;
+use reprise_node::{
+    Breadcrumbs, ExecutorEvent, GatewayEvent, GatewayId, Report, Request, RequestKind,
+};
+use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
+use reprise_types::{LogIndex, NodeId, Position, RequestId, WorldId, probe, wire};
 
+use super::{Blow, FaultEvent};
+use crate::checks::{Checked, Promise, require};
+use crate::cluster::{Ending, Mail};
+use crate::settings::{ADMIN_TOKEN, VOTERS};
+use crate::simulation::{Event, Simulation};
+
+/// The operator goes by what the copies do, and ignores the answers.
+pub(crate) const OPERATORS_REQUEST: RequestId = RequestId(!0);
+
+/// What a machine remembers of how its processes fared. Here even a power cut spares it, which
+/// leaves out the one gap that `docs/RECOVERY.md` admits to.
 #[derive(Clone, Default)]
 pub(crate) struct Crumbs {
     aborts: Vec<(WorldId, Place)>,
@@ -21,4 +41,259 @@ impl Breadcrumbs for Crumbs {
     fn reach(&self, world: WorldId) -> &AtomicU64 {
         &self.reach[world.0 as usize % self.reach.len()]
     }
+}
+
+/// The one poison input of a run.
+pub(crate) struct Poison {
+    world: WorldId,
+    /// `None` until an input has been chosen.
+    place: Option<Place>,
+    /// Whether it takes the process down, or only panics.
+    aborts: bool,
+    /// Whether the operator tries binaries, back and forth, as well as motions.
+    has_a_fix: bool,
+    fate: Option<Fate>,
+    fixed: BTreeSet<NodeId>,
+    /// The nodes whose present state has been told to fail the input.
+    warned: BTreeSet<NodeId>,
+    in_doubt: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fate {
+    Ran,
+    Condemned,
+}
+
+impl Simulation {
+    /// A copy that goes astray needs both others to outvote it, so a run has one or the other.
+    pub(super) fn brew_poison(&mut self) -> Option<Blow> {
+        (self.poison.is_none() && self.stray.is_none() && self.is_set_up()).then_some(())?;
+        let worlds: Vec<_> = self.checker.worlds().skip(1).collect();
+        let (world, _) = *self.dice.pick_any(&worlds)?;
+        self.poison = Some(Poison {
+            world,
+            place: None,
+            aborts: !self.dice.one_in(3),
+            has_a_fix: !self.dice.one_in(3),
+            fate: None,
+            fixed: BTreeSet::new(),
+            warned: BTreeSet::new(),
+            in_doubt: BTreeSet::new(),
+        });
+        Blow::sudden([], format!("an input of world {world} will be poison"))
+    }
+
+    /// Whether the node's copy may have run the input, and has yet to show it.
+    pub(crate) fn is_in_doubt(&self, node: NodeId, world: WorldId) -> bool {
+        (self.poison.as_ref()).is_some_and(|it| it.world == world && it.in_doubt.contains(&node))
+    }
+
+    /// Looks at an event on its way to an executor, before the history does.
+    pub(crate) fn watch_poison(
+        &mut self,
+        node: NodeId,
+        world: WorldId,
+        event: &ExecutorEvent,
+    ) -> Checked {
+        if let ExecutorEvent::Committed { first, entries } = event {
+            self.choose_input(world, *first, &entries[0])?;
+        }
+        let Some((poison, place)) = self.poison_in(world) else {
+            return Ok(());
+        };
+        match event {
+            ExecutorEvent::Restore(state) => {
+                poison.warned.remove(&node);
+                if state.index >= place.entry {
+                    self.doubt(node, world);
+                }
+            }
+            ExecutorEvent::Condemn(_) => {
+                poison.warned.insert(node);
+                self.settle_fate(world, Fate::Condemned)?;
+            }
+            ExecutorEvent::Committed { first, entries }
+                if (first.0..first.0 + entries.len() as u64).contains(&place.entry.0)
+                    && !poison.warned.contains(&node) =>
+            {
+                match (poison.fixed.contains(&node), poison.aborts) {
+                    (true, _) => self.doubt(node, world),
+                    (false, true) => self.abort(node, world, place)?,
+                    (false, false) => self.fail_executor(node, world, "poison".into(), Some(place)),
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Looks at a node's report. Returns whether the poison explains it.
+    pub(crate) fn hear_of_poison(&mut self, node: NodeId, report: &Report) -> Checked<bool> {
+        match *report {
+            Report::Stopped { world, ref reason } | Report::Rebuilding { world, ref reason } => {
+                return Ok(self.poison_in(world).is_some() && reason.contains("the input at"));
+            }
+            Report::Serving {
+                world,
+                refusal: None,
+            } if self.is_in_doubt(node, world) => {
+                self.end_doubt(node, world)?;
+            }
+            // A majority has got past the input, and may now trim their logs.
+            Report::Saved {
+                world, position, ..
+            } => {
+                let is_news = |(it, place): (&mut Poison, Place)| {
+                    it.fate.is_none() && Some(position) >= place.position
+                };
+                if self.poison_in(world).is_some_and(is_news) {
+                    self.settle_fate(world, Fate::Ran)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(false)
+    }
+
+    fn poison_in(&mut self, world: WorldId) -> Option<(&mut Poison, Place)> {
+        let poison = self.poison.as_mut().filter(|it| it.world == world)?;
+        poison.place.map(|place| (poison, place))
+    }
+
+    /// Any transaction will do, except a publish, without which the clients would wait for ever.
+    fn choose_input(&mut self, world: WorldId, index: LogIndex, entry: &Entry) -> Checked {
+        let is_calm = self.is_calm();
+        let is_due = |it: &&mut Poison| it.world == world && it.place.is_none() && !is_calm;
+        let Some(poison) = self.poison.as_mut().filter(is_due) else {
+            return Ok(());
+        };
+        let history = self.checker.history_mut(world)?;
+        let inputs = wire::decode::<Batch>(&entry.data).map_or(Vec::new(), |it| it.inputs);
+        if inputs.is_empty() || inputs.iter().any(is_publish) || !history.wait_at(index) {
+            return Ok(());
+        }
+        let position = history.position().0 + self.dice.within(1..=inputs.len() as u64);
+        poison.place = Some(Place {
+            entry: index,
+            position: Some(Position(position)),
+        });
+        self.call_operator();
+        Ok(())
+    }
+
+    fn abort(&mut self, node: NodeId, world: WorldId, place: Place) -> Checked {
+        let now = self.now();
+        self.trace
+            .note(now, &[node], format!("node {node} aborts at {place}"));
+        let machine = self.machine(node);
+        machine.crumbs.aborts.push((world, place));
+        require!(
+            Promise::NoBreakdown,
+            machine.crumbs.aborts.len() <= 2,
+            "{place} takes node {node} down a third time"
+        );
+        (machine.process.iter_mut()).for_each(|process| process.end_executor(world));
+        self.exit_at(node, now);
+        Ok(())
+    }
+
+    fn doubt(&mut self, node: NodeId, world: WorldId) {
+        if let Some((poison, _)) = self.poison_in(world)
+            && poison.fate != Some(Fate::Ran)
+            && poison.in_doubt.insert(node)
+        {
+            self.cut_off_sockets(node);
+            self.cut_off_requests(node);
+        }
+    }
+
+    /// The copy serves, so whatever it holds is there to be seen.
+    fn end_doubt(&mut self, node: NodeId, world: WorldId) -> Checked {
+        let Some(reached) = self.copy(node, world).map(|copy| copy.position()) else {
+            return Ok(());
+        };
+        let (poison, place) = self.poison_in(world).expect("only poison casts doubt");
+        poison.in_doubt.remove(&node);
+        if poison.fate.is_none() && Some(reached) >= place.position {
+            self.settle_fate(world, Fate::Ran)?;
+        }
+        self.watch_copy(node, world)
+    }
+
+    fn settle_fate(&mut self, world: WorldId, fate: Fate) -> Checked {
+        let (poison, place) = self.poison_in(world).expect("only poison has a fate");
+        let Some(earlier) = poison.fate.replace(fate) else {
+            match fate {
+                Fate::Ran => probe::reached("sim: a fixed binary runs a poison input"),
+                Fate::Condemned => probe::reached("sim: a poison input is condemned"),
+            }
+            let condemned = place.position.filter(|_| fate == Fate::Condemned);
+            return self.checker.history_mut(world)?.go_on(condemned);
+        };
+        require!(
+            Promise::SerialOrder,
+            earlier == fate,
+            "{place} of world {world} has been shown to have run, and is then condemned"
+        );
+        Ok(())
+    }
+
+    fn call_operator(&mut self) {
+        let wait = self.dice.micros(5000..=600_000);
+        self.agenda.after(wait, Event::Fault(FaultEvent::Operator));
+    }
+
+    /// After the storm the operator keeps to one remedy, which must be enough.
+    pub(super) fn operate(&mut self) {
+        let (node, is_calm) = (self.settings.any_node(&mut self.dice), self.is_calm());
+        let poison = self
+            .poison
+            .as_ref()
+            .expect("only poison calls the operator");
+        let is_cured = VOTERS.iter().any(|voter| poison.fixed.contains(voter));
+        match (poison.has_a_fix, is_calm) {
+            (true, true) if is_cured || poison.fate == Some(Fate::Condemned) => return,
+            (false, _) if poison.fate.is_some() => return,
+            (true, true) => self.swap_binary(node),
+            (true, false) if self.dice.one_in(4) => self.swap_binary(node),
+            _ => self.move_to_fail(node),
+        }
+        self.call_operator();
+    }
+
+    fn swap_binary(&mut self, node: NodeId) {
+        let fixed = &mut self.poison.as_mut().expect("it is being cured").fixed;
+        let which = match fixed.insert(node) || !fixed.remove(&node) {
+            true => "the fixed binary",
+            false => "the old binary again",
+        };
+        let now = self.now();
+        self.trace
+            .note(now, &[node], format!("node {node} is given {which}"));
+        self.stop(node, Ending::Crash);
+        self.machine(node).crumbs.aborts.clear();
+    }
+
+    fn move_to_fail(&mut self, node: NodeId) {
+        let poison = self.poison.as_ref().expect("it is being cured");
+        let position = poison.place.and_then(|place| place.position);
+        let history = self.checker.history(poison.world);
+        let request = Box::new(Request {
+            world: history.expect("the world is listed").name.clone(),
+            token: Some(ADMIN_TOKEN.to_owned()),
+            kind: RequestKind::FailInput {
+                position: position.expect("an input has been chosen"),
+            },
+        });
+        let id = OPERATORS_REQUEST;
+        self.deliver(
+            node,
+            Mail::Gateway(GatewayId(0), GatewayEvent::Request { id, request }),
+        );
+    }
+}
+
+fn is_publish(input: &Input) -> bool {
+    matches!(input, Input::Keyed(keyed) if matches!(keyed.action, Action::Publish { .. }))
 }

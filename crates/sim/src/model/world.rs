@@ -26,6 +26,8 @@ pub(crate) struct Model {
     pub(crate) upgrades: u32,
     /// Whether the game has ever refused to let a player in.
     pub(crate) has_turned_away: bool,
+    /// Where an operator has decided that nothing runs.
+    pub(crate) condemned: Option<Position>,
     pub(super) time: Timestamp,
     pub(super) sessions: BTreeMap<SessionId, Session>,
     pub(super) step: Step,
@@ -119,6 +121,7 @@ impl Model {
             position: Position(0),
             upgrades: 0,
             has_turned_away: false,
+            condemned: None,
             time: Timestamp::default(),
             sessions: BTreeMap::new(),
             step: Step::default(),
@@ -208,6 +211,9 @@ impl Model {
     }
 
     pub(super) fn invoke(&mut self, call: &Invocation, caller: Identity, source: Source) -> Fate {
+        if self.condemned == Some(self.position) {
+            return Fate::NotRun(ErrorCode::Condemned);
+        }
         if !self.is_published {
             return Fate::NotRun(ErrorCode::UnknownWorld);
         }
@@ -273,7 +279,10 @@ impl Model {
             seed: self.seed,
             position: self.position,
         };
-        let result = self.game.run(&mut transaction, reducer, arguments);
+        let result = match self.condemned == Some(self.position) {
+            true => Err(FailureKind::Trap),
+            false => self.game.run(&mut transaction, reducer, arguments),
+        };
         let result = result.map(|value| pack_all([&reducer.returns], &[value]).into());
         match result {
             Ok(_) => self.state = transaction.state,
