@@ -136,7 +136,10 @@ impl Keeper {
 
         self.strike = Some(through);
         self.suspicion = divergence;
-        self.shelf.distrust();
+        // If the input is at fault, a peer that has lost its disk needs our snapshot to get there.
+        if !is_repeat || place.is_none() {
+            self.shelf.distrust();
+        }
         self.rebuild(bounds, delivery, turn);
     }
 
