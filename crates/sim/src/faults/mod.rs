@@ -112,6 +112,8 @@ pub(crate) enum FaultEvent {
     Room(NodeId),
     /// An operator tries something against a poison input.
     Operator,
+    /// A node has just run a poison input, and its peers are not to hear of it.
+    Hush(NodeId),
     /// The storm is over.
     Calm,
 }
@@ -184,6 +186,7 @@ impl Simulation {
             FaultEvent::Operator => self.operate(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
+            FaultEvent::Hush(node) => self.hush(node),
             FaultEvent::Strike(node) => self.strike(node),
             FaultEvent::Next => {
                 let victim = self.choose_victim();

@@ -16,7 +16,7 @@ use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, RequestId, WorldId, probe, wire};
 
-use super::{Blow, FaultEvent};
+use super::{Blow, Fault, FaultEvent};
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::{Ending, Mail};
 use crate::settings::{ADMIN_TOKEN, VOTERS};
@@ -118,7 +118,10 @@ impl Simulation {
                     && !poison.warned.contains(&node) =>
             {
                 match (poison.fixed.contains(&node), poison.aborts) {
-                    (true, _) => self.doubt(node, world),
+                    (true, _) => {
+                        self.doubt(node, world);
+                        self.hush_now_and_then(node, 3);
+                    }
                     (false, true) => self.abort(node, world, place)?,
                     (false, false) => self.fail_executor(node, world, "poison".into(), Some(place)),
                 }
@@ -217,6 +220,7 @@ impl Simulation {
         poison.in_doubt.remove(&node);
         if poison.fate.is_none() && Some(reached) >= place.position {
             self.settle_fate(world, Fate::Ran)?;
+            self.hush_now_and_then(node, 1);
         }
         self.watch_copy(node, world)
     }
@@ -237,6 +241,25 @@ impl Simulation {
             "{place} of world {world} has been shown to have run, and is then condemned"
         );
         Ok(())
+    }
+
+    fn hush_now_and_then(&mut self, node: NodeId, odds: u32) {
+        if self.dice.one_in(odds) {
+            let delay = self.dice.micros(1..=2000);
+            (self.agenda).after(delay, Event::Fault(FaultEvent::Hush(node)));
+        }
+    }
+
+    pub(super) fn hush(&mut self, node: NodeId) {
+        let until = self
+            .storm
+            .ends
+            .min(self.now() + self.dice.millis(500..=5000));
+        match self.dice.within(0..3) {
+            0 => self.swap_binary(node),
+            1 => self.inflict(Fault::Stop(Ending::Crash), node, until),
+            _ => self.inflict(Fault::Isolate, node, until),
+        }
     }
 
     fn call_operator(&mut self) {
