@@ -280,7 +280,10 @@ impl Model {
             position: self.position,
         };
         let result = match self.condemned == Some(self.position) {
-            true => Err(FailureKind::Trap),
+            true => {
+                self.game.miss(reducer);
+                Err(FailureKind::Trap)
+            }
             false => self.game.run(&mut transaction, reducer, arguments),
         };
         let result = result.map(|value| pack_all([&reducer.returns], &[value]).into());

@@ -82,6 +82,9 @@ pub trait Game {
         arguments: &[Value],
     ) -> Result<Value, FailureKind>;
 
+    /// An operator has had this timer or hook fail without running.
+    fn miss(&mut self, _reducer: &Reducer) {}
+
     /// Checks the game's own rules, after each input.
     fn inspect(&mut self, _state: &State) -> Checked {
         Ok(())

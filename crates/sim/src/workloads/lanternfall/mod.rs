@@ -22,6 +22,7 @@ pub(super) struct Lanternfall(pub(super) Bytes);
 struct LanternfallGame {
     module: Bytes,
     configuration: Move,
+    has_lost_an_item: bool,
 }
 
 impl Workload for Lanternfall {
@@ -33,6 +34,7 @@ impl Workload for Lanternfall {
         Box::new(LanternfallGame {
             module: self.0.clone(),
             configuration: configure(dice),
+            has_lost_an_item: false,
         })
     }
 }
@@ -189,7 +191,15 @@ impl Game for LanternfallGame {
         reducer: &Reducer,
         arguments: &[Value],
     ) -> Result<Value, FailureKind> {
+        if self.has_lost_an_item && reducer.name == "check_items" {
+            return Err(FailureKind::Error);
+        }
         let packed = pack_all(reducer.parameters.iter().map(|it| &it.ty), arguments);
         rules::run(transaction, &reducer.name, &packed)
+    }
+
+    /// An item on offer is held by the timer that would give it back.
+    fn miss(&mut self, reducer: &Reducer) {
+        self.has_lost_an_item |= reducer.name == "expire";
     }
 }
