@@ -5,8 +5,8 @@ use reprise_types::{ErrorCode, NodeId, WorldId};
 
 use super::{Address, Internal, Mail};
 use crate::checks::{Checked, Promise, require};
-use crate::fleet::OPERATOR;
 use crate::faults::{Cue, OPERATORS_REQUEST};
+use crate::fleet::OPERATOR;
 use crate::simulation::Simulation;
 use crate::trace::Phase;
 

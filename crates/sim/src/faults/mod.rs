@@ -8,6 +8,7 @@ mod lasting;
 mod links;
 mod machines;
 mod memory;
+mod operator;
 mod poison;
 
 use std::time::Duration;
@@ -15,7 +16,8 @@ use std::time::Duration;
 use reprise_types::{Moment, NodeId};
 
 pub(crate) use self::memory::Stray;
-pub(crate) use self::poison::{Crumbs, OPERATORS_REQUEST, Poison};
+pub(crate) use self::operator::OPERATORS_REQUEST;
+pub(crate) use self::poison::{Crumbs, Poison};
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
@@ -114,6 +116,8 @@ pub(crate) enum FaultEvent {
     Operator,
     /// A node has just run a poison input, and its peers are not to hear of it.
     Hush(NodeId),
+    /// A node that may have consented to fail that input is about to run it after all.
+    Race(NodeId),
     /// The storm is over.
     Calm,
 }
@@ -187,6 +191,7 @@ impl Simulation {
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
             FaultEvent::Hush(node) => self.hush(node),
+            FaultEvent::Race(node) => self.race(node),
             FaultEvent::Strike(node) => self.strike(node),
             FaultEvent::Next => {
                 let victim = self.choose_victim();

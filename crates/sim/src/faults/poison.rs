@@ -1,4 +1,4 @@
-//! An input that no binary but a fixed one can run, and an operator who deals with it.
+//! An input that no binary but a fixed one can run, and what becomes of it.
 //!
 //! Whether the input runs or is condemned is not known when it is committed, so the history waits
 //! there. A copy that runs it meanwhile is in doubt, and is kept from clients until it serves. That
@@ -9,21 +9,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use reprise_disk::Entry;
-use reprise_node::{
-    Breadcrumbs, ExecutorEvent, GatewayEvent, GatewayId, Report, Request, RequestKind,
-};
+use reprise_node::{Breadcrumbs, ExecutorEvent, Report};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId, Position, RequestId, WorldId, probe, wire};
+use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
 
-use super::{Blow, Fault, FaultEvent};
+use super::Blow;
 use crate::checks::{Checked, Promise, require};
-use crate::cluster::{Ending, Mail};
-use crate::settings::{ADMIN_TOKEN, VOTERS};
-use crate::simulation::{Event, Simulation};
-
-/// The operator goes by what the copies do, and ignores the answers.
-pub(crate) const OPERATORS_REQUEST: RequestId = RequestId(!0);
+use crate::simulation::Simulation;
 
 /// What a machine remembers of how its processes fared. Here even a power cut spares it, which
 /// leaves out the one gap that `docs/RECOVERY.md` admits to.
@@ -45,22 +38,22 @@ impl Breadcrumbs for Crumbs {
 
 /// The one poison input of a run.
 pub(crate) struct Poison {
-    world: WorldId,
+    pub(super) world: WorldId,
     /// `None` until an input has been chosen.
-    place: Option<Place>,
+    pub(super) place: Option<Place>,
     /// Whether it takes the process down, or only panics.
     aborts: bool,
     /// Whether the operator tries binaries, back and forth, as well as motions.
-    has_a_fix: bool,
-    fate: Option<Fate>,
-    fixed: BTreeSet<NodeId>,
+    pub(super) has_a_fix: bool,
+    pub(super) fate: Option<Fate>,
+    pub(super) fixed: BTreeSet<NodeId>,
     /// The nodes whose present state has been told to fail the input.
     warned: BTreeSet<NodeId>,
     in_doubt: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fate {
+pub(super) enum Fate {
     Ran,
     Condemned,
 }
@@ -241,79 +234,6 @@ impl Simulation {
             "{place} of world {world} has been shown to have run, and is then condemned"
         );
         Ok(())
-    }
-
-    fn hush_now_and_then(&mut self, node: NodeId, odds: u32) {
-        if self.dice.one_in(odds) {
-            let delay = self.dice.micros(1..=2000);
-            (self.agenda).after(delay, Event::Fault(FaultEvent::Hush(node)));
-        }
-    }
-
-    pub(super) fn hush(&mut self, node: NodeId) {
-        let until = self
-            .storm
-            .ends
-            .min(self.now() + self.dice.millis(500..=5000));
-        match self.dice.within(0..3) {
-            0 => self.swap_binary(node),
-            1 => self.inflict(Fault::Stop(Ending::Crash), node, until),
-            _ => self.inflict(Fault::Isolate, node, until),
-        }
-    }
-
-    fn call_operator(&mut self) {
-        let wait = self.dice.micros(5000..=600_000);
-        self.agenda.after(wait, Event::Fault(FaultEvent::Operator));
-    }
-
-    /// After the storm the operator keeps to one remedy, which must be enough.
-    pub(super) fn operate(&mut self) {
-        let (node, is_calm) = (self.settings.any_node(&mut self.dice), self.is_calm());
-        let poison = self
-            .poison
-            .as_ref()
-            .expect("only poison calls the operator");
-        let is_cured = VOTERS.iter().any(|voter| poison.fixed.contains(voter));
-        match (poison.has_a_fix, is_calm) {
-            (true, true) if is_cured || poison.fate == Some(Fate::Condemned) => return,
-            (false, _) if poison.fate.is_some() => return,
-            (true, true) => self.swap_binary(node),
-            (true, false) if self.dice.one_in(4) => self.swap_binary(node),
-            _ => self.move_to_fail(node),
-        }
-        self.call_operator();
-    }
-
-    fn swap_binary(&mut self, node: NodeId) {
-        let fixed = &mut self.poison.as_mut().expect("it is being cured").fixed;
-        let which = match fixed.insert(node) || !fixed.remove(&node) {
-            true => "the fixed binary",
-            false => "the old binary again",
-        };
-        let now = self.now();
-        self.trace
-            .note(now, &[node], format!("node {node} is given {which}"));
-        self.stop(node, Ending::Crash);
-        self.machine(node).crumbs.aborts.clear();
-    }
-
-    fn move_to_fail(&mut self, node: NodeId) {
-        let poison = self.poison.as_ref().expect("it is being cured");
-        let position = poison.place.and_then(|place| place.position);
-        let history = self.checker.history(poison.world);
-        let request = Box::new(Request {
-            world: history.expect("the world is listed").name.clone(),
-            token: Some(ADMIN_TOKEN.to_owned()),
-            kind: RequestKind::FailInput {
-                position: position.expect("an input has been chosen"),
-            },
-        });
-        let id = OPERATORS_REQUEST;
-        self.deliver(
-            node,
-            Mail::Gateway(GatewayId(0), GatewayEvent::Request { id, request }),
-        );
     }
 }
 

@@ -1,0 +1,110 @@
+//! An operator who deals with a poison input, and who has the worst of luck and timing.
+
+use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind};
+use reprise_types::{NodeId, RequestId};
+
+use super::poison::Fate;
+use super::{Fault, FaultEvent};
+use crate::cluster::{Ending, Mail};
+use crate::settings::{ADMIN_TOKEN, VOTERS};
+use crate::simulation::{Event, Simulation};
+
+/// The operator goes by what the copies do, and ignores the answers.
+pub(crate) const OPERATORS_REQUEST: RequestId = RequestId(!0);
+
+impl Simulation {
+    pub(super) fn hush_now_and_then(&mut self, node: NodeId, odds: u32) {
+        if self.dice.one_in(odds) {
+            let delay = self.dice.micros(1..=2000);
+            (self.agenda).after(delay, Event::Fault(FaultEvent::Hush(node)));
+        }
+    }
+
+    pub(super) fn hush(&mut self, node: NodeId) {
+        let until = self
+            .storm
+            .ends
+            .min(self.now() + self.dice.millis(500..=5000));
+        match self.dice.within(0..3) {
+            0 => self.swap_binary(node),
+            1 => self.inflict(Fault::Stop(Ending::Crash), node, until),
+            _ => self.inflict(Fault::Isolate, node, until),
+        }
+    }
+
+    pub(super) fn call_operator(&mut self) {
+        let wait = self.dice.micros(5000..=600_000);
+        self.agenda.after(wait, Event::Fault(FaultEvent::Operator));
+    }
+
+    /// After the storm the operator keeps to one remedy, which must be enough.
+    pub(super) fn operate(&mut self) {
+        let (node, is_calm) = (self.settings.any_node(&mut self.dice), self.is_calm());
+        let poison = self
+            .poison
+            .as_ref()
+            .expect("only poison calls the operator");
+        let is_cured = VOTERS.iter().any(|voter| poison.fixed.contains(voter));
+        match (poison.has_a_fix, is_calm) {
+            (true, true) if is_cured || poison.fate == Some(Fate::Condemned) => return,
+            (false, _) if poison.fate.is_some() => return,
+            (true, true) => self.swap_binary(node),
+            (true, false) if self.dice.one_in(4) => self.swap_binary(node),
+            (true, false) if self.dice.one_in(4) => self.race_a_motion(),
+            _ => self.move_to_fail(node),
+        }
+        self.call_operator();
+    }
+
+    /// One voter is away while a motion is made. Another is given the fixed binary just after it has
+    /// consented, and is cut off, so that the last consent is logged before its objection.
+    fn race_a_motion(&mut self) {
+        let first = self.dice.within(0..VOTERS.len());
+        let [late, mover, racer] = [0, 1, 2].map(|step| VOTERS[(first + step) % VOTERS.len()]);
+        let wait = self.settings.tuning.peer_timeout * 8;
+        let until = self.storm.ends.min(self.now() + wait + wait / 4);
+        self.inflict(Fault::Stop(Ending::Crash), late, until);
+        self.move_to_fail(mover);
+        (self.agenda).after(wait, Event::Fault(FaultEvent::Race(racer)));
+    }
+
+    pub(super) fn race(&mut self, node: NodeId) {
+        let until = self
+            .storm
+            .ends
+            .min(self.now() + self.dice.millis(1000..=5000));
+        self.inflict(Fault::Isolate, node, until);
+        self.swap_binary(node);
+    }
+
+    fn swap_binary(&mut self, node: NodeId) {
+        let fixed = &mut self.poison.as_mut().expect("it is being cured").fixed;
+        let which = match fixed.insert(node) || !fixed.remove(&node) {
+            true => "the fixed binary",
+            false => "the old binary again",
+        };
+        let now = self.now();
+        self.trace
+            .note(now, &[node], format!("node {node} is given {which}"));
+        self.stop(node, Ending::Crash);
+        self.machine(node).crumbs.aborts.clear();
+    }
+
+    fn move_to_fail(&mut self, node: NodeId) {
+        let poison = self.poison.as_ref().expect("it is being cured");
+        let position = poison.place.and_then(|place| place.position);
+        let history = self.checker.history(poison.world);
+        let request = Box::new(Request {
+            world: history.expect("the world is listed").name.clone(),
+            token: Some(ADMIN_TOKEN.to_owned()),
+            kind: RequestKind::FailInput {
+                position: position.expect("an input has been chosen"),
+            },
+        });
+        let id = OPERATORS_REQUEST;
+        self.deliver(
+            node,
+            Mail::Gateway(GatewayId(0), GatewayEvent::Request { id, request }),
+        );
+    }
+}
