@@ -22,7 +22,7 @@ use crate::simulation::Simulation;
 /// leaves out the one gap that `docs/RECOVERY.md` admits to.
 #[derive(Clone, Default)]
 pub(crate) struct Crumbs {
-    aborts: Vec<(WorldId, Place)>,
+    pub(super) aborts: Vec<(WorldId, Place)>,
     reach: Arc<[AtomicU64; 8]>,
 }
 
@@ -89,7 +89,7 @@ impl Simulation {
         world: WorldId,
         event: &ExecutorEvent,
     ) -> Checked {
-        if let ExecutorEvent::Committed { first, entries } = event {
+        if let ExecutorEvent::Committed { first, entries, .. } = event {
             self.choose_input(world, *first, &entries[0])?;
         }
         let Some((poison, place)) = self.poison_in(world) else {
@@ -106,7 +106,7 @@ impl Simulation {
                 poison.warned.insert(node);
                 self.settle_fate(world, Fate::Condemned)?;
             }
-            ExecutorEvent::Committed { first, entries }
+            ExecutorEvent::Committed { first, entries, .. }
                 if (first.0..first.0 + entries.len() as u64).contains(&place.entry.0)
                     && !poison.warned.contains(&node) =>
             {
