@@ -36,6 +36,8 @@ pub(crate) struct Case {
     pub place: Place,
     /// The entry that holds the motion.
     pub motion: LogIndex,
+    /// The nodes that it names as having a copy.
+    pub copies: BTreeSet<NodeId>,
     pub verdict: Verdict,
 }
 
@@ -94,10 +96,12 @@ impl Docket {
     fn open(&mut self, place: Place, copies: Vec<NodeId>) {
         // Answers name a motion by its entry, so an entry can open only one.
         if self.cases.last().is_none_or(|it| it.motion < self.read) {
-            let (motion, verdict) = (self.read, Verdict::Open(copies.into_iter().collect()));
+            let copies = BTreeSet::from_iter(copies);
+            let (motion, verdict) = (self.read, Verdict::Open(copies.clone()));
             self.cases.push(Case {
                 place,
                 motion,
+                copies,
                 verdict,
             });
             self.latest = self.cases.last().cloned();

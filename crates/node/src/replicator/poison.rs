@@ -133,9 +133,12 @@ impl Poison {
         let Verdict::Open(awaited) = &case.verdict else {
             return None;
         };
-        // A read copy that has been removed will never answer. The operator can move again.
+        // A read copy that has been removed will never answer, and one that has been added was never
+        // asked. The operator can move again.
         let holders = turn.host.listing.holders(turn.world, turn.config());
-        if let Some(&node) = awaited.iter().find(|node| !holders.contains(node)) {
+        let removed = awaited.iter().find(|node| !holders.contains(node));
+        let added = holders.iter().find(|node| !case.copies.contains(node));
+        if let Some(&node) = removed.or(added) {
             return Some(Ruling::Objection { motion, node });
         }
         let is_awaited = awaited.contains(&node);

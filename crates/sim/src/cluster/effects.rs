@@ -5,7 +5,7 @@ use reprise_types::{ErrorCode, NodeId, WorldId};
 
 use super::{Address, Internal, Mail};
 use crate::checks::{Checked, Promise, require};
-use crate::faults::{Cue, OPERATORS_REQUEST};
+use crate::faults::{Cue, MOTION_REQUEST};
 use crate::fleet::OPERATOR;
 use crate::simulation::Simulation;
 use crate::trace::Phase;
@@ -53,7 +53,7 @@ impl Simulation {
                 // Like a refusal, it says that nothing ran. A caller then tries any node.
                 self.respond(node, request, Err(ErrorCode::Unavailable.because(url)))?
             }
-            Effect::Respond(OPERATORS_REQUEST, _) => {}
+            Effect::Respond(MOTION_REQUEST, _) => {}
             Effect::Respond(request, response) => self.respond(node, request, response)?,
             Effect::Report(report) => self.hear(node, &report)?,
         }

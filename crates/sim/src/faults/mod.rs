@@ -8,16 +8,16 @@ mod lasting;
 mod links;
 mod machines;
 mod memory;
-mod operator;
 mod poison;
+mod remedies;
 
 use std::time::Duration;
 
 use reprise_types::{Moment, NodeId};
 
 pub(crate) use self::memory::Stray;
-pub(crate) use self::operator::OPERATORS_REQUEST;
 pub(crate) use self::poison::{Crumbs, Poison};
+pub(crate) use self::remedies::MOTION_REQUEST;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
@@ -187,7 +187,7 @@ impl Simulation {
     pub(crate) fn fault_event(&mut self, event: FaultEvent) -> Checked {
         match event {
             FaultEvent::Calm => return self.calm_down(),
-            FaultEvent::Operator => self.operate(),
+            FaultEvent::Operator => self.treat_poison(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
             FaultEvent::Hush(node) => self.hush(node),

@@ -24,8 +24,8 @@ impl Gateway {
             Some(Verdict::Carried) => return Ok(Step::Respond(json!({"position": position}))),
             Some(Verdict::Dismissed(node)) => {
                 return Err(ErrorCode::Superseded.because(format!(
-                    "node {} knows that the input has been executed, or has lost its read copy \
-                     before it could say, so the motion is dismissed",
+                    "node {} knows that the input has been executed, or has gained or lost a read \
+                     copy meanwhile, so the motion is dismissed",
                     name(node)
                 )));
             }

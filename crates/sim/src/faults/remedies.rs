@@ -10,7 +10,7 @@ use crate::settings::{ADMIN_TOKEN, VOTERS};
 use crate::simulation::{Event, Simulation};
 
 /// The operator goes by what the copies do, and ignores the answers.
-pub(crate) const OPERATORS_REQUEST: RequestId = RequestId(!0);
+pub(crate) const MOTION_REQUEST: RequestId = RequestId(!0);
 
 impl Simulation {
     pub(super) fn hush_now_and_then(&mut self, node: NodeId, odds: u32) {
@@ -38,7 +38,7 @@ impl Simulation {
     }
 
     /// After the storm the operator keeps to one remedy, which must be enough.
-    pub(super) fn operate(&mut self) {
+    pub(super) fn treat_poison(&mut self) {
         let (node, is_calm) = (self.settings.any_node(&mut self.dice), self.is_calm());
         let poison = self
             .poison
@@ -101,7 +101,7 @@ impl Simulation {
                 position: position.expect("an input has been chosen"),
             },
         });
-        let id = OPERATORS_REQUEST;
+        let id = MOTION_REQUEST;
         self.deliver(
             node,
             Mail::Gateway(GatewayId(0), GatewayEvent::Request { id, request }),
