@@ -50,6 +50,12 @@ pub(crate) enum Verdict {
     Dismissed(NodeId),
 }
 
+impl Case {
+    pub(crate) fn is_dismissed(&self) -> bool {
+        matches!(self.verdict, Verdict::Dismissed(_))
+    }
+}
+
 impl Docket {
     /// Forgets the entries up to `base`. Every state from then on is past them.
     pub(crate) fn rebase(&mut self, base: LogIndex) -> LogIndex {

@@ -47,13 +47,13 @@ impl Simulation {
                 self.send_to_player(node, connection, frame)?
             }
             Effect::CloseClient(connection) => self.close_from_node(connection),
+            Effect::Respond(MOTION_REQUEST, _) | Effect::Redirect(MOTION_REQUEST, _) => {}
             Effect::Respond(OPERATOR, Ok(_)) => {}
             Effect::Respond(OPERATOR, Err(error)) => self.order_refused(&error)?,
             Effect::Redirect(request, url) => {
                 // Like a refusal, it says that nothing ran. A caller then tries any node.
                 self.respond(node, request, Err(ErrorCode::Unavailable.because(url)))?
             }
-            Effect::Respond(MOTION_REQUEST, _) => {}
             Effect::Respond(request, response) => self.respond(node, request, response)?,
             Effect::Report(report) => self.hear(node, &report)?,
         }

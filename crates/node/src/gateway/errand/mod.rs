@@ -13,7 +13,9 @@ use std::sync::Arc;
 use reprise_types::input::Input;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
-use reprise_types::{Answer, Epoch, Error, ErrorCode, Identity, Moment, RequestId, Type, WorldId};
+use reprise_types::{
+    Answer, Epoch, Error, ErrorCode, Identity, LogIndex, Moment, RequestId, Type, WorldId,
+};
 use serde_json::Value as Json;
 
 use super::{Done, Gateway, Request, RequestKind, Ticket, describe};
@@ -58,8 +60,8 @@ enum Wait {
     },
     /// For an epoch after this one to have a primary.
     Failover(Epoch),
-    /// For the copies to agree to fail an input.
-    Verdict,
+    /// For the verdict on a motion to fail an input, after the one at this entry.
+    Verdict(LogIndex),
 }
 
 enum Step {
@@ -295,7 +297,7 @@ impl Gateway {
         match &mut errand.wait {
             Wait::Answer { .. } if waited >= timeout => Err(ErrorCode::Unknown
                 .because("no outcome came in time; repeat the call with the same idempotency key")),
-            Wait::Verdict => {
+            Wait::Verdict(_) => {
                 self.proceed_with(ticket);
                 Ok(())
             }
