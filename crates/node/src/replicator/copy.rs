@@ -266,7 +266,10 @@ impl WorldCopy {
         };
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = turn.host.is_willing_to_lead() && self.delivery.is_running();
-        group.keep_a_primary(is_willing, turn);
+        // A dispute needs the third voter's word, which only a primary that reaches it can log.
+        let is_deaf = (turn.config().other_voters()).any(|it| !turn.host.peers.is_up(it));
+        let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
+        group.keep_a_primary(is_willing && !is_in_the_way, turn);
         self.followers.advance(group, turn);
 
         self.chores

@@ -173,6 +173,10 @@ impl History {
     /// Whether a world that stands after the entry `index` is right, or comes right as the rest of
     /// the log is replayed on it.
     pub(crate) fn is_reached_from(&self, mut world: World, index: LogIndex) -> bool {
+        if self.waiting.is_some() && index.0 as usize > self.entries.len() {
+            // What is right is not known yet. The last audit of the run comes after it is.
+            return true;
+        }
         self.condemned.inspect(|&position| world.condemn(position));
         let rest = self.entries.iter().skip(index.0 as usize);
         let mut batches = rest.filter_map(|(entry, _)| wire::decode::<Batch>(&entry.data).ok());

@@ -1,0 +1,66 @@
+# An input that no copy can run
+
+## The problem
+
+We commit and then execute, so an input that trips a fault in our own code is already in the log, and
+every copy meets it again at every replay. If the fault is an abort, three nodes and all their worlds
+are in a crash loop. Two things are needed: to know which input it is, and a way on without it.
+
+## Whom to blame
+
+1. **A breadcrumb in a mapped file**, written before each entry. This was the plan. But it says what
+   each world was doing, not which one died. After a restart every world replays at once and spends
+   its first quarter of a second compiling a module, so a bystander would be found at the same entry
+   twice quite often. A `kill -9` looks the same. Telling them apart needs replays in solitary
+   confinement, and quarantines that expire.
+2. **A handler for the fatal signals.** It runs on the thread that faulted, reads that thread's position
+   from a thread-local, and appends 32 bytes to a file that is already open.
+
+The second; the first was not built. It costs a thread-local store for each position, and blames
+neither a kill nor a bystander. The shell reads the same thread-local after a panic. It misses an input
+that gets the process killed for lack of memory, but that is more likely a world that has outgrown its
+machine, where failing the input would be the wrong cure.
+
+## Failing an input
+
+The decision is logged after the input, so copies read the log ahead of the executor. Checks now come
+before inputs in an entry, so that this decodes no input.
+
+The hard part is "only if no copy has executed it".
+
+1. **The operator asks each node, then logs the decision.** A node can be restarted on a fixed binary
+   in between, run the input and tell a player.
+2. **Each copy pledges, durably, not to run it.** A wiped disk forgets its pledge, and a pledge needs a
+   way to be withdrawn when the fix arrives first.
+3. **A motion, consents and objections in the log**, with no promise to abstain. A copy may run the
+   input whenever it can. But a new state serves only once it has caught up, and nothing executes past
+   an open motion, so no one sees the result. The order of the log then decides: an objection first,
+   and the input stands; the last consent first, and that state is thrown away.
+
+The third (`node/src/docket.rs`). It writes nothing of its own to disk, and a fixed binary withdraws the
+motion simply by objecting. No snapshot is taken between a condemned input and its motion, so one that
+is found there is known to be wrong.
+
+A copy must also know that it never ran the input in an earlier life. The hashes in the log show that
+to within a round, and a word in shared memory covers the rest unless the machine has rebooted. Closing
+that last gap would take a flush before every reply. `docs/RECOVERY.md` admits to it.
+
+## What went wrong
+
+- **A world with three different hashes still answered over HTTP.** A request that has been brought up
+  to date is served even by a copy that turns sockets away. We found this by reading; reads are now
+  held back during a dispute.
+- **A stopped copy would not lend its snapshot** (seed 930). Any fault made it distrust the one that it
+  had loaded, so a wiped peer could never come as far as the input, and so never consent.
+- **A dispute could last for ever** (seed 50), when the primary was one party and could not reach the
+  third voter. It now hands over to the copy that can.
+- **Failing a timer loses what its row held** (seed 928). A Lanternfall offer is a timer that holds the
+  item, and `check_items` rightly failed after one was condemned. The model had assumed that it cannot.
+- **`verify` called a quarantined folder sound.** The process had died before the log recorded that
+  the entry was committed, so the replay never came to it.
+
+## Figures
+
+On a busy 32-core machine, in a debug build, one run each: from sending a call that one copy runs
+differently to that copy's report took 107 ms on a replica and 156 ms on the primary. Both were serving
+again 10 ms later, in a world of two rows. Rounds are 250 ms apart.
