@@ -180,7 +180,7 @@ impl Running {
             reason: divergence.to_string(),
             through: self.applied.index,
             place: None,
-            divergence: Some(divergence),
+            divergence: Some(Box::new(divergence)),
         }
     }
 

@@ -86,5 +86,5 @@ pub struct Fault {
     pub(crate) through: LogIndex,
     /// What could not be executed, if that is the fault.
     pub(crate) place: Option<Place>,
-    pub(crate) divergence: Option<Divergence>,
+    pub(crate) divergence: Option<Box<Divergence>>,
 }

@@ -59,7 +59,7 @@ pub(crate) enum Fault {
 }
 
 /// Each fault, and its weight in a seed that has it.
-const FAULTS: [(Fault, u32); 30] = [
+const FAULTS: [(Fault, u32); 31] = [
     (Fault::Stop(Ending::Crash), 10),
     (Fault::Stop(Ending::PowerCut), 6),
     (Fault::StopAmidDiskWork(Ending::Crash), 4),

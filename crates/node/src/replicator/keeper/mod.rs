@@ -112,7 +112,7 @@ impl Keeper {
         } = fault;
         let is_repeat = self.strike.is_some_and(|at| delivery.progress().index < at);
         self.rebuilds += 1;
-        self.keep_evidence(&reason, divergence.as_ref(), turn);
+        self.keep_evidence(&reason, divergence.as_deref(), turn);
 
         let mut bounds = Bounds::from(log.base().index);
         if let Some(divergence) = &divergence {
@@ -135,7 +135,7 @@ impl Keeper {
         }
 
         self.strike = Some(through);
-        self.suspicion = divergence;
+        self.suspicion = divergence.map(|it| *it);
         // If the input is at fault, a peer that has lost its disk needs our snapshot to get there.
         if !is_repeat || place.is_none() {
             self.shelf.distrust();
