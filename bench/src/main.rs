@@ -52,7 +52,7 @@ enum Scenario {
     /// The busy world at twice the pace that it can take, with some clients not reading
     Overload,
     /// The bank: 64 connections with 40 transfers each in flight, mostly between a few accounts
-    Transfer,
+    Transfer(scenarios::transfer::Plan),
     /// Lanternfall with live figures, until Ctrl-C
     Demo,
 }
@@ -113,7 +113,11 @@ fn main() -> ExitCode {
         Scenario::LargeWorld => measure(scenarios::large_world::run, &options, seed),
         Scenario::Runaway => measure(scenarios::runaway::run, &options, seed),
         Scenario::Overload => measure(scenarios::overload::run, &options, seed),
-        Scenario::Transfer => measure(scenarios::transfer::run, &options, seed),
+        Scenario::Transfer(plan) => measure(
+            |options, seed| scenarios::transfer::run(&plan, options, seed),
+            &options,
+            seed,
+        ),
         Scenario::Demo => demo::run(&options, seed).map(|()| ExitCode::SUCCESS),
     };
     result.unwrap_or_else(|error| {

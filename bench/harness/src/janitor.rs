@@ -3,6 +3,7 @@
 //! Nodes outlive whoever started them, and a destructor does not run after a signal. So a small
 //! shell process waits on a pipe from this one, and clears everything away when the pipe closes.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,19 @@ const SCRIPT: &str = r#"
     rm -rf "$2"
 "#;
 
+/// Other servers are children of this process, which keeps their ids from being given out again.
+/// They are asked first, so that they can clear away their own children and shared memory.
+const SERVERS_SCRIPT: &str = r#"
+    read -r _
+    for pid in $(cat "$1/pids"); do
+        runs() { grep -qs '^State:.[^Z]' "/proc/$pid/status"; }
+        runs && kill -INT "$pid"
+        for _ in $(seq 100); do runs && sleep 0.05; done
+        runs && kill -KILL "$pid"
+    done
+    rm -rf "$1"
+"#;
+
 #[derive(Debug)]
 pub(crate) struct Janitor {
     process: Child,
@@ -31,12 +45,20 @@ pub(crate) struct Janitor {
 }
 
 impl Janitor {
-    /// It has a process group of its own, so that Ctrl-C does not reach it.
     pub(crate) fn hire(binary: &Path, folder: &Path, firewall: &Firewall) -> Result<Self> {
+        let arguments = [binary.as_ref(), folder.as_ref(), firewall.table.as_ref()];
+        Self::start(SCRIPT, &arguments, folder)
+    }
+
+    pub(crate) fn hire_for_servers(folder: &Path) -> Result<Self> {
+        Self::start(SERVERS_SCRIPT, &[folder.as_ref()], folder)
+    }
+
+    /// It has a process group of its own, so that Ctrl-C does not reach it.
+    fn start(script: &str, arguments: &[&OsStr], folder: &Path) -> Result<Self> {
         let process = Command::new("sh")
-            .args(["-c", SCRIPT, "janitor"])
-            .args([binary, folder])
-            .arg(&firewall.table)
+            .args(["-c", script, "janitor"])
+            .args(arguments)
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(Stdio::null())

@@ -8,6 +8,7 @@ mod cluster;
 mod firewall;
 mod janitor;
 mod local;
+mod servers;
 mod slow_disk;
 mod usage;
 
@@ -18,6 +19,7 @@ use anyhow::{Result, bail};
 pub use cluster::{Cluster, Response};
 pub use firewall::Cut;
 pub use local::{LocalCluster, STANDARD_FLUSH};
+pub use servers::Servers;
 pub use slow_disk::SlowDisk;
 pub use usage::Usage;
 
