@@ -51,7 +51,7 @@ enum Scenario {
     Runaway,
     /// The busy world at twice the pace that it can take, with some clients not reading
     Overload,
-    /// The bank: 64 connections with 40 transfers each in flight, mostly between a few accounts
+    /// The bank: 64 connections with 40 transfers each in flight, and the same on other databases
     Transfer(scenarios::transfer::Plan),
     /// Lanternfall with live figures, until Ctrl-C
     Demo,

@@ -14,7 +14,7 @@ use crate::Options;
 use crate::report::Report;
 use crate::venue::Venue;
 use teller::Bank;
-use workload::{Load, most_per_s};
+use workload::{Load, fastest};
 
 const CONNECTIONS: u32 = 64;
 /// Calls in flight on each connection, in the published workload and in the search for the most.
@@ -49,7 +49,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         eprintln!("Trying {depth} in flight on each connection");
         paces.push(bank.measure(briefly(load, depth))?.0);
     }
-    let (pace, most) = (&paces[0], most_per_s(&paces));
+    let (pace, most) = (&paces[0], fastest(&paces));
     let reply_ms = |percentile| pace.replies.percentile_ms(percentile);
 
     let mut report = Report::new(title, seed, bank.audit()?, -pace.per_s);
@@ -58,7 +58,8 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     report.add("p99_ms", reply_ms(99.0), "");
     report.add("misses", pace.misses, "refused, or never answered");
     report.add("in_flight", load.in_flight(), "");
-    report.add("most_per_s", most, "at the best depth that was tried");
+    report.add("most_per_s", most.per_s, "at the best depth tried");
+    report.add("most_misses", most.misses, "refused at that depth");
     for pace in &paces {
         report.add_row("loads", pace.row("Reprise", "two disks of three"));
     }

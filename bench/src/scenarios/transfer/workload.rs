@@ -91,6 +91,7 @@ impl Pace {
     }
 }
 
-pub(super) fn most_per_s(paces: &[Pace]) -> f64 {
-    paces.iter().map(|pace| pace.per_s).fold(0.0, f64::max)
+pub(super) fn fastest(paces: &[Pace]) -> &Pace {
+    let by_speed = |left: &&Pace, right: &&Pace| left.per_s.total_cmp(&right.per_s);
+    paces.iter().max_by(by_speed).expect("a load was tried")
 }

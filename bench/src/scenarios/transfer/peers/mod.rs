@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use reprise_harness::{STANDARD_FLUSH, Servers, wait_for};
 
-use super::workload::{Load, Pace, Transfer, most_per_s};
+use super::workload::{Load, Pace, Transfer, fastest};
 use crate::report::Report;
 use generator::Generator;
 
@@ -80,7 +80,7 @@ fn enter<P: Peer>(loads: &[Load], seed: u64, report: &mut Report) -> Option<f64>
     for pace in &paces {
         report.add_row("loads", pace.row(P::NAME, P::WAITS_FOR));
     }
-    Some(most_per_s(&paces))
+    Some(fastest(&paces).per_s)
 }
 
 fn try_loads<P: Peer>(loads: &[Load], seed: u64) -> Result<Vec<Pace>> {

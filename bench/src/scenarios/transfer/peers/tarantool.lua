@@ -8,7 +8,8 @@ box.cfg {
     wal_mode = 'fsync',
     checkpoint_interval = 0,
     -- The defaults would hold back most of the calls in flight, and log each slow one.
-    net_msg_max = 65536,
+    -- Each call has a fiber, and Linux by default has mappings for only about 32,000 of those.
+    net_msg_max = 16384,
     readahead = 1048576,
     too_long_threshold = 60,
     log_level = 3,
