@@ -52,8 +52,15 @@ pub fn build_module(folder: impl AsRef<Path>) -> Result<Vec<u8>> {
 }
 
 /// Builds one of this repository's modules, such as `bank`, at most once in a process.
+///
+/// On a machine that cannot compile, `REPRISE_MODULES` names a folder of ones built elsewhere.
 pub fn bundled_module(name: &str) -> Result<Vec<u8>> {
     static BUILT: Mutex<BTreeMap<String, Vec<u8>>> = Mutex::new(BTreeMap::new());
+
+    if let Some(folder) = std::env::var_os("REPRISE_MODULES") {
+        let file = Path::new(&folder).join(name).with_extension("wasm");
+        return std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()));
+    }
 
     let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
     if !built.contains_key(name) {
