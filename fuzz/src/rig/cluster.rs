@@ -125,6 +125,7 @@ impl Cluster {
     }
 
     fn carry_out(&mut self, node: usize, effect: Effect) {
+        let count = self.nodes.len() as u64;
         let (process, now, mut next) = (&mut self.nodes[node], clocks(self.now), Vec::new());
         match effect {
             Effect::Replicator(event) => process.replicator.handle(event, now, &mut next),
@@ -135,6 +136,7 @@ impl Cluster {
                 }
             }
             Effect::StartExecutor(world, it) => drop(process.executors.insert(world, it)),
+            Effect::SendPeer(peer, _) if !(1..=count).contains(&peer.0) => {}
             Effect::SendPeer(peer, bytes) => {
                 self.peer_messages.push(bytes.clone());
                 let arrival = Effect::Replicator(ReplicatorEvent::Peer(bytes));

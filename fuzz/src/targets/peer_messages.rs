@@ -1,7 +1,7 @@
-//! The decoding of what peers send. The node that reads them has no peers, so it acts on none: a
-//! peer has proved that it knows the cluster's secret, and Raft cannot survive one that lies.
+//! The decoding of what peers send. Each message goes to a fresh node, which acts on nothing but a
+//! greeting. A peer has proved that it knows the cluster's secret, and Raft cannot survive one that
+//! lies, so what well-formed messages can do is left to the simulator.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,15 +10,10 @@ use reprise_node::{ReplicatorEvent, RequestKind, Tuning};
 use crate::rig::cluster::Cluster;
 use crate::rig::game::play;
 
-thread_local! {
-    static LONER: RefCell<Cluster> = RefCell::new(Cluster::start(1, &Tuning::default()));
-}
-
 pub fn run(bytes: &[u8]) {
-    LONER.with_borrow_mut(|node| {
-        node.tell_replicator(ReplicatorEvent::Peer(bytes.to_vec()));
-        node.pass(Duration::ZERO);
-    });
+    let mut node = Cluster::start(1, &Tuning::default());
+    node.tell_replicator(ReplicatorEvent::Peer(bytes.to_vec()));
+    node.pass(Duration::ZERO);
 }
 
 /// One message of each size that three nodes send as they start, play and hand over.

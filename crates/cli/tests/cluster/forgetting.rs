@@ -67,6 +67,7 @@ fn only_b_remembers(stage: &mut Stage, make_a_forget: impl FnOnce(&Stage)) {
 
     stage.restart_all(&[A, C]);
     wait_until("A to say what it waits for", || {
+        assert_refusals(stage, &[A, C]);
         (stage.log(A).unwrap()).contains("waits to hear from node b;")
     });
     assert_no_service(stage, &[A, C]);
@@ -84,17 +85,21 @@ fn only_b_remembers(stage: &mut Stage, make_a_forget: impl FnOnce(&Stage)) {
 fn assert_no_service(stage: &Stage, nodes: &[usize]) {
     let started = Instant::now();
     while started.elapsed() < TEMPTATION {
-        for (&node, world) in nodes.iter().flat_map(|node| WORLDS.map(|it| (node, it))) {
-            let local = format!("worlds/{world}/sql?freshness=local");
-            let query = "SELECT * FROM tally";
-            for response in [
-                stage.sql(node, world, query),
-                stage.http(node, "POST", &local, &stage.token, query.as_bytes()),
-                stage.call(node, world, "count_calls", &json!({}), None),
-            ] {
-                let response = response.unwrap();
-                assert!([503, 504].contains(&response.status), "{response:?}");
-            }
+        assert_refusals(stage, nodes);
+    }
+}
+
+fn assert_refusals(stage: &Stage, nodes: &[usize]) {
+    for (&node, world) in nodes.iter().flat_map(|node| WORLDS.map(|it| (node, it))) {
+        let local = format!("worlds/{world}/sql?freshness=local");
+        let query = "SELECT * FROM tally";
+        for response in [
+            stage.sql(node, world, query),
+            stage.http(node, "POST", &local, &stage.token, query.as_bytes()),
+            stage.call(node, world, "count_calls", &json!({}), None),
+        ] {
+            let response = response.unwrap();
+            assert!([503, 504].contains(&response.status), "{response:?}");
         }
     }
 }
