@@ -80,5 +80,6 @@ we validate again with each feature left out, and see which one the module canno
 
 ## Still open
 
-Nothing bounds compile time but the size limits. Lanternfall (164 KB) loads in about 260 ms on one
+Compiling is bounded only loosely, by size and by values times branches ([fuzzing.md](fuzzing.md)).
+Lanternfall (164 KB) loads in about 260 ms on one
 thread and 70 to 160 ms on all; a module at the 16 MiB limit was not measured.

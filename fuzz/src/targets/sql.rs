@@ -87,7 +87,8 @@ fn follow(query: &LiveQuery, scene: &Scene) {
     let mut history = History::new(1 << 20);
     history.record(Position(1), Position(2), changes, events());
     let queries = std::slice::from_ref(query);
-    if let Some(missed) = history.resume(&scene.after, Position(1), queries, BUDGET) {
+    let past = history.since(Position(1)).unwrap();
+    if let Some(missed) = past.resume(&scene.after, queries, &mut { BUDGET }) {
         assert_eq!(rows(table, &[&before, &missed[0]]), expected);
     }
 }
