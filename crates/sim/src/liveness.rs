@@ -5,10 +5,9 @@
 
 use std::time::Duration;
 
-use reprise_types::{Moment, NodeId, Position, Timestamp, WorldId};
+use reprise_types::{NodeId, Position, WorldId};
 
 use crate::checks::{Checked, Promise, require};
-use crate::clock::Clock;
 use crate::faults::Stray;
 use crate::settings::VOTERS;
 use crate::simulation::Simulation;
@@ -36,16 +35,11 @@ impl Simulation {
     }
 
     /// A world's time never goes back, so whatever the storm did to it is still there to be seen.
-    fn review_time(&mut self) -> Checked {
-        let now = self.now();
-        let middle = |read: fn(&Clock, Moment) -> Timestamp| {
-            let mut readings = [0, 1, 2].map(|voter| read(&self.machines[voter].clock, now));
-            readings.sort_unstable();
-            readings[1]
-        };
-        let (agreed, bound) = (middle(Clock::calendar), middle(Clock::beyond_any_reading));
-        for history in &mut self.checker.histories {
-            history.is_time_frozen = history.time() > agreed;
+    fn review_time(&self) -> Checked {
+        let mut bounds = [0, 1, 2].map(|it| self.machines[it].clock.beyond_any_reading(self.now()));
+        bounds.sort_unstable();
+        let [_, bound, _] = bounds;
+        for history in &self.checker.histories {
             require!(
                 Promise::SoundTime,
                 history.time() <= bound,

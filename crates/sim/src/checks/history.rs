@@ -43,8 +43,6 @@ pub(crate) struct History {
     keys: BTreeMap<Identity, Vec<(u128, Vec<Position>)>>,
     /// The highest position that has reached any client.
     pub(crate) seen: Position,
-    /// Whether the world's time is ahead of what the voters' calendars now agree on.
-    pub(crate) is_time_frozen: bool,
 }
 
 struct Checkpoint {
@@ -75,7 +73,6 @@ impl History {
             calls: BTreeMap::new(),
             keys: BTreeMap::new(),
             seen: Position(0),
-            is_time_frozen: false,
         }
     }
 

@@ -206,6 +206,12 @@ impl Ledger {
         (self.primaries.keys()).all(|(world, _)| !self.is_suspect(node, *world))
     }
 
+    pub(crate) fn last_entry(&self, node: NodeId, world: WorldId) -> LogIndex {
+        self.copies
+            .get(&(node, world))
+            .map_or(LogIndex(0), Copy::last)
+    }
+
     /// Whether the node's disk has every committed entry of every world.
     pub(crate) fn holds_all(&self, node: NodeId) -> bool {
         self.committed.iter().all(|(world, committed)| {

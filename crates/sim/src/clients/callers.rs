@@ -10,7 +10,7 @@ use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, Request
 use serde_json::Value as Json;
 
 use super::errands::Errand;
-use super::{choose_call, excuse, is_final, pack};
+use super::{choose_call, excuse, pack};
 use crate::checks::{Checked, History, KeyedCalls, Promise, Realm, require};
 use crate::cluster::Mail;
 use crate::dice::Dice;
@@ -176,8 +176,6 @@ impl Caller {
                 Ok(false)
             }
             Errand::Call { .. } if may_lag => {
-                self.has_got_through |=
-                    task.began_in_calm && error.code.is_transient() && is_final(error, history);
                 Ok(!task.is_in_doubt && self.opening.is_empty() && error.code.is_transient())
             }
             Errand::Call { .. } => {

@@ -7,7 +7,7 @@ use reprise_node::ConnectionId;
 use reprise_types::protocol::Rows;
 use reprise_types::{Error, Moment, RequestId, Sequence};
 
-use super::{choose_call, choose_query, excuse, is_final};
+use super::{choose_call, choose_query, excuse};
 use crate::checks::{Asked, Checked, History, Promise, SessionCalls, ViewCheck};
 use crate::dice::Dice;
 
@@ -149,7 +149,7 @@ impl Client {
             self.view.includes(position, &self.core, history)?;
         }
         let got_through = match &verdict {
-            Verdict::Refused(error) => is_final(error, history),
+            Verdict::Refused(error) => !error.code.is_transient(),
             _ => verdict.position().is_some(),
         };
         self.has_got_through |= got_through && self.calm_calls.contains(&call);

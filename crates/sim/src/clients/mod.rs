@@ -58,12 +58,6 @@ fn choose_query(viewer: Identity, history: &History, dice: &mut Dice) -> Option<
     })
 }
 
-/// Whether a refusal is the world's last word. A bar is lifted by the world's time, which stands still
-/// for as long as the calendars of two nodes put it in the future.
-fn is_final(error: &Error, history: &History) -> bool {
-    !error.code.is_transient() || (error.code == ErrorCode::Throttled && history.is_time_frozen)
-}
-
 /// A game's `connect` may say no, which ends a client and all that it was waiting for.
 fn is_turned_away(error: &Error, history: &History) -> bool {
     error.code == ErrorCode::Forbidden && history.model().has_turned_away

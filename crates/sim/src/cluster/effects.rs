@@ -128,7 +128,7 @@ impl Simulation {
             Report::SnapshotFailed { .. } => {
                 require!(
                     Promise::NoBreakdown,
-                    self.storm.may_spoil_snapshots(),
+                    self.storm.may_spoil_snapshots() || self.stray.is_some(),
                     "{text}"
                 );
             }

@@ -135,8 +135,9 @@ impl Simulation {
     /// since the harm may have been to a snapshot.
     pub(super) fn review_harm(&mut self, node: NodeId) {
         if self.checker.ledger.harmed() == Some(node)
-            && self.checker.ledger.is_trusted(node)
-            && (self.checker.worlds()).all(|(world, _)| self.copy(node, world).is_some())
+            && self.checker.worlds().all(|(world, _)| {
+                self.copy(node, world).is_some() && !self.checker.ledger.is_suspect(node, world)
+            })
         {
             self.checker.ledger.heal();
         }

@@ -111,6 +111,9 @@ impl Simulation {
             if matches!(body, RecordBody::Standing(standing) if standing.vote.is_some()) {
                 self.cue(Cue::Voted, node);
             }
+            if let RecordBody::Trim { index, .. } = *body {
+                self.tempt_lender(node, *world, index);
+            }
         }
         self.checker.ledger.synced(node, records)?;
 

@@ -12,11 +12,12 @@ use reprise_node::ReplicatorEvent;
 use reprise_store::Audit;
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
-use reprise_types::{NodeId, Position, WorldId, probe, wire};
+use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
 
 use super::{Blow, Fault};
 use crate::checks::{Checked, Realm};
 use crate::cluster::Mail;
+use crate::settings::VOTERS;
 use crate::simulation::Simulation;
 
 /// Well below the number of rebuilds after which a copy gives up.
@@ -38,21 +39,47 @@ pub(crate) struct Stray {
     tainted: BTreeSet<NodeId>,
 }
 
-impl Simulation {
-    /// The fault model allows one bad copy at a time, so this and a harmed disk go to the same node.
-    pub(super) fn lead_astray(&mut self, fault: Fault, node: NodeId) -> Option<Blow> {
-        self.poison.is_none().then_some(())?;
-        let node = self.checker.ledger.harmed().unwrap_or(node);
-        let worlds: Vec<_> = self.checker.worlds().skip(1).collect();
-        let (world, _) = *self.dice.pick_any(&worlds)?;
-        let stray = self.stray.get_or_insert(Stray {
+impl Stray {
+    fn new(node: NodeId, world: WorldId) -> Self {
+        Self {
             node,
             world,
             blows: 0,
             will_misstep: false,
             right_again_at: Position(0),
             tainted: BTreeSet::new(),
-        });
+        }
+    }
+}
+
+impl Simulation {
+    /// A log has been trimmed. If that leaves a voter in need of a snapshot, now is the worst time for
+    /// the third, which will be asked for one, to go astray.
+    pub(crate) fn tempt_lender(&mut self, trimmer: NodeId, world: WorldId, through: LogIndex) {
+        let ledger = &self.checker.ledger;
+        let (behind, lenders): (Vec<_>, Vec<_>) = (VOTERS.into_iter())
+            .filter(|node| *node != trimmer)
+            .partition(|node| ledger.last_entry(*node, world) < through);
+        let is_allowed = self.stray.is_none() && ledger.harmed().is_none() && !self.is_calm();
+        if let ([_], &[lender]) = (&behind[..], &lenders[..])
+            && is_allowed
+            && self.poison.is_none()
+            && world != WorldId::DIRECTORY
+            && self.dice.one_in(2)
+        {
+            probe::reached("sim: a snapshot's lender goes astray");
+            self.stray = Some(Stray::new(lender, world));
+            self.inflict(Fault::Misstep, lender, self.now());
+        }
+    }
+
+    /// The fault model allows one bad copy at a time, so this and a harmed disk go to the same node.
+    pub(super) fn lead_astray(&mut self, fault: Fault, node: NodeId) -> Option<Blow> {
+        self.poison.is_none().then_some(())?;
+        let node = self.checker.ledger.harmed().unwrap_or(node);
+        let worlds: Vec<_> = self.checker.worlds().skip(1).collect();
+        let (world, _) = *self.dice.pick_any(&worlds)?;
+        let stray = self.stray.get_or_insert(Stray::new(node, world));
         (stray.blows < MAX_BLOWS).then(|| stray.blows += 1)?;
 
         let (node, world) = (stray.node, stray.world);

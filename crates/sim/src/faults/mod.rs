@@ -162,13 +162,8 @@ impl Storm {
 
     /// Whether the mix has anything that could make a snapshot fail.
     pub(crate) fn may_spoil_snapshots(&self) -> bool {
-        use Fault::{BitFlip, Damage, DiskError, DiskFull, Misstep, RollBack};
-        let may_spoil = |fault| {
-            matches!(
-                fault,
-                DiskError | DiskFull | Damage | RollBack | Misstep | BitFlip
-            )
-        };
+        use Fault::{Damage, DiskError, DiskFull, RollBack};
+        let may_spoil = |fault| matches!(fault, DiskError | DiskFull | Damage | RollBack);
         !self.casualties.is_empty() || self.mix.iter().any(|(fault, _)| may_spoil(*fault))
     }
 

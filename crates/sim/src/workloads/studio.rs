@@ -3,9 +3,10 @@
 //! Its calls are made up from its schema. With no plain model of its rules, each transaction is run
 //! again alone in a sandbox, and after each the module's invariant reducers are asked for their verdict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_sandbox::{
     CallContext, DEFAULT_BUDGET_US, Emitted, Instance, LoadError, METERING_VERSION, Module, Runtime,
@@ -22,6 +23,11 @@ use crate::checks::{Checked, Promise};
 use crate::dice::Dice;
 use crate::model::{State, Transaction, pack_all};
 
+/// A call that makes more writes than this is a bulk writer.
+const BULK_WRITES: usize = 50;
+/// Any span may be a timer's period, and short ones would leave time for nothing else.
+const SHORTEST_SPAN: Duration = Duration::from_millis(200);
+
 /// Any module.
 pub struct Studio {
     name: &'static str,
@@ -35,6 +41,9 @@ struct StudioGame {
     heeds_invariants: bool,
     instance: Instance,
     store: Store,
+    /// Reducers that have written many rows at once. They are seldom called again, since every row slows
+    /// the plain model.
+    bulk_writers: BTreeSet<String>,
     /// The model's tables when they were last the same as the store's.
     mirror: State,
     /// The latest transaction, if the invariants have not been asked about it.
@@ -86,6 +95,7 @@ impl Workload for Studio {
             instance: Instance::new(&self.module).expect("there is memory for an instance"),
             store: Store::new(schema.clone()),
             mirror: State::default().migrate(schema.clone()),
+            bulk_writers: BTreeSet::new(),
             uninspected: None,
         })
     }
@@ -175,6 +185,14 @@ fn choose_argument(parameter: &Field, state: &State, caller: Identity, dice: &mu
     dice.pick(state.rows(table))[place].clone()
 }
 
+fn without_short_spans(value: Value) -> Value {
+    match value {
+        Value::Duration(span) => Value::Duration(span.max(SHORTEST_SPAN)),
+        Value::Option(Some(inner)) => Value::Option(Some(without_short_spans(*inner).into())),
+        other => other,
+    }
+}
+
 /// A whole table that the viewer may see all of.
 fn choose_table(
     state: &State,
@@ -202,15 +220,20 @@ impl Game for StudioGame {
 
     fn choose_move(&self, state: &State, caller: Identity, dice: &mut Dice) -> Move {
         let weight = |reducer: &Reducer| match reducer.trigger {
-            Trigger::Anyone => 4,
-            Trigger::Owner => u32::from(caller == Identity::OWNER),
+            Trigger::Anyone if self.bulk_writers.contains(&reducer.name) => 1,
+            Trigger::Anyone => 400,
+            Trigger::Owner if self.bulk_writers.contains(&reducer.name) => 0,
+            Trigger::Owner => 100 * u32::from(caller == Identity::OWNER),
             _ => 0,
         };
         let reducers = state.schema().reducers.iter();
         let reducer = *dice.weighted(&reducers.map(|it| (it, weight(it))).collect::<Vec<_>>());
         let arguments =
             (reducer.parameters.iter()).map(|it| choose_argument(it, state, caller, dice));
-        Move::new(&reducer.name, arguments.collect::<Vec<_>>())
+        Move::new(
+            &reducer.name,
+            arguments.map(without_short_spans).collect::<Vec<_>>(),
+        )
     }
 
     fn choose_watch(&self, state: &State, viewer: Identity, dice: &mut Dice) -> Option<Watch> {
@@ -256,6 +279,9 @@ impl Game for StudioGame {
             failure.kind
         })?;
 
+        if self.store.pending().len() > BULK_WRITES {
+            self.bulk_writers.insert(reducer.name.clone());
+        }
         self.lead(state);
         self.uninspected = Some((format!("{}{arguments:?}", reducer.name), *position, *time));
         let unpacked = emitted
