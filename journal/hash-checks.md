@@ -33,6 +33,9 @@ state, so it cannot attest, so B never gets its majority, so C never gets its sn
 So a snapshot can be taken at any entry and lent at once. It is only *trimming* that waits, for a
 majority at that position or later. Until then the snapshot before it is kept too.
 
+Lending at once turned out to spread a fault from one copy to a second. `simulator-bugs.md` has the
+story, and the rule that replaced it.
+
 ## Finding the first position
 
 A round says that something differs within about 250 ms of play, which is 7,500 actions. Hashing the

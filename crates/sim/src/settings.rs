@@ -124,7 +124,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         check_interval: dice.millis(50..=1000),
         audit_interval: dice.millis(500..=20_000),
         snapshot_replay: dice.micros(200..=50_000),
-        snapshot_log_bytes: dice.magnitude(4 << 10..=1 << 20),
+        snapshot_log_bytes: dice.magnitude(512..=256 << 10),
         snapshots: SnapshotOptions {
             step_bytes: dice.magnitude(500..=100_000) as usize,
             shard_bytes: dice.magnitude(500..=100_000) as usize,

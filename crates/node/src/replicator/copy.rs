@@ -223,6 +223,7 @@ impl WorldCopy {
         self.keep_pace(turn);
 
         let (log, docket) = (self.stage.entries(), &self.poison.docket);
+        (self.keeper).reconsider(log, matches!(self.stage, Stage::Suspect(_)));
         if let Some(snapshot) =
             self.keeper
                 .advance(log, docket, self.last_primary, &mut self.delivery, turn)

@@ -21,7 +21,7 @@ pub(crate) use self::remedies::MOTION_REQUEST;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
-use crate::settings::is_voter;
+use crate::settings::{VOTERS, is_voter};
 use crate::simulation::{Event, Simulation};
 
 /// A kind of fault.
@@ -29,6 +29,8 @@ use crate::simulation::{Event, Simulation};
 pub(crate) enum Fault {
     Stop(Ending),
     StopAmidDiskWork(Ending),
+    /// A crash that lasts long enough for the others to trim their logs past the node.
+    Absence,
     Blackout,
     HandOver,
     Pause,
@@ -59,11 +61,12 @@ pub(crate) enum Fault {
 }
 
 /// Each fault, and its weight in a seed that has it.
-const FAULTS: [(Fault, u32); 31] = [
+const FAULTS: [(Fault, u32); 32] = [
     (Fault::Stop(Ending::Crash), 10),
     (Fault::Stop(Ending::PowerCut), 6),
     (Fault::StopAmidDiskWork(Ending::Crash), 4),
     (Fault::StopAmidDiskWork(Ending::PowerCut), 4),
+    (Fault::Absence, 2),
     (Fault::Blackout, 3),
     (Fault::HandOver, 3),
     (Fault::Pause, 6),
@@ -224,11 +227,18 @@ impl Simulation {
         }
     }
 
+    fn is_everyone_up(&self) -> bool {
+        VOTERS.into_iter().all(|node| self.life(node).is_some())
+    }
+
     fn strike(&mut self, node: NodeId) {
         let fault = *self.dice.weighted(&self.storm.mix);
         let shortest_us = *self.dice.pick(&[1000, 100_000]);
         let duration = self.dice.micros(shortest_us..=self.storm.longest_us);
-        let until = self.storm.ends.min(self.now() + duration);
+        let until = match fault {
+            Fault::Absence if self.is_everyone_up() => self.storm.ends,
+            _ => self.storm.ends.min(self.now() + duration),
+        };
         self.back_up_now_and_then();
         self.inflict(fault, node, until);
     }
@@ -237,6 +247,7 @@ impl Simulation {
         let outcome = match fault {
             Fault::Stop(ending) => self.take_down(node, ending, until),
             Fault::StopAmidDiskWork(ending) => self.light_fuse(node, ending, until),
+            Fault::Absence => self.take_down(node, Ending::Crash, until),
             Fault::Blackout => self.black_out(until),
             Fault::HandOver => self.hand_over(node, until),
             Fault::Pause => self.pause(node, until),

@@ -61,11 +61,18 @@ impl Fetch {
         }
     }
 
-    /// Whether everyone has been asked, several times, and no one has made an offer.
+    /// Whether everyone who can send has been asked, several times, and no one has made an offer.
     pub(super) fn is_in_vain(&self) -> bool {
-        self.transfer.is_none()
-            && self.storing.is_none()
-            && self.silences > 2 * ROUNDS_WITHOUT_PRIMARY
+        let rounds = ROUNDS_WITHOUT_PRIMARY * if self.has_met_a_stall() { 1 } else { 2 };
+        self.transfer.is_none() && self.storing.is_none() && self.silences >= rounds
+    }
+
+    pub(super) fn has_met_a_stall(&self) -> bool {
+        self.shunned.is_some()
+    }
+
+    pub(super) fn despair(&mut self) {
+        (self.is_desperate, self.silences) = (true, 0);
     }
 
     pub(super) fn on_message(

@@ -95,6 +95,13 @@ impl Keeper {
         }
     }
 
+    /// See [`Restore::reconsider`].
+    pub(super) fn reconsider(&mut self, log: &Entries, is_suspect: bool) {
+        if let Some(restore) = &mut self.restore {
+            restore.reconsider(log.base().index, is_suspect);
+        }
+    }
+
     /// The state is wrong or lost. The first remedy is this node's own snapshot and log. If that
     /// leads to the same place, only a peer's snapshot from beyond it can help.
     pub(super) fn on_fault(
@@ -270,10 +277,6 @@ impl Keeper {
             return None;
         }
 
-        if restore.is_in_vain() {
-            reached("node: a copy that is behind goes back to its own state");
-            *restore = Restore::new(Bounds::from(log.base().index));
-        }
         restore.rebase(log.base().index);
         match restore.advance(primary, turn)? {
             Restored::Found(label) => return Some(label),

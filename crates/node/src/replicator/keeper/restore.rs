@@ -101,10 +101,26 @@ impl Restore {
         }
     }
 
-    /// Whether it had better go back to its own state. The peer that it was behind may have died, and
-    /// the other cannot prove a new snapshot without this copy's word.
-    pub(super) fn is_in_vain(&self) -> bool {
-        self.bounds.is_only_behind && matches!(&self.step, Step::Fetching(it) if it.is_in_vain())
+    /// Stops waiting for a proven snapshot that is not coming: the peer that this copy was behind has
+    /// failed, and the other cannot prove a new one without this copy's word.
+    ///
+    /// A member goes back to its own state, which the other's log may well lead on from. A suspect is
+    /// bound to the best log, so if that one's disk has stalled it must take the other's word.
+    pub(super) fn reconsider(&mut self, base: LogIndex, is_suspect: bool) {
+        let Step::Fetching(fetch) = &mut self.step else {
+            return;
+        };
+        if !self.bounds.is_only_behind || !fetch.is_in_vain() {
+            return;
+        }
+        if is_suspect && fetch.has_met_a_stall() {
+            reached("node: a suspect takes a snapshot that is not proven");
+            self.bounds.is_only_behind = false;
+            fetch.despair();
+        } else {
+            reached("node: a copy that is behind goes back to its own state");
+            *self = Self::new(base.into());
+        }
     }
 
     pub(super) fn take_oldest(&mut self) -> Option<Snapshot> {

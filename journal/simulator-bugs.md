@@ -1,0 +1,66 @@
+# What the simulator found
+
+Seed numbers are those of the day. Any change to the code changes what a seed does, so each real bug
+is also kept as a planted one where that takes a line.
+
+## In the system
+
+**1. A new live query got events from before its swap** (promise 9; seeds 16, 38, 42, 81 and 94 of the
+first hundred ever run). When a view's first rows were read by a job, the changes made meanwhile were
+appended to them, events included. So a client at position 25 was sent an event of position 25 after it
+had been answered for it, but only if the load happened to be large. Events now start at the swap.
+Planted as `load-leaks-events`.
+
+**2. Two suspects waited for ever on a node that could talk** (liveness; 2581, 721). A wiped node learns
+of its worlds from the directory. If its disk was also full or stalled it never got that far, and
+ignored questions about them, so after a power cut the other two could not clear themselves. It now
+gives the answer that its empty copy would. Planted as `unlisted-world-is-silent`.
+
+**3. The same, one step later** (3570). The first fix answered `Inquire` and not `Fetch`. A suspect whose
+source was wiped in mid-fetch asked it for ever.
+
+**4. A transfer never left a source whose disk had stalled** (liveness; 726, 741). Offers come from
+memory and pieces from the disk, so the stalled node was the quickest to offer and never sent. The link
+stayed up, which was the only thing watched. Planted as `stay-with-stalled-source`.
+
+**5. A fault spread through a snapshot, and two wrong copies could outvote the right one** (promise 4;
+727). One copy ran a call differently while another was away. With no majority it was not caught, and
+it lent the returning copy a snapshot of its wrong state. `hash-checks.md` had chosen to lend at once, to
+avoid a deadlock. Now a copy that is merely behind takes only a snapshot that a majority has borne out,
+and the deadlock is broken from the other side: if none comes, it goes back to its own state and
+follows whichever log it can reach. Planted as `lend-unproven-snapshot`.
+
+**6. That fix was too strict** (liveness; 1381, 1469). A suspect is bound to the best log. If that node's
+disk had stalled for good, it waited for a proven snapshot that only that node had. It now takes the
+other peer's word, in that one case. So a window is left: one copy astray, a second both suspect and
+behind, and the third's disk stalled for seconds, all at once.
+
+**7. A throttled player stayed barred** (liveness; 228, 368, 431, 1641). Bars were lifted by the world's
+time, which stands still while the calendars are behind it. The player was told to retry in 26 ms, for
+twenty seconds. My first move was to excuse this in the check, as two wrong clocks. That was the wrong
+end to mend: bars now end while the world's time stands still, and the excuse is gone.
+
+One more came from a profile: making a zstd context for each block was 7% of all samples, since it
+asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
+
+## In the simulator
+
+Each of these was a check or a generator that asked for more than is promised.
+
+| Seeds | It complained that | But | Now |
+|---|---|---|---|
+| 69 | A node voted twice in an epoch | The first was for itself, unheard by anyone, on a disk that was then wiped | A harmed disk's votes for itself are forgotten |
+| 379, 1107, 1718, 1801 | A node answered from before what it once held | A retry's reply names the original position | The copy's own position is what is checked |
+| 742 | No progress under a lasting cut | A node that was handing over exited just after the storm, and came back a suspect | It exits before the lasting fault is chosen |
+| 1597 | A query's JSON differed | The comparison let `null` match a struct, and paired the wrong rows | It does not |
+| 106 and 23 more | `mischief` broke its invariant | That invariant is there to be broken, and made-up calls found how | The mix ignores it, and a test requires `--module` to find it |
+| 545 and 7 more | A caller was never served | It was thinking for longer than the bound | No one thinks long in the calm |
+| 1485 | A primary had too few durable votes | The voter had synced a later epoch instead | That counts |
+| 1486, 2081, 2294, 2892 | A player was never served | The game had banned them | That is an answer, if the model turned someone away too |
+| 2865 | An entry had no primary | A copy with no state can lead, and calls itself stopped | The first to log an epoch's entries is its primary |
+| 2425 | A publish never got in | The seed's limit on uncommitted bytes was smaller than the module | The limit is drawn above it, and `Tuning` says that it must be |
+| 927 | Two primaries | Two disks had been wiped: before any election, "has caught up in every world" was true of nothing | It is asked of every listed world |
+
+Two conditions were set in advance and not after a failure. A disk that stalls for good is not chosen
+if it and a harmed one could be the only two with some entry. Nor is any lasting fault while a copy is
+astray elsewhere, since it takes both of the others to outvote it.
