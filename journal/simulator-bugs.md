@@ -30,9 +30,10 @@ avoid a deadlock. Now a copy that is merely behind takes only a snapshot that a 
 and the deadlock is broken from the other side: if none comes, it goes back to its own state and
 follows whichever log it can reach. Planted as `lend-unproven-snapshot`.
 
-**6. That fix was too strict** (liveness; 1381, 1469). A suspect is bound to the best log. If that node's
+**6. That fix was too strict** (liveness; 1381, 1469, 1710, 2437, 2823). A suspect is bound to the best log. If that node's
 disk had stalled for good, it waited for a proven snapshot that only that node had. It now takes the
-other peer's word, in that one case. So a window is left: one copy astray, a second both suspect and
+other peer's word, in that one case. (The first attempt
+recognised a stall only by a transfer that stopped, and missed a disk too stalled to make an offer.) So a window is left: one copy astray, a second both suspect and
 behind, and the third's disk stalled for seconds, all at once.
 
 **7. A throttled player stayed barred** (liveness; 228, 368, 431, 1641). Bars were lifted by the world's

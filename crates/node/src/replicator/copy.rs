@@ -223,7 +223,7 @@ impl WorldCopy {
         self.keep_pace(turn);
 
         let (log, docket) = (self.stage.entries(), &self.poison.docket);
-        (self.keeper).reconsider(log, matches!(self.stage, Stage::Suspect(_)));
+        (self.keeper).reconsider(log, matches!(self.stage, Stage::Suspect(_)), turn);
         if let Some(snapshot) =
             self.keeper
                 .advance(log, docket, self.last_primary, &mut self.delivery, turn)

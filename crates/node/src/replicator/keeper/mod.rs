@@ -96,9 +96,9 @@ impl Keeper {
     }
 
     /// See [`Restore::reconsider`].
-    pub(super) fn reconsider(&mut self, log: &Entries, is_suspect: bool) {
+    pub(super) fn reconsider(&mut self, log: &Entries, is_suspect: bool, turn: &Turn<'_>) {
         if let Some(restore) = &mut self.restore {
-            restore.reconsider(log.base().index, is_suspect);
+            restore.reconsider(log.base().index, is_suspect, turn);
         }
     }
 

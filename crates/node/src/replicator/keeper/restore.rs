@@ -106,14 +106,16 @@ impl Restore {
     ///
     /// A member goes back to its own state, which the other's log may well lead on from. A suspect is
     /// bound to the best log, so if that one's disk has stalled it must take the other's word.
-    pub(super) fn reconsider(&mut self, base: LogIndex, is_suspect: bool) {
+    pub(super) fn reconsider(&mut self, base: LogIndex, is_suspect: bool, turn: &Turn<'_>) {
         let Step::Fetching(fetch) = &mut self.step else {
             return;
         };
         if !self.bounds.is_only_behind || !fetch.is_in_vain() {
             return;
         }
-        if is_suspect && fetch.has_met_a_stall() {
+        let peers = &turn.host.peers;
+        let is_ailing = |voter| peers.is_up(voter) && !peers.is_willing_to_lead(voter);
+        if is_suspect && (fetch.has_met_a_stall() || turn.config().other_voters().any(is_ailing)) {
             reached("node: a suspect takes a snapshot that is not proven");
             self.bounds.is_only_behind = false;
             fetch.despair();
