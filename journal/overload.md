@@ -41,6 +41,10 @@ sheds its clients, and at worst skips to a snapshot. The world slows only for a 
 sheds. Peers are told 160 ms before clients are, or two replicas that fell behind together would both shed
 before hearing of each other.
 
+At first any majority that was behind slowed the world, and an idle one refused calls after a slow compile
+([real-processes.md](real-processes.md)). It now takes a backlog of 256 new entries, a figure that was chosen
+and not measured.
+
 ## Found by reading the queues
 
 - The shell passed on an executor's effects only at the end of its turn, which is longest just when the
