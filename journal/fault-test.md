@@ -81,4 +81,5 @@ Those are left to the simulator.
   query that must scan them, both planted bugs in that path are caught within 20 s.
 - **The probe for progress chose its node at random.** With one link cut, it once took 5.2 of its 10 s,
   and the node that it kept asking was presumably the one without a primary. No run failed, but one
-  would have. Now it asks both nodes in turn.
+  would have. Now it asks both nodes in turn. A second reader found that this let an answer up to two
+  seconds late pass, so the limit is now checked again when the answer comes.

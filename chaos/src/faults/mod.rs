@@ -113,8 +113,10 @@ impl<'a> Nemesis<'a> {
     ) -> bool {
         let (since, started) = (now(), Instant::now());
         let left = || limit.saturating_sub(started.elapsed());
-        let came =
-            (self.worlds.iter()).all(|world| wait_for(what, left(), || attempt(world)).is_ok());
+        // An attempt that began in time may have ended too late.
+        let came = (self.worlds.iter())
+            .all(|world| wait_for(what, left(), || attempt(world)).is_ok())
+            && started.elapsed() <= limit;
         let what = format!("{what}: {}", self.episode);
         self.nodes.recorder.awaited(what, since, came);
         came
