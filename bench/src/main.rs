@@ -43,6 +43,8 @@ enum Scenario {
     Capacity(scenarios::capacity::Search),
     /// The busy world with 1,000 of its players in one place
     Crowd,
+    /// One machine's share of the busy world's players, on a cluster that is running elsewhere
+    Share(scenarios::share::Plan),
     /// The busy world, while its nodes are killed, paused, cut off, stalled and handed over from
     Failover(scenarios::failover::Plan),
     /// The busy world over 20 GB, through snapshots, a rebuild and a cold start
@@ -107,6 +109,11 @@ fn main() -> ExitCode {
         Scenario::Crowd => measure(scenarios::crowd::run, &options, seed),
         Scenario::Failover(plan) => measure(
             |options, seed| scenarios::failover::run(&plan, options, seed),
+            &options,
+            seed,
+        ),
+        Scenario::Share(plan) => measure(
+            |options, seed| scenarios::share::run(&plan, options, seed),
             &options,
             seed,
         ),

@@ -24,47 +24,54 @@ pub(crate) struct Venue {
 impl Venue {
     /// Publishes one of the example modules.
     pub(crate) fn open(options: &Options, example: &str) -> Result<Self> {
-        reprise_harness::raise_file_limit()?;
-        eprintln!("Building {example}");
-        let module = match &options.module {
-            Some(file) => std::fs::read(file)?,
-            None => reprise_builder::bundled_module(example)?,
-        };
-        let binary = std::env::current_exe()?.with_file_name("reprise");
-        let needed = options.players.unwrap_or(0) as usize / PLAYERS_PER_THREAD;
-        let usual = needed.clamp(cores().div_ceil(4), cores().div_ceil(2));
-        let threads = options.threads.map_or(usual, |it| it as usize);
-
-        let mut venue = if options.url.is_empty() {
-            eprintln!("Starting {STANDARD_NODES} nodes");
-            let local = LocalCluster::start(binary, STANDARD_NODES, STANDARD_FLUSH)?;
-            Self {
-                cluster: Cluster::clone(&local),
-                world: example.to_owned(),
-                local: Some(local),
-                threads,
-                only_node: None,
-            }
-        } else {
-            let urls = options.url.clone();
-            let token = options.token.clone().context("--url needs --token")?;
-            Self {
-                cluster: Cluster {
-                    binary,
-                    urls,
-                    token,
-                },
-                world: format!("{example}_{:08x}", rand::random::<u32>()),
-                local: None,
-                threads,
-                only_node: None,
-            }
+        let module = Self::module(options, example)?;
+        let mut venue = match options.url.is_empty() {
+            true => Self::standard(options, example.to_owned())?,
+            false => Self::elsewhere(options, format!("{example}_{:08x}", rand::random::<u32>()))?,
         };
         venue.cluster.publish(&venue.world, &module)?;
         if options.primary_only {
             venue.only_node = Some(venue.cluster.primary(&venue.world)?);
         }
         Ok(venue)
+    }
+
+    pub(crate) fn module(options: &Options, example: &str) -> Result<Vec<u8>> {
+        eprintln!("Building {example}");
+        match &options.module {
+            Some(file) => Ok(std::fs::read(file)?),
+            None => reprise_builder::bundled_module(example),
+        }
+    }
+
+    fn standard(options: &Options, world: String) -> Result<Self> {
+        reprise_harness::raise_file_limit()?;
+        eprintln!("Starting {STANDARD_NODES} nodes");
+        let local = LocalCluster::start(binary()?, STANDARD_NODES, STANDARD_FLUSH)?;
+        Ok(Self {
+            cluster: Cluster::clone(&local),
+            world,
+            local: Some(local),
+            threads: threads(options),
+            only_node: None,
+        })
+    }
+
+    /// A world on the cluster at `--url`, which may not exist yet.
+    pub(crate) fn elsewhere(options: &Options, world: String) -> Result<Self> {
+        reprise_harness::raise_file_limit()?;
+        let cluster = Cluster {
+            binary: binary()?,
+            urls: options.url.clone(),
+            token: options.token.clone().context("--url needs --token")?,
+        };
+        Ok(Self {
+            cluster,
+            world,
+            local: None,
+            threads: threads(options),
+            only_node: None,
+        })
     }
 
     /// The processes, for a scenario that cannot do without them.
@@ -108,4 +115,14 @@ impl Venue {
 
 pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn threads(options: &Options) -> usize {
+    let needed = options.players.unwrap_or(0) as usize / PLAYERS_PER_THREAD;
+    let usual = needed.clamp(cores().div_ceil(4), cores().div_ceil(2));
+    options.threads.map_or(usual, |it| it as usize)
+}
+
+fn binary() -> Result<std::path::PathBuf> {
+    Ok(std::env::current_exe()?.with_file_name("reprise"))
 }

@@ -35,7 +35,7 @@ pub(crate) use figures::{History, Replies};
 use map::Map;
 pub(crate) use map::USUAL_TOWN;
 use market::Market;
-use model::Model;
+use model::{Effect, Model};
 use notes::Notes;
 pub(crate) use outage::Outage;
 use player::Player;
@@ -44,7 +44,7 @@ const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
 const SLEEPERS_PER_CALL: u64 = 200;
 
 /// The time between two players' first arrivals.
-const ARRIVAL_GAP: Duration = Duration::from_millis(1);
+pub(crate) const ARRIVAL_GAP: Duration = Duration::from_millis(1);
 /// How long after the last arrival everyone must be in.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for the first offers to expire, so that every kind of timer is running.
@@ -90,22 +90,35 @@ struct Commons {
 impl Game {
     /// Builds the world, and returns once every player is in it.
     pub(crate) fn start(venue: &Venue, size: Size, seed: u64) -> Result<Self> {
-        let map = Map::of(size);
-        let owner = Owner::connect(venue)?;
-        owner.call_all("build_map", map.plots())?;
-        load_sleepers(&owner, size.gigabytes, seed)?;
+        Self::build(venue, size, seed)?;
+        Self::admit(venue, size, 0..size.players, seed)
+    }
 
-        eprintln!("Letting {} players in", size.players);
+    pub(crate) fn build(venue: &Venue, size: Size, seed: u64) -> Result<()> {
+        let owner = Owner::connect(venue)?;
+        owner.call_all("build_map", Map::of(size).plots())?;
+        load_sleepers(&owner, size.gigabytes, seed)
+    }
+
+    /// Fills some of the seats in a world that has been built.
+    pub(crate) fn admit(
+        venue: &Venue,
+        size: Size,
+        seats: impl ExactSizeIterator<Item = u32>,
+        seed: u64,
+    ) -> Result<Self> {
+        let count = seats.len() as u32;
+        eprintln!("Letting {count} players in");
         let commons = Arc::new(Commons {
             config: venue.guest(),
-            map,
+            map: Map::of(size),
             market: Market::default(),
             dials: Dials::default(),
             visits: AtomicU32::new(0),
             present: AtomicU32::new(0),
         });
         let (mut random, opening) = (SmallRng::seed_from_u64(seed), clock::now());
-        let players = (0..size.players).map(|seat| {
+        let players = seats.map(|seat| {
             let arrival = opening + ARRIVAL_GAP * seat;
             Player::new(commons.clone(), seat, arrival, random.random())
         });
@@ -114,10 +127,13 @@ impl Game {
         let game = Self {
             swarm,
             commons,
-            size,
+            size: Size {
+                players: count,
+                ..size
+            },
             seed,
         };
-        let all_in = || (game.players_present() >= size.players).then_some(());
+        let all_in = || (game.players_present() >= count).then_some(());
         let limit = ARRIVAL_GAP * size.players + ARRIVAL_TIMEOUT;
         reprise_harness::wait_for("every player to enter", limit, all_in).map_err(|error| {
             match game.take_notes().iter().find_map(|it| it.faults.first()) {
@@ -193,6 +209,21 @@ impl Ending {
     pub(crate) fn excuse_blight(mut self, blight: &Window) -> Self {
         self.notes.deeds.retain(|deed| !deed.is_blighted(blight));
         self
+    }
+
+    /// What can be told without the model: the watchers are timed on moves alone.
+    pub(crate) fn unchecked(self) -> History {
+        let moves = self.notes.deeds.iter().filter_map(Effect::of_move);
+        let mut effects: Vec<_> = moves.collect();
+        effects.sort_by_key(|effect| effect.position);
+        History {
+            size: self.size,
+            seed: self.seed,
+            notes: self.notes,
+            effects,
+            findings: Default::default(),
+            losses: Default::default(),
+        }
     }
 
     pub(crate) fn check(self, venue: &Venue) -> Result<History> {

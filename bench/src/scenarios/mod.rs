@@ -8,4 +8,5 @@ pub(crate) mod failover;
 pub(crate) mod large_world;
 pub(crate) mod overload;
 pub(crate) mod runaway;
+pub(crate) mod share;
 pub(crate) mod transfer;
