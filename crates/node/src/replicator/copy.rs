@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use reprise_disk::WorldLog;
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId};
 
@@ -179,7 +179,9 @@ impl WorldCopy {
         let group = self.stage.group();
         match (message, &mut self.following) {
             (FollowMessage::Ask(nonce), None) => self.followers.on_asked(from, nonce, group, turn),
-            (FollowMessage::Quit, None) => self.followers.forget(from, group),
+            (FollowMessage::Quit, None) if !planted("trust-dropped-copy") => {
+                self.followers.forget(from, group)
+            }
             (FollowMessage::Admit(nonce), Some(following)) => following.on_admitted(from, nonce),
             _ => {}
         }
