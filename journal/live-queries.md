@@ -58,7 +58,8 @@ purpose would be. Those 150,000 changes take 17 MB with their indexes.
 
 **Resuming is slower than reloading**, which we had not expected: 31 small loads take 40 µs. What it
 buys is the events in between, and sending only what changed in a view that is large and mostly
-still. A node's 1,700 players, half a second behind, cost the thread about 0.2 s in all.
+still. A node's 1,700 players, half a second behind, cost the thread about 0.2 s in all. Under real
+load it was more, and resumes have since moved to other threads (`failover.md`).
 
 ## What a hostile player can do
 
