@@ -41,6 +41,22 @@ time, which stands still while the calendars are behind it. The player was told 
 twenty seconds. My first move was to excuse this in the check, as two wrong clocks. That was the wrong
 end to mend: bars now end while the world's time stands still, and the excuse is gone.
 
+**8. A mark vouched for an image from before a wipe** (promise 10; 454). Nothing in the log was random, so
+a wiped log began with the very frames that it had begun with before, and its new mark named a frame
+of an old image too. The first frame after any doubt now carries a nonce. The seed had been reshuffled
+away before anyone read it, and the cause was found by reading the code; a story in the log's tests
+fails without the nonce.
+
+**9. A primary with a full disk never handed over** (liveness; 336). This seed too was lost to a
+reshuffle, so the cause is inferred and the fix is not confirmed against it: a peer that had stalled and
+then gone idle kept reporting its slow flush, so the primary was never far behind it. That figure now
+fades.
+
+**10. A log was dropped for the copy's own unproven snapshot** (promise 4; 19498, one of 20,000). A copy
+that had gone astray then had its log damaged. It loaded its newest snapshot, which was wrong and lay
+beyond what was left of the log, and started the log again from it. It now passes over its own
+snapshots that the log does not reach, except the proven one.
+
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 
@@ -61,6 +77,13 @@ Each of these was a check or a generator that asked for more than is promised.
 | 2865 | An entry had no primary | A copy with no state can lead, and calls itself stopped | The first to log an epoch's entries is its primary |
 | 2425 | A publish never got in | The seed's limit on uncommitted bytes was smaller than the module | The limit is drawn above it, and `Tuning` says that it must be |
 | 927 | Two primaries | Two disks had been wiped: before any election, "has caught up in every world" was true of nothing | It is asked of every listed world |
+| 13076 | The store panicked | It was the simulator, walking a tree that it had already corrupted | One bit is flipped in any one state |
+| 9593, 14618 | A poison input was never got past | The one node with the fixed binary had lost its snapshot | The operator goes on until a sound node has it |
+| 1837 | A trimmed log had no good snapshot | One node was both damaged and astray, and counted as caught up when it had loaded its wrong state | It counts once the state is right |
+| 41, and 727 again | The run took minutes | Made-up calls set 1 ms timers and filled tables, and the plain model copies a table for each write | Made-up spans are at least 200 ms, and bulk writers are seldom called. This narrows the workload, and the model is still slow on large tables |
+
+Seed 72 (one disk wiped, another stalled for good) has the shape of bug 6, but was reshuffled away
+before it was read.
 
 Two conditions were set in advance and not after a failure. A disk that stalls for good is not chosen
 if it and a harmed one could be the only two with some entry. Nor is any lasting fault while a copy is

@@ -71,7 +71,8 @@ fn open_log(settings: &Settings, folder: Arc<DataFolder>) -> Result<(Log, Recove
             .map(|mark| Arc::new(mark) as Arc<dyn Mark>)
             .with_context(|| format!("cannot keep a mark in {}", marks.display()))
     });
-    let (owner, options) = (Owner { cluster, node }, LogOptions::default());
+    let nonce = u64::from_le_bytes(random()?);
+    let (owner, options) = (Owner { cluster, node }, LogOptions::new(nonce));
     Log::open(folder, mark.transpose()?, owner, options)
         .with_context(|| format!("cannot open the log in {}", settings.data.display()))
 }

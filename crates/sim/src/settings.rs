@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use reprise_disk::LogOptions;
 use reprise_disk::snapshot::SnapshotOptions;
 use reprise_node::{Config, Member, Tuning};
 use reprise_types::ration::{Allowance, Allowances, Ration};
@@ -37,7 +36,7 @@ pub(crate) struct Settings {
     /// About how long a client waits between actions. In some seeds worlds are mostly idle.
     pub(crate) thought: Duration,
     pub(crate) weather: Weather,
-    pub(crate) log: LogOptions,
+    pub(crate) segment_bytes: u64,
     pub(crate) tuning: Tuning,
 }
 
@@ -60,9 +59,7 @@ impl Settings {
                 false => dice.millis(15..=150) * players as u32,
             },
             weather,
-            log: LogOptions {
-                segment_bytes: dice.magnitude(2 << 10..=1 << 20),
-            },
+            segment_bytes: dice.magnitude(2 << 10..=1 << 20),
             tuning: draw_tuning(weather.delay, dice),
         }
     }

@@ -18,7 +18,10 @@ const OWNER: Owner = Owner {
     cluster: ClusterId(1),
     node: NodeId(1),
 };
-const OPTIONS: LogOptions = LogOptions { segment_bytes: 600 };
+const OPTIONS: LogOptions = LogOptions {
+    segment_bytes: 600,
+    nonce: 1,
+};
 const MAGIC: &[u8] = b"RepriLog";
 const HEADER_BYTES: usize = 56;
 

@@ -25,12 +25,16 @@ impl Contents {
     pub(super) fn apply(&mut self, item: Item, segment: u64) {
         let (Item::Record(Record { world, .. })
         | Item::Summary(world, _)
-        | Item::Carried(world, ..)) = item;
+        | Item::Carried(world, ..)) = item
+        else {
+            return;
+        };
         let (world, live) = (self.worlds.entry(world).or_default(), &mut self.live);
         match item {
             Item::Record(record) => world.apply(record.body, segment, live),
             Item::Summary(_, summary) => world.summary = summary,
             Item::Carried(_, index, entry) => world.hold(index.0, Held { entry, segment }, live),
+            Item::Nonce(_) => {}
         }
         world.settle(live);
     }

@@ -33,6 +33,9 @@ pub(super) enum Item {
     Summary(WorldId, Summary),
     /// A second copy of an entry, which frees the segment that held the first.
     Carried(WorldId, LogIndex, Entry),
+    /// Follows any doubt. Without it a wiped log would begin with the very frames that it began with
+    /// before, and the new mark would vouch for an image of the old one.
+    Nonce(u64),
 }
 
 /// All of a world's log except its entries.

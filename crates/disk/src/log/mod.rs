@@ -31,12 +31,16 @@ use crate::{Folder, Mark, Owner, Record, RecordBody, Recovered};
 pub struct LogOptions {
     /// A segment takes no more frames once it is this long.
     pub segment_bytes: u64,
+    /// A random number, new each time that the log is opened.
+    pub nonce: u64,
 }
 
-impl Default for LogOptions {
-    fn default() -> Self {
+impl LogOptions {
+    /// The usual layout.
+    pub fn new(nonce: u64) -> Self {
         Self {
             segment_bytes: limits::SEGMENT_BYTES,
+            nonce,
         }
     }
 }
@@ -64,6 +68,8 @@ pub struct Log {
     /// The sequence of the last durable frame.
     synced: u64,
     has_failed: bool,
+    /// For the next frame.
+    nonce: Option<u64>,
 }
 
 impl Log {
@@ -106,6 +112,7 @@ impl Log {
             floor: 0,
             synced: found.last().sequence,
             has_failed: false,
+            nonce: doubt.is_some().then_some(options.nonce),
             segments: Segments::new(folder, found.sizes),
         };
         match log.sync() {
@@ -200,6 +207,9 @@ impl Log {
             for summary in self.contents.summaries() {
                 wire::write(&mut self.unwritten, &summary);
             }
+        }
+        if let Some(nonce) = self.nonce.take() {
+            self.add(Item::Nonce(nonce));
         }
         for record in mem::take(&mut self.pending) {
             if let RecordBody::Entries { first, .. } = record.body {

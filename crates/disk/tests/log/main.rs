@@ -15,8 +15,10 @@ const OWNER: Owner = Owner {
 };
 
 fn open_as(disk: &disk::Disk, owner: Owner, bytes: u64) -> Result<(Log, Recovered), OpenError> {
+    thread_local!(static OPENINGS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
     let options = LogOptions {
         segment_bytes: bytes,
+        nonce: OPENINGS.replace(OPENINGS.get() + 1),
     };
     let disk = Arc::new(disk.clone());
     Log::open(disk.clone(), Some(disk), owner, options)

@@ -226,3 +226,17 @@ fn a_segment_that_leaves_a_world_out_of_its_summaries_is_refused() {
     let opened = open_as(&disk, OWNER, 1000);
     assert!(matches!(opened, Err(OpenError::Unreadable(_))));
 }
+
+#[test]
+fn the_mark_of_a_wiped_log_does_not_vouch_for_an_image_from_before_the_wipe() {
+    let disk = Disk::default();
+    let empty = disk.state().clone();
+    commit(&mut open(&disk).0, 1..=1, 0);
+    let image = disk.state().clone();
+
+    disk.restore(&empty);
+    assert_eq!(open(&disk).1.doubt, Some(Doubt::Empty));
+    disk.restore(&image);
+
+    assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+}

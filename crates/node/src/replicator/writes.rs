@@ -21,6 +21,7 @@ pub(super) struct Writes {
     unflushed: VecDeque<(Moment, usize)>,
     unflushed_bytes: usize,
     last_flush_time: Duration,
+    last_flush_at: Moment,
     outpaced_since: Option<Moment>,
     is_stalled: bool,
     is_full: bool,
@@ -53,7 +54,7 @@ impl Writes {
     }
 
     pub(super) fn on_flushed(&mut self, write: u64, now: Moment) {
-        self.last_flush_time = self.wait(now);
+        (self.last_flush_time, self.last_flush_at) = (self.wait(now), now);
         self.is_full = false;
         while self.flushed() < write {
             let (_, bytes) = self
@@ -78,7 +79,9 @@ impl Writes {
     }
 
     pub(super) fn flush_time(&self, now: Moment) -> Duration {
-        self.last_flush_time.max(self.wait(now))
+        // An old flush fades, or an idle disk that once stalled would excuse a peer's stall for ever.
+        let last = (self.last_flush_time).saturating_sub(now.since(self.last_flush_at));
+        last.max(self.wait(now))
     }
 
     /// Decides whether this disk has stalled: whether it has been far behind a peer's for `limit`.

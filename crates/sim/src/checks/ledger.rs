@@ -176,8 +176,10 @@ impl Ledger {
         // A voter that has moved on to a later epoch has no more need to remember its vote.
         let is_backer = |&voter: &NodeId| {
             let copy = self.copies.get(&(voter, world));
-            self.votes.get(&(voter, world, epoch)) == Some(&node)
-                || copy.is_some_and(|it| it.highest_epoch > epoch)
+            match self.votes.get(&(voter, world, epoch)) {
+                Some(vote) => *vote == node,
+                None => copy.is_some_and(|it| it.highest_epoch > epoch),
+            }
         };
         let backers: Vec<NodeId> = VOTERS.into_iter().filter(is_backer).collect();
         require!(
@@ -249,7 +251,10 @@ impl Ledger {
     /// one had heard of, it is free to vote in that epoch after all.
     pub(crate) fn harm(&mut self, node: NodeId) {
         self.harmed = Some(node);
-        (self.votes).retain(|(voter, ..), vote| (*voter, *vote) != (node, node));
+        let has_won = |world, epoch| self.primaries.get(&(world, epoch)) == Some(&node);
+        (self.votes).retain(|&(voter, world, epoch), vote| {
+            (voter, *vote) != (node, node) || has_won(world, epoch)
+        });
     }
 
     /// The harmed node has caught up, so another may be harmed.

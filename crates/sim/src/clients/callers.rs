@@ -290,7 +290,8 @@ impl Simulation {
             .and_then(position)
             .filter(|_| taken.shows_world)
         {
-            self.watch_exit(node, self.callers[taken.caller].realm, position)?;
+            let is_outcome = response.as_ref().is_ok_and(|it| it.get("value").is_some());
+            self.watch_exit(node, self.callers[taken.caller].realm, position, is_outcome)?;
         }
 
         if self.is_calm() || !self.dice.one_in(self.settings.weather.loss_odds) {

@@ -146,7 +146,12 @@ impl Simulation {
                 format!("node {node} to player {player}: {message:?}")
             });
             if let Some(position) = shown_position(&message) {
-                self.watch_exit(node, self.players[player].realm, position)?;
+                self.watch_exit(
+                    node,
+                    self.players[player].realm,
+                    position,
+                    matches!(message, ServerMessage::Reply { .. }),
+                )?;
             }
         }
 

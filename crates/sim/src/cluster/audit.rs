@@ -15,10 +15,20 @@ use crate::simulation::Simulation;
 const EXITS_PER_AUDIT: u32 = 300;
 
 impl Simulation {
-    /// Something that names a position is leaving a node.
-    pub(crate) fn watch_exit(&mut self, node: NodeId, realm: Realm, shown: Position) -> Checked {
+    /// Something that names a position is leaving a node. An outcome's may be long past, if the call
+    /// is a retry; any other is that of the state which was read.
+    pub(crate) fn watch_exit(
+        &mut self,
+        node: NodeId,
+        realm: Realm,
+        shown: Position,
+        is_outcome: bool,
+    ) -> Checked {
         let world = self.checker.world(realm)?;
-        let reached = self.copy(node, world).map(World::position);
+        let reached = match is_outcome {
+            true => self.copy(node, world).map(World::position),
+            false => Some(shown),
+        };
         self.checker.leaving(node, world, shown, reached)?;
         match self.dice.one_in(EXITS_PER_AUDIT) {
             true => self.audit_disks(),

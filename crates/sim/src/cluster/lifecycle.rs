@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_disk::{Log, Mark, OpenError, Owner, Recovered};
+use reprise_disk::{Log, LogOptions, Mark, OpenError, Owner, Recovered};
 use reprise_node::Node;
 use reprise_types::{Moment, NodeId, probe};
 
@@ -132,9 +132,10 @@ impl Simulation {
     }
 
     /// A harmed node has caught up when its logs are trusted and it has every world's state again,
-    /// since the harm may have been to a snapshot.
+    /// and the right one, since the harm may have been to a snapshot.
     pub(super) fn review_harm(&mut self, node: NodeId) {
         if self.checker.ledger.harmed() == Some(node)
+            && !self.is_tainted(node)
             && self.checker.worlds().all(|(world, _)| {
                 self.copy(node, world).is_some() && !self.checker.ledger.is_suspect(node, world)
             })
@@ -154,6 +155,10 @@ impl Simulation {
             cluster: CLUSTER,
             node,
         };
-        Log::open(Arc::new(disk.clone()), mark, owner, self.settings.log)
+        let options = LogOptions {
+            segment_bytes: self.settings.segment_bytes,
+            nonce: self.trace.hash(),
+        };
+        Log::open(Arc::new(disk.clone()), mark, owner, options)
     }
 }

@@ -103,6 +103,8 @@ impl Simulation {
 
     fn flip_bit(&mut self, node: NodeId, world: WorldId) -> Option<String> {
         (self.settings.tuning.audit_interval <= LONGEST_AUDIT_INTERVAL).then_some(())?;
+        // Finding a second bit to flip would mean walking a tree that may be broken.
+        (!self.is_tainted(node)).then_some(())?;
         let choice = self.dice.number();
         let executor = self.machine(node).process.as_mut()?.executor_mut(world)?;
         let place = executor.world_mut()?.flip_bit(choice)?;

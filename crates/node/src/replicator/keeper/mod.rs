@@ -277,7 +277,7 @@ impl Keeper {
             return None;
         }
 
-        restore.rebase(log.base().index);
+        restore.rebase(log.base().index, log.tip().index);
         match restore.advance(primary, turn)? {
             Restored::Found(label) => return Some(label),
             Restored::Loaded(world, snapshot) => {

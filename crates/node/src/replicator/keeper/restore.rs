@@ -37,6 +37,8 @@ pub(super) struct Bounds {
     /// Nothing is wrong with this copy, so the one bad copy may be the lender. A fault that came with
     /// its snapshot would outvote the third, and so only one that a majority has borne out will do.
     is_only_behind: bool,
+    /// Where the log begins and ends. To load one of our own from beyond it is to drop the log.
+    log: (LogIndex, LogIndex),
 }
 
 enum Step {
@@ -70,6 +72,7 @@ impl From<LogIndex> for Bounds {
             last_position: Position(u64::MAX),
             first_fetched: first,
             is_only_behind: false,
+            log: (first, first),
         }
     }
 }
@@ -225,8 +228,9 @@ impl Restore {
         Restored::Found(label)
     }
 
-    /// The log now begins after `base`.
-    pub(super) fn rebase(&mut self, base: LogIndex) {
+    /// The log now begins after `base`, and ends at `last`.
+    pub(super) fn rebase(&mut self, base: LogIndex, last: LogIndex) {
+        self.bounds.log = (base, last);
         self.bounds.first = self.bounds.first.max(base);
     }
 
@@ -251,7 +255,7 @@ impl Restore {
 }
 
 fn find(folder: &dyn Folder, world: WorldId, bounds: Bounds) -> Result<Search, SnapshotError> {
-    let mut search = Search::default();
+    let (mut search, (base, last)) = (Search::default(), bounds.log);
     let indexes = snapshot::list(folder)?.remove(&world).unwrap_or_default();
     for index in indexes
         .into_iter()
@@ -260,7 +264,9 @@ fn find(folder: &dyn Folder, world: WorldId, bounds: Bounds) -> Result<Search, S
     {
         match Snapshot::open(folder, world, index) {
             Ok(snapshot) if snapshot.position() <= bounds.last_position => {
-                search.found.get_or_insert_with(|| snapshot.clone());
+                if index <= last {
+                    search.found.get_or_insert_with(|| snapshot.clone());
+                }
                 search.oldest = Some(snapshot);
                 continue;
             }
@@ -270,6 +276,11 @@ fn find(folder: &dyn Folder, world: WorldId, bounds: Bounds) -> Result<Search, S
         }
         reached("node: a snapshot is passed over");
     }
+    // Only a proven snapshot may take the log's place, and that is the oldest of a log that was cut.
+    if search.found.is_none() && base > LogIndex(0) && bounds.first == base {
+        search.found = search.oldest.clone();
+    }
+    search.oldest = search.oldest.filter(|_| search.found.is_some());
     Ok(search)
 }
 
