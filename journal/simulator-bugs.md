@@ -66,21 +66,21 @@ Each of these was a check or a generator that asked for more than is promised.
 
 | Seeds | It complained that | But | Now |
 |---|---|---|---|
-| 69 | A node voted twice in an epoch | The first was for itself, unheard by anyone, on a disk that was then wiped | A harmed disk's votes for itself are forgotten |
-| 379, 1107, 1718, 1801 | A node answered from before what it once held | A retry's reply names the original position | The copy's own position is what is checked |
+| 69 | A node voted twice in an epoch | The first was for itself, unheard by anyone, on a disk that was then wiped | A harmed disk's votes for itself are forgotten, unless it won |
+| 379, 1107, 1718, 1801 | A node answered from before what it once held | A retry's reply names the original position | For an outcome, the copy's own position is what is checked |
 | 742 | No progress under a lasting cut | A node that was handing over exited just after the storm, and came back a suspect | It exits before the lasting fault is chosen |
 | 1597 | A query's JSON differed | The comparison let `null` match a struct, and paired the wrong rows | It does not |
 | 106 and 23 more | `mischief` broke its invariant | That invariant is there to be broken, and made-up calls found how | The mix ignores it, and a test requires `--module` to find it |
 | 545 and 7 more | A caller was never served | It was thinking for longer than the bound | No one thinks long in the calm |
-| 1485 | A primary had too few durable votes | The voter had synced a later epoch instead | That counts |
-| 1486, 2081, 2294, 2892 | A player was never served | The game had banned them | That is an answer, if the model turned someone away too |
+| 1485 | A primary had too few durable votes | The voter had synced a later epoch instead | That counts, unless it voted for another |
+| 1486, 2081, 2294, 2892 | A player was never served | The game had banned them | That is an answer, if the model turned that player away too |
 | 2865 | An entry had no primary | A copy with no state can lead, and calls itself stopped | The first to log an epoch's entries is its primary |
 | 2425 | A publish never got in | The seed's limit on uncommitted bytes was smaller than the module | The limit is drawn above it, and `Tuning` says that it must be |
 | 927 | Two primaries | Two disks had been wiped: before any election, "has caught up in every world" was true of nothing | It is asked of every listed world |
 | 13076 | The store panicked | It was the simulator, walking a tree that it had already corrupted | One bit is flipped in any one state |
 | 9593, 14618 | A poison input was never got past | The one node with the fixed binary had lost its snapshot | The operator goes on until a sound node has it |
 | 1837 | A trimmed log had no good snapshot | One node was both damaged and astray, and counted as caught up when it had loaded its wrong state | It counts once the state is right |
-| 41, and 727 again | The run took minutes | Made-up calls set 1 ms timers and filled tables, and the plain model copies a table for each write | Made-up spans are at least 200 ms, and bulk writers are seldom called. This narrows the workload, and the model is still slow on large tables |
+| 41, and 727 again | The run took minutes | Made-up calls set 1 ms timers and filled tables, and the plain model copies a table for each write | Where timers can repeat, made-up spans are at least 20 ms, and 200 ms once one is that brisk; bulk writers are seldom called past 300 rows. This narrows `--module`. Faster timers come from Lanternfall, whose tables they do not grow |
 
 Seed 72 (one disk wiped, another stalled for good) has the shape of bug 6, but was reshuffled away
 before it was read.

@@ -34,6 +34,8 @@ pub(crate) struct History {
     entries: Vec<(Entry, Position)>,
     /// The committed entries after those, while the fate of a poison input in the first is open.
     waiting: Option<Vec<Entry>>,
+    /// Snapshots from among those entries, to be judged once it is known what is right.
+    unjudged: Vec<(World, LogIndex)>,
     condemned: Option<Position>,
     /// The world after each input.
     checkpoints: BTreeMap<Position, Checkpoint>,
@@ -67,6 +69,7 @@ impl History {
             replay,
             entries: Vec::new(),
             waiting: None,
+            unjudged: Vec::new(),
             condemned: None,
             checkpoints: [(Position(0), Checkpoint { state, hashes })].into(),
             runs: BTreeMap::new(),
@@ -169,9 +172,9 @@ impl History {
 
     /// Whether a world that stands after the entry `index` is right, or comes right as the rest of
     /// the log is replayed on it.
-    pub(crate) fn is_reached_from(&self, mut world: World, index: LogIndex) -> bool {
+    pub(crate) fn is_reached_from(&mut self, mut world: World, index: LogIndex) -> bool {
         if self.waiting.is_some() && index.0 as usize > self.entries.len() {
-            // What is right is not known yet. The last audit of the run comes after it is.
+            self.unjudged.push((world, index));
             return true;
         }
         self.condemned.inspect(|&position| world.condemn(position));
@@ -199,7 +202,17 @@ impl History {
         self.condemned = condemned;
         condemned.inspect(|&position| self.replay.condemn(position));
         (self.model.iter_mut()).for_each(|model| model.condemned = condemned);
-        (self.waiting.take().iter().flatten()).try_for_each(|entry| self.extend(entry))
+        (self.waiting.take().iter().flatten()).try_for_each(|entry| self.extend(entry))?;
+
+        for (world, index) in std::mem::take(&mut self.unjudged) {
+            let (is_right, name) = (self.is_reached_from(world, index), &self.name);
+            require!(
+                SameHash,
+                is_right,
+                "a log of {name} was cut for a wrong snapshot, at entry {index}"
+            );
+        }
+        Ok(())
     }
 
     /// Replays the next committed entry.

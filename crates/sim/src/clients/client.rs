@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reprise_client::{Core, Event as News, Verdict, ViewChange};
 use reprise_node::ConnectionId;
 use reprise_types::protocol::Rows;
-use reprise_types::{Error, Moment, RequestId, Sequence};
+use reprise_types::{Error, ErrorCode, Identity, Moment, RequestId, Sequence};
 
 use super::{choose_call, choose_query, excuse};
 use crate::checks::{Asked, Checked, History, Promise, SessionCalls, ViewCheck};
@@ -17,6 +17,8 @@ const MAX_OUTSTANDING: usize = 12;
 /// One run of the game on a player's machine.
 pub(super) struct Client {
     pub(super) core: Core,
+    /// Who its token says that it is.
+    known_as: Option<Identity>,
     pub(super) socket: Option<ConnectionId>,
     pub(super) calls: SessionCalls,
     pub(super) view: ViewCheck,
@@ -29,9 +31,10 @@ pub(super) struct Client {
 }
 
 impl Client {
-    pub(super) fn new(core: Core) -> Self {
+    pub(super) fn new(core: Core, known_as: Option<Identity>) -> Self {
         Self {
             core,
+            known_as,
             socket: None,
             calls: SessionCalls::default(),
             view: ViewCheck::default(),
@@ -59,6 +62,22 @@ impl Client {
         if !self.has_got_through && self.outstanding() == 0 {
             let call = self.call(None, history, dice);
             self.calm_calls.extend(call);
+        }
+    }
+
+    /// A game's `connect` may say no, which ends a client and all that it was waiting for. A new guest
+    /// is never told who it would have been.
+    pub(super) fn is_turned_away(&self, error: &Error, history: &History) -> bool {
+        let turned_away = &history.model().turned_away;
+        let who = self.core.identity().or(self.known_as);
+        error.code == ErrorCode::Forbidden
+            && who.map_or(!turned_away.is_empty(), |who| turned_away.contains(&who))
+    }
+
+    fn excuse(&self, error: &Error, history: &History) -> Checked {
+        match self.is_turned_away(error, history) {
+            true => Ok(()),
+            false => excuse(error, history),
         }
     }
 
@@ -132,11 +151,11 @@ impl Client {
             }
             News::ViewChanged { result, .. } => {
                 self.view_changes -= 1;
-                result.map_or_else(|error| excuse(&error, history), |_| Ok(()))?;
+                result.map_or_else(|error| self.excuse(&error, history), |_| Ok(()))?;
             }
             News::Settled { call, verdict } => self.settled(call, verdict, history)?,
             News::Rows { request, result } => self.answered(request, result, history)?,
-            News::ViewLost(error) => excuse(&error, history)?,
+            News::ViewLost(error) => self.excuse(&error, history)?,
             News::Disconnected(_) | News::Closed(_) => {}
         }
         history.seen = history.seen.max(self.core.position());
@@ -169,7 +188,7 @@ impl Client {
                 history.seen = history.seen.max(rows.position);
                 asked.answered(&rows, history)
             }
-            Err(error) => excuse(&error, history),
+            Err(error) => self.excuse(&error, history),
         }
     }
 }

@@ -58,17 +58,12 @@ fn choose_query(viewer: Identity, history: &History, dice: &mut Dice) -> Option<
     })
 }
 
-/// A game's `connect` may say no, which ends a client and all that it was waiting for.
-fn is_turned_away(error: &Error, history: &History) -> bool {
-    error.code == ErrorCode::Forbidden && history.model().has_turned_away
-}
-
 /// Every query that a workload makes is good, though perhaps not under the module that a copy has.
 fn excuse(error: &Error, history: &History) -> Checked {
     let is_about_upgrade = error.code == ErrorCode::BadQuery && history.model().upgrades > 0;
     require!(
         Promise::NoBreakdown,
-        error.code.is_transient() || is_about_upgrade || is_turned_away(error, history),
+        error.code.is_transient() || is_about_upgrade,
         "a good query in {} is refused: {error}",
         history.name
     );

@@ -2,10 +2,10 @@
 
 use reprise_client::{Config, Core, Event as News, LinkId, Output};
 use reprise_node::ConnectionId;
-use reprise_types::{Bytes, Moment, Position};
+use reprise_types::{Bytes, Identity, Moment, Position};
 
+use super::SocketEvent;
 use super::client::Client;
-use super::{SocketEvent, is_turned_away};
 use crate::checks::{Checked, History, Promise, Realm, SessionCalls, require};
 use crate::faults::Blow;
 use crate::settings::{ADMIN_TOKEN, node_at, url};
@@ -15,6 +15,7 @@ use crate::simulation::{Event, Simulation};
 pub(crate) struct Player {
     pub(crate) realm: Realm,
     token: Option<String>,
+    identity: Option<Identity>,
     client: Option<Client>,
     /// What each of their earlier clients called and was told.
     past: Vec<SessionCalls>,
@@ -39,6 +40,7 @@ impl Player {
         Self {
             realm,
             token: is_owner.then(|| ADMIN_TOKEN.into()),
+            identity: is_owner.then_some(Identity::OWNER),
             client: None,
             past: Vec::new(),
             paused_until: Moment(0),
@@ -68,6 +70,7 @@ impl Player {
     fn quit(&mut self) -> Option<ConnectionId> {
         let client = self.client.take()?;
         self.token = client.core.token().map(str::to_owned);
+        self.identity = client.core.identity().or(self.identity);
         self.past.push(client.calls);
         client.socket
     }
@@ -112,7 +115,10 @@ impl Simulation {
             None if now >= player.away_until && history.model().is_published() => {
                 let mut config = Config::new(self.settings.node_ids().map(url));
                 config.token = player.token.clone();
-                player.client = Some(Client::new(Core::new(config, dice.number(), now)));
+                player.client = Some(Client::new(
+                    Core::new(config, dice.number(), now),
+                    player.identity,
+                ));
             }
             None => {}
             Some(client) if is_calm => client.try_to_get_through(history, dice),
@@ -157,7 +163,9 @@ impl Simulation {
             }
             Output::Event(News::Closed(reason)) => {
                 let history = &self.checker.histories[player.realm];
-                let is_fair = reason.as_ref().is_none_or(|it| is_turned_away(it, history));
+                let is_fair = reason
+                    .as_ref()
+                    .is_none_or(|it| client.is_turned_away(it, history));
                 require!(
                     Promise::OnlyForward,
                     is_fair,

@@ -80,13 +80,12 @@ impl Simulation {
 
     /// Promises 2 and 4.
     fn audit_snapshots(
-        &self,
+        &mut self,
         node: NodeId,
         disk: &Disk,
         world: WorldId,
         base: LogIndex,
     ) -> Checked {
-        let history = self.checker.history(world)?;
         let listed = snapshot::list(disk)
             .ok()
             .and_then(|mut it| it.remove(&world));
@@ -94,6 +93,7 @@ impl Simulation {
         let mut promise = Promise::Survival;
         for index in listed.into_iter().flatten().filter(|index| *index >= base) {
             let loaded = self.load(disk, world, index);
+            let history = self.checker.history_mut(world)?;
             match loaded.map(|copy| history.is_reached_from(copy, index)) {
                 Ok(true) => return Ok(()),
                 Ok(false) => {
@@ -106,7 +106,7 @@ impl Simulation {
         Err(promise.broken(format!(
             "node {node} has dropped the log of {} through entry {base}, and has no durable \
              snapshot to stand for it: {problems:?}",
-            history.name
+            self.checker.history(world)?.name
         )))
     }
 

@@ -1,6 +1,6 @@
 //! What each input of the log does to a world, and who is told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
@@ -24,8 +24,8 @@ pub(crate) struct Model {
     pub(crate) position: Position,
     /// How many times a publish has changed the schema since the first.
     pub(crate) upgrades: u32,
-    /// Whether the game has ever refused to let a player in.
-    pub(crate) has_turned_away: bool,
+    /// Those whom the game has ever refused to let in.
+    pub(crate) turned_away: BTreeSet<Identity>,
     /// Where an operator has decided that nothing runs.
     pub(crate) condemned: Option<Position>,
     pub(super) time: Timestamp,
@@ -120,7 +120,7 @@ impl Model {
             state: State::default(),
             position: Position(0),
             upgrades: 0,
-            has_turned_away: false,
+            turned_away: BTreeSet::new(),
             condemned: None,
             time: Timestamp::default(),
             sessions: BTreeMap::new(),
@@ -253,7 +253,7 @@ impl Model {
         let schema = self.state.schema().clone();
         let reducer = schema.reducers.iter().find(|it| it.trigger == trigger);
         let is_well = reducer.is_none_or(|it| self.run(it, &[], caller, Source::World).is_ok());
-        self.has_turned_away |= trigger == Trigger::Connect && !is_well;
+        (self.turned_away).extend((trigger == Trigger::Connect && !is_well).then_some(caller));
         is_well
     }
 

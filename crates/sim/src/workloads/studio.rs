@@ -25,8 +25,12 @@ use crate::model::{State, Transaction, pack_all};
 
 /// A call that makes more writes than this is a bulk writer.
 const BULK_WRITES: usize = 50;
-/// Any span may be a timer's period, and short ones would leave time for nothing else.
-const SHORTEST_SPAN: Duration = Duration::from_millis(200);
+/// The plain model is slow in a world with more rows than this.
+const MANY_ROWS: usize = 300;
+/// Any span may become the period of a timer that adds a row each time. A world gets one timer that is
+/// brisk, and the rest no faster than slow.
+const BRISK: Duration = Duration::from_millis(20);
+const SLOW: Duration = Duration::from_millis(200);
 
 /// Any module.
 pub struct Studio {
@@ -41,8 +45,7 @@ struct StudioGame {
     heeds_invariants: bool,
     instance: Instance,
     store: Store,
-    /// Reducers that have written many rows at once. They are seldom called again, since every row slows
-    /// the plain model.
+    /// Reducers that have written many rows at once. They are seldom called in a large world.
     bulk_writers: BTreeSet<String>,
     /// The model's tables when they were last the same as the store's.
     mirror: State,
@@ -185,10 +188,29 @@ fn choose_argument(parameter: &Field, state: &State, caller: Identity, dice: &mu
     dice.pick(state.rows(table))[place].clone()
 }
 
-fn without_short_spans(value: Value) -> Value {
+/// The shortest span to pass to a reducer. If no timer can repeat, any will do.
+fn shortest_span(state: &State) -> Duration {
+    let floor = |(id, table): (TableId, &Table)| {
+        let TableKind::Timers {
+            every: Some(column),
+            ..
+        } = table.kind
+        else {
+            return Duration::ZERO;
+        };
+        let mut periods = state.rows(id).iter().map(|row| &row[usize::from(column)]);
+        match periods.any(|period| at_least(period.clone(), SLOW) != *period) {
+            true => SLOW,
+            false => BRISK,
+        }
+    };
+    tables(state).map(floor).max().unwrap_or_default()
+}
+
+fn at_least(value: Value, shortest: Duration) -> Value {
     match value {
-        Value::Duration(span) => Value::Duration(span.max(SHORTEST_SPAN)),
-        Value::Option(Some(inner)) => Value::Option(Some(without_short_spans(*inner).into())),
+        Value::Duration(span) => Value::Duration(span.max(shortest)),
+        Value::Option(Some(inner)) => Value::Option(Some(at_least(*inner, shortest).into())),
         other => other,
     }
 }
@@ -219,10 +241,14 @@ impl Game for StudioGame {
     }
 
     fn choose_move(&self, state: &State, caller: Identity, dice: &mut Dice) -> Move {
+        let is_large = tables(state)
+            .map(|(id, _)| state.rows(id).len())
+            .sum::<usize>()
+            > MANY_ROWS;
         let weight = |reducer: &Reducer| match reducer.trigger {
-            Trigger::Anyone if self.bulk_writers.contains(&reducer.name) => 1,
+            Trigger::Anyone if is_large && self.bulk_writers.contains(&reducer.name) => 1,
             Trigger::Anyone => 400,
-            Trigger::Owner if self.bulk_writers.contains(&reducer.name) => 0,
+            Trigger::Owner if is_large && self.bulk_writers.contains(&reducer.name) => 0,
             Trigger::Owner => 100 * u32::from(caller == Identity::OWNER),
             _ => 0,
         };
@@ -232,7 +258,9 @@ impl Game for StudioGame {
             (reducer.parameters.iter()).map(|it| choose_argument(it, state, caller, dice));
         Move::new(
             &reducer.name,
-            arguments.map(without_short_spans).collect::<Vec<_>>(),
+            arguments
+                .map(|it| at_least(it, shortest_span(state)))
+                .collect::<Vec<_>>(),
         )
     }
 

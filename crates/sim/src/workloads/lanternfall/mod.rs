@@ -33,7 +33,7 @@ impl Workload for Lanternfall {
     fn deal(&self, dice: &mut Dice) -> Box<dyn Game> {
         Box::new(LanternfallGame {
             module: self.0.clone(),
-            configuration: configure(dice),
+            configuration: configure(dice.one_in(30), dice),
             has_lost_an_item: false,
         })
     }
@@ -46,8 +46,14 @@ fn call(reducer: &str, arguments: impl Data) -> Move {
     }
 }
 
-fn configure(dice: &mut Dice) -> Move {
+fn configure(is_frantic: bool, dice: &mut Dice) -> Move {
     let [respawn, rest, offer]: [Duration; 3] = [(); 3].map(|()| dice.millis(300..=3000));
+    // Now and then timers repeat faster than a world allows, or than its log can follow.
+    let rest = if is_frantic {
+        dice.micros(500..=50_000)
+    } else {
+        rest
+    };
     let (reach, ore) = (dice.within(8..=32u32), dice.within(1..=4u32));
     call("configure", (8u32, reach, ore, respawn, rest, offer))
 }
@@ -140,7 +146,7 @@ impl Game for LanternfallGame {
         if dice.one_in(if caller == Identity::OWNER { 4 } else { 100 }) {
             let veins: Vec<u64> = all::<Vein>(state).map(|it| it.id).collect();
             return match dice.within(0..5) {
-                0 => configure(dice),
+                0 => configure(false, dice),
                 1 => call("set_vein", (*dice.pick(&veins), dice.within(0..3u32))),
                 _ => call(
                     dice.pick::<&str>(&["check_gold", "check_ore", "check_items"]),
