@@ -41,21 +41,23 @@ time, which stands still while the calendars are behind it. The player was told 
 twenty seconds. My first move was to excuse this in the check, as two wrong clocks. That was the wrong
 end to mend: bars now end while the world's time stands still, and the excuse is gone.
 
-**8. A mark vouched for an image from before a wipe** (promise 10; 454). Nothing in the log was random, so
+**8. A mark vouched for an image from before a wipe** (promise 10; 454, 56177). Nothing in the log was random, so
 a wiped log began with the very frames that it had begun with before, and its new mark named a frame
 of an old image too. The first frame after any doubt now carries a nonce. The seed had been reshuffled
 away before anyone read it, and the cause was found by reading the code; a story in the log's tests
-fails without the nonce.
+fails without the nonce. Seed 56177 then hit it again, and with only the nonce added, the same run says
+"the log is not the one that was last written".
 
 **9. A primary with a full disk never handed over** (liveness; 336). This seed too was lost to a
 reshuffle, so the cause is inferred and the fix is not confirmed against it: a peer that had stalled and
 then gone idle kept reporting its slow flush, so the primary was never far behind it. That figure now
 fades.
 
-**10. A log was dropped for the copy's own unproven snapshot** (promise 4; 19498, one of 20,000). A copy
+**10. A log was dropped for the copy's own unproven snapshot** (promise 4; 19498, 28661, 34897). A copy
 that had gone astray then had its log damaged. It loaded its newest snapshot, which was wrong and lay
 beyond what was left of the log, and started the log again from it. It now passes over its own
-snapshots that the log does not reach, except the proven one.
+snapshots that the log does not reach, except the proven one. With only that change, the last two
+seeds meet the same damage and pass.
 
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
