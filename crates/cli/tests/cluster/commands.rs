@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -159,6 +160,8 @@ fn a_module_outside_the_repository_is_built_published_and_changed_under_its_play
     stage.settle();
 }
 
+const SIGKILL: i32 = 9;
+
 /// A cluster that is known only by what `cluster.json` says of it.
 struct Folder(TempDir);
 
@@ -223,5 +226,8 @@ fn a_cluster_comes_back_with_its_data_by_up_or_by_each_nodes_command() {
     folder.cluster("down");
     for mut process in processes {
         wait_until("the node to end", || process.try_wait().unwrap().is_some());
+        // `cluster down` kills a node that is slow to stop. Any other end is a fault.
+        let end = process.wait().unwrap();
+        assert!(end.success() || end.signal() == Some(SIGKILL), "{end}");
     }
 }
