@@ -4,8 +4,9 @@
 //! copy has executed that far, it may answer. One such round serves all who were waiting for it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use reprise_types::probe::planted;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{BootId, LogIndex, Moment, wire};
 
 use super::delivery::Delivery;
@@ -32,6 +33,10 @@ pub(super) struct Reads {
     /// The entry that [`Reader::Service`] was last told to reach.
     current_at: Option<LogIndex>,
     is_service_waiting: bool,
+    /// When it was told, and how long the entry before that one took to reach.
+    lap_began: Moment,
+    last_lap: Option<Duration>,
+    is_current: bool,
 }
 
 impl Reads {
@@ -44,16 +49,35 @@ impl Reads {
 
     /// Whether the executor has reached a commit index that was learned since the last `doubt`.
     pub(super) fn is_current(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
+        let has_arrived = |index: &mut LogIndex| delivery.progress().index >= *index;
+        if self.current_at.take_if(has_arrived).is_some() {
+            self.end_lap(turn);
+        }
+        if self.is_current {
+            return true;
+        }
         if self.current_at.is_none() && !std::mem::replace(&mut self.is_service_waiting, true) {
             self.waiting.push_back((self.round + 1, Reader::Service));
             turn.again();
         }
-        self.current_at
-            .is_some_and(|index| delivery.progress().index >= index)
+        false
+    }
+
+    /// The world has moved on during a long replay, and clients would have to wait out the rest. So
+    /// the copy asks again, for as long as that brings it closer.
+    fn end_lap(&mut self, turn: &Turn<'_>) {
+        let lap = turn.now().since(self.lap_began);
+        let is_gaining = self.last_lap.is_none_or(|last| lap * 4 < last * 3);
+        if is_gaining && lap > turn.tuning().peer_timeout {
+            reached("node: a copy that has replayed asks again how far behind it is");
+            self.last_lap = Some(lap);
+        } else {
+            self.is_current = true;
+        }
     }
 
     pub(super) fn doubt(&mut self) {
-        self.current_at = None;
+        (self.current_at, self.last_lap, self.is_current) = (None, None, false);
     }
 
     /// Forgets every reader. Answers to earlier rounds then serve no later one.
@@ -91,6 +115,9 @@ impl Reads {
 
     fn grant(&mut self, round: u64, index: LogIndex, turn: &mut Turn<'_>) {
         while let Some((_, reader)) = self.waiting.pop_front_if(|(first, _)| *first <= round) {
+            if matches!(reader, Reader::Service) {
+                self.lap_began = turn.now();
+            }
             self.granted.push_back((index, reader));
         }
         self.ask_at = turn.now();
