@@ -1,0 +1,16 @@
+# The journal
+
+One file for each decision that mattered: the problem, what was tried, the numbers, and the wrong guesses.
+Most were written on a machine that was busy with other work, and say so. The figures to quote are in
+[docs/PERFORMANCE.md](../docs/PERFORMANCE.md).
+
+| Part | Entries |
+|---|---|
+| Where we began | [What other systems taught us](prior-art.md), [the baseline](baseline.md) |
+| State | [The store](store.md), [snapshots](snapshots.md), [large worlds](large-worlds.md) |
+| Modules | [Metering](metering.md), [resetting memory](sandbox-reset.md), [the SDK](module-sdk.md), [building them](building-modules.md), [Lanternfall](lanternfall.md) |
+| Replication | [The log](log.md), [holding back acknowledgements](holding-back-acknowledgements.md), [elections](elections.md), [running a call once](run-once.md), [read copies](read-copies.md) |
+| Recovery | [Old disks](old-disks.md), [comparing hashes](hash-checks.md), [poison inputs](poison.md), [failover](failover.md) |
+| Serving | [Parsing SQL](parsing-sql.md), [live queries](live-queries.md), [where views are matched](matching-on-the-worlds-thread.md), [threads](threads.md), [gateways](gateways.md), [the client](client.md) |
+| Too much work | [Throttling](throttling.md), [overload](overload.md) |
+| Proof | [The simulator](simulator.md), [what it found](simulator-bugs.md), [the fault test](fault-test.md), [real processes](real-processes.md), [fuzzing](fuzzing.md), [the peers](peers.md) |
