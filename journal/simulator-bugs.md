@@ -59,6 +59,15 @@ beyond what was left of the log, and started the log again from it. It now passe
 snapshots that the log does not reach, except the proven one. With only that change, the last two
 seeds meet the same damage and pass.
 
+**A suspect asked only the peer that had trimmed what it lacked** (liveness; 89237). Both peers had the
+same last entry. The one that it chose had only a snapshot, on a disk stalled for good, and the other,
+which had every entry, could commit nothing without it. When a question brings nothing, it now asks the
+other voter, if that one's log ends in the same epoch and so is the start of the best.
+
+**A removed read copy's snapshots stayed for ever** (94043). Its log was lost while it was leaving, and
+the log was all that said that there had been a copy. A node without a vote now lists its snapshots at
+each start, and removes those of worlds that it has no log for.
+
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 
@@ -129,3 +138,10 @@ and its test passing does not show that any fix holds. The list and `SIMULATOR.m
 but lean on planted bugs, and bugs 3, 6, 7, 9 and 10 have none. Three failures (72, 336, 454) went
 away in a reshuffle with nothing mended, and 454 was a real breach of promise 10. Seed 401 has no
 recorded story. Keeping each seed's commit beside it would let it be run again.
+
+## Still open
+
+**A player who is rightly throttled fails the liveness check** (96123). One query read 4,915 rows, the
+seed's allowance was 104 a second, and so the player could not resume their view for 37 s, as they were
+told. That is what `docs/LIMITS.md` says, and the check allows 20 s. With the real allowance, four of the
+largest queries at once cost about 20 s without reads. Neither the rule nor the check has been changed.

@@ -187,6 +187,7 @@ impl Replicator {
                 !is_empty || world == WorldId::DIRECTORY || self.host.process.config.votes();
             self.add_copy(world, log, is_held, now, effects);
         }
+        self.seek_leftovers(effects);
         self.announce_boots(effects);
     }
 

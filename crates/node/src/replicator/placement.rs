@@ -1,6 +1,6 @@
 //! Making the node's copies match the directory.
 
-use reprise_disk::{RecordBody, WorldLog};
+use reprise_disk::{RecordBody, WorldLog, snapshot};
 use reprise_types::probe::reached;
 use reprise_types::{BootId, WorldId};
 use reprise_world::directory;
@@ -8,12 +8,15 @@ use reprise_world::directory;
 use super::Replicator;
 use super::copy::WorldCopy;
 use crate::listing::Listing;
+use crate::pending::Pending;
 use crate::{Effect, Now, Report};
 
 #[derive(Default)]
 pub(super) struct Placement {
     has_news: bool,
     has_retired: bool,
+    /// The worlds that had snapshots here when the process started.
+    leftovers: Option<Pending<Vec<WorldId>>>,
 }
 
 impl Replicator {
@@ -22,7 +25,42 @@ impl Replicator {
         self.obey_listing(now, effects);
     }
 
+    /// A read copy may have been removed while its log was lost, and then only its files tell of it.
+    pub(super) fn seek_leftovers(&mut self, effects: &mut Vec<Effect>) {
+        if self.host.process.config.votes() {
+            return;
+        }
+        let (leftovers, promise) = Pending::new(WorldId::DIRECTORY);
+        let folder = self.host.process.folder.clone();
+        let list = move || {
+            // If the folder cannot be read, the next start tries again.
+            let listed = snapshot::list(&*folder).unwrap_or_default();
+            promise.keep(listed.into_keys().collect())
+        };
+        effects.push(Effect::vital_job(
+            WorldId::DIRECTORY,
+            "list snapshots",
+            list,
+        ));
+        self.placement.leftovers = Some(leftovers);
+    }
+
+    /// A copy that is not held removes its files.
+    fn adopt_leftovers(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let Some(worlds) = self.placement.leftovers.as_ref().and_then(Pending::take) else {
+            return;
+        };
+        self.placement.leftovers = None;
+        for world in worlds {
+            if !self.copies.contains_key(&world) {
+                reached("node: snapshots have outlived their log");
+                self.add_copy(world, unborn(true), false, now, effects);
+            }
+        }
+    }
+
     pub(super) fn obey_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        self.adopt_leftovers(now, effects);
         // A directory that is replaying its log adds and removes read copies all over again.
         let is_current = || self.copies[&WorldId::DIRECTORY].is_serving();
         if !self.placement.has_news || !(self.host.process.config.votes() || is_current()) {
@@ -63,6 +101,7 @@ impl Replicator {
         let (placement, host) = (&mut self.placement, &self.host);
         let mut worlds = self.copies.range(WorldId(1)..).map(|(_, copy)| copy);
         if !placement.has_retired
+            && placement.leftovers.is_none()
             && directory::is_retired(host.listing.tables(), host.process.config.node)
             && worlds.all(WorldCopy::is_vacant)
         {

@@ -36,9 +36,18 @@ enum Step {
     /// Our log is the source's as far as `matched`, and must become as good as `goal`.
     Fetching {
         source: NodeId,
+        spare: Option<Spare>,
         matched: Tip,
         goal: Tip,
     },
+}
+
+/// The other voter, if its log ends in the same epoch as the source's, and so is the start of that
+/// one. It may still have entries that the source has trimmed.
+struct Spare {
+    node: NodeId,
+    tip: Tip,
+    has_the_turn: bool,
 }
 
 impl Suspect {
@@ -126,8 +135,16 @@ impl Suspect {
             let (&source, &goal) = best.unwrap_or((&turn.config().node, &Tip::default()));
             let matched = self.ledger.entries.at(self.ledger.commit);
             let matched = matched.expect("what is committed is in the log");
+            let spare =
+                (tips.iter()).find(|&(&node, tip)| node != source && tip.epoch == goal.epoch);
+            let spare = spare.map(|(&node, &tip)| Spare {
+                node,
+                tip,
+                has_the_turn: false,
+            });
             self.step = Step::Fetching {
                 source,
+                spare,
                 matched,
                 goal,
             };
@@ -155,7 +172,7 @@ impl Suspect {
             return;
         }
         let nonce = self.nonce;
-        match &self.step {
+        match &mut self.step {
             Step::Inquiring(tips) => {
                 let voters = turn.config().other_voters();
                 for voter in voters
@@ -165,16 +182,22 @@ impl Suspect {
                     turn.send(voter, Message::Inquire { nonce });
                 }
             }
-            &Step::Fetching {
-                source, matched, ..
+            Step::Fetching {
+                source,
+                spare,
+                matched,
+                ..
             } => {
-                turn.send(
-                    source,
-                    Message::Fetch {
-                        nonce,
-                        after: matched,
-                    },
-                );
+                let (mut asked, after) = (*source, *matched);
+                if let Some(spare) = spare.as_mut().filter(|it| it.tip.index > after.index) {
+                    // The wait has grown if the last question brought nothing.
+                    spare.has_the_turn ^= self.patience != turn.tuning().peer_retry;
+                    if spare.has_the_turn {
+                        reached("node: a suspect asks the other voter for entries");
+                        asked = spare.node;
+                    }
+                }
+                turn.send(asked, Message::Fetch { nonce, after });
                 self.patience = MAX_RETRY_WAIT.min(self.patience * 2);
             }
         }
