@@ -158,7 +158,13 @@ impl Docket {
     /// Whether a state as of `index` has yet to pass a motion that may condemn one of its inputs. A
     /// snapshot of it could not be told from a tainted one, and a read might show that input.
     pub(crate) fn is_pending_at(&self, index: LogIndex) -> bool {
-        (self.open_cases().chain(self.carried())).any(|case| index < case.motion)
+        self.is_pending_between(index, LogIndex(u64::MAX))
+    }
+
+    /// The same for a state that will be given no entry after `last`.
+    pub(crate) fn is_pending_between(&self, index: LogIndex, last: LogIndex) -> bool {
+        (self.open_cases().chain(self.carried()))
+            .any(|case| index < case.motion && case.place.entry <= last)
     }
 }
 

@@ -58,6 +58,7 @@ impl Poison {
         let barred = self.first_barred(delivery.delivered());
         if let Some(place) = barred
             && delivery.is_running()
+            && keeper.ceiling().is_none()
             && delivery.progress().index.0 + 1 == place.entry.0
         {
             reached("node: a copy is quarantined");
@@ -66,7 +67,8 @@ impl Poison {
 
         let motions = self.docket.open_cases().map(|case| case.motion);
         let stops = motions.chain(barred.map(|place| place.entry));
-        stops.map(|it| LogIndex(it.0 - 1)).fold(commit, Ord::min)
+        let lasts = stops.map(|it| LogIndex(it.0 - 1)).chain(keeper.ceiling());
+        lasts.fold(commit, Ord::min)
     }
 
     fn obey(

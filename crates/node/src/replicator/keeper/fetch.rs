@@ -64,7 +64,11 @@ impl Fetch {
     /// Whether everyone who can send has been asked, several times, and no one has made an offer.
     pub(super) fn is_in_vain(&self) -> bool {
         let rounds = ROUNDS_WITHOUT_PRIMARY * if self.has_met_a_stall() { 1 } else { 2 };
-        self.transfer.is_none() && self.storing.is_none() && self.silences >= rounds
+        self.is_idle() && self.silences >= rounds
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.transfer.is_none() && self.storing.is_none()
     }
 
     pub(super) fn has_met_a_stall(&self) -> bool {

@@ -12,7 +12,7 @@ mod shards;
 mod shelf;
 
 use reprise_disk::snapshot::Label;
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position};
 
@@ -44,6 +44,22 @@ pub(super) struct Keeper {
     /// The input that it stopped at, if failing that might help.
     stopped_at: Option<Place>,
     suspicion: Option<Divergence>,
+    /// A peer needs a snapshot from this entry or later, and there is none on the shelf.
+    unmet: Option<LogIndex>,
+    encore: Option<Encore>,
+}
+
+/// A copy that has stopped at an input runs up to it once more, to make a snapshot for a peer.
+///
+/// The peer has lost its own, and its log begins after ours. Until it has a state it can neither run
+/// the input nor consent to failing it. This copy counts as stopped throughout.
+struct Encore {
+    /// The snapshot must be from this entry or later.
+    first: LogIndex,
+    /// The entry before the input's.
+    last: LogIndex,
+    /// What the copy was waiting for, and will wait for again.
+    awaited: Bounds,
 }
 
 impl Keeper {
@@ -58,6 +74,8 @@ impl Keeper {
             stopped: None,
             stopped_at: None,
             suspicion: None,
+            unmet: None,
+            encore: None,
         }
     }
 
@@ -67,6 +85,11 @@ impl Keeper {
 
     pub(super) fn stopped_at(&self) -> Option<Place> {
         self.stopped_at
+    }
+
+    /// The last entry that the executor may be given, if the copy has a state although it has stopped.
+    pub(super) fn ceiling(&self) -> Option<LogIndex> {
+        self.encore.as_ref().map(|encore| encore.last)
     }
 
     pub(super) fn want_snapshot(&mut self, first: LogIndex) {
@@ -192,6 +215,7 @@ impl Keeper {
     fn rebuild(&mut self, bounds: Bounds, delivery: &mut Delivery, turn: &mut Turn<'_>) {
         delivery.retire(turn);
         self.saver.cancel();
+        self.encore = None;
         turn.discard((
             std::mem::take(&mut self.auditor),
             self.restore.replace(Restore::new(bounds)),
@@ -237,6 +261,7 @@ impl Keeper {
             ) => {
                 if !self.shelf.offer(from, first, is_desperate, turn) {
                     self.saver.want(first);
+                    self.unmet = Some(self.unmet.map_or(first, |unmet| unmet.min(first)));
                 }
             }
             (SnapshotMessage::WantPiece { index, number }, _) => {
@@ -257,8 +282,8 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
         self.shelf.advance(delivery.progress(), turn);
-        let may_begin = !docket.is_pending_at(delivery.progress().index);
-        (self.saver).advance(may_begin, &mut self.shelf, delivery, turn);
+        self.begin_encore(log, delivery, turn);
+        self.save(docket, delivery, turn);
 
         let Some(restore) = &mut self.restore else {
             if let Some(reason) = self.auditor.advance(self.saver.take_doubt(), turn) {
@@ -291,10 +316,50 @@ impl Keeper {
                     .or(snapshot.clone())
                     .filter(|_| is_cut);
                 self.shelf.replace(snapshot, proven);
-                (self.restore, self.stopped, self.stopped_at) = (None, None, None);
+                self.restore = None;
+                self.encore.take_if(|it| it.last < delivery.delivered());
+                match &self.encore {
+                    Some(encore) => self.saver.want(encore.first),
+                    None => (self.stopped, self.stopped_at) = (None, None),
+                }
             }
         }
         None
+    }
+
+    fn begin_encore(&mut self, log: &Entries, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+        if let Some(first) = self.unmet.take()
+            && let Some(place) = self.stopped_at.filter(|place| first < place.entry)
+            && let Some(awaited) = self.restore.as_ref().and_then(Restore::awaited)
+            && self.encore.is_none()
+            && !planted("stopped-copy-makes-no-snapshot")
+        {
+            reached("node: a stopped copy makes a snapshot for a peer");
+            self.rebuild(Bounds::from(log.base().index), delivery, turn);
+            self.encore = Some(Encore {
+                first,
+                last: LogIndex(place.entry.0 - 1),
+                awaited,
+            });
+        }
+    }
+
+    fn save(&mut self, docket: &Docket, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+        let index = delivery.progress().index;
+        let may_begin = match self.ceiling() {
+            Some(last) => !docket.is_pending_between(index, last),
+            None => !docket.is_pending_at(index),
+        };
+        let was_idle = !self.saver.is_busy();
+        (self.saver).advance(may_begin, &mut self.shelf, delivery, turn);
+
+        // Whether the snapshot was made or failed, there is no more to do. The peer can ask again.
+        let is_done = was_idle && !self.saver.is_busy() && delivery.is_running();
+        if let Some(encore) = self.encore.take_if(|it| is_done && index >= it.last) {
+            self.rebuild(encore.awaited, delivery, turn);
+        } else if self.encore.is_some() && !was_idle && !self.saver.is_busy() {
+            turn.again();
+        }
     }
 
     /// The last entry that the log can do without.

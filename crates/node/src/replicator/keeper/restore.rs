@@ -128,6 +128,11 @@ impl Restore {
         }
     }
 
+    /// What it is asking its peers for, if none is sending anything.
+    pub(super) fn awaited(&self) -> Option<Bounds> {
+        matches!(&self.step, Step::Fetching(fetch) if fetch.is_idle()).then_some(self.bounds)
+    }
+
     pub(super) fn take_oldest(&mut self) -> Option<Snapshot> {
         self.oldest.take()
     }
