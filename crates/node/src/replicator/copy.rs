@@ -169,6 +169,13 @@ impl WorldCopy {
             (Message::Forward { .. }, _) if !turn.config().is_voter(from) => {
                 turn.send(from, Message::Leaderless);
             }
+            // The sender cannot hear the new primary, or it would know.
+            (Message::Forward { .. }, Stage::Member(group))
+                if group.primary().is_some_and(|primary| primary != from)
+                    && !planted("drop-forwards-silently") =>
+            {
+                turn.send(from, Message::Leaderless);
+            }
             (message, Stage::Member(group)) => group.on_message(from, message, turn),
             (message, Stage::Suspect(suspect)) => suspect.on_message(from, message, turn),
             (_, Stage::Joining { .. }) => {}

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use raft::INVALID_ID;
 use raft::eraftpb::{self, MessageType};
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, Moment, NodeId};
 
 use super::Group;
@@ -25,6 +25,8 @@ const RELUCTANCE: u32 = 10;
 pub(super) struct Election {
     /// When to campaign next. `None` while there is a primary.
     campaign_at: Option<Moment>,
+    /// When to say that there is no primary, while a flush keeps putting the campaign off.
+    notice_at: Option<Moment>,
     /// The epoch at the last turn, and how many have passed since one had a primary.
     epoch: Epoch,
     failures: u32,
@@ -56,6 +58,7 @@ impl Group {
         }
         if self.primary().is_some() {
             self.election.campaign_at = None;
+            self.election.notice_at = None;
             self.election.failures = 0;
         }
         if self.is_primary() && !is_willing {
@@ -73,20 +76,33 @@ impl Group {
             self.election.campaign_at = Some(turn.now() + self.patience(turn));
         }
 
+        self.give_notice(turn);
+
         let first = turn.now() + self.head_start(turn);
         let campaign_at = *self.election.campaign_at.get_or_insert(first);
         if !turn.has_come(campaign_at) {
             return;
         }
 
-        for voter in turn.config().other_voters().collect::<Vec<_>>() {
-            turn.send(voter, Message::Leaderless);
-        }
+        say_leaderless(turn);
         if self.node.raft.promotable() && turn.host.peers.reaches_majority() {
             self.node.campaign().expect("any voter may campaign");
         }
         let patience = self.patience(turn);
         self.election.campaign_at = Some(turn.wake_after(patience));
+    }
+
+    /// A copy whose flush never ends never campaigns, yet a peer may still take it for the primary.
+    fn give_notice(&mut self, turn: &mut Turn<'_>) {
+        if !self.awaits_flush() || planted("resign-in-silence") {
+            self.election.notice_at = None;
+            return;
+        }
+        let wait = turn.tuning().peer_timeout;
+        if turn.has_come(*self.election.notice_at.get_or_insert(turn.now() + wait)) {
+            say_leaderless(turn);
+            self.election.notice_at = Some(turn.wake_after(MAX_RETRY_WAIT));
+        }
     }
 
     /// How long to leave the first try to others. The voters take turns by world, which spreads the
@@ -135,5 +151,11 @@ impl Group {
             MessageType::MsgTimeoutNow => !self.election.is_reluctant,
             _ => true,
         }
+    }
+}
+
+fn say_leaderless(turn: &mut Turn<'_>) {
+    for voter in turn.config().other_voters().collect::<Vec<_>>() {
+        turn.send(voter, Message::Leaderless);
     }
 }

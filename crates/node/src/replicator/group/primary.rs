@@ -197,6 +197,18 @@ impl Group {
         heirs.choose(&mut turn.host.random).copied()
     }
 
+    /// While acknowledgements are held back, Raft sends only a message for each heartbeat, so an heir
+    /// may never catch up. Two sound voters need nothing of ours: what is committed is with one of them.
+    fn resign_if_stalled(&mut self, turn: &mut Turn<'_>) {
+        let are_sound =
+            (turn.config().other_voters()).all(|it| turn.host.peers.is_willing_to_lead(it));
+        if turn.host.writes.is_stalled() && are_sound && !planted("never-resign") {
+            reached("node: a stalled primary resigns");
+            self.disbelieve();
+            turn.again();
+        }
+    }
+
     /// Raft's own transfer waits for an acknowledgement that a stalled primary holds back for ever.
     fn hand_over(&mut self, turn: &mut Turn<'_>) {
         let (term, last) = (self.epoch().0, self.last_index().0);
@@ -209,6 +221,7 @@ impl Group {
             reached("node: a hand-over is given up");
             reign.succession = None;
             reign.next_succession_at = turn.wake_after(turn.tuning().peer_timeout);
+            self.resign_if_stalled(turn);
         } else if !succession.is_told && reign.acknowledged.get(&succession.heir) == Some(&last) {
             reached("node: the primary hands over");
             succession.is_told = true;

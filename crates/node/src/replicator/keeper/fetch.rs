@@ -163,8 +163,17 @@ impl Fetch {
     }
 
     fn ask_again(&mut self, primary: Option<NodeId>, turn: &mut Turn<'_>) {
+        // A source that owns up to its stall gets no benefit of the doubt.
+        let is_ailing = |source| !turn.host.peers.is_willing_to_lead(source);
+        let rounds = |source| {
+            if is_ailing(source) {
+                1
+            } else {
+                ROUNDS_OF_PATIENCE
+            }
+        };
         let has_stalled =
-            |it: &Transfer| !it.asked.is_empty() && self.silences >= ROUNDS_OF_PATIENCE;
+            |it: &Transfer| !it.asked.is_empty() && self.silences >= rounds(it.source);
         if let Some(stalled) = self
             .transfer
             .take_if(|it| has_stalled(it) && !planted("stay-with-stalled-source"))
