@@ -67,6 +67,28 @@ other voter, if that one's log ends in the same epoch and so is the start of the
 **A removed read copy's snapshots stayed for ever** (94043). Its log was lost while it was leaving, and
 the log was all that said that there had been a copy. A node without a vote now lists its snapshots at
 each start, and removes those of worlds that it has no log for.
+**Two stopped copies could not help a third that had lost its snapshot** (liveness; 14618, 25325 and
+12 more). Its log began after their snapshots, and having stopped at a poison input they had no state to
+take a later one from. So it could neither run the input nor consent to failing it. A stopped copy that
+is asked now runs up to the input again, takes a snapshot, and lends it.
+
+**A stalled primary's heir never caught up** (liveness; 34516, 84238). With acknowledgements held back,
+Raft sent one message for each heartbeat, and new entries came faster. A stalled primary whose hand-over
+fails now resigns, if both other voters are sound.
+
+**A primary resigned in silence** (liveness; 76587). It said so only when it campaigned, which waits for
+a flush, and its disk was full. One peer went on believing in it, and ignored the other's pre-votes. It
+now says so anyway.
+
+**A voter forwarded to a former primary for ever** (liveness; 42182). It had missed a hand-over and was
+cut off from the heir. The former primary now tells it, so it sends its clients elsewhere.
+
+**Leaving a stalled source took seven seconds for each snapshot** (liveness; 75784), and a wiped node
+needs the directory's before it can ask for a world's. A source that reports its own stall is now left
+after one unanswered round.
+
+Each of those seeds was run again with its storm unchanged, and the fix switched on only in the calm.
+None of the five is planted: they are too rare for a hunt of 20,000 seeds to be sure of.
 
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
@@ -89,7 +111,6 @@ Each of these was a check or a generator that asked for more than is promised.
 | 2425 | A publish never got in | The seed's limit on uncommitted bytes was smaller than the module | The limit is drawn above it, and `Tuning` says that it must be |
 | 927 | Two primaries | Two disks had been wiped: before any election, "has caught up in every world" was true of nothing | It is asked of every listed world |
 | 13076 | The store panicked | It was the simulator, walking a tree that it had already corrupted | One bit is flipped in any one state |
-| 9593, 14618 | A poison input was never got past | The one node with the fixed binary had lost its snapshot | The operator goes on until a sound node has it |
 | 1837 | A trimmed log had no good snapshot | One node was both damaged and astray, and counted as caught up when it had loaded its wrong state | It counts once the state is right |
 | 41, and 727 again | The run took minutes | Made-up calls set 1 ms timers and filled tables, and the plain model copies a table for each write | Where timers can repeat, made-up spans are at least 20 ms, and 200 ms once one is that brisk; bulk writers are seldom called past 300 rows. This narrows `--module`. Faster timers come from Lanternfall, whose tables they do not grow |
 
@@ -122,7 +143,7 @@ Corrections that are not listed here came later and have not had one.
 | 228, a bar and frozen time | The excuse hid bug 7, and is gone |
 | 13076, a second flipped bit | As strict. The panic was the simulator's |
 | 1837, caught up but wrong | The check was wrong, and the new one is a little weaker. It waits for a state that has *never* been wrong, so a copy that comes right by itself stays excused from the audit of its disk. It should wait only while the state is wrong |
-| 9593, 14618, the fixed binary | **Weaker, and the test was right.** `RECOVERY.md` says that any one voter will do. That voter had lost its snapshot and fetched for ever, though its peers had sound older ones. The strict test stops at the first voter with the fix, harmed or not |
+| 9593, 14618, the fixed binary | **Weaker, and the test was right.** `RECOVERY.md` says that any one voter will do. That voter had lost its snapshot and fetched for ever, though its peers had sound older ones. The strict test stops at the first voter with the fix, harmed or not. Since reverted: 14618 is fixed, and 9593 is still open |
 | 41, small worlds | Weaker. The slowness was the model's, and the workload paid for it. Most is restored: bulk writers are held back only past 300 rows, and Lanternfall now and then has timers of under 50 ms. A module with repeating timers still gets no made-up span under 20 ms |
 | 928, a condemned offer | As strict. The model requires `check_items` to fail from then on, every table is still compared, and `RECOVERY.md` admits the loss |
 | A snapshot while a poison input's fate is open | Was weaker: it passed unseen, and could be gone by the last audit. It is now kept and judged afterwards |
@@ -145,3 +166,7 @@ recorded story. Keeping each seed's commit beside it would let it be run again.
 seed's allowance was 104 a second, and so the player could not resume their view for 37 s, as they were
 told. That is what `docs/LIMITS.md` says, and the check allows 20 s. With the real allowance, four of the
 largest queries at once cost about 20 s without reads. Neither the rule nor the check has been changed.
+**A fixed binary does not help on a copy whose log begins after the input** (liveness; 9593). It had
+taken a snapshot from beyond a poison input, and lost it; the lender had gone back to the old binary.
+No copy has a state that late, and a log cannot be extended backwards. Nothing is lost, and the fixed
+binary on either other voter ends it. The simulator still reports this as a failure.

@@ -171,8 +171,7 @@ impl WorldCopy {
             }
             // The sender cannot hear the new primary, or it would know.
             (Message::Forward { .. }, Stage::Member(group))
-                if group.primary().is_some_and(|primary| primary != from)
-                    && !planted("drop-forwards-silently") =>
+                if group.primary().is_some_and(|primary| primary != from) =>
             {
                 turn.send(from, Message::Leaderless);
             }

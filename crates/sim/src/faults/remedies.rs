@@ -44,9 +44,7 @@ impl Simulation {
             .poison
             .as_ref()
             .expect("only poison calls the operator");
-        // A harmed node may have no snapshot from before the input to run it on.
-        let harmed = self.checker.ledger.harmed();
-        let is_cured = (VOTERS.iter()).any(|it| poison.fixed.contains(it) && harmed != Some(*it));
+        let is_cured = VOTERS.iter().any(|voter| poison.fixed.contains(voter));
         match (poison.has_a_fix, is_calm) {
             (true, true) if is_cured || poison.fate == Some(Fate::Condemned) => return,
             (false, _) if poison.fate.is_some() => return,

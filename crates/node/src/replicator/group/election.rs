@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use raft::INVALID_ID;
 use raft::eraftpb::{self, MessageType};
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::reached;
 use reprise_types::{Epoch, Moment, NodeId};
 
 use super::Group;
@@ -94,7 +94,7 @@ impl Group {
 
     /// A copy whose flush never ends never campaigns, yet a peer may still take it for the primary.
     fn give_notice(&mut self, turn: &mut Turn<'_>) {
-        if !self.awaits_flush() || planted("resign-in-silence") {
+        if !self.awaits_flush() {
             self.election.notice_at = None;
             return;
         }

@@ -202,7 +202,7 @@ impl Group {
     fn resign_if_stalled(&mut self, turn: &mut Turn<'_>) {
         let are_sound =
             (turn.config().other_voters()).all(|it| turn.host.peers.is_willing_to_lead(it));
-        if turn.host.writes.is_stalled() && are_sound && !planted("never-resign") {
+        if turn.host.writes.is_stalled() && are_sound {
             reached("node: a stalled primary resigns");
             self.disbelieve();
             turn.again();

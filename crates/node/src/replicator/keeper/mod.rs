@@ -12,7 +12,7 @@ mod shards;
 mod shelf;
 
 use reprise_disk::snapshot::Label;
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position};
 
@@ -332,7 +332,6 @@ impl Keeper {
             && let Some(place) = self.stopped_at.filter(|place| first < place.entry)
             && let Some(awaited) = self.restore.as_ref().and_then(Restore::awaited)
             && self.encore.is_none()
-            && !planted("stopped-copy-makes-no-snapshot")
         {
             reached("node: a stopped copy makes a snapshot for a peer");
             self.rebuild(Bounds::from(log.base().index), delivery, turn);
