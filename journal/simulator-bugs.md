@@ -89,6 +89,16 @@ after one unanswered round.
 
 Each of those seeds was run again with its storm unchanged, and the fix switched on only in the calm.
 None of the five is planted: they are too rare for a hunt of 20,000 seeds to be sure of.
+**Two copies that ran a condemned input outvoted the sound state** (promise 4; 31439, 71034, 77841). Both
+had consented, restarted with a fixed binary, and run the input before they learned that the motion was
+carried. Their states were thrown away, but their attestations reached the log, so every rebuilt copy
+found itself the odd one out. Rounds between a condemned input and its motion now end at the motion.
+Three seeds in 100,000 are too few for a planted bug, so a unit test in `executor/checks.rs` keeps watch.
+
+**A damaged snapshot promoted a wrong one** (promise 4; 21953). After a restart, the oldest readable snapshot
+of a cut log was taken for the proven one. Here that one was damaged, and the next was of a state gone
+astray; it was lent, and the fault spread. Now only a snapshot at the log's base counts as proven. Any
+other is lent once a majority bears it out, or after a peer has waited five seconds for that.
 
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
@@ -170,3 +180,6 @@ largest queries at once cost about 20 s without reads. Neither the rule nor the 
 taken a snapshot from beyond a poison input, and lost it; the lender had gone back to the old binary.
 No copy has a state that late, and a log cannot be extended backwards. Nothing is lost, and the fixed
 binary on either other voter ends it. The simulator still reports this as a failure.
+**A fault can still spread through a snapshot**, if one copy is astray and has also lost its proven
+snapshot, a second is behind its log, and the third stays away for five seconds. The lender cannot tell
+this from being sound with the third gone for good, when progress is owed.

@@ -72,6 +72,11 @@ impl World {
         self.clock.condemned.push(position);
     }
 
+    /// Whether [`World::condemn`] has been called for this position.
+    pub fn has_condemned(&self, position: Position) -> bool {
+        self.clock.condemned.contains(&position)
+    }
+
     /// How far the world has come.
     pub fn position(&self) -> Position {
         self.clock.position

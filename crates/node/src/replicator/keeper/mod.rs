@@ -309,13 +309,7 @@ impl Keeper {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
                 delivery.restore(world, at, self.suspicion.take(), turn);
                 self.saver = Saver::from(snapshot.clone());
-                // A log is cut only for a proven snapshot, and those before that one are removed.
-                let is_cut = log.base().index > LogIndex(0);
-                let proven = restore
-                    .take_oldest()
-                    .or(snapshot.clone())
-                    .filter(|_| is_cut);
-                self.shelf.replace(snapshot, proven);
+                (self.shelf).replace(snapshot, restore.take_oldest(), log.base().index);
                 self.restore = None;
                 self.encore.take_if(|it| it.last < delivery.delivered());
                 match &self.encore {

@@ -282,7 +282,8 @@ fn find(folder: &dyn Folder, world: WorldId, bounds: Bounds) -> Result<Search, S
         reached("node: a snapshot is passed over");
     }
     // Only a proven snapshot may take the log's place, and that is the oldest of a log that was cut.
-    if search.found.is_none() && base > LogIndex(0) && bounds.first == base {
+    let has_proven = base > LogIndex(0) && bounds.first == base && search.damaged.is_empty();
+    if search.found.is_none() && has_proven {
         search.found = search.oldest.clone();
     }
     search.oldest = search.oldest.filter(|_| search.found.is_some());

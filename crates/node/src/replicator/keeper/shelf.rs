@@ -1,11 +1,11 @@
 //! The snapshots that a copy has on disk, and lending them to peers.
 
 use reprise_disk::snapshot::{Snapshot, SnapshotError};
-use reprise_types::probe::planted;
+use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId};
 
 use crate::Report;
-use crate::limits::{PIECES_IN_FLIGHT, SNAPSHOT_LEASE};
+use crate::limits::{PIECES_IN_FLIGHT, PROOF_WAIT, SNAPSHOT_LEASE};
 use crate::pending::Pending;
 use crate::replicator::Progress;
 use crate::replicator::message::{Message, SnapshotMessage};
@@ -19,8 +19,13 @@ pub(super) struct Shelf {
     fresh: Option<Snapshot>,
     /// Stands in for `agreed` after a restart, for lending only.
     proven_earlier: Option<Snapshot>,
-    /// The proven one could not be read, so peers must make do with another.
+    /// Takes its place if the log does not begin there. It is proven, unless the one that was has
+    /// been lost or damaged.
+    presumed: Option<Snapshot>,
+    /// The proven one could not be read, so peers may have to make do with another.
     has_lost_proven: bool,
+    /// When to stop hoping for a proven one, which a peer is waiting for.
+    hope_until: Option<Moment>,
     /// Those that peers are fetching, and until when they are kept.
     lent: Vec<(Snapshot, Moment)>,
     reads: Vec<Read>,
@@ -43,16 +48,24 @@ impl Shelf {
         self.is_cluttered = true;
     }
 
-    /// The copy has a new state, from this snapshot.
-    pub(super) fn replace(&mut self, snapshot: Option<Snapshot>, proven: Option<Snapshot>) {
+    /// The copy has a new state, from this snapshot, and a log that begins after `base`.
+    pub(super) fn replace(
+        &mut self,
+        snapshot: Option<Snapshot>,
+        oldest: Option<Snapshot>,
+        base: LogIndex,
+    ) {
+        // A log is cut only for a proven snapshot, and those before that one are removed.
+        self.presumed = oldest.or(snapshot.clone()).filter(|_| base > LogIndex(0));
+        self.proven_earlier = self.presumed.take_if(|it| it.label().index == base);
+        self.hope_until = None;
         // Until a majority bears this one out, an older one may still be needed, so none is removed.
         (self.agreed, self.fresh, self.is_cluttered) = (None, snapshot, false);
-        self.proven_earlier = proven;
     }
 
     /// The state may have been wrong when the fresh snapshot was taken.
     pub(super) fn distrust(&mut self) {
-        self.fresh = None;
+        (self.fresh, self.presumed) = (None, None);
         self.lent.clear();
     }
 
@@ -67,6 +80,7 @@ impl Shelf {
             .agreed
             .iter()
             .chain(&self.proven_earlier)
+            .chain(&self.presumed)
             .chain(&self.fresh)
             .chain(self.lent.iter().map(|(it, _)| it));
         (is_settled && std::mem::take(&mut self.is_cluttered)).then(|| kept.cloned().collect())
@@ -97,11 +111,13 @@ impl Shelf {
         is_desperate: bool,
         turn: &mut Turn<'_>,
     ) -> bool {
+        let lends_any =
+            is_desperate || self.has_given_up(turn) || planted("lend-unproven-snapshot");
         let will_do = |it: &&Snapshot| it.label().index >= first;
         let proven = self.agreed.iter().chain(&self.proven_earlier).find(will_do);
         let fresh = self.fresh.iter().find(will_do);
-        let lends_any = is_desperate || self.has_lost_proven || planted("lend-unproven-snapshot");
-        let Some(snapshot) = proven.or(fresh.filter(|_| lends_any)).cloned() else {
+        let unproven = self.presumed.iter().find(will_do).or(fresh);
+        let Some(snapshot) = proven.or(unproven.filter(|_| lends_any)).cloned() else {
             return fresh.is_some();
         };
         let (index, manifest) = (snapshot.label().index, snapshot.manifest().clone());
@@ -113,6 +129,19 @@ impl Shelf {
         self.lent.retain(|(lent, _)| lent.label().index != index);
         self.lent.push((snapshot, turn.now() + SNAPSHOT_LEASE));
         true
+    }
+
+    /// A copy with no snapshot that it knows to be proven may also be astray, so the third voter gets
+    /// time to say so. But that one may be gone for good, and then the world needs the peer who asks.
+    fn has_given_up(&mut self, turn: &Turn<'_>) -> bool {
+        if self.presumed.is_none() && !self.has_lost_proven {
+            return false;
+        }
+        let has_given_up = turn.now() >= *self.hope_until.get_or_insert(turn.now() + PROOF_WAIT);
+        if has_given_up {
+            reached("node: a lender stops waiting for its snapshot to be proven");
+        }
+        has_given_up
     }
 
     pub(super) fn lend(&mut self, peer: NodeId, index: LogIndex, number: u32, turn: &mut Turn<'_>) {
@@ -154,6 +183,7 @@ impl Shelf {
                 bytes: fresh.disk_bytes(),
             });
             (self.agreed, self.proven_earlier, self.has_lost_proven) = (Some(fresh), None, false);
+            (self.presumed, self.hope_until) = (None, None);
             self.is_cluttered = true;
         }
 
@@ -191,8 +221,12 @@ impl Shelf {
                 world: turn.world,
                 problem: error.to_string(),
             });
-            let lost =
-                [&mut self.agreed, &mut self.proven_earlier].map(|it| it.take_if(|it| is_it(it)));
+            let trusted = [
+                &mut self.agreed,
+                &mut self.proven_earlier,
+                &mut self.presumed,
+            ];
+            let lost = trusted.map(|it| it.take_if(|it| is_it(it)));
             self.has_lost_proven |= lost.iter().any(Option::is_some);
             self.fresh.take_if(|it| is_it(it));
             self.is_damaged = true;
