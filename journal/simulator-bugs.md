@@ -176,10 +176,12 @@ recorded story. Keeping each seed's commit beside it would let it be run again.
 seed's allowance was 104 a second, and so the player could not resume their view for 37 s, as they were
 told. That is what `docs/LIMITS.md` says, and the check allows 20 s. With the real allowance, four of the
 largest queries at once cost about 20 s without reads. Neither the rule nor the check has been changed.
+
 **A fixed binary does not help on a copy whose log begins after the input** (liveness; 9593). It had
 taken a snapshot from beyond a poison input, and lost it; the lender had gone back to the old binary.
 No copy has a state that late, and a log cannot be extended backwards. Nothing is lost, and the fixed
 binary on either other voter ends it. The simulator still reports this as a failure.
+
 **A fault can still spread through a snapshot**, if one copy is astray and has also lost its proven
 snapshot, a second is behind its log, and the third stays away for five seconds. The lender cannot tell
 this from being sound with the third gone for good, when progress is owed.
