@@ -99,6 +99,10 @@ Three seeds in 100,000 are too few for a planted bug, so a unit test in `executo
 of a cut log was taken for the proven one. Here that one was damaged, and the next was of a state gone
 astray; it was lent, and the fault spread. Now only a snapshot at the log's base counts as proven. Any
 other is lent once a majority bears it out, or after a peer has waited five seconds for that.
+**A read copy showed an input that was then condemned** (promise 3; 86245, 90131). It alone had the fixed
+binary, ran the input and served. Then it was cut off and removed, so the motion never asked it. A read
+copy's new state now shows nothing until a majority of voters has attested as far as it has come, which
+takes one round. Planted as `serve-ahead-of-voters`.
 
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
@@ -122,6 +126,7 @@ Each of these was a check or a generator that asked for more than is promised.
 | 927 | Two primaries | Two disks had been wiped: before any election, "has caught up in every world" was true of nothing | It is asked of every listed world |
 | 13076 | The store panicked | It was the simulator, walking a tree that it had already corrupted | One bit is flipped in any one state |
 | 1837 | A trimmed log had no good snapshot | One node was both damaged and astray, and counted as caught up when it had loaded its wrong state | It counts once the state is right |
+| 50236 | A keyed call ran and its caller was never told | Its receipt had expired in a leap of the calendars, so the retry was a new call, and that was condemned | `condemned` counts as a key's answer, and must be given for the key that the model condemned |
 | 41, and 727 again | The run took minutes | Made-up calls set 1 ms timers and filled tables, and the plain model copies a table for each write | Where timers can repeat, made-up spans are at least 20 ms, and 200 ms once one is that brisk; bulk writers are seldom called past 300 rows. This narrows `--module`. Faster timers come from Lanternfall, whose tables they do not grow |
 
 Seed 72 (one disk wiped, another stalled for good) has the shape of bug 6, but was reshuffled away
@@ -185,3 +190,8 @@ binary on either other voter ends it. The simulator still reports this as a fail
 **A fault can still spread through a snapshot**, if one copy is astray and has also lost its proven
 snapshot, a second is behind its log, and the third stays away for five seconds. The lender cannot tell
 this from being sound with the third gone for good, when progress is owed.
+## Still open
+
+**A read copy on another binary than the voters'.** If it is already serving when a poison input comes, it
+may run and show it, and be removed before it can object. Closing that would hold every read copy behind
+the voters' execution. `docs/RECOVERY.md` says so. The simulator changes binaries only after the poison.

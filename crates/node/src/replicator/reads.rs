@@ -7,12 +7,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_types::probe::{planted, reached};
-use reprise_types::{BootId, LogIndex, Moment, wire};
+use reprise_types::{BootId, LogIndex, Moment, Position, WorldId, wire};
 
 use super::delivery::Delivery;
 use super::group::Group;
 use super::turn::Turn;
-use crate::executor::ToExecutor;
+use crate::executor::{Incarnation, ToExecutor};
 use crate::gateway::Ticket;
 use crate::limits::MAX_WAITING_READS;
 
@@ -37,6 +37,8 @@ pub(super) struct Reads {
     lap_began: Moment,
     last_lap: Option<Duration>,
     is_current: bool,
+    /// Where a read copy's state stood when it first caught up.
+    arrival: Option<(Incarnation, Position)>,
 }
 
 impl Reads {
@@ -127,6 +129,10 @@ impl Reads {
     }
 
     pub(super) fn release(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) {
+        let is_read_copy = !turn.config().votes() && turn.world != WorldId::DIRECTORY;
+        if is_read_copy && !self.is_backed(delivery) && !planted("serve-ahead-of-voters") {
+            return;
+        }
         let delivered = delivery.delivered();
         while let Some((index, reader)) = self.granted.pop_front_if(|(it, _)| *it <= delivered) {
             match reader {
@@ -137,5 +143,17 @@ impl Reads {
                 }
             }
         }
+    }
+
+    /// A read copy may have run an input that stops every voter, and be removed before it can object
+    /// to failing it. So a new state shows nothing until the log says that the voters came as far.
+    fn is_backed(&mut self, delivery: &Delivery) -> bool {
+        let progress = delivery.progress();
+        self.arrival.take_if(|(it, _)| !delivery.is_current(*it));
+        if (self.granted.front()).is_some_and(|(index, _)| *index <= progress.index) {
+            (self.arrival).get_or_insert((progress.incarnation, progress.position));
+        }
+        let agreed = progress.checks.agreed.unwrap_or_default();
+        self.arrival.is_some_and(|(_, position)| position <= agreed)
     }
 }

@@ -12,8 +12,8 @@ use reprise_sandbox::Runtime;
 use reprise_store::{Direction, KeyRange, Tables};
 use reprise_types::input::{Batch, Input, Origin};
 use reprise_types::{
-    Answer, Identity, IndexId, LogIndex, NodeId, Position, Sequence, SessionId, TableId, Timestamp,
-    Value, wire,
+    Answer, ErrorCode, Identity, IndexId, LogIndex, NodeId, Position, Sequence, SessionId, TableId,
+    Timestamp, Value, wire,
 };
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
 
@@ -41,8 +41,9 @@ pub(crate) struct History {
     checkpoints: BTreeMap<Position, Checkpoint>,
     runs: BTreeMap<Position, Run>,
     calls: BTreeMap<(SessionId, Sequence), Position>,
-    /// Each caller's keys in the order that they first ran, and where they ran.
+    /// Each caller's keys in the order that they first ran or were condemned, and where they ran.
     keys: BTreeMap<Identity, Vec<(u128, Vec<Position>)>>,
+    pub(super) condemned_key: Option<(Identity, u128)>,
     /// The highest position that has reached any client.
     pub(crate) seen: Position,
 }
@@ -75,6 +76,7 @@ impl History {
             runs: BTreeMap::new(),
             calls: BTreeMap::new(),
             keys: BTreeMap::new(),
+            condemned_key: None,
             seen: Position(0),
         }
     }
@@ -296,6 +298,12 @@ impl History {
         if !matches!(input, Input::Tick) && !output.published {
             self.failure_leaves_no_trace(&step.runs)?;
         }
+        if let (Input::Keyed(keyed), [(_, told)]) = (input, &step.told[..])
+            && *told == Told::Answered(Fate::NotRun(ErrorCode::Condemned))
+        {
+            self.condemned_key = Some((keyed.caller, keyed.key));
+            self.positions_of(keyed.caller, keyed.key);
+        }
         step.runs.into_iter().for_each(|run| self.record(run));
         Ok(state)
     }
@@ -356,16 +364,23 @@ impl History {
     fn record(&mut self, run: Run) {
         match run.source {
             Source::Call(session, call) => drop(self.calls.insert((session, call), run.position)),
-            Source::Key(key) => {
-                let keys = self.keys.entry(run.caller).or_default();
-                match keys.iter_mut().find(|(it, _)| *it == key) {
-                    Some((_, positions)) => positions.push(run.position),
-                    None => keys.push((key, vec![run.position])),
-                }
-            }
+            Source::Key(key) => self.positions_of(run.caller, key).push(run.position),
             Source::World => {}
         }
         self.runs.insert(run.position, run);
+    }
+
+    /// Where a key has run. One that is new is listed.
+    fn positions_of(&mut self, caller: Identity, key: u128) -> &mut Vec<Position> {
+        let keys = self.keys.entry(caller).or_default();
+        let place = keys
+            .iter()
+            .position(|(it, _)| *it == key)
+            .unwrap_or_else(|| {
+                keys.push((key, Vec::new()));
+                keys.len() - 1
+            });
+        &mut keys[place].1
     }
 }
 

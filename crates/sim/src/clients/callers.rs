@@ -126,7 +126,12 @@ impl Caller {
         let answer = match response {
             Ok(answer) => Some(answer),
             Err(error) if error.code == ErrorCode::ReducerFailed => None,
-            Err(error) => return self.refused(task, &error, history),
+            Err(error) => {
+                if error.code == ErrorCode::Condemned {
+                    self.keyed.was_condemned(identity, history)?;
+                }
+                return self.refused(task, &error, history);
+            }
         };
 
         match (&task.errand, &answer) {
