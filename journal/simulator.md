@@ -37,7 +37,9 @@ it blows, it took 303.
 
 The two bugs that need three things at once were the hardest. `lend-unproven-snapshot` and
 `stay-with-stalled-source` both escaped 1,380 seeds. They were caught at 1,062 and 811 after adding long
-absences, a wipe as the storm ends, and a misstep on cue when a trim leaves a voter behind.
+absences, a wipe as the storm ends, and a misstep on cue when a trim leaves a voter behind. After the next
+reshuffle the first escaped 6,000, so that had been luck. It now has a check on its cause (a sound voter
+takes only a snapshot that some copy has reported as borne out), which took 442.
 
 ## Seeds do not keep
 

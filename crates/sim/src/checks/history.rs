@@ -4,7 +4,7 @@
 //! The plain model gives the tables and outcomes, and the two must agree input by input (promises 3,
 //! 7 and 8). Everything that any client is told is then compared with what is recorded here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use reprise_disk::Entry;
@@ -46,6 +46,8 @@ pub(crate) struct History {
     pub(super) condemned_key: Option<(Identity, u128)>,
     /// The highest position that has reached any client.
     pub(crate) seen: Position,
+    /// Where a majority has borne out some copy's snapshot.
+    pub(crate) proven: BTreeSet<Position>,
 }
 
 struct Checkpoint {
@@ -78,6 +80,7 @@ impl History {
             keys: BTreeMap::new(),
             condemned_key: None,
             seen: Position(0),
+            proven: BTreeSet::new(),
         }
     }
 
@@ -103,7 +106,7 @@ impl History {
     }
 
     /// The position that executing up to an entry leads to.
-    pub(super) fn position_after(&self, index: LogIndex) -> Position {
+    pub(crate) fn position_after(&self, index: LogIndex) -> Position {
         let entries = &self.entries[..self.entries.len().min(index.0 as usize)];
         entries.last().map_or(Position(0), |(_, end)| *end)
     }

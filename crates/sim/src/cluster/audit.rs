@@ -6,9 +6,10 @@ use reprise_disk::snapshot::{self, Load, Snapshot};
 use reprise_types::{LogIndex, NodeId, Position, WorldId};
 use reprise_world::World;
 
-use crate::checks::{Checked, Promise, Realm};
+use crate::checks::{Checked, Promise, Realm, require};
 use crate::dice::Dice;
 use crate::disk::Disk;
+use crate::settings::is_voter;
 use crate::simulation::Simulation;
 
 /// The disks are audited for one in so many of the things that leave a node.
@@ -58,6 +59,26 @@ impl Simulation {
                 self.audit_snapshots(node, &disk, world, base)?;
             }
         }
+        Ok(())
+    }
+
+    /// Promise 4 rests on this: a sound voter gives up its log only for a snapshot that a majority has
+    /// borne out, since any other could bring it a peer's fault.
+    pub(super) fn audit_reset(&self, node: NodeId, world: WorldId, index: LogIndex) -> Checked {
+        let has_no_choice = self.checker.ledger.is_suspect(node, world)
+            || self.checker.ledger.harmed() == Some(node)
+            || self.machines.iter().any(|machine| machine.was_damaged)
+            || self.stray.as_ref().is_some_and(|stray| stray.node == node)
+            || self.poison.is_some();
+        let history = self.checker.history(world)?;
+        require!(
+            Promise::SameHash,
+            !is_voter(node)
+                || has_no_choice
+                || history.proven.contains(&history.position_after(index)),
+            "node {node} takes a snapshot of {} at entry {index} that no majority has borne out",
+            history.name
+        );
         Ok(())
     }
 

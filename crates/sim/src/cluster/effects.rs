@@ -132,6 +132,9 @@ impl Simulation {
                     "{text}"
                 );
             }
+            Report::Saved {
+                world, position, ..
+            } => _ = self.checker.history_mut(world)?.proven.insert(position),
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
             Report::Retired => self.has_retired(node)?,
             Report::Dropped { .. } | Report::Cleared { .. } => self.cue(Cue::Cleared, node),

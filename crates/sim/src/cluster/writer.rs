@@ -111,8 +111,10 @@ impl Simulation {
             if matches!(body, RecordBody::Standing(standing) if standing.vote.is_some()) {
                 self.cue(Cue::Voted, node);
             }
-            if let RecordBody::Trim { index, .. } = *body {
-                self.tempt_lender(node, *world, index);
+            match *body {
+                RecordBody::Trim { index, .. } => self.tempt_lender(node, *world, index),
+                RecordBody::Reset { index, .. } => self.audit_reset(node, *world, index)?,
+                _ => {}
             }
         }
         self.checker.ledger.synced(node, records)?;
