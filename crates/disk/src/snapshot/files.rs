@@ -65,6 +65,16 @@ pub fn remove_unused(folder: &dyn Folder, world: WorldId, kept: &[Snapshot]) -> 
     Ok(())
 }
 
+/// A repair writes into a snapshot that already exists. If a crash cut it short of its sync, the
+/// snapshot reads well now, and would be damaged again by a power cut.
+pub(super) fn make_durable(folder: &dyn Folder, snapshot: &Snapshot) -> Result<()> {
+    for &pack in snapshot.manifest.packs.keys() {
+        let name = pack_name(snapshot.label().world, pack);
+        (folder.open(&name).and_then(|file| file.sync())).map_err(at(&name))?;
+    }
+    folder.sync().map_err(at(FOLDER))
+}
+
 /// Makes a snapshot exist, once all its packs have been synced.
 pub(super) fn publish(folder: &dyn Folder, snapshot: &Snapshot) -> Result<()> {
     let Label { world, index, .. } = snapshot.label();

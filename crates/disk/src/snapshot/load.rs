@@ -10,7 +10,7 @@ use reprise_world::{Frozen, Hashes, Header};
 use super::block::BlockReader;
 use super::layer::{self, Sink};
 use super::manifest::Shard;
-use super::{Result, Snapshot};
+use super::{Result, Snapshot, files};
 use crate::Folder;
 
 /// Brings a snapshot back into memory.
@@ -63,6 +63,7 @@ impl Load {
         let [tables, receipts] =
             (reading.assemble(reads)).map_err(|it| reading.snapshot.inconsistent(it))?;
         let (header, module) = reading.conclude()?;
+        files::make_durable(&*reading.folder, &reading.snapshot)?;
 
         reading.snapshot.moments = Some([tables.moment(), receipts.moment()]);
         let frozen = Frozen {

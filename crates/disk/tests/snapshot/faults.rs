@@ -50,6 +50,7 @@ fn cut_power_at_each_step(earlier_snapshots: u32) -> Vec<&'static str> {
         for seed in 0..4 {
             let disk = copy_of(&rig.disk);
             disk.cut_power(seed * 1000 + u64::from(steps));
+            disk.state().steps_left = None;
             let (tables, snapshot) = load_newest(&disk).unwrap().unwrap();
             let is_new = snapshot.label() == next;
             assert_same(&tables, if is_new { &new } else { &old });
@@ -135,6 +136,32 @@ fn a_lost_or_emptied_file_is_named_and_a_peer_repairs_it() {
             assert!(transfer(&snapshot, &rig.disk, &disk).unwrap() < snapshot.piece_count());
             assert_same(&load_newest(&disk).unwrap().unwrap().0, rig.store.tables());
         }
+    }
+}
+
+#[test]
+fn a_repair_that_a_crash_cut_short_is_durable_once_it_has_been_loaded() {
+    let mut rig = Rig::with_items(300);
+    let snapshot = rig.snapshot();
+    let files = rig.disk.files("snapshot-");
+    for seed in 0..8 {
+        let disk = copy_of(&rig.disk);
+        for (pack, _) in files.iter().filter(|(name, _)| name.ends_with(".pack")) {
+            disk.create(pack).unwrap().sync().unwrap();
+        }
+        disk.sync().unwrap();
+        let mut receiver = Receiver::new(folder(&disk), snapshot.manifest().clone()).unwrap();
+        while !receiver.is_complete() {
+            if let Need::Fetch(number) = receiver.next_need().unwrap() {
+                let piece = snapshot.read_piece(&rig.disk, number).unwrap();
+                receiver.accept(number, &piece).unwrap();
+            }
+        }
+        drop(receiver);
+
+        load_newest(&disk).unwrap().unwrap();
+        disk.cut_power(seed);
+        assert_same(&load_newest(&disk).unwrap().unwrap().0, rig.store.tables());
     }
 }
 
