@@ -167,6 +167,9 @@ Corrections that are not listed here came later and have not had one.
 | Real processes: an old disk's refusals | Stricter: they are watched from the restart |
 | Real processes: both replicas stalled | As strict. The silence is unchanged, one replica must be enough for an answer, and every call must still get through |
 | Real processes: the end at `cluster down` | Was weaker: any end passed, even a panic. Now it is a clean exit or the kill |
+| 50236, a condemned key | The check was wrong: a retry after its receipt has expired is a new call, and may be condemned. Stricter: that answer went unchecked, and must now be for the key that the model condemned |
+| 87506, a deposed winner | The check was wrong: the first to log an entry need not be its author. The new one is a little weaker. It infers the author from the votes, so a second primary that is deposed in its first turn would pass, if the winner too has logged nothing and moved on. It should credit whoever sends the entry |
+| A snapshot's power cut: the disk works again | The test was wrong: its disk still refused every sync after the restart, which showed only once loading synced. As strict. What survives is settled before the disk works again, and the steps, seeds and assertions are the same |
 
 **The list of failed seeds proves little.** A seed repeats its failure only at the commit where it
 failed, and the draws have changed many times since. Today the list is so many more arbitrary seeds,
