@@ -41,6 +41,14 @@ absences, a wipe as the storm ends, and a misstep on cue when a trim leaves a vo
 reshuffle the first escaped 6,000, so that had been luck. It now has a check on its cause (a sound voter
 takes only a snapshot that some copy has reported as borne out), which took 442.
 
+## A planted bug that stopped being one
+
+`trust-old-acknowledgements` had the primary keep a restarted peer's progress. It was caught at seed 298,
+by liveness. After read copies got a handshake of their own, it escaped more than 3,000. By reading, the
+reset is now a second line of defence: a voter that lost entries fetches them before it rejoins, and a
+read copy is dismissed and admitted again, which `trust-dropped-copy` covers. So the plant was removed
+and the reset kept. That is an argument, and no run proves it.
+
 ## Seeds do not keep
 
 I had expected a failed seed to be a regression test. It is not: any change to a message, a setting or
