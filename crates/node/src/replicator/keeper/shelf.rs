@@ -24,6 +24,8 @@ pub(super) struct Shelf {
     presumed: Option<Snapshot>,
     /// The proven one could not be read, so peers may have to make do with another.
     has_lost_proven: bool,
+    /// This copy's hashes differ from another's, and no majority has said which is wrong.
+    is_disputed: bool,
     /// When to stop hoping for a proven one, which a peer is waiting for.
     hope_until: Option<Moment>,
     /// Those that peers are fetching, and until when they are kept.
@@ -111,12 +113,14 @@ impl Shelf {
         is_desperate: bool,
         turn: &mut Turn<'_>,
     ) -> bool {
+        let is_reckless = planted("lend-unproven-snapshot");
         let lends_any =
-            is_desperate || self.has_given_up(turn) || planted("lend-unproven-snapshot");
+            is_reckless || (is_desperate || self.has_given_up(turn)) && !self.is_disputed;
+        let lends_fresh = is_reckless || is_desperate || self.has_lost_proven;
         let will_do = |it: &&Snapshot| it.label().index >= first;
         let proven = self.agreed.iter().chain(&self.proven_earlier).find(will_do);
         let fresh = self.fresh.iter().find(will_do);
-        let unproven = self.presumed.iter().find(will_do).or(fresh);
+        let unproven = (self.presumed.iter().find(will_do)).or(fresh.filter(|_| lends_fresh));
         let Some(snapshot) = proven.or(unproven.filter(|_| lends_any)).cloned() else {
             return fresh.is_some();
         };
@@ -173,6 +177,7 @@ impl Shelf {
     }
 
     pub(super) fn advance(&mut self, progress: &Progress, turn: &mut Turn<'_>) {
+        self.is_disputed = progress.checks.is_disputed;
         if let Some(fresh) = self
             .fresh
             .take_if(|it| Some(it.position()) <= progress.checks.agreed)
