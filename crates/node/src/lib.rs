@@ -42,7 +42,7 @@ pub use config::{Config, Member, Tuning};
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
 pub use executor::{Executor, ExecutorEvent};
 pub use gateway::{FleetRequest, Gateway, GatewayEvent, Request, RequestKind};
-pub use replicator::{Replicator, ReplicatorEvent};
+pub use replicator::{Replicator, ReplicatorEvent, leadership_claimed};
 pub use report::{Report, Severity};
 pub use reprise_world::directory::{MAX_FOUNDERS, Newcomer};
 pub use status::Role;

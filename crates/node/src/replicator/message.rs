@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use reprise_disk::Entry;
 use reprise_types::input::{Check, Input};
-use reprise_types::{BootId, Bytes, Epoch, LogIndex, NodeId, Timestamp, WorldId};
+use reprise_types::{BootId, Bytes, Epoch, LogIndex, NodeId, Timestamp, WorldId, wire};
 use serde::{Deserialize, Serialize};
 
 use super::entries::Tip;
+use super::group::is_from_primary;
 
 /// Every message, with what the receiver needs to tell whether it is current.
 #[derive(Debug, Serialize, Deserialize)]
@@ -20,6 +21,17 @@ pub(super) struct Envelope {
     pub sequence: u64,
     pub hears_you: bool,
     pub body: Body,
+}
+
+/// The world and epoch that a message between nodes claims to lead, if it does. The simulator uses
+/// this to see every primary, even one that is deposed before it can report or log anything.
+pub fn leadership_claimed(message: &[u8]) -> Option<(WorldId, Epoch)> {
+    match wire::decode::<Envelope>(message).ok()?.body {
+        Body::World(world, Message::Raft(raft)) if is_from_primary(&raft) => {
+            Some((world, Epoch(raft.term)))
+        }
+        _ => None,
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -35,6 +35,7 @@ use reprise_types::{Moment, NodeId, WorldId};
 use self::copy::WorldCopy;
 pub use self::event::ReplicatorEvent;
 pub(crate) use self::event::{Effort, Fault, Progress, ToReplicator};
+pub use self::message::leadership_claimed;
 use self::message::{Body, Health};
 use self::peers::Peers;
 use self::placement::{Placement, unborn};

@@ -68,22 +68,18 @@ impl Ledger {
                 && let Some(&Entry { epoch, .. }) = entries.last()
                 && !self.primaries.contains_key(&(*world, epoch))
             {
-                let author = self.deposed_winner(*world, epoch).unwrap_or(node);
-                self.elected(author, *world, epoch)?;
+                self.elected(node, *world, epoch)?;
             }
         }
         Ok(())
     }
 
-    /// A primary that is deposed in the turn that elects it may have sent an entry which it never logs.
-    fn deposed_winner(&self, world: WorldId, epoch: Epoch) -> Option<NodeId> {
-        VOTERS.into_iter().find(|&candidate| {
-            let chose_it =
-                |&voter: &NodeId| self.votes.get(&(voter, world, epoch)) == Some(&candidate);
-            let copy = self.copies.get(&(candidate, world));
-            VOTERS.into_iter().filter(chose_it).count() >= 2
-                && copy.is_some_and(|it| it.highest_epoch > epoch)
-        })
+    /// A node speaks to a peer as the primary of an epoch.
+    pub(crate) fn claimed(&mut self, node: NodeId, world: WorldId, epoch: Epoch) -> Checked {
+        match self.primaries.get(&(world, epoch)) == Some(&node) {
+            true => Ok(()),
+            false => self.elected(node, world, epoch),
+        }
     }
 
     /// A log has synced these.

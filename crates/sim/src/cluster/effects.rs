@@ -36,6 +36,9 @@ impl Simulation {
             }
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);
+                if let Some((world, epoch)) = reprise_node::leadership_claimed(&message) {
+                    self.checker.ledger.claimed(node, world, epoch)?;
+                }
                 self.send_packet(node, peer, Some(message));
             }
             Effect::WriteLog { write, records } => self.append_to_log(node, write, records)?,
