@@ -61,6 +61,9 @@ had few players when their turn came, which flatters their column.
 - **Two gaps are over the limit, and we have not found why.** After the kill, 99% of views were current
   in 249 ms, so the long wait was either a few players' or came later. Both faults end with a restart,
   which counts as part of them.
+  One cause is likely, from reading the code. A copy that had replayed up to the entry it was given at its start began to serve,
+  though the world had moved on meanwhile, so newcomers waited out the rest. It now asks again until the gap is small.
+  A run on a small world did not show that wait even before the change, so this is unconfirmed.
 - **A busy machine turns a failover into refusals.** With real cuts, at a load of about 50 from other
   work, a run of eight faults lost and duplicated nothing, but 47,858 of 2.7 million actions were missed,
   nearly all refused as overloaded. That was before "Refuse calls for lagging copies only when new work

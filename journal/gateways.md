@@ -17,7 +17,9 @@ kernel, sending.
 | The number of sends follows the number of sockets, and not the number of changes | A socket is written every 18 ms, not 14, and down to half as often on a gateway with over 900 |
 
 The last costs watchers 4 ms at the worst, and up to 22 ms on a crowded gateway. They were not measured one
-by one. [docs/PERFORMANCE.md](../docs/PERFORMANCE.md) has them together, against the baseline.
+by one. [docs/PERFORMANCE.md](../docs/PERFORMANCE.md) has them together, against the baseline: about a tenth
+fewer cores and 0.4 ms off the median, and no gain in the tail that three runs can show. Both targets are
+still missed.
 
 ## What is left: the world's thread
 

@@ -67,6 +67,7 @@ other voter, if that one's log ends in the same epoch and so is the start of the
 **A removed read copy's snapshots stayed for ever** (94043). Its log was lost while it was leaving, and
 the log was all that said that there had been a copy. A node without a vote now lists its snapshots at
 each start, and removes those of worlds that it has no log for.
+
 **Two stopped copies could not help a third that had lost its snapshot** (liveness; 14618, 25325 and
 12 more). Its log began after their snapshots, and having stopped at a poison input they had no state to
 take a later one from. So it could neither run the input nor consent to failing it. A stopped copy that
@@ -89,6 +90,7 @@ after one unanswered round.
 
 Each of those seeds was run again with its storm unchanged, and the fix switched on only in the calm.
 None of the five is planted: they are too rare for a hunt of 20,000 seeds to be sure of.
+
 **Two copies that ran a condemned input outvoted the sound state** (promise 4; 31439, 71034, 77841). Both
 had consented, restarted with a fixed binary, and run the input before they learned that the motion was
 carried. Their states were thrown away, but their attestations reached the log, so every rebuilt copy
@@ -99,10 +101,21 @@ Three seeds in 100,000 are too few for a planted bug, so a unit test in `executo
 of a cut log was taken for the proven one. Here that one was damaged, and the next was of a state gone
 astray; it was lent, and the fault spread. Now only a snapshot at the log's base counts as proven. Any
 other is lent once a majority bears it out, or after a peer has waited five seconds for that.
+
 **A read copy showed an input that was then condemned** (promise 3; 86245, 90131). It alone had the fixed
 binary, ran the input and served. Then it was cut off and removed, so the motion never asked it. A read
 copy's new state now shows nothing until a majority of voters has attested as far as it has come, which
 takes one round. Planted as `serve-ahead-of-voters`.
+
+**A repair was trusted before it was durable** (promise 2; 15101 at `3700f95`). A damaged pack was mended in place,
+and the process died before syncing it. The next one read it well, trimmed its log and built on it, and a power
+cut would have brought the damage back. Loading a snapshot now syncs its packs. A test in the disk crate fails
+without that.
+
+**A copy in dispute lent its state** (promise 4; 7857 at `04ed519`). That new sync failed once, so a sound copy
+asked its peers for any snapshot. The only one up was astray, knew that its hashes were disputed, and lent
+one all the same. A disputed copy now keeps its newest snapshot to itself. The first version held back
+the presumed one too, and then two disputed copies left the third unable to settle their dispute (73240).
 
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
@@ -127,6 +140,7 @@ Each of these was a check or a generator that asked for more than is promised.
 | 13076 | The store panicked | It was the simulator, walking a tree that it had already corrupted | One bit is flipped in any one state |
 | 1837 | A trimmed log had no good snapshot | One node was both damaged and astray, and counted as caught up when it had loaded its wrong state | It counts once the state is right |
 | 50236 | A keyed call ran and its caller was never told | Its receipt had expired in a leap of the calendars, so the retry was a new call, and that was condemned | `condemned` counts as a key's answer, and must be given for the key that the model condemned |
+| 87506, 59968 | A read copy was primary | The real one was deposed in the turn that elected it, having sent an entry that it never logged | Whoever sends an epoch's entries or heartbeats is its primary. A first attempt inferred this from votes, and was weaker |
 | 41, and 727 again | The run took minutes | Made-up calls set 1 ms timers and filled tables, and the plain model copies a table for each write | Where timers can repeat, made-up spans are at least 20 ms, and 200 ms once one is that brisk; bulk writers are seldom called past 300 rows. This narrows `--module`. Faster timers come from Lanternfall, whose tables they do not grow |
 
 Seed 72 (one disk wiped, another stalled for good) has the shape of bug 6, but was reshuffled away
@@ -164,6 +178,8 @@ Corrections that are not listed here came later and have not had one.
 | A snapshot while a poison input's fate is open | Was weaker: it passed unseen, and could be gone by the last audit. It is now kept and judged afterwards |
 | Only placed copies owe progress | As strict. A removed copy owes the removal of its state, log and snapshots |
 | A read copy's emptied log | A little weaker than it could be: it is excused without asking whether the copy was removed. No promise rests on that log |
+| 87506 again, and 59968 | At least as strict as before either change: every old check stands, and each sender of entries or heartbeats is checked too |
+| Only a proven snapshot replaces a sound voter's log | A new check. It is off once any disk has been damaged, and while there is a poison input |
 | Real processes: an old disk's refusals | Stricter: they are watched from the restart |
 | Real processes: both replicas stalled | As strict. The silence is unchanged, one replica must be enough for an answer, and every call must still get through |
 | Real processes: the end at `cluster down` | Was weaker: any end passed, even a panic. Now it is a clean exit or the kill |
@@ -180,6 +196,12 @@ recorded story. Keeping each seed's commit beside it would let it be run again.
 
 ## Still open
 
+Seeds 46632 and 96123 fail today, so they are not yet in the list that must pass.
+
+**A sound copy in dispute cannot help a third that has nothing** (liveness; 46632). The other is astray, and its disk
+has stalled for good. The sound one has no proven snapshot that will do, and cannot know that it is the sound one. This
+is the price of the fix for 7857: the world waits, where before it took a chance.
+
 **A player who is rightly throttled fails the liveness check** (96123). One query read 4,915 rows, the
 seed's allowance was 104 a second, and so the player could not resume their view for 37 s, as they were
 told. That is what `docs/LIMITS.md` says, and the check allows 20 s. With the real allowance, four of the
@@ -193,8 +215,14 @@ binary on either other voter ends it. The simulator still reports this as a fail
 **A fault can still spread through a snapshot**, if one copy is astray and has also lost its proven
 snapshot, a second is behind its log, and the third stays away for five seconds. The lender cannot tell
 this from being sound with the third gone for good, when progress is owed.
-## Still open
 
 **A read copy on another binary than the voters'.** If it is already serving when a poison input comes, it
 may run and show it, and be removed before it can object. Closing that would hold every read copy behind
 the voters' execution. `docs/RECOVERY.md` says so. The simulator changes binaries only after the poison.
+
+**A repair whose sync failed** reads well from memory after a plain restart, and a second sync does not
+mend it. The damage shows again at the next reboot, and is repaired then.
+
+**One planted bug escapes.** `trust-old-acknowledgements` survived 20,000 seeds at `04ed519`, and has been taken
+out of the hunt ([why we think that it is masked](simulator.md)). `serve-ahead-of-voters` is caught by one seed
+in 20,000, so any change may let it through. Both need a fault that aims at them.
