@@ -114,9 +114,9 @@ impl Shelf {
         turn: &mut Turn<'_>,
     ) -> bool {
         let is_reckless = planted("lend-unproven-snapshot");
-        let lends_any =
-            is_reckless || (is_desperate || self.has_given_up(turn)) && !self.is_disputed;
-        let lends_fresh = is_reckless || is_desperate || self.has_lost_proven;
+        let lends_any = is_reckless || is_desperate || self.has_given_up(turn);
+        let lends_fresh =
+            is_reckless || (is_desperate || self.has_lost_proven) && !self.is_disputed;
         let will_do = |it: &&Snapshot| it.label().index >= first;
         let proven = self.agreed.iter().chain(&self.proven_earlier).find(will_do);
         let fresh = self.fresh.iter().find(will_do);
