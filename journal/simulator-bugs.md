@@ -3,6 +3,19 @@
 Seed numbers are those of the day. Any change to the code changes what a seed does, so each real bug
 is also kept as a planted one where that takes a line.
 
+## Sweeps of 100,000 seeds
+
+`reprise sim --seeds 0..100000` takes about 9,000 core-seconds, for 1.19 million simulated ones. We had stopped at a
+few thousand seeds until then, which all passed. Most of what follows hides from so few.
+
+| Commit | Seeds that failed | Of them, not for liveness |
+|---|---|---|
+| `99c7161` | 35 | 12 |
+| `3700f95` | 24 | 9 |
+| `04ed519` | 3 | 2 |
+| `570a1b7` | 3 | 1 |
+| `ad211cf` | 2 | 0 |
+
 ## In the system
 
 **1. A new live query got events from before its swap** (promise 9; seeds 16, 38, 42, 81 and 94 of the
