@@ -1,7 +1,7 @@
 # Failover: the election is the small part
 
 No player may wait more than 500 ms, whatever happens to a node. `./x bench failover` deals the faults
-to the busy world. **The target is not yet met**: see the last section.
+to the busy world. One run has met the target, and one has not.
 
 ## A cut that nobody hears
 
@@ -56,9 +56,13 @@ Nothing was wrong, lost, duplicated or missed. 12,670 views were resumed and 36 
 Reply p99 was 21 ms before any fault, 24 with a replica dead and 28 with its disk stalled. Some replicas
 had few players when their turn came, which flatters their column.
 
-## What is still wrong
+A later run of `ad211cf`, on an idle 32-core Xeon with real cuts, dealt 13 faults once each (all but `isolate`). The worst gap
+was 328 ms: 264 to 328 for the primary's faults, and 24 to 222 for a replica's. 99% of views were current in 785 ms, and
+nothing was lost, duplicated or missed. The machine differs as well as the code, so this does not show what mended it.
 
-- **Two gaps are over the limit, and we have not found why.** After the kill, 99% of views were current
+## What is still in doubt
+
+- **Two gaps in the first run were over the limit, and we are not sure why.** After the kill, 99% of views were current
   in 249 ms, so the long wait was either a few players' or came later. Both faults end with a restart,
   which counts as part of them.
   One cause is likely, from reading the code. A copy that had replayed up to the entry it was given at its start began to serve,
@@ -68,4 +72,5 @@ had few players when their turn came, which flatters their column.
   work, a run of eight faults lost and duplicated nothing, but 47,858 of 2.7 million actions were missed,
   nearly all refused as overloaded. That was before "Refuse calls for lagging copies only when new work
   swamps them, not after a compile or a replay", and has not been repeated since.
-- Real cuts have not been timed on an idle machine, and the half-hour soak has not been run.
+- In the later run a player waited 328 ms around `reprise failover`, though the world stalled for only 11. We have not looked.
+- Each fault has been timed once, not five times. Half an hour at full load had no election.
