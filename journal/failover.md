@@ -1,7 +1,7 @@
 # Failover: the election is the small part
 
 No player may wait more than 500 ms, whatever happens to a node. `./x bench failover` deals the faults
-to the busy world. One run has met the target, and one has not.
+to the busy world. The last two runs met the target, and the first did not.
 
 ## A cut that nobody hears
 

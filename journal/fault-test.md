@@ -43,6 +43,31 @@ These runs found no bug in Reprise. One thing looked wrong without breaking a pr
 HTTP calls to the node that could not reach the primary went unanswered for the test's whole second of
 patience, where a quick 503 would send the caller elsewhere.
 
+Longer runs followed, on an idle 8-core machine with links cut by proxy:
+
+| Commit | Seed | Seconds | Transactions | Episodes | Primaries seen | Result |
+|---|---|---|---|---|---|---|
+| `99c7161` | 1 | 1,800 | 5,885,846 | 632 | 2,380 | Held |
+| `3700f95` | 2 | 1,800 | 6,359,398 | 663 | 2,475 | Held |
+| `ad211cf` | 3 | 1,080 | 3,470,833 | 378 | 1,379 | Held |
+
+## On separate machines
+
+Three 2-core machines ran the nodes, and a fourth recorded for four minutes. One node lost power, then another, then
+all three, and what had not been synced was lost each time. Three partitions followed, one of them one-way. Then one machine was
+destroyed and replaced by an empty one, and all three lost power again.
+
+| Commit | Calls | Primaries seen | Result |
+|---|---|---|---|
+| `99c7161` | 1,042,944 | 23 | Held |
+| `570a1b7` | 1,019,362 | 24 | Held |
+| `ad211cf` | 1,023,806 | 24 | Held |
+
+The recorder does not know of such faults, so `durable-before-visible` and `catch-up-first` were not tested there.
+
+The first of those commits had [real bugs that the simulator found](simulator-bugs.md), and this test found none of
+them. Each needs several faults within a narrow window, and most need one that this test does not deal.
+
 ## Planted bugs
 
 It catches 20 of the 30 that there were. Each was given 1 to 45 seconds at 1,500 calls a second, mostly

@@ -22,9 +22,10 @@ are upper bounds, and latencies say nothing about snapshots. No answer was wrong
 
 Each further row of 200 bytes cost 233, the secondary indexes of half of them included.
 
-**We have no figures for 20 GB.** On an idle machine one run made the world, took its snapshots and
-rebuilt its replica, and had begun its cold start when our own limit of 620 s ended it, before it had
-printed anything.
+At 20 GB, on an idle 32-core EPYC, one run of `8ea9a90` had no wrong answer and no miss. Each copy held 23.9 GB, peaked
+at 1.04 times that, and used 7.7 GB of disk. A rebuild took 49 s and a cold start 30. The longest stall was **54 ms**,
+reply p99.9 **96 ms**, and replay **103,000** a second. At 1 GB the same kind of machine has given a p99.9 of 16 to 127 ms, so
+one run cannot say whether snapshots are to blame. Replay is no faster on an idle machine, so its miss is real.
 
 ## Replay is most of a recovery
 
@@ -35,7 +36,7 @@ We time it from outside, and count only players' actions, though a fifth of the 
 On a small world, `reprise verify` replayed about a million actions in 6 s on the same busy machine. Its
 profile is flat. The largest part, 13%, is looking up rows, and two thirds of that falls on two
 instructions that appear to wait for a leaf's memory. Reading and writing the budget's global is 6%. We
-found nothing cheap that would close the gap, and have not measured replay on an idle machine.
+found nothing cheap that would close the gap.
 
 ## Leaf sizes do not fix random inserts
 
