@@ -96,7 +96,7 @@ fn a_damaged_snapshot_is_replaced_from_a_peer() {
 }
 
 #[test]
-fn a_whole_cluster_starts_again_from_its_snapshots() {
+fn all_three_nodes_come_back_from_their_snapshots() {
     let mut stage = Stage::start("mischief", &["amber", "basalt", "cinder"], OFTEN);
     let crowd = Crowd::gather(&stage);
     for _ in 0..2 {
