@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
+use reprise_node::RequestKind;
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
 use reprise_types::{Answer, BootId, Bytes, Identity, NodeId, Schema, Timestamp, json};
@@ -121,4 +122,14 @@ pub(crate) fn play_round(world: &mut World, round: u8) -> Output {
         assert!(matches!(&notice.body, NoticeBody::Answered(Answer::Ran(it)) if it.result.is_ok()));
     }
     output
+}
+
+/// A round's calls, as they would come over HTTP.
+pub(crate) fn requests(round: u8) -> impl Iterator<Item = RequestKind> {
+    let request = |(reducer, arguments): (&str, _)| RequestKind::Call {
+        reducer: reducer.into(),
+        arguments,
+        key: None,
+    };
+    play(round).into_iter().map(request)
 }

@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use reprise_disk::{Entry, Folder, Log, LogOptions, Owner, Record, RecordBody};
-use reprise_node::{RequestKind, Tuning};
+use reprise_node::Tuning;
 use reprise_types::{Bytes, ClusterId, Epoch, LogIndex, NodeId, WorldId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::rig::cluster::Cluster;
 use crate::rig::folder::Memory;
-use crate::rig::game::play;
+use crate::rig::game::requests;
 
 const OWNER: Owner = Owner {
     cluster: ClusterId(1),
@@ -104,13 +104,8 @@ fn words(header: &mut [u8; HEADER_BYTES]) -> &mut [[u8; 8]] {
 /// A real node's log at several lengths, with its entries cut short and some of them trimmed.
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut cluster = Cluster::serving(3, &Tuning::default());
-    for (reducer, arguments) in play(0) {
-        let (reducer, key) = (reducer.into(), None);
-        cluster.insist(&RequestKind::Call {
-            reducer,
-            arguments,
-            key,
-        });
+    for call in requests(0) {
+        cluster.insist(&call);
     }
     let trim = |index| Record {
         world: WorldId(1),

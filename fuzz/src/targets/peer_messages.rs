@@ -8,7 +8,7 @@ use std::time::Duration;
 use reprise_node::{ReplicatorEvent, RequestKind, Tuning};
 
 use crate::rig::cluster::Cluster;
-use crate::rig::game::play;
+use crate::rig::game::requests;
 
 pub fn run(bytes: &[u8]) {
     let mut node = Cluster::start(1, &Tuning::default());
@@ -19,13 +19,8 @@ pub fn run(bytes: &[u8]) {
 /// One message of each size that three nodes send as they start, play and hand over.
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut cluster = Cluster::serving(3, &Tuning::default());
-    for (reducer, arguments) in play(0) {
-        let (reducer, key) = (reducer.into(), None);
-        cluster.insist(&RequestKind::Call {
-            reducer,
-            arguments,
-            key,
-        });
+    for call in requests(0) {
+        cluster.insist(&call);
         cluster.insist(&RequestKind::Failover);
     }
     let messages = cluster.peer_messages.into_iter().map(|it| (it.len(), it));
