@@ -7,6 +7,7 @@ mod node;
 mod output;
 mod requests;
 mod subscribe;
+mod tokens;
 mod verify;
 
 use std::process::ExitCode;
@@ -61,6 +62,9 @@ enum Command {
     /// Add, remove or list a world's read copies
     #[command(subcommand)]
     Copy(fleet::Copies),
+    /// Issue, list or revoke administrators' tokens
+    #[command(subcommand)]
+    Token(tokens::Tokens),
     /// Run whole clusters through faults in simulated time, and check every promise
     Sim(reprise_sim::Command),
 }
@@ -81,6 +85,7 @@ impl Command {
             Self::Verify(verify) => verify.run(output),
             Self::Nodes(command) => command.run(output),
             Self::Copy(command) => command.run(output),
+            Self::Token(command) => command.run(output),
             Self::Sim(sim) => sim.run(output.json),
         }
     }

@@ -7,7 +7,7 @@ use reprise_types::ration::Ration;
 use reprise_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::GatewayId;
+use crate::{GatewayId, SignIn};
 
 /// Who a node is, and who its peers are.
 #[derive(Clone)]
@@ -24,6 +24,8 @@ pub struct Config {
     pub secret: [u8; 32],
     /// Whoever presents this is the owner of every world.
     pub admin_token: String,
+    /// Which players are let in.
+    pub sign_in: SignIn,
     /// How many gateways share the clients; at least one.
     pub gateways: u8,
     /// An operator swears that this disk has forgotten nothing, so no copy starts as a suspect.

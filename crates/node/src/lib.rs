@@ -9,6 +9,7 @@
 //! The real server and the simulator are both shells around these. A shell hands each [`Actor`] its
 //! events, keeps the order of those from any one sender, and carries out the [`Effect`]s.
 
+mod access;
 mod alarms;
 mod breadcrumbs;
 mod config;
@@ -23,7 +24,6 @@ mod refusals;
 mod replicator;
 mod report;
 mod status;
-mod token;
 mod verify;
 
 use std::sync::Arc;
@@ -37,14 +37,15 @@ use reprise_world::World;
 
 use self::refusals::Refusals;
 
+pub use access::{Account, Bearer, Issuer, SignIn};
 pub use breadcrumbs::Breadcrumbs;
 pub use config::{Config, Member, Tuning};
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
 pub use executor::{Executor, ExecutorEvent};
-pub use gateway::{FleetRequest, Gateway, GatewayEvent, Request, RequestKind};
+pub use gateway::{FleetRequest, Gateway, GatewayEvent, Request, RequestKind, TokenRequest};
 pub use replicator::{Replicator, ReplicatorEvent, leadership_claimed};
 pub use report::{Report, Severity};
-pub use reprise_world::directory::{MAX_FOUNDERS, Newcomer};
+pub use reprise_world::directory::{Grant, MAX_FOUNDERS, Newcomer};
 pub use status::Role;
 pub use verify::{Verified, Verifier};
 

@@ -93,7 +93,7 @@ impl Catalog {
             let id = self.find_table(&from.table, viewer)?;
             scope.add(from.name(), id, self.schema.table(id))?;
 
-            let is_exempt = viewer == Identity::OWNER || probe::planted("ignore-visibility-rule");
+            let is_exempt = viewer.is_owner() || probe::planted("ignore-visibility-rule");
             if let Some(rule) = self.rules[usize::from(id.0)]
                 .as_ref()
                 .filter(|_| !is_exempt)
@@ -108,8 +108,7 @@ impl Catalog {
     }
 
     fn find_table(&self, name: &str, viewer: Identity) -> Result<TableId, Error> {
-        let is_open =
-            |table: &Table| viewer == Identity::OWNER || table.visibility != Visibility::Private;
+        let is_open = |table: &Table| viewer.is_owner() || table.visibility != Visibility::Private;
         match self.schema.table_id(name) {
             Some(id) if is_open(self.schema.table(id)) => Ok(id),
             Some(_) => Err(ErrorCode::Forbidden.because(format!(

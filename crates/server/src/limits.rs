@@ -48,6 +48,8 @@ pub(crate) const CLIENT_UNSENT_BYTES: u32 = 64 << 10;
 /// How long a client that is being closed has to read the reason.
 pub(crate) const CLOSE_LINGER: Duration = Duration::from_secs(1);
 
+/// How long a stranger may take over a TLS handshake, or over a body that will be refused.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an HTTP connection may take over a request's headers, or sit idle.
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long it may take over a request's body.

@@ -58,7 +58,7 @@ pub fn run(settings: Settings) -> Result<()> {
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
     tokio.block_on(async {
-        let front = Front::new(addresses.gateways.clone(), &settings.config.admin_token);
+        let front = Front::new(addresses.gateways.clone(), settings.config.clone());
         let listener = tokio::net::TcpListener::from_std(public)?;
         (reports.supervise(front, listener, &addresses.replicator)).await
     })

@@ -86,6 +86,7 @@ impl Settings {
             founders: VOTERS.map(member).into(),
             secret: [7; 32],
             admin_token: ADMIN_TOKEN.into(),
+            sign_in: Default::default(),
             gateways: self.gateways,
             vouched: false,
             tuning: self.tuning.clone(),

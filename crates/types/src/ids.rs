@@ -67,8 +67,38 @@ impl IndexId {
 impl Identity {
     /// The world itself: the caller of timers.
     pub const WORLD: Self = Self(0);
-    /// Whoever holds the admin token.
+    /// Whoever holds the cluster's own admin token.
     pub const OWNER: Self = Self(1);
+
+    /// A player whom no one vouches for, from a random number.
+    pub const fn guest(random: u128) -> Self {
+        Self(1 << 127 | random)
+    }
+
+    /// A player whom the studio vouches for, from a hash of their account's name.
+    pub const fn account(hash: u128) -> Self {
+        Self(1 << 126 | hash >> 2)
+    }
+
+    /// The holder of an admin token that the owner has issued.
+    pub const fn administrator(number: u64) -> Self {
+        Self(1 << 64 | number as u128)
+    }
+
+    /// Whether it is a guest's. Anyone can have as many of those as they like.
+    pub fn is_guest(self) -> bool {
+        self.0 >> 127 == 1
+    }
+
+    /// Whether it has the owner's rights, in a world that it has been let into.
+    pub fn is_owner(self) -> bool {
+        self == Self::OWNER || self.administrator_number().is_some()
+    }
+
+    /// What [`administrator`](Self::administrator) was given, if that made it.
+    pub fn administrator_number(self) -> Option<u64> {
+        (self.0 >> 64 == 1).then_some(self.0 as u64)
+    }
 
     /// Reads the form that `Display` writes.
     pub fn parse(text: &str) -> Option<Self> {

@@ -37,3 +37,6 @@ pub const MAX_TIMER_CATCH_UP: Duration = Duration::from_secs(1);
 
 /// A node's URL, or its peer address, in the directory.
 pub const MAX_ADDRESS_BYTES: usize = 256;
+/// The administrators' tokens of one cluster, and the worlds that each may name.
+pub(crate) const MAX_TOKENS: usize = 4096;
+pub(crate) const MAX_TOKEN_WORLDS: usize = 256;

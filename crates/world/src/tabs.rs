@@ -91,7 +91,7 @@ impl Party {
             true => Self::Regulars,
             false => Self::Newcomers,
         };
-        let crowd = (caller != Identity::OWNER).then_some(crowd);
+        let crowd = (!caller.is_owner()).then_some(crowd);
         [Self::Caller(caller)].into_iter().chain(crowd)
     }
 
@@ -192,7 +192,8 @@ impl Tabs {
         out: &mut Output,
     ) {
         // What the owner loads on purpose is the owner's business.
-        let is_exempt = (party, cause) == (Party::Caller(Identity::OWNER), Cause::Heavy);
+        let is_exempt =
+            matches!((party, cause), (Party::Caller(it), Cause::Heavy) if it.is_owner());
         let Some(ration) = self.ration.filter(|_| !is_exempt) else {
             return;
         };

@@ -175,6 +175,7 @@ impl Process {
             founders: (1..=count).map(member).collect(),
             secret: [1; 32],
             admin_token: ADMIN_TOKEN.into(),
+            sign_in: Default::default(),
             gateways: 1,
             vouched: false,
             tuning,

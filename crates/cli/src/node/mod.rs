@@ -185,6 +185,7 @@ impl Node {
             founders,
             secret: secrets.secret,
             admin_token: secrets.token,
+            sign_in: Default::default(),
             gateways: self.gateways.unwrap_or(gateways),
             vouched: self.vouch,
             tuning: self.tuning(),

@@ -49,7 +49,7 @@ impl Quotas {
         now: Moment,
     ) -> Result<Permit, Error> {
         self.sweep(tuning, now);
-        let is_owners = viewer == Identity::OWNER;
+        let is_owners = viewer.is_owner();
         let debt = self.debts.entry(viewer).or_default();
         let wait = debt.reckon(tuning, now).saturating_sub(READER_BURST);
         if !is_owners && !wait.is_zero() {

@@ -249,7 +249,7 @@ impl Views {
 
     /// A table can bear few of these, so no one player may have them all.
     fn count_unindexed(&mut self, viewer: Identity, comparisons: usize) -> Result<(), Error> {
-        if comparisons == 0 || viewer == Identity::OWNER {
+        if comparisons == 0 || viewer.is_owner() {
             return Ok(());
         }
         let share = self.unindexed.entry(viewer).or_default();

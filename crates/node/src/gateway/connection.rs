@@ -13,6 +13,7 @@ use super::ticket::MAX_SLOTS;
 use super::venue::Parting;
 use super::view::View;
 use super::{Gateway, Ticket};
+use crate::access::only_reads;
 use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
 use crate::{ConnectionId, Effect};
 
@@ -34,6 +35,7 @@ pub(super) struct Player {
     pub identity: Identity,
     pub session: SessionId,
     pub attachment: u32,
+    pub may_call: bool,
     pub calls: Calls,
     pub view: View,
     pub queries_in_flight: usize,
@@ -44,6 +46,14 @@ impl Connection {
         match &self.stage {
             Stage::Greeting(greeting) => greeting.world(),
             Stage::Playing(player) => Some(player.world),
+        }
+    }
+
+    /// `None` until it has said hello.
+    pub(super) fn identity(&self) -> Option<Identity> {
+        match &self.stage {
+            Stage::Greeting(greeting) => greeting.identity(),
+            Stage::Playing(player) => Some(player.identity),
         }
     }
 
@@ -95,7 +105,9 @@ impl Gateway {
     /// An error ends the connection.
     fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<(), Error> {
         match (message, self.connections[slot].is_playing()) {
-            (ClientMessage::Ping, _) => self.say(slot, &ServerMessage::Pong),
+            (ClientMessage::Ping, _) if self.connections[slot].identity().is_some() => {
+                self.say(slot, &ServerMessage::Pong);
+            }
             (ClientMessage::Goodbye, _) => {
                 self.hang_up(slot);
                 self.remove(slot, true);
@@ -111,7 +123,7 @@ impl Gateway {
             ) => {
                 self.on_hello(slot, token, claim, attachment)?;
             }
-            (_, false) => {
+            (_, false) | (ClientMessage::Ping, _) => {
                 return Err(ErrorCode::Malformed.because("say hello, then wait to be welcomed"));
             }
             (
@@ -153,12 +165,21 @@ impl Gateway {
         acknowledged: Sequence,
         invocation: Option<Invocation>,
     ) {
-        let Player { world, calls, .. } = self.connections[slot].player();
+        let Player {
+            world,
+            calls,
+            may_call,
+            ..
+        } = self.connections[slot].player();
         let (world, tuning) = (*world, &self.process.config.tuning);
         let venue = self.venues.get(world);
         calls.acknowledge(acknowledged, venue);
 
-        if let Err(error) = calls.admit(sequence, invocation, venue, tuning, self.now) {
+        let admitted = match *may_call || invocation.is_none() {
+            true => calls.admit(sequence, invocation, venue, tuning, self.now),
+            false => Err(only_reads()),
+        };
+        if let Err(error) = admitted {
             self.reply(slot, world, sequence, Answer::Refused(error));
         }
     }

@@ -63,14 +63,16 @@ impl Gateway {
     ) -> Json {
         let venue = &*self.venues.get(world.expect("only a copy is described"));
         let status = (venue.status.as_ref()).expect("only a copy with a status is described");
-        let catalog = venue.catalog.as_ref().filter(|_| asker == Identity::OWNER);
+        let catalog = venue.catalog.as_ref().filter(|_| asker.is_owner());
+        // A state hash is a sum over rows, so two of them would let a player test guesses at one.
+        let hashes = state.filter(|_| asker.is_owner()).map(|(_, hashes)| hashes);
         let config = &self.process.config;
         json!({
             "role": status.role.name(),
             "epoch": status.epoch,
             "position": state.map(|(position, _)| position),
-            "hash": state.map(|(_, hashes)| hashes.state.to_string()),
-            "receipts_hash": state.map(|(_, hashes)| hashes.receipts.to_string()),
+            "hash": hashes.map(|hashes| hashes.state.to_string()),
+            "receipts_hash": hashes.map(|hashes| hashes.receipts.to_string()),
             "node": config.name(config.node),
             "primary": status.primary.map(|primary| config.name(primary)),
             "votes": config.votes(),

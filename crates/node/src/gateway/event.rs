@@ -8,7 +8,7 @@ use reprise_types::{
     BootId, Bytes, Error, Identity, LogLine, Moment, Position, RequestId, SessionId, Timestamp,
     WorldId,
 };
-use reprise_world::directory::Newcomer;
+use reprise_world::directory::{Grant, Newcomer};
 use reprise_world::{Bar, Hashes, Notice};
 
 use super::Ticket;
@@ -98,6 +98,19 @@ pub enum RequestKind {
     Health,
     /// About nodes and read copies.
     Fleet(FleetRequest),
+    /// About administrators' tokens. It ignores the request's world.
+    Tokens(TokenRequest),
+}
+
+/// What the owner can ask about administrators' tokens.
+#[derive(Clone, Debug)]
+pub enum TokenRequest {
+    /// `{"tokens": [{"name", "identity", "worlds", "write"}]}`.
+    List,
+    /// `{"name", "identity", "token"}`.
+    Issue(Grant),
+    /// Ends the one with this name, and answers as `List` does.
+    Revoke(String),
 }
 
 /// What the owner can ask of the directory. Nodes are given by name.

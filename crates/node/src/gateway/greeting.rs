@@ -6,22 +6,26 @@
 use rand::Rng;
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::protocol::{ServerMessage, Welcome};
-use reprise_types::{Error, ErrorCode, Moment, Position, SessionId, WorldId};
+use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, WorldId};
+use reprise_world::directory;
 
 use super::calls::Calls;
 use super::connection::{Player, Stage};
 use super::view::View;
 use super::{Gateway, unknown_world};
+use crate::Bearer;
+use crate::access::{Need, revoked};
+use crate::listing::Listing;
 use crate::replicator::ToReplicator;
-use crate::token;
 
 pub(super) struct Greeting {
     name: String,
     pub opened_at: Moment,
     /// `None` until the client has said hello.
     attach: Option<Attach>,
-    /// A new guest's.
-    token: Option<String>,
+    /// Who said it.
+    bearer: Option<Bearer>,
+    may_call: bool,
     /// Set once the claim is on its way.
     world: Option<WorldId>,
     pub proposed_at: Moment,
@@ -33,7 +37,8 @@ impl Greeting {
             name,
             opened_at: now,
             attach: None,
-            token: None,
+            bearer: None,
+            may_call: false,
             world: None,
             proposed_at: now,
         }
@@ -41,6 +46,10 @@ impl Greeting {
 
     pub(super) fn world(&self) -> Option<WorldId> {
         self.world
+    }
+
+    pub(super) fn identity(&self) -> Option<Identity> {
+        self.bearer.as_ref().map(|bearer| bearer.identity)
     }
 
     pub(super) fn input(&self) -> Option<Input> {
@@ -66,14 +75,12 @@ impl Gateway {
         };
 
         let config = &self.process.config;
-        let identity = match token {
-            Some(token) => token::identify(config, &token)?,
-            None => {
-                let (identity, token) = token::issue(config, self.random.random());
-                greeting.token = Some(token);
-                identity
-            }
+        let bearer = match token {
+            Some(token) => config.identify(&token, self.wall)?,
+            None => config.admit_guest(self.random.random())?,
         };
+        let (identity, is_revocable) = (bearer.identity, bearer.is_revocable());
+        greeting.bearer = Some(bearer);
         greeting.attach = Some(Attach {
             origin,
             identity,
@@ -81,12 +88,12 @@ impl Gateway {
             attachment,
         });
 
-        if self.listing.world(&greeting.name).is_some() {
+        if self.listing.world(&greeting.name).is_some() && !is_revocable {
             self.on_located(slot);
         } else if let Some(refusal) = self.venues.get(WorldId::DIRECTORY).refusal() {
             return Err(refusal);
         } else {
-            // The world may be so new that this node has not heard of it.
+            // The world may be new, or the token newly revoked, and this node not have heard.
             self.tell_replicator(WorldId::DIRECTORY, ToReplicator::Sync(ticket));
         }
         Ok(())
@@ -96,6 +103,13 @@ impl Gateway {
         let Stage::Greeting(greeting) = &mut self.connections[slot].stage else {
             return;
         };
+        let bearer = greeting.bearer.as_ref().expect("it said hello");
+        let check = |need| bearer.check(need, &greeting.name, &self.listing);
+        if let Err(error) = check(Need::Look) {
+            return self.close(slot, error);
+        }
+        greeting.may_call = check(Need::Act).is_ok();
+
         let Some(world) = self.listing.world(&greeting.name) else {
             let error = unknown_world(&greeting.name);
             return self.close(slot, error);
@@ -109,6 +123,18 @@ impl Gateway {
         }
         (greeting.world, greeting.proposed_at) = (Some(world), self.now);
         venue.proposals.extend(greeting.input());
+    }
+
+    /// Closes the connections of the administrators whom the directory has just ceased to list.
+    pub(super) fn expel_revoked(&mut self, before: &Listing) {
+        let holders = directory::grants(before.tables()).map(|(holder, _)| holder);
+        let is_revoked = |it: &Identity| directory::grant_to(self.listing.tables(), *it).is_none();
+        for holder in holders.filter(is_revoked).collect::<Vec<_>>() {
+            let theirs = (self.connections.iter()).filter(|(_, it)| it.identity() == Some(holder));
+            for slot in theirs.map(|(slot, _)| slot).collect::<Vec<_>>() {
+                self.close(slot, revoked());
+            }
+        }
     }
 
     pub(super) fn welcome(
@@ -131,7 +157,7 @@ impl Gateway {
 
         let welcome = ServerMessage::Welcome(Box::new(Welcome {
             identity,
-            token: greeting.token.take(),
+            token: greeting.bearer.take().and_then(|bearer| bearer.new_token),
             session,
             position,
             schema: catalog
@@ -146,6 +172,7 @@ impl Gateway {
             identity,
             session,
             attachment,
+            may_call: greeting.may_call,
             calls: Calls::new(session, identity),
             view: View::default(),
             queries_in_flight: 0,

@@ -24,14 +24,14 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_types::input::Origin;
-use reprise_types::{BootId, Error, ErrorCode, Moment, WorldId};
+use reprise_types::{BootId, Error, ErrorCode, Moment, Timestamp, WorldId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use self::connection::Connection;
 use self::errand::Errand;
 pub(crate) use self::event::{Advance, Done, ToGateway, Watching};
-pub use self::event::{FleetRequest, GatewayEvent, Request, RequestKind};
+pub use self::event::{FleetRequest, GatewayEvent, Request, RequestKind, TokenRequest};
 use self::farewell::Farewell;
 use self::outbox::Schedule;
 pub(crate) use self::ticket::Ticket;
@@ -50,6 +50,7 @@ pub struct Gateway {
     random: ChaCha12Rng,
     /// The time of the present event, and its effects so far.
     now: Moment,
+    wall: Timestamp,
     effects: Vec<Effect>,
 
     listing: Listing,
@@ -77,7 +78,7 @@ impl Actor for Gateway {
     type Event = GatewayEvent;
 
     fn handle(&mut self, event: GatewayEvent, now: Now, effects: &mut Vec<Effect>) {
-        self.now = now.steady;
+        (self.now, self.wall) = (now.steady, now.wall);
         match event {
             GatewayEvent::Opened { connection, world } => self.open(connection, world),
             GatewayEvent::Frame { connection, bytes } => {
@@ -141,6 +142,7 @@ impl Gateway {
             process,
             random,
             now: Moment::default(),
+            wall: Timestamp::default(),
             effects: Vec::new(),
             venues: Venues::default(),
             boots: Vec::new(),

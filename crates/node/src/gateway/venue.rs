@@ -114,7 +114,7 @@ impl Venue {
         let is_outrun = self.status.as_ref().is_some_and(|status| status.is_outrun);
 
         // An owner who queues up work while no one else is waiting hurts no one.
-        if (caller == Identity::OWNER && own == in_flight)
+        if (caller.is_owner() && own == in_flight)
             || (!is_outrun && self.admission.admits(in_flight, own, tuning, now))
         {
             return Ok(());

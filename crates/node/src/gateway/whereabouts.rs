@@ -17,6 +17,7 @@ impl Gateway {
         let Some(old) = self.listing.update(listing) else {
             return;
         };
+        self.expel_revoked(&old);
         let process = self.process.clone();
         for world in self.venues.by_world.keys().copied().collect::<Vec<_>>() {
             let urls = self.listing.urls(world, &process.config);

@@ -15,17 +15,19 @@ use hyper::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use reprise_node::Request;
-use reprise_types::{Bytes, Error, ErrorCode};
+use reprise_node::{Config, Request};
+use reprise_types::limits::MAX_MODULE_BYTES;
+use reprise_types::{Bytes, Error, ErrorCode, Identity};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, SemaphorePermit, oneshot};
+use tokio::time::timeout;
 
-use self::routes::Route;
+use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};
 use crate::clients::{Answer, Mail};
-use crate::limits;
 use crate::mailbox::Mailbox;
+use crate::{clock, limits};
 
 type HttpRequest = hyper::Request<Incoming>;
 type HttpResponse = hyper::Response<Full<Bytes>>;
@@ -37,7 +39,7 @@ pub(crate) struct Front {
     gateways: Vec<Arc<Mailbox<Mail>>>,
     requests: AtomicUsize,
     seats: Seats,
-    admin_token: blake3::Hash,
+    config: Config,
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
     /// A permit for each byte of a large body.
@@ -45,12 +47,12 @@ pub(crate) struct Front {
 }
 
 impl Front {
-    pub(crate) fn new(gateways: Vec<Arc<Mailbox<Mail>>>, admin_token: &str) -> Arc<Self> {
+    pub(crate) fn new(gateways: Vec<Arc<Mailbox<Mail>>>, config: Config) -> Arc<Self> {
         Arc::new(Self {
             seats: Seats::new(gateways.len()),
             gateways,
             requests: AtomicUsize::new(0),
-            admin_token: blake3::hash(admin_token.as_bytes()),
+            config,
             door: Arc::default(),
             room: Semaphore::new(limits::MAX_BODY_BYTES_IN_FLIGHT),
         })
@@ -101,28 +103,55 @@ impl Front {
     }
 
     async fn answer(&self, mut request: HttpRequest) -> Result<HttpResponse, Error> {
-        let _room = self.reserve_room(&request)?;
-        match routes::read(&mut request, self.admin_token).await? {
-            Route::Connect(world) => {
+        let (world, token, kind, _room) = match routes::read_open(&request) {
+            Some(Open::Connect(world)) => {
                 let (gateway, seat) = self.seats.take(self.pass()?);
-                upgrade::accept(request, world, self.gateways[gateway].clone(), seat)
+                return upgrade::accept(request, world, self.gateways[gateway].clone(), seat);
             }
-            Route::Ask(question) => Ok(match self.ask(question).await? {
+            Some(Open::Ask(kind)) => (String::new(), None, kind, None),
+            None => {
+                let (caller, token) = self.authenticate(&mut request).await?;
+                let room = self.reserve_room(&request, caller)?;
+                let (world, kind) = routes::read(&mut request, caller).await?;
+                (world, Some(token), kind, Some(room))
+            }
+        };
+        Ok(
+            match self.ask(Box::new(Request { world, token, kind })).await? {
                 Answer::Json(json) => respond(200, &json),
                 Answer::Elsewhere(node) => redirect(&node, request.uri()),
-            }),
-        }
+            },
+        )
     }
 
-    fn reserve_room(&self, request: &HttpRequest) -> Result<SemaphorePermit<'_>, Error> {
-        let length = request.body().size_hint().upper().unwrap_or(u64::MAX);
-        let length = match routes::is_owners(request, self.admin_token) {
-            true => 0,
-            false => length.min(limits::MAX_JSON_BYTES as u64),
+    /// Comes before the body, so that a stranger takes none of a node's memory or a gateway's time.
+    /// Also returns a token that the gateway can check cheaply.
+    async fn authenticate(&self, request: &mut HttpRequest) -> Result<(Identity, String), Error> {
+        let identified = routes::bearer_token(request).and_then(|token| {
+            let bearer = self.config.identify(token, clock::now().wall)?;
+            let token = bearer.new_token.unwrap_or_else(|| token.to_owned());
+            Ok((bearer.identity, token))
+        });
+        if identified.is_err() {
+            _ = timeout(limits::HANDSHAKE_TIMEOUT, routes::body(request, 0)).await;
+        }
+        identified
+    }
+
+    fn reserve_room(
+        &self,
+        request: &HttpRequest,
+        caller: Identity,
+    ) -> Result<SemaphorePermit<'_>, Error> {
+        let most = match caller {
+            Identity::OWNER => 0,
+            _ if caller.is_owner() => MAX_MODULE_BYTES,
+            _ => limits::MAX_JSON_BYTES,
         };
-        let bytes = length.saturating_sub(limits::SMALL_BODY_BYTES as u64) as u32;
+        let length = request.body().size_hint().upper().unwrap_or(u64::MAX);
+        let bytes = (length.min(most as u64)).saturating_sub(limits::SMALL_BODY_BYTES as u64);
         let refusal = |_| ErrorCode::Overloaded.because("too many large requests are waiting");
-        self.room.try_acquire_many(bytes).map_err(refusal)
+        self.room.try_acquire_many(bytes as u32).map_err(refusal)
     }
 
     async fn ask(&self, request: Box<Request>) -> Result<Answer, Error> {

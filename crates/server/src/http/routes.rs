@@ -3,68 +3,96 @@
 use std::str::FromStr;
 
 use http_body_util::BodyExt;
-use reprise_node::{FleetRequest, Newcomer, Request, RequestKind};
+use reprise_node::{FleetRequest, Grant, Newcomer, RequestKind, TokenRequest};
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Position};
+use reprise_types::{Error, ErrorCode, Identity, Position};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpRequest;
 use crate::limits::{BODY_TIMEOUT, MAX_JSON_BYTES};
 
-pub(super) enum Route {
+/// What anyone may ask for, with no token.
+pub(super) enum Open {
     /// A WebSocket to this world.
     Connect(String),
-    Ask(Box<Request>),
+    Ask(RequestKind),
 }
 
-pub(super) async fn read(http: &mut HttpRequest, admin: blake3::Hash) -> Result<Route, Error> {
-    let (method, path) = (http.method().clone(), http.uri().path().to_owned());
-    let steps: Vec<&str> = path.trim_matches('/').splitn(6, '/').collect();
-    let (world, steps) = match steps[..] {
-        ["v1", "worlds", world, ref steps @ ..] => (world.to_owned(), steps),
-        _ => (String::new(), &steps[..]),
-    };
-    let token = bearer_token(http)?;
+pub(super) fn read_open(http: &HttpRequest) -> Option<Open> {
+    Some(
+        match (http.method().as_str(), &steps(http.uri().path())[..]) {
+            ("GET", ["v1", "health"]) => Open::Ask(RequestKind::Health),
+            ("POST", ["v1", "guest"]) => Open::Ask(RequestKind::Guest),
+            ("GET", &["v1", "worlds", world, "connect"]) => Open::Connect(world.to_owned()),
+            _ => return None,
+        },
+    )
+}
 
-    let kind = match (method.as_str(), world.is_empty(), steps) {
-        ("GET", true, ["v1", "health"]) => RequestKind::Health,
-        ("POST", true, ["v1", "guest"]) => RequestKind::Guest,
-        ("GET", true, ["v1", "nodes"]) => RequestKind::Fleet(FleetRequest::Nodes),
-        ("PUT", true, &["v1", "nodes", node]) => {
+/// Returns the world that the request names, if any, and what it asks.
+pub(super) async fn read(
+    http: &mut HttpRequest,
+    caller: Identity,
+) -> Result<(String, RequestKind), Error> {
+    let path = http.uri().path().to_owned();
+    Ok(match steps(&path)[..] {
+        ["v1", "worlds", world, ref steps @ ..] => {
+            (world.to_owned(), of_world(http, steps, caller).await?)
+        }
+        ["v1", ref steps @ ..] => (String::new(), of_cluster(http, steps).await?),
+        _ => return Err(unknown_path(http)),
+    })
+}
+
+async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKind, Error> {
+    Ok(match (http.method().clone().as_str(), steps) {
+        ("GET", ["nodes"]) => RequestKind::Fleet(FleetRequest::Nodes),
+        ("PUT", &["nodes", node]) => {
             let newcomer = newcomer(node, &body(http, MAX_JSON_BYTES).await?)?;
             RequestKind::Fleet(FleetRequest::Join(newcomer))
         }
-        ("DELETE", true, &["v1", "nodes", node]) => {
-            RequestKind::Fleet(FleetRequest::Retire(node.to_owned()))
+        ("DELETE", &["nodes", node]) => RequestKind::Fleet(FleetRequest::Retire(node.to_owned())),
+        ("GET", ["tokens"]) => RequestKind::Tokens(TokenRequest::List),
+        ("POST", &["tokens", name]) => {
+            let grant = grant(name, &body(http, MAX_JSON_BYTES).await?)?;
+            RequestKind::Tokens(TokenRequest::Issue(grant))
         }
-        ("GET", false, ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
-        ("PUT", false, &["copies", node]) => {
-            RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned()))
-        }
-        ("DELETE", false, &["copies", node]) => {
+        ("DELETE", &["tokens", name]) => RequestKind::Tokens(TokenRequest::Revoke(name.to_owned())),
+        _ => return Err(unknown_path(http)),
+    })
+}
+
+async fn of_world(
+    http: &mut HttpRequest,
+    steps: &[&str],
+    caller: Identity,
+) -> Result<RequestKind, Error> {
+    Ok(match (http.method().clone().as_str(), steps) {
+        ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
+        ("PUT", &["copies", node]) => RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned())),
+        ("DELETE", &["copies", node]) => {
             RequestKind::Fleet(FleetRequest::RemoveCopy(node.to_owned()))
         }
-        ("GET", false, ["connect"]) => return Ok(Route::Connect(world)),
-        ("GET", false, ["status"]) => RequestKind::Status,
-        ("GET", false, ["schema"]) => RequestKind::Schema,
-        ("GET", false, ["logs"]) => RequestKind::Logs {
+        ("GET", ["status"]) => RequestKind::Status,
+        ("GET", ["schema"]) => RequestKind::Schema,
+        ("GET", ["logs"]) => RequestKind::Logs {
             after: Position(parameter(http, "after")?.unwrap_or(0)),
         },
-        ("POST", false, ["call", reducer]) => RequestKind::Call {
+        ("POST", ["call", reducer]) => RequestKind::Call {
             reducer: (*reducer).to_owned(),
             arguments: arguments(&body(http, MAX_JSON_BYTES).await?)?,
             key: header(http, "Idempotency-Key")?.map(str::to_owned),
         },
-        ("POST", false, ["sql"]) => RequestKind::Sql {
+        ("POST", ["sql"]) => RequestKind::Sql {
             sql: String::from_utf8(body(http, MAX_SQL_BYTES).await?)
                 .map_err(|_| malformed("the query is not UTF-8"))?,
             freshness: freshness(http)?,
         },
-        ("POST", false, ["publish"]) => {
-            // Only the owner may make the node hold a module. The gateway refuses anyone else.
-            let is_owner = is_owners(http, admin);
+        ("POST", ["publish"]) => {
+            // Only an administrator may make the node hold a module. The gateway refuses a player.
+            let is_owner = caller.is_owner();
             let module = match body(http, if is_owner { MAX_MODULE_BYTES } else { 0 }).await {
                 Err(_) if !is_owner => Vec::new(),
                 module => module?,
@@ -74,22 +102,22 @@ pub(super) async fn read(http: &mut HttpRequest, admin: blake3::Hash) -> Result<
                 ceiling_us: parameter(http, "ceiling_us")?,
             }
         }
-        ("POST", false, ["failover"]) => RequestKind::Failover,
-        ("POST", false, ["fail-input"]) => RequestKind::FailInput {
+        ("POST", ["failover"]) => RequestKind::Failover,
+        ("POST", ["fail-input"]) => RequestKind::FailInput {
             position: (parameter(http, "position")?.map(Position))
                 .ok_or_else(|| malformed("say which input, as in `?position=12`"))?,
         },
-        _ => {
-            let message = format!("there is no `{method} {path}`; see docs/HTTP.md");
-            return Err(ErrorCode::UnknownPath.because(message));
-        }
-    };
-    Ok(Route::Ask(Box::new(Request { world, token, kind })))
+        _ => return Err(unknown_path(http)),
+    })
 }
 
-pub(super) fn is_owners(http: &HttpRequest, admin: blake3::Hash) -> bool {
-    let token = bearer_token(http).ok().flatten();
-    token.is_some_and(|token| blake3::hash(token.as_bytes()) == admin)
+fn steps(path: &str) -> Vec<&str> {
+    path.trim_matches('/').splitn(6, '/').collect()
+}
+
+fn unknown_path(http: &HttpRequest) -> Error {
+    let (method, path) = (http.method(), http.uri().path());
+    ErrorCode::UnknownPath.because(format!("there is no `{method} {path}`; see docs/HTTP.md"))
 }
 
 fn header<'a>(http: &'a HttpRequest, name: &str) -> Result<Option<&'a str>, Error> {
@@ -97,14 +125,9 @@ fn header<'a>(http: &'a HttpRequest, name: &str) -> Result<Option<&'a str>, Erro
     (text.transpose()).map_err(|_| malformed(format!("the {name} header is not ASCII")))
 }
 
-fn bearer_token(http: &HttpRequest) -> Result<Option<String>, Error> {
-    let Some(value) = header(http, "Authorization")? else {
-        return Ok(None);
-    };
-    match value.split_once(' ') {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
-            Ok(Some(token.trim().to_owned()))
-        }
+pub(super) fn bearer_token(http: &HttpRequest) -> Result<&str, Error> {
+    match header(http, "Authorization")?.and_then(|value| value.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
         _ => Err(ErrorCode::Unauthenticated.because("send `Authorization: Bearer TOKEN`")),
     }
 }
@@ -153,9 +176,26 @@ fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {
     })
 }
 
+fn grant(name: &str, body: &[u8]) -> Result<Grant, Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Body {
+        worlds: Vec<String>,
+        #[serde(default)]
+        write: bool,
+    }
+    let body: Body = serde_json::from_slice(body)
+        .map_err(|error| malformed(format!("that does not describe a token: {error}")))?;
+    Ok(Grant {
+        name: name.to_owned(),
+        worlds: body.worlds,
+        may_write: body.write,
+    })
+}
+
 /// What is over the limit is still read, and thrown away: a client that is cut off while it sends
 /// never sees the reason.
-async fn body(http: &mut HttpRequest, limit: usize) -> Result<Vec<u8>, Error> {
+pub(super) async fn body(http: &mut HttpRequest, limit: usize) -> Result<Vec<u8>, Error> {
     let (mut kept, mut length) = (Vec::new(), 0);
     let read = async {
         while let Some(frame) = http.body_mut().frame().await {

@@ -55,7 +55,7 @@ impl Schema {
         };
         let problem = match self.reducer(id).trigger {
             Trigger::Anyone => return Ok(id),
-            Trigger::Owner | Trigger::Invariant if caller == Identity::OWNER => return Ok(id),
+            Trigger::Owner | Trigger::Invariant if caller.is_owner() => return Ok(id),
             Trigger::Owner | Trigger::Invariant => "needs the admin token",
             _ => "is run by the world itself and cannot be called",
         };

@@ -6,6 +6,7 @@
 
 mod rules;
 mod schema;
+mod tokens;
 
 use reprise_store::{Direction, KeyRange, Tables};
 use reprise_types::input::Invocation;
@@ -14,6 +15,7 @@ use reprise_types::{BootId, Data, IndexId, KeyPart, NodeId, WorldId};
 pub(crate) use self::rules::run;
 pub(crate) use self::schema::schema;
 use self::schema::{BY_NAME, COPIES, NODES, Rule, WORLDS};
+pub use self::tokens::{Grant, grant_to, grantee, grants, issue_token, revoke_token};
 
 /// The ids up to this one belong to the nodes that found a cluster, which know each other without
 /// the directory and vote in every world.

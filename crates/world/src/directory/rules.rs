@@ -10,7 +10,7 @@ use super::{
 };
 use crate::limits::MAX_ADDRESS_BYTES;
 
-struct Refusal(String);
+pub(super) struct Refusal(pub(super) String);
 
 impl From<WriteError> for Refusal {
     fn from(error: WriteError) -> Self {
@@ -43,6 +43,8 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8]) -> Result<Vec<u8>, Re
         Rule::AddCopy => add_copy(store, place())?,
         Rule::MarkReady => mark_ready(store, place())?,
         Rule::RemoveCopy => remove_copy(store, place()),
+        Rule::IssueToken => super::tokens::issue(store, arguments)?,
+        Rule::RevokeToken => super::tokens::revoke(store, arguments),
     }
     Ok(Vec::new())
 }
@@ -124,7 +126,7 @@ fn remove_copy(store: &mut Store, (world, node): (WorldId, NodeId)) {
 }
 
 /// A name is part of a URL's path.
-fn check_name(kind: &str, name: &str) -> Result<(), Refusal> {
+pub(super) fn check_name(kind: &str, name: &str) -> Result<(), Refusal> {
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'-';
     match name.bytes().all(is_plain) && (1..=MAX_NAME_BYTES).contains(&name.len()) {
         true => Ok(()),

@@ -11,7 +11,8 @@ use reprise_types::{
 pub(super) const WORLDS: TableId = TableId(0);
 pub(super) const NODES: TableId = TableId(1);
 pub(super) const COPIES: TableId = TableId(2);
-/// Of worlds and of nodes.
+pub(super) const TOKENS: TableId = TableId(3);
+/// Of worlds, nodes and tokens.
 pub(super) const BY_NAME: IndexId = IndexId(1);
 
 /// The reducers, in the schema's order.
@@ -23,16 +24,20 @@ pub(super) enum Rule {
     AddCopy,
     MarkReady,
     RemoveCopy,
+    IssueToken,
+    RevokeToken,
 }
 
 impl Rule {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 8] = [
         Self::CreateWorld,
         Self::Join,
         Self::Retire,
         Self::AddCopy,
         Self::MarkReady,
         Self::RemoveCopy,
+        Self::IssueToken,
+        Self::RevokeToken,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -55,6 +60,8 @@ impl Rule {
             Self::AddCopy => ("add_copy", copy(), Type::UNIT),
             Self::MarkReady => ("mark_ready", copy(), Type::UNIT),
             Self::RemoveCopy => ("remove_copy", copy(), Type::UNIT),
+            Self::IssueToken => ("issue_token", tokens().columns, Type::UNIT),
+            Self::RevokeToken => ("revoke_token", vec![number("id")], Type::UNIT),
         };
         Reducer {
             name: name.into(),
@@ -73,6 +80,7 @@ pub(crate) fn schema() -> Arc<Schema> {
                 named("world", about_world()),
                 named("node", about_node()),
                 copies(),
+                tokens(),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
         })
@@ -110,6 +118,15 @@ fn copies() -> Table {
         columns: vec![number("world"), number("node"), is_ready],
         indexes: vec![unique("world_and_node", &[0, 1])],
         auto_increment: None,
+    }
+}
+
+fn tokens() -> Table {
+    let worlds = Field::new("worlds", <Vec<String>>::ty());
+    let may_write = Field::new("may_write", Type::Bool);
+    Table {
+        auto_increment: None,
+        ..named("token", vec![text("name"), worlds, may_write])
     }
 }
 

@@ -2,7 +2,7 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::{Action, Keyed};
-use reprise_types::{Answer, ErrorCode, Identity, probe};
+use reprise_types::{Answer, ErrorCode, probe};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::keys::KeyedReceipt;
@@ -21,7 +21,7 @@ impl World {
                 Answer::NeverRuns(ErrorCode::KeyReused.because(problem))
             }
             // With no room for a receipt nothing can be promised: a repeat may yet find room.
-            None if self.keys.is_full() && keyed.caller != Identity::OWNER => {
+            None if self.keys.is_full() && !keyed.caller.is_owner() => {
                 let problem = "the world has no room for more receipts; retry with the same key";
                 Answer::Refused(ErrorCode::Unknown.because(problem))
             }
@@ -48,7 +48,7 @@ impl World {
             Action::Invoke(ref invocation) => {
                 game.invoke(invocation, keyed.caller, None, clock, out)
             }
-            Action::Publish { .. } if keyed.caller != Identity::OWNER => {
+            Action::Publish { .. } if !keyed.caller.is_owner() => {
                 let problem = "publishing needs the admin token";
                 Ok(Answer::NeverRuns(ErrorCode::Forbidden.because(problem)))
             }

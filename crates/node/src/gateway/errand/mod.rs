@@ -7,6 +7,7 @@ mod condemn;
 mod cut_off;
 mod fleet;
 mod steps;
+mod tokens;
 
 use std::sync::Arc;
 
@@ -19,8 +20,9 @@ use reprise_types::{
 use serde_json::Value as Json;
 
 use super::{Done, Gateway, Request, RequestKind, Ticket, describe};
+use crate::access::Need;
 use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};
-use crate::{Effect, token};
+use crate::{Bearer, Effect};
 
 /// An errand that has changed nothing gives up this many times sooner on a copy that is not serving.
 const IMPATIENCE: u32 = 5;
@@ -28,6 +30,8 @@ const IMPATIENCE: u32 = 5;
 pub(super) struct Errand {
     asker: Asker,
     caller: Identity,
+    /// What the caller has yet to be allowed.
+    unchecked: Option<(Bearer, Need)>,
     name: String,
     /// `None` until the name has been looked up.
     world: Option<WorldId>,
@@ -74,9 +78,10 @@ enum Step {
 impl Gateway {
     pub(super) fn on_request(&mut self, id: RequestId, request: Request) {
         let Request { world, token, kind } = request;
-        let caller = match (&kind, token) {
-            (RequestKind::Guest | RequestKind::Health, _) => Ok(Identity::WORLD),
-            (_, Some(token)) => token::identify(&self.process.config, &token),
+        let caller = match (kind.need(), token) {
+            (None, _) => Ok((Identity::WORLD, None)),
+            (Some(need), Some(token)) => (self.process.config.identify(&token, self.wall))
+                .map(|bearer| (bearer.identity, Some((bearer, need)))),
             (_, None) => {
                 Err(ErrorCode::Unauthenticated.because("send `Authorization: Bearer TOKEN`"))
             }
@@ -106,7 +111,7 @@ impl Gateway {
         let (caller, world) = (player.identity, Some(player.world));
         self.begin(
             asker,
-            caller,
+            (caller, None),
             String::new(),
             world,
             RequestKind::Sql { sql, freshness },
@@ -116,7 +121,7 @@ impl Gateway {
     fn begin(
         &mut self,
         asker: Asker,
-        caller: Identity,
+        (caller, unchecked): (Identity, Option<(Bearer, Need)>),
         name: String,
         world: Option<WorldId>,
         kind: RequestKind,
@@ -131,6 +136,7 @@ impl Gateway {
         let errand = Errand {
             asker,
             caller,
+            unchecked,
             name,
             world,
             kind,

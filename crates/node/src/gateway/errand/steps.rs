@@ -11,7 +11,7 @@ use reprise_sandbox::{LoadError, METERING_VERSION};
 use reprise_types::input::{Action, Input, Invocation, Keyed};
 use reprise_types::limits::MAX_MODULE_BYTES;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, Error, ErrorCode, Identity, Type, WorldId, json};
+use reprise_types::{Bytes, Error, ErrorCode, Type, WorldId, json};
 use reprise_world::directory;
 use serde_json::{Value as Json, json};
 
@@ -19,17 +19,20 @@ use super::{Errand, Step, Wait};
 use crate::executor::ToExecutor;
 use crate::gateway::{Done, Gateway, RequestKind, Ticket, describe, unknown_world};
 use crate::replicator::ToReplicator;
-use crate::{Effect, Process, token};
+use crate::{Effect, Process};
 
 pub(super) type Stepped = Result<Step, Error>;
 
 impl Gateway {
     pub(super) fn step(&mut self, ticket: Ticket, errand: &mut Errand) -> Stepped {
+        if !self.authorize(errand)? {
+            return Ok(self.sync(WorldId::DIRECTORY, ticket));
+        }
         match &errand.kind {
             RequestKind::Guest => {
-                let (identity, token) = token::issue(&self.process.config, self.random.random());
+                let guest = self.process.config.admit_guest(self.random.random())?;
                 return Ok(Step::Respond(
-                    json!({"identity": identity.to_string(), "token": token}),
+                    json!({"identity": guest.identity.to_string(), "token": guest.new_token}),
                 ));
             }
             RequestKind::Health => {
@@ -41,15 +44,6 @@ impl Gateway {
                     .refusal()
                     .map_or(Ok(health), Err);
             }
-            RequestKind::Publish { .. }
-            | RequestKind::Logs { .. }
-            | RequestKind::Failover
-            | RequestKind::FailInput { .. }
-            | RequestKind::Fleet(_)
-                if errand.caller != Identity::OWNER =>
-            {
-                return Err(ErrorCode::Forbidden.because("that needs the admin token"));
-            }
             RequestKind::Publish { module, .. } if !errand.is_compiled => {
                 return Ok(self.compile(ticket, module.clone()));
             }
@@ -58,6 +52,7 @@ impl Gateway {
                 return Ok(self.sync(WorldId::DIRECTORY, ticket));
             }
             RequestKind::Fleet(request) => return self.manage(ticket, errand, request),
+            RequestKind::Tokens(request) => return self.manage_tokens(ticket, errand, request),
             _ => {}
         }
 
@@ -127,6 +122,7 @@ impl Gateway {
             | RequestKind::FailInput { .. }
             | RequestKind::Guest
             | RequestKind::Health
+            | RequestKind::Tokens(_)
             | RequestKind::Fleet(_) => {
                 unreachable!("a copy that has synced has a status, and the others need no world")
             }

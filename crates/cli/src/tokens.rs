@@ -1,0 +1,61 @@
+//! `reprise token`: tokens for administrators and the studio's own services.
+
+use anyhow::Result;
+use serde_json::json;
+
+use crate::api::{Cluster, Request, path_step};
+use crate::output::{Output, list, plain, table};
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Tokens {
+    /// Make a token, and print it. It cannot be shown again
+    #[command(after_help = "Examples:
+  reprise token issue support --worlds 'eu-*'
+  reprise token issue shop --worlds ember,frost --write")]
+    Issue {
+        /// What to call it
+        #[arg(value_parser = path_step)]
+        name: String,
+        /// The worlds that it is for. A name that ends in `*` stands for all that begin as it does
+        #[arg(long, value_name = "NAMES", value_delimiter = ',', required = true)]
+        worlds: Vec<String>,
+        /// Let it call reducers, publish and fail over. Without this it reads, private tables too
+        #[arg(long)]
+        write: bool,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Show what each token may do
+    List(Cluster),
+    /// End a token for good, and close the connections that use it
+    Revoke {
+        /// Its name
+        #[arg(value_parser = path_step)]
+        name: String,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+}
+
+impl Tokens {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let answer = match self {
+            Self::Issue {
+                name,
+                worlds,
+                write,
+                cluster,
+            } => {
+                let body = json!({"worlds": worlds, "write": write}).to_string();
+                let answer = cluster.send(&Request::post(format!("tokens/{name}"), body))?;
+                return output.show(&answer, || plain(&answer["token"]));
+            }
+            Self::List(cluster) => cluster.send(&Request::get("tokens"))?,
+            Self::Revoke { name, cluster } => {
+                cluster.send(&Request::delete(format!("tokens/{name}")))?
+            }
+        };
+        let columns = ["name", "worlds", "write", "identity"];
+        output.show(&answer, || table(&columns, list(&answer["tokens"])))
+    }
+}

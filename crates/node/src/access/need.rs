@@ -1,0 +1,88 @@
+//! What each request needs, and whether a bearer has it.
+
+use reprise_types::{Error, ErrorCode, Identity};
+use reprise_world::directory;
+
+use super::Bearer;
+use crate::listing::Listing;
+use crate::{FleetRequest, RequestKind};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// To see what a player of the world sees.
+    Look,
+    /// To call its reducers.
+    Act,
+    /// To see what only its administrators do.
+    Inspect,
+    /// To change its module or its copies.
+    Manage,
+    /// To inspect every world.
+    Oversee,
+    /// To be the cluster's owner.
+    Own,
+}
+
+impl RequestKind {
+    /// `None` if anyone may ask.
+    pub(crate) fn need(&self) -> Option<Need> {
+        use FleetRequest::{AddCopy, Copies, Nodes, RemoveCopy};
+
+        Some(match self {
+            Self::Guest | Self::Health => return None,
+            Self::Sql { .. } | Self::Status | Self::Schema => Need::Look,
+            Self::Call { .. } => Need::Act,
+            Self::Logs { .. } | Self::Fleet(Copies) => Need::Inspect,
+            Self::Publish { .. }
+            | Self::Failover
+            | Self::FailInput { .. }
+            | Self::Fleet(AddCopy(_) | RemoveCopy(_)) => Need::Manage,
+            Self::Fleet(Nodes) => Need::Oversee,
+            // Whoever can list a node can have clients sent to it, with their tokens.
+            Self::Fleet(_) | Self::Tokens(_) => Need::Own,
+        })
+    }
+}
+
+impl Bearer {
+    /// Fails unless the bearer may do this to the named world, whether or not there is one.
+    pub(crate) fn check(&self, need: Need, world: &str, listing: &Listing) -> Result<(), Error> {
+        use Need::{Act, Look, Manage, Oversee, Own};
+
+        if self.identity == Identity::OWNER {
+            return Ok(());
+        }
+        let grant = match self.is_revocable() {
+            true => Some(directory::grant_to(listing.tables(), self.identity).ok_or_else(revoked)?),
+            false => None,
+        };
+        let worlds = grant.as_ref().map_or(&self.worlds, |grant| &grant.worlds);
+
+        let problem = match (need, &grant) {
+            (_, None) if !matches!(need, Look | Act) => "that needs an admin token".to_owned(),
+            (Own, _) => "that needs the cluster's own admin token".to_owned(),
+            (Oversee, _) if covers(worlds, "") => return Ok(()),
+            (Oversee, _) => "that needs a token for every world".to_owned(),
+            _ if !covers(worlds, world) => format!("this token is not for `{world:.64}`"),
+            (Act | Manage, Some(grant)) if !grant.may_write => return Err(only_reads()),
+            _ => return Ok(()),
+        };
+        Err(ErrorCode::Forbidden.because(problem))
+    }
+}
+
+fn covers(patterns: &[String], world: &str) -> bool {
+    let matches = |pattern: &String| match pattern.strip_suffix('*') {
+        Some(start) => world.starts_with(start),
+        None => pattern == world && !world.is_empty(),
+    };
+    patterns.iter().any(matches)
+}
+
+pub(crate) fn revoked() -> Error {
+    ErrorCode::Unauthenticated.because("this token has been revoked")
+}
+
+pub(crate) fn only_reads() -> Error {
+    ErrorCode::Forbidden.because("this token may only read")
+}
