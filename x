@@ -80,8 +80,18 @@ prepare_lints() {
     fi
 }
 
+# What the TypeScript and C# clients, and the pages, are checked and tested with.
+prepare_clients() {
+    have node && have npm || install_packages nodejs npm
+    have mcs || install_packages mono-devel
+    have chromium || install_packages chromium fonts-dejavu-core
+    [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund
+}
+
 check() {
     prepare_lints
+    prepare_clients
+    npm run --silent check
     cargo fmt --all --check
     cargo clippy --locked --workspace --all-targets -- -D warnings
     check_fuzz_targets

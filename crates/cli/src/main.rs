@@ -3,6 +3,7 @@
 mod api;
 mod cluster;
 mod fleet;
+mod generate;
 mod node;
 mod output;
 mod requests;
@@ -40,6 +41,8 @@ enum Command {
     Cluster(cluster::Command),
     /// Build a module and publish it, creating the world if it is new
     Publish(requests::Publish),
+    /// Write typed bindings for a module, and the client that they need
+    Generate(generate::Generate),
     /// Run a reducer once
     Call(requests::Call),
     /// Run a query once
@@ -75,6 +78,7 @@ impl Command {
             Self::Node(node) => node.run(),
             Self::Cluster(command) => command.run(output),
             Self::Publish(publish) => publish.run(output),
+            Self::Generate(generate) => generate.run(output),
             Self::Call(call) => call.run(output),
             Self::Sql(sql) => sql.run(output),
             Self::Subscribe(subscribe) => subscribe.run(output),

@@ -1,6 +1,6 @@
 //! The commands that are HTTP requests.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -25,11 +25,7 @@ pub(crate) struct Publish {
 
 impl Publish {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let module = if self.path.is_dir() {
-            reprise_builder::build_module(&self.path)?
-        } else {
-            fs::read(&self.path).with_context(|| format!("cannot read {}", self.path.display()))?
-        };
+        let module = read_module(&self.path)?;
         let path = match self.ceiling_us {
             Some(ceiling) => format!("publish?ceiling_us={ceiling}"),
             None => "publish".to_owned(),
@@ -39,6 +35,14 @@ impl Publish {
         output.show(&answer, || {
             format!("published to {world} at position {position}")
         })
+    }
+}
+
+/// Builds a module's folder, or reads one that is built.
+pub(crate) fn read_module(path: &Path) -> Result<Vec<u8>> {
+    match path.is_dir() {
+        true => reprise_builder::build_module(path),
+        false => fs::read(path).with_context(|| format!("cannot read {}", path.display())),
     }
 }
 

@@ -138,6 +138,14 @@ impl Schema {
     }
 }
 
+impl Reducer {
+    /// What it takes and returns, such as `{vein: u64} -> u32`. Bindings know it by this text.
+    pub fn signature(&self) -> String {
+        let parameters = Type::Struct(self.parameters.clone());
+        format!("{parameters} -> {}", self.returns)
+    }
+}
+
 impl Table {
     /// Finds a column by name.
     pub fn column_place(&self, name: &str) -> Option<u16> {

@@ -1,0 +1,89 @@
+//! Writes typed bindings for a module's schema: what `reprise generate` does.
+//!
+//! A schema becomes a [`model`] in which every name and type is already spelled as one language
+//! spells it, and a template for that language lays the model out. The TypeScript and C# clients are
+//! written out beside their bindings, so a game needs no package and the two always match.
+
+mod model;
+mod names;
+mod typescript;
+
+use minijinja::{Environment, UndefinedBehavior};
+use reprise_types::{Schema, Type};
+
+use crate::model::Model;
+use crate::names::TypeNames;
+
+/// A language that has a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Language {
+    /// Modules with declarations, which serve TypeScript and JavaScript alike and need no build.
+    TypeScript,
+}
+
+/// Who the bindings are for, and so how much of the schema they show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// What a player may read and call.
+    Players,
+    /// Also the private tables, and the reducers that need the admin token.
+    Owner,
+}
+
+/// One file of the bindings.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct File {
+    /// Within the folder that holds them all.
+    pub path: String,
+    /// Its contents.
+    pub text: String,
+}
+
+/// The files that a game in this language needs, to play in a world with this schema.
+pub fn generate(schema: &Schema, language: Language, audience: Audience) -> Vec<File> {
+    let dialect: &dyn Dialect = match language {
+        Language::TypeScript => &typescript::TypeScript,
+    };
+    dialect.files(&Model::new(schema, audience, dialect))
+}
+
+/// How one language spells things.
+trait Dialect {
+    /// Names that a generated type may not take.
+    fn reserved_types(&self) -> &'static [&'static str];
+
+    /// What something that the module calls `name` is called in this role.
+    fn identifier(&self, name: &str, role: Role) -> String;
+
+    fn type_name(&self, ty: &Type, names: &TypeNames) -> String;
+
+    fn files(&self, model: &Model) -> Vec<File>;
+}
+
+/// What a name stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    Field,
+    Variant,
+    Parameter,
+    /// A table, a reducer or a look-up by an index.
+    Method,
+}
+
+impl File {
+    fn fixed(path: &str, text: &str) -> Self {
+        let (path, text) = (path.to_owned(), text.to_owned());
+        Self { path, text }
+    }
+
+    fn rendered(path: &str, template: &str, model: &Model) -> Self {
+        let mut environment = Environment::new();
+        environment.set_trim_blocks(true);
+        environment.set_lstrip_blocks(true);
+        environment.set_keep_trailing_newline(true);
+        environment.set_undefined_behavior(UndefinedBehavior::Strict);
+
+        let text = environment.render_str(template, model);
+        Self::fixed(path, &text.expect("a template suits every model"))
+    }
+}

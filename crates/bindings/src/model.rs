@@ -1,0 +1,211 @@
+//! What a template is given: the part of a schema that its audience may use, in its language's words.
+
+use reprise_types::{Field, Index, Reducer, Schema, Table, TableKind, Trigger, Type, Visibility};
+use serde::Serialize;
+
+use crate::names::{Scope, TypeNames, pascal_case};
+use crate::{Audience, Dialect, Role};
+
+#[derive(Serialize)]
+pub(crate) struct Model {
+    /// The rows first.
+    structs: Vec<Shape>,
+    enums: Vec<Shape>,
+    tables: Vec<TableModel>,
+    events: Vec<TableModel>,
+    reducers: Vec<ReducerModel>,
+}
+
+/// A struct and its fields, or an enum and its variants.
+#[derive(Serialize)]
+struct Shape {
+    name: String,
+    members: Vec<Member>,
+    /// Whether none of the members holds anything.
+    is_plain: bool,
+}
+
+/// A field, a column, a variant or a parameter.
+#[derive(Clone, Serialize)]
+struct Member {
+    /// As the module spells it.
+    name: String,
+    identifier: String,
+    ty: String,
+    /// The type as the clients describe it, to see whether a world still has it.
+    description: String,
+    is_unit: bool,
+}
+
+#[derive(Serialize)]
+struct TableModel {
+    name: String,
+    identifier: String,
+    row: String,
+    /// The class that reads the table's rows from the cache.
+    handle: String,
+    columns: Vec<Member>,
+    /// The primary key first.
+    lookups: Vec<Lookup>,
+}
+
+#[derive(Serialize)]
+struct Lookup {
+    identifier: String,
+    is_unique: bool,
+    parameters: Vec<Member>,
+    /// The same, as the row's fields.
+    columns: Vec<Member>,
+}
+
+#[derive(Serialize)]
+struct ReducerModel {
+    name: String,
+    identifier: String,
+    parameters: Vec<Member>,
+    returns: Member,
+    signature: String,
+}
+
+impl Model {
+    pub(crate) fn new(schema: &Schema, audience: Audience, dialect: &dyn Dialect) -> Self {
+        let tables: Vec<_> = (schema.tables.iter().filter(|it| audience.reads(it))).collect();
+        let reducers: Vec<_> = (schema.reducers.iter().filter(|it| audience.calls(it))).collect();
+        let (names, rows) = name_types(&tables, &reducers, dialect);
+        let mut speller = Speller { dialect, names };
+
+        let tables = tables.iter().zip(rows);
+        let tables = tables.map(|(table, row)| (table, speller.table(table, row)));
+        let (events, tables): (Vec<_>, _) = tables.partition(|it| it.0.kind == TableKind::Events);
+        let shapes = |wanted: fn(&Type) -> bool| {
+            let named = speller.names.named.iter().filter(|(_, ty)| wanted(ty));
+            named.map(|(name, ty)| speller.shape(name, ty)).collect()
+        };
+        Self {
+            structs: shapes(|ty| matches!(ty, Type::Struct(_))),
+            enums: shapes(|ty| matches!(ty, Type::Enum(_))),
+            tables: tables.into_iter().map(|(_, table)| table).collect(),
+            events: events.into_iter().map(|(_, table)| table).collect(),
+            reducers: reducers.iter().map(|it| speller.reducer(it)).collect(),
+        }
+    }
+}
+
+impl Audience {
+    fn reads(self, table: &Table) -> bool {
+        self == Self::Owner || table.visibility != Visibility::Private
+    }
+
+    fn calls(self, reducer: &Reducer) -> bool {
+        match reducer.trigger {
+            Trigger::Anyone => true,
+            Trigger::Owner | Trigger::Invariant => self == Self::Owner,
+            _ => false,
+        }
+    }
+}
+
+/// Also returns the name of each table's row. Rows are named first, so that a reducer that returns
+/// one is seen to.
+fn name_types(
+    tables: &[&Table],
+    reducers: &[&Reducer],
+    dialect: &dyn Dialect,
+) -> (TypeNames, Vec<String>) {
+    let mut names = TypeNames::new(dialect.reserved_types());
+    let row = |table: &Table| Type::Struct(table.columns.clone());
+    let rows = tables.iter().map(|it| names.add(&it.name, &row(it)));
+    let rows = rows.collect();
+
+    for table in tables {
+        names.visit(&table.name, &row(table));
+    }
+    for reducer in reducers {
+        for Field { name, ty } in &reducer.parameters {
+            names.visit(&format!("{}_{name}", reducer.name), ty);
+        }
+        names.visit(&format!("{}_result", reducer.name), &reducer.returns);
+    }
+    (names, rows)
+}
+
+struct Speller<'a> {
+    dialect: &'a dyn Dialect,
+    names: TypeNames,
+}
+
+impl Speller<'_> {
+    fn shape(&self, name: &str, ty: &Type) -> Shape {
+        let members = match ty {
+            Type::Enum(variants) => self.members(variants, Role::Variant, name),
+            Type::Struct(fields) => self.members(fields, Role::Field, name),
+            _ => unreachable!("only structs and enums have names"),
+        };
+        Shape {
+            name: name.to_owned(),
+            is_plain: members.iter().all(|member| member.is_unit),
+            members,
+        }
+    }
+
+    fn table(&mut self, table: &Table, row: String) -> TableModel {
+        let handle = format!("{}Table", pascal_case(&table.name));
+        let columns = self.members(&table.columns, Role::Field, &row);
+        let parameters = self.members(&table.columns, Role::Parameter, "");
+        let lookup = |(place, index): (usize, &Index)| {
+            let name = match place {
+                0 => "get".to_owned(),
+                _ => format!("by_{}", index.name),
+            };
+            let pick = |members: &[Member]| {
+                let places = index.columns.iter().map(|&it| usize::from(it));
+                places.map(|place| members[place].clone()).collect()
+            };
+            Lookup {
+                identifier: self.dialect.identifier(&name, Role::Method),
+                is_unique: index.unique,
+                parameters: pick(&parameters),
+                columns: pick(&columns),
+            }
+        };
+        TableModel {
+            name: table.name.clone(),
+            identifier: self.dialect.identifier(&table.name, Role::Method),
+            lookups: table.indexes.iter().enumerate().map(lookup).collect(),
+            handle: self.names.scope.claim(handle),
+            row,
+            columns,
+        }
+    }
+
+    fn reducer(&self, reducer: &Reducer) -> ReducerModel {
+        let returns = Field::new("value", reducer.returns.clone());
+        ReducerModel {
+            name: reducer.name.clone(),
+            identifier: self.dialect.identifier(&reducer.name, Role::Method),
+            parameters: self.members(&reducer.parameters, Role::Parameter, ""),
+            returns: self.member(&returns, returns.name.clone()),
+            signature: reducer.signature(),
+        }
+    }
+
+    /// C# lets no member share the name of its `owner`, and two names may differ only in case.
+    fn members(&self, fields: &[Field], role: Role, owner: &str) -> Vec<Member> {
+        let mut scope = Scope::without(&[owner]);
+        let mut identifier = |name| scope.claim(self.dialect.identifier(name, role));
+        (fields
+            .iter()
+            .map(|it| self.member(it, identifier(&it.name))))
+        .collect()
+    }
+
+    fn member(&self, field: &Field, identifier: String) -> Member {
+        Member {
+            name: field.name.clone(),
+            identifier,
+            ty: self.dialect.type_name(&field.ty, &self.names),
+            description: field.ty.to_string(),
+            is_unit: field.ty == Type::UNIT,
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Names for a schema's structs and enums.
+//!
+//! A schema knows them only by their shapes, so each is named after the first place that it is
+//! used: `ItemKind` for the column `item.kind`, and `GatherResult` for what `gather` returns.
+
+use heck::ToUpperCamelCase;
+use reprise_types::Type;
+
+/// A set of names in which no two are the same.
+pub(crate) struct Scope(Vec<String>);
+
+impl Scope {
+    pub(crate) fn without(reserved: &[&str]) -> Self {
+        Self(reserved.iter().map(|&name| name.to_owned()).collect())
+    }
+
+    /// Takes this name, or if it is taken, one like it.
+    pub(crate) fn claim(&mut self, mut name: String) -> String {
+        while self.0.contains(&name) {
+            name.push('_');
+        }
+        self.0.push(name.clone());
+        name
+    }
+}
+
+pub(crate) struct TypeNames {
+    pub(crate) scope: Scope,
+    /// In the order that they were met.
+    pub(crate) named: Vec<(String, Type)>,
+}
+
+impl TypeNames {
+    pub(crate) fn new(reserved: &[&str]) -> Self {
+        Self {
+            scope: Scope::without(reserved),
+            named: Vec::new(),
+        }
+    }
+
+    /// Names a struct or an enum, even if another of its shape has a name. Its parts get none yet.
+    pub(crate) fn add(&mut self, place: &str, ty: &Type) -> String {
+        let name = self.scope.claim(pascal_case(place));
+        self.named.push((name.clone(), ty.clone()));
+        name
+    }
+
+    /// Names whatever in this type needs a name and has none.
+    pub(crate) fn visit(&mut self, place: &str, ty: &Type) {
+        match ty {
+            Type::Option(inner) | Type::List(inner) => self.visit(place, inner),
+            Type::Struct(parts) | Type::Enum(parts) if !parts.is_empty() => {
+                if self.find(ty).is_none() {
+                    self.add(place, ty);
+                }
+                for part in parts {
+                    self.visit(&format!("{place}_{}", part.name), &part.ty);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn of(&self, ty: &Type) -> &str {
+        self.find(ty).expect("every type has been visited")
+    }
+
+    fn find(&self, ty: &Type) -> Option<&str> {
+        let (name, _) = self.named.iter().find(|(_, named)| named == ty)?;
+        Some(name)
+    }
+}
+
+pub(crate) fn pascal_case(name: &str) -> String {
+    lettered(name.to_upper_camel_case(), "Item")
+}
+
+/// A name may start with a digit, as a tuple's fields do, but an identifier may not.
+pub(crate) fn lettered(name: String, prefix: &str) -> String {
+    match name.starts_with(|first: char| first.is_ascii_alphabetic()) {
+        true => name,
+        false => format!("{prefix}{name}"),
+    }
+}

@@ -1,0 +1,73 @@
+//! `reprise generate`: typed bindings for a module, in a game's own language.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use reprise_bindings::{Audience, Language};
+use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
+use serde_json::json;
+
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise generate . --language typescript --out web/bindings")]
+pub(crate) struct Generate {
+    /// The module's folder, or a built `.wasm` file
+    path: PathBuf,
+    /// The game's language
+    #[arg(long, short)]
+    language: LanguageName,
+    /// The folder to write to
+    #[arg(long, short)]
+    out: PathBuf,
+    /// Include private tables and the owner's reducers, for a tool that has the admin token
+    #[arg(long)]
+    owner: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LanguageName {
+    /// Also for JavaScript: it needs no package and no build step
+    #[value(alias = "ts", alias = "javascript", alias = "js")]
+    Typescript,
+}
+
+impl Generate {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let language = match self.language {
+            LanguageName::Typescript => Language::TypeScript,
+        };
+        let audience = match self.owner {
+            true => Audience::Owner,
+            false => Audience::Players,
+        };
+        let module = crate::requests::read_module(&self.path)?;
+        let files = write_bindings(&module, language, audience, &self.out)?;
+        output.show(&json!({ "files": files }), || {
+            format!("wrote the bindings to {}", self.out.display())
+        })
+    }
+}
+
+/// Returns the files. Those that are already right are left alone, so as to wake no file watcher.
+pub(crate) fn write_bindings(
+    module: &[u8],
+    language: Language,
+    audience: Audience,
+    folder: &Path,
+) -> Result<Vec<PathBuf>> {
+    let module = Runtime::new(Compilation::Parallel)?.load(module, METERING_VERSION)?;
+    let write = |file: reprise_bindings::File| {
+        let path = folder.join(file.path);
+        if !fs::read_to_string(&path).is_ok_and(|old| old == file.text) {
+            let written = fs::create_dir_all(path.parent().unwrap_or(folder))
+                .and_then(|()| fs::write(&path, file.text));
+            written.with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(path)
+    };
+    let files = reprise_bindings::generate(module.schema(), language, audience);
+    files.into_iter().map(write).collect()
+}

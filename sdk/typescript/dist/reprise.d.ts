@@ -1,0 +1,380 @@
+// The Reprise client, bundled from sdk/typescript/src. Apache-2.0. Do not edit.
+declare const ERROR_CODES: readonly [
+	"malformed",
+	"unsupported_version",
+	"too_large",
+	"unauthenticated",
+	"forbidden",
+	"unknown_world",
+	"unknown_reducer",
+	"bad_arguments",
+	"bad_query",
+	"query_too_costly",
+	"bad_module",
+	"key_reused",
+	"superseded",
+	"session_expired",
+	"reducer_failed",
+	"throttled",
+	"overloaded",
+	"unavailable",
+	"too_slow",
+	"disk_full",
+	"unknown",
+	"unknown_path",
+	"condemned",
+	"unknown_node",
+	"elsewhere"
+];
+/** A code that is newer than this client is `unrecognised`. */
+export type ErrorCode = (typeof ERROR_CODES)[number] | "outdated_client" | "unrecognised";
+/** A code for programs, and a message that says what to fix. */
+export declare class RepriseError extends Error {
+	name: string;
+	readonly code: ErrorCode;
+	/** When another attempt is worth making, if the node can tell. */
+	readonly retryAfterMs: number | undefined;
+	constructor(code: ErrorCode, message: string, retryAfterMs?: number);
+	/** Whether the same request might succeed later or elsewhere. */
+	get isTransient(): boolean;
+}
+/** What came of a call. */
+export type Verdict<Value> = 
+/** It ran once, and its effects are durable and in the cache. */
+{
+	outcome: "committed";
+	position: number;
+	value: Value;
+}
+/** It ran once, and was rolled back. The error's message is the reducer's own. */
+ | {
+	outcome: "failed";
+	position: number;
+	error: RepriseError;
+}
+/** It has not run and never will. */
+ | {
+	outcome: "refused";
+	error: RepriseError;
+}
+/** It ran once or not at all, and the client can no longer find out which. */
+ | {
+	outcome: "unknown";
+	error: RepriseError;
+};
+/** A call that is not known to have committed. */
+export declare class CallError extends RepriseError {
+	name: string;
+	readonly outcome: "failed" | "refused" | "unknown";
+	constructor(outcome: CallError["outcome"], error: RepriseError);
+}
+/** Stands for the identity of whoever is asking. */
+export declare const CALLER: unique symbol;
+type Constant<T> = T extends {
+	tag: infer Tag;
+} ? Tag : T extends string ? T | typeof CALLER : T extends bigint ? bigint | number : T extends boolean | number | Uint8Array ? T : never;
+/** Something that is true of some rows. */
+export declare class Condition {
+	/** Takes the name that the query gives the row's table. */
+	readonly sql: (alias: string) => string;
+	constructor(sql: (alias: string) => string);
+	and(other: Condition): Condition;
+	or(other: Condition): Condition;
+	not(): Condition;
+}
+export declare class Column<T> {
+	#private;
+	readonly name: string;
+	constructor(name: string);
+	eq: (value: Constant<T>) => Condition;
+	ne: (value: Constant<T>) => Condition;
+	lt: (value: Constant<T>) => Condition;
+	le: (value: Constant<T>) => Condition;
+	gt: (value: Constant<T>) => Condition;
+	ge: (value: Constant<T>) => Condition;
+	in: (values: Constant<T>[]) => Condition;
+	isNull: () => Condition;
+}
+export type Columns<Row> = {
+	readonly [Name in keyof Row]: Column<Row[Name]>;
+};
+interface Parts {
+	conditions: Condition[];
+	join?: {
+		table: string;
+		on: string;
+		conditions: Condition[];
+	};
+	order: string[];
+	limit?: number;
+}
+/** Whole rows of one table. A query never changes: each method returns another. */
+export declare class Query<Row> {
+	#private;
+	readonly table: string;
+	constructor(table: string, parts?: Parts);
+	/** Keeps the rows for which a condition holds. */
+	where(condition: (row: Columns<Row>) => Condition): Query<Row>;
+	/** Keeps the rows that have a partner among another query's. Both columns must lead an index. */
+	join<Other, T>(partners: Query<Other>, on: (row: Columns<Row>, partner: Columns<Other>) => [
+		Column<T>,
+		Column<T>
+	]): Query<Row>;
+	/** Sorts, after any earlier order. Only for a query that is run once. */
+	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
+	/** Only for a query that is run once. */
+	limit(rows: number): Query<Row>;
+	/** The SQL. */
+	toString(): string;
+}
+/** Removes the callback that it came from. */
+export type Unsubscribe = () => void;
+declare class Signal<Arguments extends unknown[]> {
+	#private;
+	add(callback: (...values: Arguments) => void): Unsubscribe;
+	/** What a callback throws is thrown again later, as from any event handler. */
+	emit(...values: Arguments): void;
+}
+declare const SCALARS: readonly [
+	"bool",
+	"u8",
+	"u16",
+	"u32",
+	"u64",
+	"i8",
+	"i16",
+	"i32",
+	"i64",
+	"f32",
+	"f64",
+	"string",
+	"bytes",
+	"identity",
+	"timestamp",
+	"duration"
+];
+declare const TRIGGERS: readonly [
+	"anyone",
+	"owner",
+	"timer",
+	"init",
+	"connect",
+	"disconnect",
+	"invariant",
+	"migration",
+	"upgrade"
+];
+type Scalar = (typeof SCALARS)[number];
+export type Type = {
+	kind: Scalar;
+} | {
+	kind: "option" | "list";
+	inner: Type;
+} | {
+	kind: "struct" | "enum";
+	fields: Field[];
+};
+/** A column, a parameter, a part of a struct or a variant of an enum. */
+export interface Field {
+	name: string;
+	type: Type;
+}
+export interface TableSchema {
+	name: string;
+	kind: "rows" | "events" | "timers";
+	visibility: "private" | "public" | "rule";
+	columns: Field[];
+	/** The primary key first. Events have none. */
+	indexes: {
+		name: string;
+		columns: Field[];
+		unique: boolean;
+	}[];
+}
+export interface ReducerSchema {
+	name: string;
+	trigger: (typeof TRIGGERS)[number];
+	parameters: Field[];
+	returns: Type;
+}
+export interface Schema {
+	tables: TableSchema[];
+	reducers: ReducerSchema[];
+}
+/** The text by which bindings name a type, such as `list<{x: u32, y: u32}>`. */
+export declare function describe(type: Type): string;
+/** A row, a struct, or a call's arguments. */
+export type Fields = Record<string, unknown>;
+declare class RowSet {
+	#private;
+	readonly name: string;
+	/** By key. */
+	readonly rows: Map<string, Fields>;
+	/** The rows of each query that has the key. */
+	readonly holders: Map<string, Set<Map<string, Fields>>>;
+	/** The keys that the update in progress has written to. */
+	readonly touched: Set<string>;
+	/** Each column's type, as the bindings know it. */
+	expected: Record<string, string>;
+	readonly inserted: Signal<[
+		row: Fields
+	]>;
+	readonly updated: Signal<[
+		row: Fields,
+		before: Fields
+	]>;
+	readonly deleted: Signal<[
+		row: Fields
+	]>;
+	readonly happened: Signal<[
+		event: Fields
+	]>;
+	constructor(name: string);
+	/** Throws unless rows with these columns have all that the bindings promise. */
+	checkFit(columns: Field[]): void;
+	/** The rows that have these values. */
+	matching(values: Fields): Iterable<Fields>;
+	replace(key: string, row: Fields | undefined): void;
+}
+/** Whether a query sees every acknowledged write, or whatever the node's own copy has. */
+export type Freshness = "latest" | "local";
+/** What a one-off query found, and the position that it read. */
+export interface Rows<Row = Fields> {
+	position: number;
+	columns: Field[];
+	rows: Row[];
+}
+/** As much of a WebSocket as the client uses. A browser's fits, and so does the `ws` package's. */
+export interface Socket {
+	binaryType: string;
+	addEventListener(type: "open" | "close" | "error", listener: () => void): void;
+	addEventListener(type: "message", listener: (event: {
+		data: unknown;
+	}) => void): void;
+	send(frame: Uint8Array<ArrayBuffer>): void;
+	close(): void;
+}
+export type SocketClass = new (url: string) => Socket;
+/** The view has moved, and every row's callback has been called. */
+export interface Update {
+	position: number;
+	/** The view had to be reloaded. Its rows are right, but events since the last update are lost. */
+	missedEvents: boolean;
+}
+/** How long a node may be silent. The client stretches these while every node seems slow. */
+export interface Patience {
+	/** While a reply is owed, the silence after which the client pings. */
+	pingAfterMs: number;
+	/** While a reply is owed, the further silence, besides a round trip, after which it leaves. */
+	leaveAfterMs: number;
+	/** Takes the place of each of those at other times. */
+	idleMs: number;
+}
+/** Where a world is served, and who is asking. */
+export interface Options {
+	/** The URLs of one or more nodes. The first connection goes to one of them at random. */
+	nodes: string[];
+	world: string;
+	/** A player's token, or an administrator's. Without one, the client becomes a new guest. */
+	token?: string | undefined;
+	/** Whether to use the other nodes that these name, too. It does unless told not to. */
+	discover?: boolean;
+	patience?: Partial<Patience>;
+	/** For where there is no global one, as before Node 22: pass the `ws` package's. */
+	WebSocket?: SocketClass;
+}
+/**
+ * The rows of one table that are in the view. A change replaces a row, so the objects never change.
+ * Callbacks come once the whole update that brought the change is in the cache.
+ */
+export declare class Table<Row = Fields> extends Query<Row> implements Iterable<Row> {
+	#private;
+	constructor(rows: RowSet);
+	get size(): number;
+	/** In no particular order. */
+	[Symbol.iterator](): Iterator<Row>;
+	/** The rows that have these values. Each set of columns gets an index when it is first used. */
+	filter(values: Partial<Row>): Row[];
+	/** One row that has these values. */
+	find(values: Partial<Row>): Row | undefined;
+	/** A row came into view. */
+	onInsert(callback: (row: Row) => void): Unsubscribe;
+	/** A row changed and is still in view, perhaps through another query. */
+	onUpdate(callback: (row: Row, before: Row) => void): Unsubscribe;
+	/** A row went out of view. */
+	onDelete(callback: (row: Row) => void): Unsubscribe;
+}
+/** A stream of events, which are not kept. */
+export declare class Events<Row = Fields> extends Query<Row> {
+	#private;
+	constructor(rows: RowSet);
+	/** An event comes once for each query of the view that matches it. */
+	on(callback: (event: Row) => void): Unsubscribe;
+}
+export interface CallOptions {
+	/** When to stop trying. Without it, the client tries until it knows. */
+	timeoutMs?: number;
+}
+/** Runs a reducer once, after this client's earlier calls. */
+export interface Reducer<Arguments, Value> {
+	/** Resolves once the call's effects are in the cache, or rejects with a `CallError`. */
+	(values: Arguments, options?: CallOptions): Promise<Value>;
+	/** The same, but never rejects. */
+	attempt(values: Arguments, options?: CallOptions): Promise<Verdict<Value>>;
+}
+/** A typed query, a whole table, or SQL. */
+export type LiveQuery = Pick<Query<unknown>, "table" | "toString"> | string;
+/**
+ * It keeps a local copy of the rows that the player watches, runs each call at most once, and moves
+ * to another node when its own fails, without the game having to notice.
+ */
+export declare class Client {
+	#private;
+	/** Connects to a world, and resolves once a node has welcomed the client. */
+	static connect<Kind extends Client>(this: new (options: Options) => Kind, options: Options): Promise<Kind>;
+	/** Use `connect`. */
+	constructor(options: Options);
+	/** Who the client is, as 32 hexadecimal digits. */
+	get identity(): string;
+	/** The token that signs in as the same player again. */
+	get token(): string;
+	/** The URL of the node that the client is connected to, if it is. */
+	get node(): string | undefined;
+	/** Where the view stands. It never goes down. */
+	get position(): number;
+	/** Whether a node is keeping the view up to date. */
+	get isLive(): boolean;
+	/** The world's tables and reducers as they are now, which may be more than the bindings know. */
+	get schema(): Schema;
+	/** Adds live queries to the view. When this is done, their rows are in the cache. */
+	subscribe(...queries: LiveQuery[]): Promise<void>;
+	unsubscribe(...queries: LiveQuery[]): Promise<void>;
+	/** Makes these the whole view, in one step. Those that are in it already are not loaded again. */
+	setView(queries: LiveQuery[]): Promise<void>;
+	/** Runs a query once. It sees every write that was acknowledged before, unless it is `local`. */
+	query<Row>(query: Query<Row>, freshness?: Freshness): Promise<Row[]>;
+	/** The same for any `SELECT`. */
+	sql(sql: string, freshness?: Freshness): Promise<Rows>;
+	/** A table by name, for a program without bindings. */
+	table(name: string): Table;
+	/** A stream of events by name, for a program without bindings. */
+	eventsOf(name: string): Events;
+	/** A reducer by name. Bindings also say what they expect it to take and return. */
+	reducer<Arguments = Fields, Value = unknown>(name: string, expected?: string): Reducer<Arguments, Value>;
+	/** For bindings: a table's rows, and the type that each of its columns must have. */
+	protected bind(name: string, columns: Record<string, string>): RowSet;
+	/** A node has welcomed the client again. */
+	onConnected(callback: (url: string) => void): Unsubscribe;
+	/** The node was lost, and the client is looking for another. */
+	onDisconnected(callback: (reason: RepriseError) => void): Unsubscribe;
+	/** The view has moved, and every row's callback has been called. */
+	onUpdate(callback: (update: Update) => void): Unsubscribe;
+	/** The view could not be restored, as when a publish has dropped its table. It is now empty. */
+	onViewLost(callback: (reason: RepriseError) => void): Unsubscribe;
+	/** The client has stopped for good: because it was asked to, or for this reason. */
+	onClosed(callback: (reason: RepriseError | undefined) => void): Unsubscribe;
+	/** Says goodbye, so that the player leaves the world at once. */
+	close(): void;
+}
+
+export {};

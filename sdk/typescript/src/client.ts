@@ -1,0 +1,234 @@
+// A player's connection to a world, as the game uses it. Generated bindings extend this class.
+
+import { Cache } from "./cache.js";
+import { CallError, RepriseError, type Verdict } from "./errors.js";
+import { CONNECT_TIMEOUT_MS } from "./limits.js";
+import type { Query } from "./query.js";
+import { outdated, type RowSet } from "./rows.js";
+import { type Options, Session } from "./session/session.js";
+import type { Update } from "./session/view.js";
+import type { Unsubscribe } from "./signal.js";
+import { Events, Table } from "./tables.js";
+import { Reader, Writer } from "./wire/bytes.js";
+import type { Freshness, Rows } from "./wire/messages.js";
+import { isUnit, type ReducerSchema, type Schema, signature } from "./wire/schema.js";
+import { type Fields, pack, unpack } from "./wire/values.js";
+
+export interface CallOptions {
+  /** When to stop trying. Without it, the client tries until it knows. */
+  timeoutMs?: number;
+}
+
+/** Runs a reducer once, after this client's earlier calls. */
+export interface Reducer<Arguments, Value> {
+  /** Resolves once the call's effects are in the cache, or rejects with a `CallError`. */
+  (values: Arguments, options?: CallOptions): Promise<Value>;
+  /** The same, but never rejects. */
+  attempt(values: Arguments, options?: CallOptions): Promise<Verdict<Value>>;
+}
+
+/** A typed query, a whole table, or SQL. */
+export type LiveQuery = Pick<Query<unknown>, "table" | "toString"> | string;
+
+/**
+ * It keeps a local copy of the rows that the player watches, runs each call at most once, and moves
+ * to another node when its own fails, without the game having to notice.
+ */
+export class Client {
+  readonly #cache = new Cache();
+  readonly #session: Session;
+
+  /** Connects to a world, and resolves once a node has welcomed the client. */
+  static connect<Kind extends Client>(
+    this: new (options: Options) => Kind,
+    options: Options,
+  ): Promise<Kind> {
+    return new Promise((resolve, reject) => {
+      const client = new this(options);
+      const timeout = setTimeout(() => {
+        const message = `\`${options.world}\` is not served at ${options.nodes.join(", ")}`;
+        client.#session.close(new RepriseError("unavailable", message));
+      }, CONNECT_TIMEOUT_MS);
+      client.onConnected(() => {
+        clearTimeout(timeout);
+        resolve(client);
+      });
+      client.onClosed((reason) => {
+        clearTimeout(timeout);
+        reject(reason);
+      });
+    });
+  }
+
+  /** Use `connect`. */
+  constructor(options: Options) {
+    this.#session = new Session(options, this.#cache);
+  }
+
+  /** Who the client is, as 32 hexadecimal digits. */
+  get identity(): string {
+    return this.#session.identity ?? "";
+  }
+
+  /** The token that signs in as the same player again. */
+  get token(): string {
+    return this.#session.token ?? "";
+  }
+
+  /** The URL of the node that the client is connected to, if it is. */
+  get node(): string | undefined {
+    return this.#session.node;
+  }
+
+  /** Where the view stands. It never goes down. */
+  get position(): number {
+    return this.#session.view.position;
+  }
+
+  /** Whether a node is keeping the view up to date. */
+  get isLive(): boolean {
+    return this.#session.view.isLive;
+  }
+
+  /** The world's tables and reducers as they are now, which may be more than the bindings know. */
+  get schema(): Schema {
+    return this.#session.schema;
+  }
+
+  /** Adds live queries to the view. When this is done, their rows are in the cache. */
+  subscribe(...queries: LiveQuery[]): Promise<void> {
+    return this.#changeView(queries, () => true);
+  }
+
+  unsubscribe(...queries: LiveQuery[]): Promise<void> {
+    const unwanted = new Set(queries.map(String));
+    return this.#changeView([], (sql) => !unwanted.has(sql));
+  }
+
+  /** Makes these the whole view, in one step. Those that are in it already are not loaded again. */
+  setView(queries: LiveQuery[]): Promise<void> {
+    return this.#changeView(queries, () => false);
+  }
+
+  #changeView(add: LiveQuery[], keeps: (sql: string) => boolean): Promise<void> {
+    this.#session.wake();
+    return this.#session.view.change(add.map(String), keeps);
+  }
+
+  /** Runs a query once. It sees every write that was acknowledged before, unless it is `local`. */
+  async query<Row>(query: Query<Row>, freshness?: Freshness): Promise<Row[]> {
+    const { columns, rows } = await this.sql(String(query), freshness);
+    this.#cache.table(query.table).checkFit(columns);
+    return rows as Row[];
+  }
+
+  /** The same for any `SELECT`. */
+  sql(sql: string, freshness: Freshness = "latest"): Promise<Rows> {
+    this.#session.wake();
+    return this.#session.queries.add(sql, freshness);
+  }
+
+  /** A table by name, for a program without bindings. */
+  table(name: string): Table {
+    return new Table(this.#cache.table(name));
+  }
+
+  /** A stream of events by name, for a program without bindings. */
+  eventsOf(name: string): Events {
+    return new Events(this.#cache.table(name));
+  }
+
+  /** A reducer by name. Bindings also say what they expect it to take and return. */
+  reducer<Arguments = Fields, Value = unknown>(
+    name: string,
+    expected?: string,
+  ): Reducer<Arguments, Value> {
+    const attempt = (values: Arguments, options?: CallOptions) =>
+      this.#call(name, expected, values, options) as Promise<Verdict<Value>>;
+    const call = async (values: Arguments, options?: CallOptions) => {
+      const verdict = await attempt(values, options);
+      if (verdict.outcome !== "committed") throw new CallError(verdict.outcome, verdict.error);
+      return verdict.value;
+    };
+    return Object.assign(call, { attempt });
+  }
+
+  async #call(
+    name: string,
+    expected: string | undefined,
+    values: unknown,
+    { timeoutMs = Infinity }: CallOptions = {},
+  ): Promise<Verdict<unknown>> {
+    const reducer = this.#findReducer(name, expected);
+    if (reducer instanceof RepriseError) return { outcome: "refused", error: reducer };
+    const packed = packArguments(reducer, values);
+    if (packed instanceof RepriseError) return { outcome: "refused", error: packed };
+
+    const { schema } = this;
+    const misfit = () => {
+      const now = schema === this.schema ? reducer : this.#findReducer(name, signature(reducer));
+      return now instanceof RepriseError ? now : undefined;
+    };
+    const deadline = performance.now() + timeoutMs;
+    const verdict = await new Promise<Verdict<Uint8Array>>((settle) => {
+      this.#session.calls.add({ reducer: name, packed, deadline, misfit, settle });
+      this.#session.wake();
+    });
+    if (verdict.outcome !== "committed") return verdict;
+    const value = unpack(new Reader(verdict.value), reducer.returns);
+    return { ...verdict, value: isUnit(reducer.returns) ? undefined : value };
+  }
+
+  #findReducer(name: string, expected: string | undefined): ReducerSchema | RepriseError {
+    const reducer = this.schema.reducers.find((it) => it.name === name);
+    const found = reducer ? signature(reducer) : "gone";
+    if (expected !== undefined && found !== expected) return outdated(name, expected, found);
+    return reducer ?? new RepriseError("unknown_reducer", `there is no reducer \`${name}\``);
+  }
+
+  /** For bindings: a table's rows, and the type that each of its columns must have. */
+  protected bind(name: string, columns: Record<string, string>): RowSet {
+    return Object.assign(this.#cache.table(name), { expected: columns });
+  }
+
+  /** A node has welcomed the client again. */
+  onConnected(callback: (url: string) => void): Unsubscribe {
+    return this.#session.connected.add(callback);
+  }
+
+  /** The node was lost, and the client is looking for another. */
+  onDisconnected(callback: (reason: RepriseError) => void): Unsubscribe {
+    return this.#session.disconnected.add(callback);
+  }
+
+  /** The view has moved, and every row's callback has been called. */
+  onUpdate(callback: (update: Update) => void): Unsubscribe {
+    return this.#session.view.updated.add(callback);
+  }
+
+  /** The view could not be restored, as when a publish has dropped its table. It is now empty. */
+  onViewLost(callback: (reason: RepriseError) => void): Unsubscribe {
+    return this.#session.view.lost.add(callback);
+  }
+
+  /** The client has stopped for good: because it was asked to, or for this reason. */
+  onClosed(callback: (reason: RepriseError | undefined) => void): Unsubscribe {
+    return this.#session.closed.add(callback);
+  }
+
+  /** Says goodbye, so that the player leaves the world at once. */
+  close(): void {
+    this.#session.close();
+  }
+}
+
+function packArguments(reducer: ReducerSchema, values: unknown): Uint8Array | RepriseError {
+  const writer = new Writer();
+  try {
+    pack(writer, { kind: "struct", fields: reducer.parameters }, values, reducer.name);
+  } catch (error) {
+    if (error instanceof RepriseError) return error;
+    throw error;
+  }
+  return writer.finish();
+}

@@ -1,0 +1,15 @@
+// The TypeScript client for Reprise, for browsers and Node. docs/CLIENTS.md shows how to use it.
+
+export { type CallOptions, Client, type LiveQuery, type Reducer } from "./client.js";
+export { CallError, type ErrorCode, RepriseError, type Verdict } from "./errors.js";
+export { CALLER, type Column, type Columns, type Condition, type Query } from "./query.js";
+export type { Socket, SocketClass } from "./session/link.js";
+export type { Options } from "./session/session.js";
+export type { Update } from "./session/view.js";
+export type { Patience } from "./session/watch.js";
+export type { Unsubscribe } from "./signal.js";
+export { Events, Table } from "./tables.js";
+export type { Freshness, Rows } from "./wire/messages.js";
+export type { Field, ReducerSchema, Schema, TableSchema, Type } from "./wire/schema.js";
+export { describe } from "./wire/schema.js";
+export type { Fields } from "./wire/values.js";

@@ -1,0 +1,35 @@
+// The protocol's bounds, which a node enforces, and the client's own.
+
+export const MAX_FRAME_BYTES = 1 << 20;
+export const MAX_ARGUMENT_BYTES = 512 << 10;
+export const MAX_SQL_BYTES = 16 << 10;
+export const MAX_QUERIES_IN_FLIGHT = 32;
+/** How far the newest call on the wire may be ahead of the oldest that is unsettled. */
+export const MAX_UNSETTLED_CALLS = 4096;
+export const MAX_TYPE_DEPTH = 16;
+
+/** Calls that may be unsettled at once, sent or not. More are refused. */
+export const MAX_QUEUED_CALLS = 1 << 16;
+/** Queries that may be waiting at once, and likewise changes of view. */
+export const MAX_QUEUED_REQUESTS = 1024;
+
+/** How long the first connection may take. After that, a client never stops looking for a node. */
+export const CONNECT_TIMEOUT_MS = 10_000;
+/** The wait after a node's first failure. It doubles with each further one. */
+export const FIRST_BACKOFF_MS = 20;
+export const MAX_BACKOFF_MS = 1000;
+/** How long other nodes are preferred to one that went silent: trying it costs a whole time-out. */
+export const SILENT_NODE_SHUNNED_MS = 1000;
+/** How long a node's failure counts toward every node seeming slow. */
+export const FAILURE_REMEMBERED_MS = 6000;
+/** The clients that move to a node which has begun to serve their world do so within this time. */
+export const MOVES_SPREAD_OVER_MS = 10_000;
+
+/** The most that patience is multiplied by when every node seems slow. */
+export const MAX_STRETCH = 32;
+/** A client that wakes this long after its deadline was paused itself. */
+export const OWN_PAUSE_MS = 20;
+/** Own pauses that excuse one silence, so that a client that is always late still moves on. */
+export const MAX_EXCUSES = 3;
+/** The wait before repeating a refused withdrawal or restoration, if the node names none. */
+export const REFUSAL_PAUSE_MS = 50;

@@ -1,0 +1,141 @@
+// Queries that the compiler can check, and the SQL that they become.
+
+import { hex } from "./wire/bytes.js";
+
+/** Stands for the identity of whoever is asking. */
+export const CALLER: unique symbol = Symbol("caller");
+
+/** What a column that holds a `T` may be compared with. A variant is compared by its name. */
+export type Constant<T> = T extends { tag: infer Tag }
+  ? Tag
+  : T extends string
+    ? T | typeof CALLER
+    : T extends bigint
+      ? bigint | number
+      : T extends boolean | number | Uint8Array
+        ? T
+        : never;
+
+export function literal(value: unknown): string {
+  if (value === CALLER) return ":caller";
+  if (typeof value === "string") return `'${value.replaceAll("'", "''")}'`;
+  if (value instanceof Uint8Array) return `X'${hex(value)}'`;
+  if (typeof value === "number" && !Number.isFinite(value)) {
+    return `'${String(value).replace("Infinity", "inf")}'`;
+  }
+  return String(value);
+}
+
+/** Something that is true of some rows. */
+export class Condition {
+  /** Takes the name that the query gives the row's table. */
+  readonly sql: (alias: string) => string;
+
+  constructor(sql: (alias: string) => string) {
+    this.sql = sql;
+  }
+
+  and(other: Condition): Condition {
+    return new Condition((alias) => `(${this.sql(alias)} AND ${other.sql(alias)})`);
+  }
+
+  or(other: Condition): Condition {
+    return new Condition((alias) => `(${this.sql(alias)} OR ${other.sql(alias)})`);
+  }
+
+  not(): Condition {
+    return new Condition((alias) => `NOT (${this.sql(alias)})`);
+  }
+}
+
+export class Column<T> {
+  readonly name: string;
+
+  constructor(name: string) {
+    this.name = name;
+  }
+
+  eq = (value: Constant<T>): Condition => this.#is(`= ${literal(value)}`);
+  ne = (value: Constant<T>): Condition => this.#is(`<> ${literal(value)}`);
+  lt = (value: Constant<T>): Condition => this.#is(`< ${literal(value)}`);
+  le = (value: Constant<T>): Condition => this.#is(`<= ${literal(value)}`);
+  gt = (value: Constant<T>): Condition => this.#is(`> ${literal(value)}`);
+  ge = (value: Constant<T>): Condition => this.#is(`>= ${literal(value)}`);
+  in = (values: Constant<T>[]): Condition => this.#is(`IN (${values.map(literal).join(", ")})`);
+  isNull = (): Condition => this.#is("IS NULL");
+
+  #is(test: string): Condition {
+    return new Condition((alias) => `${alias}."${this.name}" ${test}`);
+  }
+}
+
+export type Columns<Row> = { readonly [Name in keyof Row]: Column<Row[Name]> };
+
+const COLUMNS = new Proxy({}, { get: (_, name) => new Column(String(name)) });
+
+function columnsOf<Row>(): Columns<Row> {
+  return COLUMNS as Columns<Row>;
+}
+
+interface Parts {
+  conditions: Condition[];
+  join?: { table: string; on: string; conditions: Condition[] };
+  order: string[];
+  limit?: number;
+}
+
+/** Whole rows of one table. A query never changes: each method returns another. */
+export class Query<Row> {
+  readonly table: string;
+  readonly #parts: Parts;
+
+  constructor(table: string, parts: Parts = { conditions: [], order: [] }) {
+    this.table = table;
+    this.#parts = parts;
+  }
+
+  /** Keeps the rows for which a condition holds. */
+  where(condition: (row: Columns<Row>) => Condition): Query<Row> {
+    return this.#with({ conditions: [...this.#parts.conditions, condition(columnsOf())] });
+  }
+
+  /** Keeps the rows that have a partner among another query's. Both columns must lead an index. */
+  join<Other, T>(
+    partners: Query<Other>,
+    on: (row: Columns<Row>, partner: Columns<Other>) => [Column<T>, Column<T>],
+  ): Query<Row> {
+    const { table, conditions } = { table: partners.table, ...partners.#parts };
+    if (this.#parts.join ?? partners.#parts.join)
+      throw new TypeError("a query has one join at most");
+    const [own, theirs] = on(columnsOf(), columnsOf());
+    return this.#with({ join: { table, conditions, on: `a."${own.name}" = b."${theirs.name}"` } });
+  }
+
+  /** Sorts, after any earlier order. Only for a query that is run once. */
+  orderBy(column: keyof Row & string, direction: "asc" | "desc" = "asc"): Query<Row> {
+    const term = `a."${column}" ${direction === "desc" ? "DESC" : "ASC"}`;
+    return this.#with({ order: [...this.#parts.order, term] });
+  }
+
+  /** Only for a query that is run once. */
+  limit(rows: number): Query<Row> {
+    return this.#with({ limit: rows });
+  }
+
+  /** The SQL. */
+  toString(): string {
+    const { conditions, join, order, limit } = this.#parts;
+    const tests = conditions.map((condition) => condition.sql("a"));
+    tests.push(...(join?.conditions ?? []).map((condition) => condition.sql("b")));
+
+    let sql = `SELECT a.* FROM "${this.table}" a`;
+    if (join) sql += ` JOIN "${join.table}" b ON ${join.on}`;
+    if (tests.length > 0) sql += ` WHERE ${tests.join(" AND ")}`;
+    if (order.length > 0) sql += ` ORDER BY ${order.join(", ")}`;
+    return limit === undefined ? sql : `${sql} LIMIT ${limit}`;
+  }
+
+  #with(changes: Partial<Parts>): Query<Row> {
+    return new Query(this.table, { ...this.#parts, ...changes });
+  }
+}

@@ -1,0 +1,92 @@
+// One table's rows as the game sees them: each once, as of one position, with indexes and callbacks.
+
+import { RepriseError } from "./errors.js";
+import { literal } from "./query.js";
+import { Signal } from "./signal.js";
+import { describe, type Field } from "./wire/schema.js";
+import type { Fields } from "./wire/values.js";
+
+/** The rows by their values in some columns. */
+class Index {
+  readonly #columns: string[];
+  readonly #groups = new Map<string, Set<Fields>>();
+
+  constructor(columns: string[], rows: Iterable<Fields>) {
+    this.#columns = columns;
+    for (const row of rows) this.add(row);
+  }
+
+  get(values: Fields): Iterable<Fields> {
+    return this.#groups.get(this.#key(values)) ?? [];
+  }
+
+  add(row: Fields): void {
+    const key = this.#key(row);
+    this.#groups.set(key, (this.#groups.get(key) ?? new Set<Fields>()).add(row));
+  }
+
+  delete(row: Fields): void {
+    const key = this.#key(row);
+    const group = this.#groups.get(key);
+    if (group?.delete(row) && group.size === 0) this.#groups.delete(key);
+  }
+
+  #key(values: Fields): string {
+    return this.#columns.map((column) => literal(values[column])).join();
+  }
+}
+
+export class RowSet {
+  readonly name: string;
+  /** By key. */
+  readonly rows = new Map<string, Fields>();
+  /** The rows of each query that has the key. */
+  readonly holders = new Map<string, Set<Map<string, Fields>>>();
+  /** The keys that the update in progress has written to. */
+  readonly touched = new Set<string>();
+  /** Each column's type, as the bindings know it. */
+  expected: Record<string, string> = {};
+
+  readonly inserted = new Signal<[row: Fields]>();
+  readonly updated = new Signal<[row: Fields, before: Fields]>();
+  readonly deleted = new Signal<[row: Fields]>();
+  readonly happened = new Signal<[event: Fields]>();
+  /** Each is built when it is first used, and kept up from then on. */
+  readonly #indexes = new Map<string, Index>();
+
+  constructor(name: string) {
+    this.name = name;
+  }
+
+  /** Throws unless rows with these columns have all that the bindings promise. */
+  checkFit(columns: Field[]): void {
+    for (const [name, expected] of Object.entries(this.expected)) {
+      const column = columns.find((it) => it.name === name);
+      const found = column ? describe(column.type) : "gone";
+      if (found !== expected) throw outdated(`${this.name}.${name}`, expected, found);
+    }
+  }
+
+  /** The rows that have these values. */
+  matching(values: Fields): Iterable<Fields> {
+    const columns = Object.keys(values);
+    const index = this.#indexes.get(columns.join()) ?? new Index(columns, this.rows.values());
+    this.#indexes.set(columns.join(), index);
+    return index.get(values);
+  }
+
+  replace(key: string, row: Fields | undefined): void {
+    const old = this.rows.get(key);
+    for (const index of this.#indexes.values()) {
+      if (old) index.delete(old);
+      if (row) index.add(row);
+    }
+    if (row) this.rows.set(key, row);
+    else this.rows.delete(key);
+  }
+}
+
+export function outdated(name: string, expected: string, found: string): RepriseError {
+  const message = `\`${name}\` was ${expected} when this client was built, and is now ${found}`;
+  return new RepriseError("outdated_client", `${message}: run \`reprise generate\` again`);
+}

@@ -1,0 +1,175 @@
+// Calls, from when they are made until they are settled.
+//
+// A call keeps its sequence number at every attempt, and that is what makes it run at most once.
+// The care is all in what may be said afterwards: "refused" promises that no attempt will ever run,
+// including one that is still on its way through a node that the client has left.
+
+import { pauseAfter, RepriseError, type Verdict } from "../errors.js";
+import { MAX_ARGUMENT_BYTES, MAX_QUEUED_CALLS, MAX_UNSETTLED_CALLS } from "../limits.js";
+import { type Answer, encode } from "../wire/messages.js";
+
+export interface Invocation {
+  reducer: string;
+  packed: Uint8Array;
+  /** When to stop trying. */
+  deadline: number;
+  /** Why it must not be sent, if the reducer is no longer what it was packed for. */
+  misfit(): RepriseError | undefined;
+  settle(verdict: Verdict<Uint8Array>): void;
+}
+
+interface Call extends Invocation {
+  /** `inDoubt`: an attempt on an earlier link may have run, or may yet. */
+  stage: "unsent" | "sent" | "inDoubt";
+  /** Why a call in doubt is being withdrawn. */
+  refusal?: RepriseError;
+}
+
+export class Calls {
+  /** In the order of their sequence numbers. */
+  readonly #unsettled = new Map<number, Call>();
+  #newest = 0;
+  /** Every call up to here is settled. */
+  #acknowledged = 0;
+  /** The current link has been sent every unsettled call up to here. */
+  #sent = 0;
+  /** When to send the current link each withdrawal that is not on its way. */
+  readonly #withdrawals = new Map<number, number>();
+  /** No call's deadline is earlier. */
+  #firstDeadline = Infinity;
+
+  add(invocation: Invocation): void {
+    const error = this.#refusal(invocation);
+    if (error) return invocation.settle({ outcome: "refused", error });
+    this.#unsettled.set(++this.#newest, { ...invocation, stage: "unsent" });
+    this.#firstDeadline = Math.min(this.#firstDeadline, invocation.deadline);
+  }
+
+  #refusal({ packed }: Invocation): RepriseError | undefined {
+    if (packed.length > MAX_ARGUMENT_BYTES) {
+      const message = `a call's arguments may be ${MAX_ARGUMENT_BYTES} bytes at most`;
+      return new RepriseError("too_large", message);
+    }
+    if (this.#unsettled.size >= MAX_QUEUED_CALLS) {
+      return new RepriseError("overloaded", "this client has too many calls unsettled");
+    }
+    return undefined;
+  }
+
+  get areWaiting(): boolean {
+    return this.#unsettled.size > 0;
+  }
+
+  get deadline(): number {
+    return Math.min(this.#firstDeadline, ...this.#withdrawals.values());
+  }
+
+  /** What the current link is due: withdrawals, and calls in order as far as the window allows. */
+  *messages(now: number): Generator<Uint8Array> {
+    for (const [sequence, dueAt] of this.#withdrawals) {
+      if (dueAt > now) continue;
+      this.#withdrawals.delete(sequence);
+      yield encode.withdraw(sequence);
+    }
+    this.#sent = Math.max(this.#sent, this.#acknowledged);
+    while (this.#sent < Math.min(this.#newest, this.#acknowledged + MAX_UNSETTLED_CALLS)) {
+      const message = this.#attempt(++this.#sent);
+      if (message) yield message;
+    }
+  }
+
+  #attempt(sequence: number): Uint8Array | undefined {
+    const call = this.#unsettled.get(sequence);
+    if (!call) return undefined;
+
+    const refusal = call.refusal ?? call.misfit();
+    if (!refusal) {
+      if (call.stage === "unsent") call.stage = "sent";
+      return encode.call(sequence, this.#acknowledged, call.reducer, call.packed);
+    }
+    if (call.stage === "unsent") {
+      this.#giveUp(sequence, call, refusal);
+      return undefined;
+    }
+    call.refusal = refusal;
+    return encode.withdraw(sequence);
+  }
+
+  /** Takes the answer to an attempt. If that settles the call, returns it with its verdict. */
+  answered(
+    sequence: number,
+    answer: Answer,
+    now: number,
+  ): [Invocation, Verdict<Uint8Array>] | undefined {
+    const call = this.#unsettled.get(sequence);
+    if (!call) return undefined;
+
+    const verdict = verdictOn(call, answer);
+    if (verdict) {
+      this.#remove(sequence);
+      return [call, verdict];
+    }
+    if (answer.kind === "refused") {
+      this.#withdrawals.set(sequence, call.refusal ? now + pauseAfter(answer.error) : now);
+      call.refusal ??= answer.error;
+    }
+    return undefined;
+  }
+
+  linkLost(): void {
+    this.#sent = 0;
+    this.#withdrawals.clear();
+    for (const call of this.#unsettled.values()) {
+      if (call.stage === "sent") call.stage = "inDoubt";
+    }
+  }
+
+  /** Gives up on the calls whose deadlines have passed. */
+  expire(now: number): void {
+    if (now < this.#firstDeadline) return;
+    const error = new RepriseError("unavailable", "the call's deadline passed");
+    this.#firstDeadline = Infinity;
+    for (const [sequence, call] of this.#unsettled) {
+      if (call.deadline <= now) this.#giveUp(sequence, call, error);
+      else this.#firstDeadline = Math.min(this.#firstDeadline, call.deadline);
+    }
+  }
+
+  /** Gives up on the calls that were sent in a session which has ended. The rest go to the next. */
+  giveUpSent(error: RepriseError): void {
+    for (const [sequence, call] of this.#unsettled) {
+      if (call.stage !== "unsent") this.#giveUp(sequence, call, error);
+    }
+  }
+
+  giveUpAll(error: RepriseError): void {
+    for (const [sequence, call] of this.#unsettled) this.#giveUp(sequence, call, error);
+  }
+
+  #giveUp(sequence: number, call: Call, error: RepriseError): void {
+    this.#remove(sequence);
+    call.settle({ outcome: call.stage === "unsent" ? "refused" : "unknown", error });
+  }
+
+  #remove(sequence: number): void {
+    this.#unsettled.delete(sequence);
+    this.#withdrawals.delete(sequence);
+    while (this.#acknowledged < this.#newest && !this.#unsettled.has(this.#acknowledged + 1)) {
+      this.#acknowledged++;
+    }
+  }
+}
+
+function verdictOn(call: Call, answer: Answer): Verdict<Uint8Array> | undefined {
+  if (answer.kind === "ran") {
+    const { position, result } = answer;
+    return result instanceof RepriseError
+      ? { outcome: "failed", position, error: result }
+      : { outcome: "committed", position, value: result };
+  }
+  const { kind, error } = answer;
+  if (kind === "refused" && call.stage !== "inDoubt") return { outcome: "refused", error };
+  // Without the session's receipts, the node cannot speak for earlier attempts.
+  if (error.code === "session_expired") return { outcome: "unknown", error };
+  return kind === "neverRuns" ? { outcome: "refused", error: call.refusal ?? error } : undefined;
+}

@@ -1,0 +1,77 @@
+// One WebSocket to one node.
+
+import { RepriseError } from "../errors.js";
+import { MAX_FRAME_BYTES } from "../limits.js";
+import { Writer } from "../wire/bytes.js";
+import type { Node } from "./nodes.js";
+
+/** As much of a WebSocket as the client uses. A browser's fits, and so does the `ws` package's. */
+export interface Socket {
+  binaryType: string;
+  addEventListener(type: "open" | "close" | "error", listener: () => void): void;
+  addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
+  send(frame: Uint8Array<ArrayBuffer>): void;
+  close(): void;
+}
+
+export type SocketClass = new (url: string) => Socket;
+
+/** Who hears of a link, until it is closed from this side. */
+export interface LinkOwner {
+  opened(): void;
+  received(frame: Uint8Array): void;
+  broke(): void;
+}
+
+export function socketUrl(node: string, world: string): string {
+  const [, isSecure, address] = /^(?:http|ws)(s?):\/\/([^\s?#]+?)\/*$/.exec(node) ?? [];
+  if (address === undefined) {
+    const message = `\`${node}\` is not a node's URL, such as http://127.0.0.1:7001`;
+    throw new RepriseError("malformed", message);
+  }
+  return `ws${isSecure}://${address}/v1/worlds/${encodeURIComponent(world)}/connect`;
+}
+
+export class Link {
+  readonly node: Node;
+  phase: "opening" | "greeted" | "welcomed" = "opening";
+  #socket: Socket | undefined;
+  #owner: LinkOwner | undefined;
+
+  constructor(node: Node, connect: () => Socket, owner: LinkOwner) {
+    this.node = node;
+    this.#owner = owner;
+    try {
+      this.#socket = connect();
+    } catch {
+      // A page that was served over TLS may not open a plain socket, for one.
+      queueMicrotask(() => this.#owner?.broke());
+      return;
+    }
+    this.#socket.binaryType = "arraybuffer";
+    this.#socket.addEventListener("open", () => this.#owner?.opened());
+    this.#socket.addEventListener("error", () => this.#owner?.broke());
+    this.#socket.addEventListener("close", () => this.#owner?.broke());
+    this.#socket.addEventListener("message", ({ data }) => {
+      this.#owner?.received(new Uint8Array(data as ArrayBuffer));
+    });
+  }
+
+  /** Sends messages in as few frames as will hold them. */
+  send(messages: Iterable<Uint8Array>): void {
+    let frame = new Writer();
+    for (const message of messages) {
+      if (frame.length + message.length > MAX_FRAME_BYTES) {
+        this.#socket?.send(frame.finish());
+        frame = new Writer();
+      }
+      frame.raw(message);
+    }
+    if (frame.length > 0) this.#socket?.send(frame.finish());
+  }
+
+  close(): void {
+    this.#owner = undefined;
+    this.#socket?.close();
+  }
+}

@@ -1,0 +1,259 @@
+// A client's session, carried from one link to the next: opening a link, being welcomed, reading
+// its messages and leaving it.
+
+import type { Cache } from "../cache.js";
+import { malformed, RepriseError } from "../errors.js";
+import { Signal } from "../signal.js";
+import { Reader } from "../wire/bytes.js";
+import {
+  type Claim,
+  encode,
+  type NodeMessage,
+  readMessage,
+  type Welcome,
+} from "../wire/messages.js";
+import type { Schema } from "../wire/schema.js";
+import { Calls } from "./calls.js";
+import { Link, type SocketClass, socketUrl } from "./link.js";
+import { Nodes } from "./nodes.js";
+import { Queries } from "./queries.js";
+import { View } from "./view.js";
+import { type Patience, Watch } from "./watch.js";
+
+/** Where a world is served, and who is asking. */
+export interface Options {
+  /** The URLs of one or more nodes. The first connection goes to one of them at random. */
+  nodes: string[];
+  world: string;
+  /** A player's token, or an administrator's. Without one, the client becomes a new guest. */
+  token?: string | undefined;
+  /** Whether to use the other nodes that these name, too. It does unless told not to. */
+  discover?: boolean;
+  patience?: Partial<Patience>;
+  /** For where there is no global one, as before Node 22: pass the `ws` package's. */
+  WebSocket?: SocketClass;
+}
+
+export class Session {
+  readonly calls = new Calls();
+  readonly queries = new Queries();
+  readonly view: View;
+  readonly connected = new Signal<[url: string]>();
+  readonly disconnected = new Signal<[RepriseError]>();
+  readonly closed = new Signal<[RepriseError | undefined]>();
+  identity: string | undefined;
+  token: string | undefined;
+  /** The newest that a node has sent. The cache's follows it once the view is restored. */
+  schema: Schema = { tables: [], reducers: [] };
+
+  readonly #options: Options;
+  readonly #Socket: SocketClass;
+  readonly #nodes: Nodes;
+  readonly #watch: Watch;
+  #link: Link | undefined;
+  /** How many links there have been. Each one's number is its attachment to the session. */
+  #links = 0;
+  #claim = newClaim();
+  /** Why the client has stopped for good, if it has. */
+  #ended: RepriseError | undefined;
+  #alarm: ReturnType<typeof setTimeout> | undefined;
+  #isTurnDue = false;
+
+  constructor(options: Options, cache: Cache) {
+    if (options.nodes.length === 0) throw new TypeError("a client needs the URL of a node");
+    for (const node of options.nodes) socketUrl(node, options.world);
+    this.#Socket = options.WebSocket ?? globalThis.WebSocket;
+    if (!this.#Socket) throw new TypeError("there is no WebSocket here: pass one in the options");
+
+    this.#options = options;
+    this.#nodes = new Nodes(options.nodes);
+    this.#watch = new Watch(options.patience);
+    this.token = options.token;
+    this.view = new View(cache);
+    this.wake();
+  }
+
+  get node(): string | undefined {
+    return this.#link?.phase === "welcomed" ? this.#link.node.url : undefined;
+  }
+
+  /** Asks for a turn. It comes after the running code, so calls made together share a frame. */
+  wake(): void {
+    if (this.#isTurnDue) return;
+    this.#isTurnDue = true;
+    queueMicrotask(() => this.#turn());
+  }
+
+  /** Ends the session. Calls that were sent and are not yet settled become unknown. */
+  close(reason?: RepriseError): void {
+    if (this.#ended) return;
+    if (this.#link?.phase === "welcomed") this.#link.send([encode.goodbye()]);
+    this.#ended = reason ?? new RepriseError("session_expired", "the client was closed");
+    this.#dropLink();
+    this.wake();
+    this.closed.emit(reason);
+  }
+
+  #turn(): void {
+    const now = performance.now();
+    if (!this.#ended) {
+      this.calls.expire(now);
+      this.#sendRequests(now);
+      this.#tendLink(now);
+    }
+    this.#isTurnDue = false;
+    clearTimeout(this.#alarm);
+
+    if (this.#ended) {
+      for (const part of [this.view, this.calls, this.queries]) part.giveUpAll(this.#ended);
+      return;
+    }
+    const link = this.#link ? this.#watch.deadline : this.#nodes.next.restsUntil;
+    const deadline = Math.min(link, this.#nodes.moveDueAt, this.calls.deadline, this.view.deadline);
+    this.#alarm = setTimeout(() => this.wake(), Math.max(Math.ceil(deadline - now), 0));
+  }
+
+  /** The view goes first, so that it is restored by the time that repeated calls are answered. */
+  #sendRequests(now: number): void {
+    if (this.#link?.phase !== "welcomed") return;
+    const { view, calls, queries } = this;
+    this.#link.send([...view.messages(now), ...calls.messages(now), ...queries.messages()]);
+  }
+
+  #tendLink(now: number): void {
+    if (this.#link) this.#mindSilence(this.#link, now);
+    const better = this.#nodes.takeMove(now);
+    if (better && this.#link && this.#link.node !== better) {
+      this.#leave(unavailable(`moving to ${better.url}, which has begun to serve the world`));
+    }
+    if (!this.#link && !this.#ended && this.#nodes.next.restsUntil <= now) this.#open(now);
+  }
+
+  #mindSilence(link: Link, now: number): void {
+    // A frame shows only once it is whole, so one that may be large must not be hurried.
+    const mayBeLarge = link.phase !== "welcomed" || this.view.isWaiting || this.queries.areWaiting;
+    this.#watch.setOwed(this.calls.areWaiting && !mayBeLarge, now);
+
+    const alarm = this.#watch.poll(now);
+    if (alarm === "ping" && link.phase !== "opening") {
+      this.#watch.time(now);
+      link.send([encode.ping()]);
+    } else if (alarm === "leave") {
+      this.#leave(unavailable(`${link.node.url} went silent`), true);
+      if (this.#nodes.haveAllFailed(this.#watch.stretch, now)) this.#watch.beMorePatient();
+    }
+  }
+
+  #open(now: number): void {
+    const [node, attachment] = [this.#nodes.next, ++this.#links];
+    const connect = () => new this.#Socket(socketUrl(node.url, this.#options.world));
+    const link: Link = new Link(node, connect, {
+      opened: () => this.#greet(link, attachment),
+      received: (frame) => this.#read(link, frame),
+      broke: () => this.#leave(unavailable(`the connection to ${node.url} failed`)),
+    });
+    this.#link = link;
+    this.#watch.restart(now);
+  }
+
+  /** The ping finds out how far away the node is. */
+  #greet(link: Link, attachment: number): void {
+    const now = performance.now();
+    this.#watch.heard(now);
+    this.#watch.time(now);
+    link.phase = "greeted";
+    link.send([encode.hello(this.token, this.#claim, attachment), encode.ping()]);
+  }
+
+  #read(link: Link, frame: Uint8Array): void {
+    const [reader, now] = [new Reader(frame), performance.now()];
+    this.#watch.heard(now);
+    try {
+      while (reader.remaining > 0 && this.#link === link) {
+        this.#handle(link, readMessage(reader), now);
+      }
+    } catch (error) {
+      // Trying another node would hide the fault, and the cache may already be wrong.
+      this.close(error instanceof RepriseError ? error : malformed(String(error)));
+    }
+    this.wake();
+  }
+
+  #handle(link: Link, message: NodeMessage, now: number): void {
+    switch (message.kind) {
+      case "welcome":
+        return this.#welcomed(link, message.welcome, now);
+      case "update":
+        return this.view.update(message.position, message.delta);
+      case "reply": {
+        const settled = this.calls.answered(message.sequence, message.answer, now);
+        return settled && this.view.deliver(...settled);
+      }
+      case "subscribed":
+        return this.view.subscribed(message.request, message.result, now);
+      case "rows":
+        return this.queries.answered(message.request, message.result);
+      case "pong":
+        return this.#watch.ponged(now);
+      case "closing":
+        return this.#turnedAway(message.error, now);
+      case "upgraded":
+        this.schema = message.upgrade.schema;
+        return this.view.upgraded(message.upgrade, now);
+      case "nodes":
+        if (this.#options.discover === false) return;
+        if (link.phase === "welcomed") this.#nodes.considerMoving(message.urls, now);
+        return this.#nodes.learn(message.urls);
+    }
+  }
+
+  #welcomed(link: Link, welcome: Welcome, now: number): void {
+    if (link.phase !== "greeted") throw malformed("a welcome came out of turn");
+    this.view.welcomed(welcome.schema, welcome.position, now);
+    link.phase = "welcomed";
+    link.node.failures = 0;
+    this.#claim = { session: welcome.session };
+    this.identity = welcome.identity;
+    this.token = welcome.token ?? this.token;
+    this.schema = welcome.schema;
+    if (this.#options.discover !== false) this.#nodes.learn(welcome.nodes);
+    this.connected.emit(link.node.url);
+  }
+
+  #turnedAway(error: RepriseError, now: number): void {
+    this.#leave(error);
+    if (error.code === "session_expired") {
+      this.#claim = newClaim();
+      this.calls.giveUpSent(error);
+    } else if (error.code === "unknown_world") {
+      // One node may not have heard of a world that the others serve.
+      if (this.identity === undefined && this.#nodes.haveAllFailed(1, now)) this.close(error);
+    } else if (!error.isTransient) {
+      this.close(error);
+    }
+  }
+
+  #leave(reason: RepriseError, wasSilent = false): void {
+    const link = this.#dropLink();
+    link?.node.failed(wasSilent, reason.retryAfterMs ?? 0, performance.now());
+    this.wake();
+    if (link?.phase === "welcomed") this.disconnected.emit(reason);
+  }
+
+  #dropLink(): Link | undefined {
+    const link = this.#link;
+    this.#link = undefined;
+    link?.close();
+    for (const part of [this.view, this.calls, this.queries]) part.linkLost();
+    return link;
+  }
+}
+
+function newClaim(): Claim {
+  const half = () => BigInt(Math.floor(Math.random() * 2 ** 32));
+  return { nonce: (half() << 32n) | half() };
+}
+
+function unavailable(message: string): RepriseError {
+  return new RepriseError("unavailable", message);
+}

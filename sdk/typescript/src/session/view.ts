@@ -1,0 +1,241 @@
+// The view: which live queries the client has, changing them, and restoring them on a new link.
+//
+// One `Subscribe` is out at a time, and the client's queries change only when it is answered. So
+// whenever a link breaks, the cache holds exactly `queries` at exactly `position`, which is what
+// the next node is asked to carry on from.
+
+import type { Cache } from "../cache.js";
+import { malformed, pauseAfter, RepriseError, type Verdict } from "../errors.js";
+import { MAX_FRAME_BYTES, MAX_QUEUED_REQUESTS } from "../limits.js";
+import { Signal } from "../signal.js";
+import { encode, type Subscribe, type Swap, type Upgrade } from "../wire/messages.js";
+import type { Schema } from "../wire/schema.js";
+import { isSame } from "../wire/values.js";
+import type { Invocation } from "./calls.js";
+import { checkLength } from "./queries.js";
+
+/** A change to the set of live queries, made wholly or not at all. A query is known by its text. */
+interface Change {
+  add: string[];
+  /** Which of the others stay. */
+  keeps(sql: string): boolean;
+  resolve(): void;
+  reject(error: unknown): void;
+}
+
+type State =
+  | { name: "adrift" | "live" }
+  /** The link's node does not have the view yet. */
+  | { name: "restoring"; schema: Schema; welcomedAt: number; askAt: number };
+
+/** The view has moved, and every row's callback has been called. */
+export interface Update {
+  position: number;
+  /** The view had to be reloaded. Its rows are right, but events since the last update are lost. */
+  missedEvents: boolean;
+}
+
+export class View {
+  position = 0;
+  readonly updated = new Signal<[Update]>();
+  readonly lost = new Signal<[RepriseError]>();
+  readonly #cache: Cache;
+  readonly #queries = new Map<number, string>();
+  readonly #changes: Change[] = [];
+  #state: State = { name: "adrift" };
+  #inFlight: Subscribe | undefined;
+  #requests = 0;
+  /** Times that the node has dropped the view, and is waiting to hear that the client knows. */
+  #notesOwed = 0;
+  /** Replies that came while the view was behind them. */
+  #held: [Invocation, Verdict<Uint8Array>][] = [];
+
+  constructor(cache: Cache) {
+    this.#cache = cache;
+  }
+
+  change(add: string[], keeps: Change["keeps"]): Promise<void> {
+    return new Promise((resolve, reject) => {
+      add.forEach(checkLength);
+      if (this.#changes.length >= MAX_QUEUED_REQUESTS) {
+        throw new RepriseError("overloaded", "this client has too many changes of view waiting");
+      }
+      this.#changes.push({ add, keeps, resolve, reject });
+    });
+  }
+
+  get isLive(): boolean {
+    return this.#state.name === "live";
+  }
+
+  /** Whether the node owes an answer. */
+  get isWaiting(): boolean {
+    return this.#inFlight !== undefined;
+  }
+
+  get deadline(): number {
+    return this.#state.name === "restoring" && !this.#inFlight ? this.#state.askAt : Infinity;
+  }
+
+  welcomed(schema: Schema, position: number, now: number): void {
+    this.#checkRising(position);
+    this.#state = { name: "restoring", schema, welcomedAt: position, askAt: now };
+    if (this.#queries.size === 0) {
+      this.#goLive();
+      this.position = position;
+    }
+  }
+
+  /** A publish has changed the schema. The view carries on, or is loaded again as on a new link. */
+  upgraded({ position, schema, kept }: Upgrade, now: number): void {
+    if (!kept) {
+      this.#notesOwed++;
+      this.#inFlight = undefined;
+      this.welcomed(schema, position, now);
+    } else if (this.#state.name === "restoring") {
+      this.#state = { ...this.#state, schema, welcomedAt: position };
+    } else {
+      this.#checkRising(position);
+      this.#cache.carryOver(schema, kept);
+      this.position = position;
+    }
+  }
+
+  linkLost(): void {
+    this.#notesOwed = 0;
+    this.#state = { name: "adrift" };
+    this.#inFlight = undefined;
+  }
+
+  *messages(now: number): Generator<Uint8Array> {
+    for (; this.#notesOwed > 0; this.#notesOwed--) yield encode.noted();
+    if (this.#inFlight) return;
+    const state = this.#state;
+    if (state.name === "live") this.#inFlight = this.#nextChange();
+    if (state.name === "restoring" && state.askAt <= now) {
+      const resumeFrom = isSame(state.schema, this.#cache.schema) ? this.position : undefined;
+      const add = [...this.#queries];
+      this.#inFlight = { request: ++this.#requests, add, remove: [], resumeFrom };
+    }
+    if (this.#inFlight) yield encode.subscribe(this.#inFlight);
+  }
+
+  #nextChange(): Subscribe | undefined {
+    for (let change; (change = this.#changes[0]); this.#changes.shift()) {
+      const subscribe = this.#plan(change);
+      // The whole view must fit in the one message that restores it.
+      const whole = {
+        ...subscribe,
+        add: [...this.#queries, ...subscribe.add],
+        resumeFrom: 2 ** 53,
+      };
+      if (encode.subscribe(whole).length <= MAX_FRAME_BYTES) return subscribe;
+      change.reject(new RepriseError("too_large", "the view's queries are too long in all"));
+    }
+    return undefined;
+  }
+
+  /** Works out what a change adds and removes. Low numbers take less room in every delta. */
+  #plan(change: Change): Subscribe {
+    const wanted = new Set(change.add);
+    const subscribe: Subscribe = { request: ++this.#requests, add: [], remove: [] };
+    for (const [query, sql] of this.#queries) {
+      if (!wanted.delete(sql) && !change.keeps(sql)) subscribe.remove.push(query);
+    }
+    let free = 0;
+    for (const sql of wanted) {
+      while (this.#queries.has(free)) free++;
+      subscribe.add.push([free++, sql]);
+    }
+    return subscribe;
+  }
+
+  update(position: number, delta: Uint8Array): void {
+    // Until it is restored, the view that the node is updating is an empty one.
+    if (!this.isLive) return;
+    this.#checkRising(position);
+    this.#cache.update([], [], delta);
+    this.#arrive(position, false);
+  }
+
+  /** Delivers a verdict, unless the view does not yet show what the call did. */
+  deliver(call: Invocation, verdict: Verdict<Uint8Array>): void {
+    const position = "position" in verdict ? verdict.position : 0;
+    if (this.isLive) {
+      // A node sends what a call changed before its reply, so the view had nothing to change.
+      this.position = Math.max(this.position, position);
+    } else if (position > this.position || this.#held.length > 0) {
+      this.#held.push([call, verdict]);
+      return;
+    }
+    call.settle(verdict);
+  }
+
+  subscribed(request: number, result: Swap | RepriseError, now: number): void {
+    const [asked, state] = [this.#inFlight, this.#state];
+    if (asked?.request !== request) throw malformed("a change of view was answered out of turn");
+    this.#inFlight = undefined;
+
+    if (state.name !== "restoring") this.#finishChange(asked, result);
+    else if (!(result instanceof RepriseError)) this.#restore(asked, result);
+    else if (result.isTransient) state.askAt = now + pauseAfter(result);
+    else this.#lose(state.welcomedAt, result);
+  }
+
+  #finishChange(asked: Subscribe, result: Swap | RepriseError): void {
+    if (result instanceof RepriseError) return this.#changes.shift()?.reject(result);
+    this.#swap(asked.remove, asked.add, result);
+    this.#changes.shift()?.resolve();
+    this.#arrive(result.position, false);
+  }
+
+  #restore(asked: Subscribe, swap: Swap): void {
+    const isResumed = swap.resumed && asked.resumeFrom !== undefined;
+    this.#goLive();
+    this.#swap(isResumed ? [] : [...this.#queries.keys()], asked.add, swap);
+    this.#arrive(swap.position, !isResumed);
+    this.#releaseHeld();
+  }
+
+  #lose(position: number, error: RepriseError): void {
+    this.#goLive();
+    this.#cache.update([...this.#queries.keys()], [], new Uint8Array());
+    this.#queries.clear();
+    this.#arrive(position, true);
+    this.lost.emit(error);
+    this.#releaseHeld();
+  }
+
+  #goLive(): void {
+    if (this.#state.name === "restoring") this.#cache.schema = this.#state.schema;
+    this.#state = { name: "live" };
+  }
+
+  #swap(dropped: number[], added: Subscribe["add"], { position, tables, delta }: Swap): void {
+    this.#checkRising(position);
+    const sources = added.map(([query], place): [number, number] => [query, tables[place] ?? -1]);
+    this.#cache.update(dropped, sources, delta);
+    for (const query of dropped) this.#queries.delete(query);
+    for (const [query, sql] of added) this.#queries.set(query, sql);
+  }
+
+  #checkRising(position: number): void {
+    if (position < this.position) throw malformed("the view's position went down");
+  }
+
+  #arrive(position: number, missedEvents: boolean): void {
+    this.position = position;
+    this.#cache.announce();
+    this.updated.emit({ position, missedEvents });
+  }
+
+  #releaseHeld(): void {
+    for (const [call, verdict] of this.#held.splice(0)) this.deliver(call, verdict);
+  }
+
+  /** Answers everything that is waiting, since the view will never move again. */
+  giveUpAll(error: RepriseError): void {
+    for (const [call, verdict] of this.#held.splice(0)) call.settle(verdict);
+    for (const change of this.#changes.splice(0)) change.reject(error);
+  }
+}

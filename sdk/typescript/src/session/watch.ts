@@ -1,0 +1,93 @@
+// Telling a node that is gone from one that is busy, or far away.
+//
+// A paused or cut-off node closes no socket, so silence is the only sign. Any frame counts as life:
+// a node that answers pings will see its calls through, or say that it cannot.
+
+import { MAX_EXCUSES, MAX_STRETCH, OWN_PAUSE_MS } from "../limits.js";
+
+/** How long a node may be silent. The client stretches these while every node seems slow. */
+export interface Patience {
+  /** While a reply is owed, the silence after which the client pings. */
+  pingAfterMs: number;
+  /** While a reply is owed, the further silence, besides a round trip, after which it leaves. */
+  leaveAfterMs: number;
+  /** Takes the place of each of those at other times. */
+  idleMs: number;
+}
+
+const USUAL_PATIENCE: Patience = { pingAfterMs: 80, leaveAfterMs: 120, idleMs: 1000 };
+
+export class Watch {
+  /** What patience is multiplied by. */
+  stretch = 1;
+  readonly #patience: Patience;
+  #heardAt = 0;
+  /** Since when the node has owed a prompt answer. */
+  #owedSince = Infinity;
+  /** When the client pinged, if it has heard nothing since. */
+  #pingedAt: number | undefined;
+  /** When the oldest unanswered ping was sent. */
+  #timingSince: number | undefined;
+  #roundTrip = 0;
+  /** Own pauses during this silence. */
+  #excuses = 0;
+
+  constructor(patience: Partial<Patience> = {}) {
+    this.#patience = { ...USUAL_PATIENCE, ...patience };
+  }
+
+  /** Starts on a new link. */
+  restart(now: number): void {
+    this.heard(now);
+    this.#owedSince = Infinity;
+    this.#timingSince = undefined;
+  }
+
+  heard(now: number): void {
+    this.#heardAt = now;
+    this.#pingedAt = undefined;
+    this.#excuses = 0;
+  }
+
+  /** A ping has been sent. */
+  time(now: number): void {
+    this.#timingSince ??= now;
+  }
+
+  /** A pong that would have come in good time with half the patience halves it. */
+  ponged(now: number): void {
+    this.#roundTrip = now - (this.#timingSince ?? now);
+    this.#timingSince = undefined;
+    if (this.#roundTrip * 4 < this.#patience.leaveAfterMs * this.stretch) {
+      this.stretch = Math.max(this.stretch / 2, 1);
+    }
+  }
+
+  setOwed(isOwed: boolean, now: number): void {
+    this.#owedSince = isOwed ? Math.min(this.#owedSince, now) : Infinity;
+  }
+
+  beMorePatient(): void {
+    this.stretch = Math.min(this.stretch * 2, MAX_STRETCH);
+  }
+
+  get deadline(): number {
+    const { pingAfterMs, leaveAfterMs, idleMs } = this.#patience;
+    const start = this.#pingedAt ?? this.#heardAt;
+    const whenOwed = this.#pingedAt === undefined ? pingAfterMs : leaveAfterMs + this.#roundTrip;
+    const owed = Math.max(this.#owedSince, start) + whenOwed * this.stretch;
+    return Math.min(owed, start + Math.max(idleMs, whenOwed) * this.stretch);
+  }
+
+  /** What the silence calls for. */
+  poll(now: number): "ping" | "leave" | undefined {
+    const { deadline } = this;
+    if (now < deadline) return undefined;
+    const hasPinged = this.#pingedAt !== undefined;
+    this.#pingedAt = now;
+    if (!hasPinged) return "ping";
+
+    // The ping may not have left, or its answer may lie unread, so the wait starts again.
+    return now - deadline > OWN_PAUSE_MS && this.#excuses++ < MAX_EXCUSES ? undefined : "leave";
+  }
+}

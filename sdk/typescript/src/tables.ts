@@ -1,0 +1,69 @@
+// The typed faces of a table. Each is also the query for all of it, and the start of narrower ones.
+
+import { Query } from "./query.js";
+import type { RowSet } from "./rows.js";
+import type { Unsubscribe } from "./signal.js";
+import type { Fields } from "./wire/values.js";
+
+/**
+ * The rows of one table that are in the view. A change replaces a row, so the objects never change.
+ * Callbacks come once the whole update that brought the change is in the cache.
+ */
+export class Table<Row = Fields> extends Query<Row> implements Iterable<Row> {
+  readonly #rows: RowSet;
+
+  constructor(rows: RowSet) {
+    super(rows.name);
+    this.#rows = rows;
+  }
+
+  get size(): number {
+    return this.#rows.rows.size;
+  }
+
+  /** In no particular order. */
+  [Symbol.iterator](): Iterator<Row> {
+    return this.#rows.rows.values() as Iterator<Row>;
+  }
+
+  /** The rows that have these values. Each set of columns gets an index when it is first used. */
+  filter(values: Partial<Row>): Row[] {
+    return [...this.#rows.matching(values)] as Row[];
+  }
+
+  /** One row that has these values. */
+  find(values: Partial<Row>): Row | undefined {
+    const [first] = this.#rows.matching(values);
+    return first as Row | undefined;
+  }
+
+  /** A row came into view. */
+  onInsert(callback: (row: Row) => void): Unsubscribe {
+    return this.#rows.inserted.add((row) => callback(row as Row));
+  }
+
+  /** A row changed and is still in view, perhaps through another query. */
+  onUpdate(callback: (row: Row, before: Row) => void): Unsubscribe {
+    return this.#rows.updated.add((row, before) => callback(row as Row, before as Row));
+  }
+
+  /** A row went out of view. */
+  onDelete(callback: (row: Row) => void): Unsubscribe {
+    return this.#rows.deleted.add((row) => callback(row as Row));
+  }
+}
+
+/** A stream of events, which are not kept. */
+export class Events<Row = Fields> extends Query<Row> {
+  readonly #rows: RowSet;
+
+  constructor(rows: RowSet) {
+    super(rows.name);
+    this.#rows = rows;
+  }
+
+  /** An event comes once for each query of the view that matches it. */
+  on(callback: (event: Row) => void): Unsubscribe {
+    return this.#rows.happened.add((event) => callback(event as Row));
+  }
+}

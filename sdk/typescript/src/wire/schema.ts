@@ -1,0 +1,157 @@
+// What a world's module declares, as its welcome describes it.
+
+import { malformed } from "../errors.js";
+import { MAX_TYPE_DEPTH } from "../limits.js";
+import type { Reader } from "./bytes.js";
+
+const SCALARS = [
+  "bool",
+  "u8",
+  "u16",
+  "u32",
+  "u64",
+  "i8",
+  "i16",
+  "i32",
+  "i64",
+  "f32",
+  "f64",
+  "string",
+  "bytes",
+  "identity",
+  "timestamp",
+  "duration",
+] as const;
+
+const TRIGGERS = [
+  "anyone",
+  "owner",
+  "timer",
+  "init",
+  "connect",
+  "disconnect",
+  "invariant",
+  "migration",
+  "upgrade",
+] as const;
+
+export type Scalar = (typeof SCALARS)[number];
+
+export type Type =
+  | { kind: Scalar }
+  | { kind: "option" | "list"; inner: Type }
+  | { kind: "struct" | "enum"; fields: Field[] };
+
+/** A column, a parameter, a part of a struct or a variant of an enum. */
+export interface Field {
+  name: string;
+  type: Type;
+}
+
+export interface TableSchema {
+  name: string;
+  kind: "rows" | "events" | "timers";
+  visibility: "private" | "public" | "rule";
+  columns: Field[];
+  /** The primary key first. Events have none. */
+  indexes: { name: string; columns: Field[]; unique: boolean }[];
+}
+
+export interface ReducerSchema {
+  name: string;
+  trigger: (typeof TRIGGERS)[number];
+  parameters: Field[];
+  returns: Type;
+}
+
+export interface Schema {
+  tables: TableSchema[];
+  reducers: ReducerSchema[];
+}
+
+export function readSchema(reader: Reader): Schema {
+  return {
+    tables: reader.list(() => readTable(reader)),
+    reducers: reader.list(() => readReducer(reader)),
+  };
+}
+
+function readTable(reader: Reader): TableSchema {
+  const name = reader.string();
+  const kind = reader.oneOf(["rows", "events", "timers"] as const);
+  if (kind === "timers") skipTimer(reader);
+  const visibility = reader.oneOf(["private", "public", "rule"] as const);
+  if (visibility === "rule") reader.string();
+
+  const columns = readFields(reader);
+  const indexes = reader.list(() => ({
+    name: reader.string(),
+    columns: reader.list(() => reader.oneOf(columns)),
+    unique: reader.bool(),
+  }));
+  reader.option(() => reader.uint());
+  return { name, kind, visibility, columns, indexes };
+}
+
+function skipTimer(reader: Reader): void {
+  reader.uint();
+  reader.uint();
+  reader.option(() => reader.uint());
+}
+
+function readReducer(reader: Reader): ReducerSchema {
+  const reducer = {
+    name: reader.string(),
+    trigger: reader.oneOf(TRIGGERS),
+    parameters: readFields(reader),
+    returns: readType(reader),
+  };
+  reader.option(() => reader.uint());
+  return reducer;
+}
+
+export function readFields(reader: Reader): Field[] {
+  return reader.list(() => ({ name: reader.string(), type: readType(reader) }));
+}
+
+/** Each node is followed by those of its parts, so their count is not needed. */
+function readType(reader: Reader): Type {
+  reader.uint();
+  return readNode(reader, 0);
+}
+
+function readNode(reader: Reader, depth: number): Type {
+  if (depth > MAX_TYPE_DEPTH) throw malformed("a type nests too deeply");
+  const kind = reader.oneOf(["scalar", "option", "list", "struct", "enum"] as const);
+  if (kind === "scalar") return { kind: reader.oneOf(SCALARS) };
+  if (kind === "option" || kind === "list") return { kind, inner: readNode(reader, depth + 1) };
+
+  const names = reader.list(() => reader.string());
+  return { kind, fields: names.map((name) => ({ name, type: readNode(reader, depth + 1) })) };
+}
+
+/** Whether this is a struct without fields, which stands for nothing at all. */
+export function isUnit(type: Type): boolean {
+  return type.kind === "struct" && type.fields.length === 0;
+}
+
+/** The text by which bindings name a type, such as `list<{x: u32, y: u32}>`. */
+export function describe(type: Type): string {
+  const field = ({ name, type }: Field) => (isUnit(type) ? name : `${name}: ${describe(type)}`);
+  switch (type.kind) {
+    case "option":
+    case "list":
+      return `${type.kind}<${describe(type.inner)}>`;
+    case "struct":
+      return `{${type.fields.map(field).join(", ")}}`;
+    case "enum":
+      return `(${type.fields.map(field).join(" | ")})`;
+    default:
+      return type.kind;
+  }
+}
+
+/** The text by which bindings name what a reducer takes and returns. */
+export function signature({ parameters, returns }: ReducerSchema): string {
+  return `${describe({ kind: "struct", fields: parameters })} -> ${describe(returns)}`;
+}

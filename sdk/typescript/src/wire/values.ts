@@ -1,0 +1,189 @@
+// Packed values, and the JavaScript values that stand for them.
+//
+// Integers of 64 bits, timestamps and durations are `bigint`, an identity is 32 hexadecimal digits,
+// and an empty option is `null`. A variant is its name, or `{ tag, value }` if its enum has payloads.
+
+import { RepriseError } from "../errors.js";
+import { hex, type Reader, utf8, Writer } from "./bytes.js";
+import { describe, type Field, isUnit, type Type } from "./schema.js";
+
+/** A row, a struct, or a call's arguments. */
+export type Fields = Record<string, unknown>;
+
+interface Integer {
+  bytes: number;
+  /** Added before packing, which flips the sign bit. */
+  bias: bigint;
+}
+
+const unsigned = (bytes: number): Integer => ({ bytes, bias: 0n });
+const signed = (bytes: number): Integer => ({ bytes, bias: 1n << BigInt(bytes * 8 - 1) });
+
+const INTEGERS = {
+  u8: unsigned(1),
+  u16: unsigned(2),
+  u32: unsigned(4),
+  u64: unsigned(8),
+  i8: signed(1),
+  i16: signed(2),
+  i32: signed(4),
+  i64: signed(8),
+  timestamp: signed(8),
+  duration: unsigned(8),
+};
+
+export function unpack(reader: Reader, type: Type): unknown {
+  switch (type.kind) {
+    case "bool":
+      return reader.bool();
+    case "f32":
+      return reader.view.getFloat32(reader.skip(4));
+    case "f64":
+      return reader.view.getFloat64(reader.skip(8));
+    case "string":
+      return reader.string();
+    case "bytes":
+      return reader.bytes().slice();
+    case "identity":
+      return hex(reader.take(16));
+    case "option":
+      return reader.bool() ? unpack(reader, type.inner) : null;
+    case "list":
+      return reader.list(() => unpack(reader, type.inner));
+    case "struct":
+      return unpackFields(reader, type.fields);
+    case "enum":
+      return unpackVariant(reader, type.fields);
+    default:
+      return unpackInteger(reader, INTEGERS[type.kind]);
+  }
+}
+
+export function unpackFields(reader: Reader, fields: Field[]): Fields {
+  const values: Fields = {};
+  for (const { name, type } of fields) values[name] = unpack(reader, type);
+  return values;
+}
+
+function unpackInteger(reader: Reader, { bytes, bias }: Integer): number | bigint {
+  if (bytes === 8) return reader.view.getBigUint64(reader.skip(8)) - bias;
+  let value = 0;
+  for (let place = 0; place < bytes; place++) value = value * 256 + reader.byte();
+  return value - Number(bias);
+}
+
+function unpackVariant(reader: Reader, variants: Field[]): unknown {
+  const variant = variants[reader.byte()];
+  if (variant === undefined) throw new RepriseError("malformed", "an enum has no such variant");
+  const { name: tag, type } = variant;
+  if (isPlain(variants)) return tag;
+  return isUnit(type) ? { tag } : { tag, value: unpack(reader, type) };
+}
+
+function isPlain(variants: Field[]): boolean {
+  return variants.every((variant) => isUnit(variant.type));
+}
+
+/** Throws `bad_arguments`, naming `path`, if the value is not of the type. */
+export function pack(writer: Writer, type: Type, value: unknown, path: string): void {
+  if (!tryPack(writer, type, value, path)) {
+    const message = `\`${path}\` must be ${describe(type)}, not ${String(value)}`;
+    throw new RepriseError("bad_arguments", message);
+  }
+}
+
+function tryPack(writer: Writer, type: Type, value: unknown, path: string): boolean {
+  switch (type.kind) {
+    case "bool":
+      if (typeof value !== "boolean") return false;
+      writer.byte(Number(value));
+      return true;
+    case "f32":
+    case "f64":
+      if (typeof value !== "number") return false;
+      if (type.kind === "f32") writer.reserve(4).setFloat32(0, value);
+      else writer.reserve(8).setFloat64(0, value);
+      return true;
+    case "string":
+      if (typeof value !== "string") return false;
+      writer.string(value);
+      return true;
+    case "bytes":
+      if (!(value instanceof Uint8Array)) return false;
+      writer.bytes(value);
+      return true;
+    case "identity":
+      if (typeof value !== "string" || !/^[0-9a-f]{32}$/i.test(value)) return false;
+      return packInteger(writer, unsigned(16), BigInt(`0x${value}`));
+    case "option":
+      writer.option(value ?? undefined, (inner) => pack(writer, type.inner, inner, path));
+      return true;
+    case "list":
+      if (!Array.isArray(value)) return false;
+      writer.list(value, (item) => pack(writer, type.inner, item, `${path}[]`));
+      return true;
+    case "struct":
+      for (const { name, type: part } of type.fields) {
+        pack(writer, part, (value as Fields | undefined)?.[name], `${path}.${name}`);
+      }
+      return true;
+    case "enum":
+      return packVariant(writer, type.fields, value, path);
+    default:
+      return packInteger(writer, INTEGERS[type.kind], value);
+  }
+}
+
+function packInteger(writer: Writer, { bytes, bias }: Integer, value: unknown): boolean {
+  if (typeof value !== "bigint" && !Number.isSafeInteger(value)) return false;
+  const bits = BigInt(value as number | bigint) + bias;
+  if (bits !== BigInt.asUintN(bytes * 8, bits)) return false;
+  for (let place = bytes - 1; place >= 0; place--) {
+    writer.byte(Number((bits >> BigInt(place * 8)) & 255n));
+  }
+  return true;
+}
+
+function packVariant(writer: Writer, variants: Field[], value: unknown, path: string): boolean {
+  const given = (typeof value === "string" ? { tag: value } : value) as Fields | undefined;
+  const variant = variants.find(({ name }) => name === given?.["tag"]);
+  if (variant === undefined) return false;
+  writer.byte(variants.indexOf(variant));
+  pack(writer, variant.type, given?.["value"], `${path}.value`);
+  return true;
+}
+
+/** A row's key as deltas give it: packed, except that text and bytes are escaped and ended. */
+export function packKey(columns: Field[], row: Fields): Uint8Array {
+  const writer = new Writer();
+  for (const { name, type } of columns) packKeyPart(writer, type, row[name]);
+  return writer.finish();
+}
+
+function packKeyPart(writer: Writer, type: Type, value: unknown): void {
+  if (type.kind === "option") {
+    writer.option(value ?? undefined, (inner) => packKeyPart(writer, type.inner, inner));
+  } else if (type.kind === "string" || type.kind === "bytes") {
+    for (const byte of typeof value === "string" ? utf8(value) : (value as Uint8Array)) {
+      writer.byte(byte);
+      if (byte === 0) writer.byte(255);
+    }
+    writer.byte(0).byte(0);
+  } else {
+    pack(writer, type, value, "key");
+  }
+}
+
+/** Whether two unpacked values are the same all the way down. */
+export function isSame(left: unknown, right: unknown): boolean {
+  if (Object.is(left, right)) return true;
+  if (typeof left !== "object" || typeof right !== "object" || !left || !right) return false;
+  if (left instanceof Uint8Array && right instanceof Uint8Array) {
+    return left.length === right.length && left.every((byte, place) => byte === right[place]);
+  }
+  const names = Object.keys(left);
+  return (
+    names.length === Object.keys(right).length &&
+    names.every((name) => isSame((left as Fields)[name], (right as Fields)[name]))
+  );
+}
