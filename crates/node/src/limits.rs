@@ -57,6 +57,9 @@ pub(crate) const MAX_QUERY_JOBS: usize = 256;
 pub(crate) const MAX_READER_JOBS: usize = 4;
 /// How far ahead of their allowance a player may read.
 pub(crate) const READER_BURST: Duration = Duration::from_secs(5);
+/// How often a player who is further ahead may still load a first view. The largest there can be,
+/// loaded this often, is the usual allowance.
+pub(crate) const FIRST_VIEW_GAP: Duration = Duration::from_secs(5);
 /// What a query costs before it reads anything, in rows.
 pub(crate) const ROWS_PER_QUERY: usize = 20;
 /// What it returns counts as a row for each this many bytes.

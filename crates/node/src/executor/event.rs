@@ -10,6 +10,7 @@ use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Moment, Position};
 use reprise_world::{Frozen, World};
 
 use super::Divergence;
+use super::Purpose;
 use super::resumes::Missed;
 use crate::gateway::Ticket;
 use crate::pending::Promise;
@@ -85,6 +86,7 @@ pub struct Watch {
     pub(crate) viewer: Identity,
     pub(crate) queries: Arc<[LiveQuery]>,
     pub(crate) resume_from: Option<Position>,
+    pub(crate) purpose: Purpose,
 }
 
 /// A world, ready to run.

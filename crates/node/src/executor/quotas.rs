@@ -2,6 +2,9 @@
 //!
 //! What a read costs is known only afterwards, and perhaps on another thread. So a player may start
 //! any read while they are not too far in debt, and it is added to the debt when it ends.
+//!
+//! A view that is live costs nothing to keep, so one that was lost with its connection should not
+//! wait for a debt to be paid. A player with no view may load one now and then, whatever they owe.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +17,8 @@ use reprise_types::{Error, ErrorCode, Identity, Moment};
 
 use crate::Tuning;
 use crate::limits::{
-    BYTES_PER_ROW, MAX_QUERY_JOBS, MAX_READER_JOBS, OVERRUN_PENALTY, READER_BURST, ROWS_PER_QUERY,
+    BYTES_PER_ROW, FIRST_VIEW_GAP, MAX_QUERY_JOBS, MAX_READER_JOBS, OVERRUN_PENALTY, READER_BURST,
+    ROWS_PER_QUERY,
 };
 
 #[derive(Default)]
@@ -29,8 +33,18 @@ pub(super) struct Quotas {
 #[derive(Default)]
 struct Debt {
     paid_at: Moment,
+    /// When a first view may next be loaded in spite of it.
+    next_first_view_at: Moment,
     /// Rows that have been read since `paid_at` was worked out. Every read that is running holds it.
     rows: Arc<AtomicU64>,
+}
+
+/// What a read is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// The view of a connection that has none, as after reconnecting.
+    FirstView,
+    Other,
 }
 
 /// Leave to make one read.
@@ -45,17 +59,24 @@ impl Quotas {
     pub(super) fn permit(
         &mut self,
         viewer: Identity,
+        purpose: Purpose,
         tuning: &Tuning,
         now: Moment,
     ) -> Result<Permit, Error> {
         self.sweep(tuning, now);
         let is_owners = viewer.is_owner();
         let debt = self.debts.entry(viewer).or_default();
-        let wait = debt.reckon(tuning, now).saturating_sub(READER_BURST);
+        let mut wait = debt.reckon(tuning, now).saturating_sub(READER_BURST);
+        if purpose == Purpose::FirstView {
+            wait = wait.min(debt.next_first_view_at.since(now));
+        }
         if !is_owners && !wait.is_zero() {
             reached("node: a reader is throttled");
             let error = ErrorCode::Throttled.because("your queries have been reading too much");
             return Err(error.retry_after(wait + tuning.queue_delay));
+        }
+        if purpose == Purpose::FirstView {
+            debt.next_first_view_at = now + FIRST_VIEW_GAP;
         }
         Ok(Permit {
             is_owners,
@@ -67,6 +88,7 @@ impl Quotas {
     pub(super) fn penalise(&mut self, viewer: Identity, now: Moment) {
         let debt = self.debts.entry(viewer).or_default();
         debt.paid_at = debt.paid_at.max(now + READER_BURST + OVERRUN_PENALTY);
+        debt.next_first_view_at = now + OVERRUN_PENALTY;
     }
 
     fn sweep(&mut self, tuning: &Tuning, now: Moment) {
@@ -117,5 +139,26 @@ impl Permit {
         } else {
             Ok(())
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_player_deep_in_debt_gets_a_view_back_but_not_over_and_over() {
+        let (mut quotas, tuning) = (Quotas::default(), Tuning::default());
+        let mut ask =
+            |purpose, after| quotas.permit(Identity(7), purpose, &tuning, Moment(0) + after);
+        let a_minute_of_rows = tuning.reader_rows_per_s as usize * 60;
+        ask(Purpose::Other, Duration::ZERO)
+            .unwrap()
+            .charge(a_minute_of_rows);
+
+        assert!(ask(Purpose::FirstView, Duration::ZERO).is_ok());
+        assert!(ask(Purpose::FirstView, FIRST_VIEW_GAP / 2).is_err());
+        assert!(ask(Purpose::Other, FIRST_VIEW_GAP).is_err());
+        assert!(ask(Purpose::FirstView, FIRST_VIEW_GAP).is_ok());
     }
 }

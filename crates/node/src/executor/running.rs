@@ -15,7 +15,7 @@ use reprise_world::{Output, World};
 
 use super::checks::{Checks, Divergence, Jury};
 use super::offenders::{self, Offenders};
-use super::quotas::{Permit, Quotas};
+use super::quotas::{Permit, Purpose, Quotas};
 use super::reader::Reader;
 use super::views::Views;
 use super::{Edition, Incarnation, State, ToExecutor};
@@ -337,12 +337,12 @@ impl Running {
                 edition,
                 viewer,
                 query,
-            } => Some(match self.permit(viewer, now, effects) {
+            } => Some(match self.permit(viewer, Purpose::Other, now, effects) {
                 Ok(permit) => self.reader().0.query(ticket, edition, permit, *query),
                 Err(error) => ticket.done(world, Done::Queried(Err(error))),
             }),
             ToExecutor::Watch(watch) if watch.edition == self.edition => {
-                match self.permit(watch.viewer, now, effects) {
+                match self.permit(watch.viewer, watch.purpose, now, effects) {
                     Ok(permit) => {
                         self.with_views(|views, reader| views.watch(watch, permit, reader))
                     }
@@ -385,10 +385,13 @@ impl Running {
     fn permit(
         &mut self,
         viewer: Identity,
+        purpose: Purpose,
         now: Moment,
         effects: &mut Vec<Effect>,
     ) -> Result<Permit, Error> {
-        let permit = self.quotas.permit(viewer, &self.process.config.tuning, now);
+        let permit = self
+            .quotas
+            .permit(viewer, purpose, &self.process.config.tuning, now);
         permit.inspect_err(|_| {
             let offence = format!("the queries of {viewer} have been reading too much");
             effects.extend(self.offenders.report(self.applied.world, offence, now));

@@ -9,7 +9,7 @@ use reprise_types::{Error, ErrorCode, Identity, QueryId, TableId, WorldId};
 
 use super::venue::Watcher;
 use super::{Gateway, Ticket, Watching};
-use crate::executor::{Edition, ToExecutor, Watch};
+use crate::executor::{Edition, Purpose, ToExecutor, Watch};
 use crate::limits::MAX_WAITING_VIEW_CHANGES;
 
 #[derive(Default)]
@@ -24,6 +24,13 @@ pub(super) struct View {
 impl View {
     pub(super) fn table_of(&self, query: QueryId) -> TableId {
         self.queries[&query].1
+    }
+
+    fn purpose(&self) -> Purpose {
+        match self.queries.is_empty() {
+            true => Purpose::FirstView,
+            false => Purpose::Other,
+        }
     }
 
     fn plan(
@@ -86,6 +93,7 @@ impl Gateway {
                     viewer,
                     queries,
                     resume_from,
+                    purpose: player.view.purpose(),
                 };
                 self.tell_executor(world, ToExecutor::Watch(watch));
             }
