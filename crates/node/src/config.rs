@@ -79,6 +79,8 @@ pub struct Tuning {
     pub write_interval: Duration,
     /// The rows that a query may read on the world's thread before it moves to another.
     pub inline_rows: usize,
+    /// What one batch may yield for all live queries together, before the largest are closed.
+    pub advance_bytes: usize,
     /// How much is kept for a client that is not reading before its updates are merged.
     pub merge_bytes: usize,
     /// How much is kept for it before it is disconnected.
@@ -124,6 +126,7 @@ impl Default for Tuning {
             request_timeout: Duration::from_secs(5),
             write_interval: Duration::from_millis(18),
             inline_rows: 2000,
+            advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
             ration: Ration::default(),

@@ -7,6 +7,8 @@ use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::model::{Row, Rows};
+
 /// A seeded source of choices. It uses whole numbers only, so every machine rolls the same.
 #[derive(Clone, Debug)]
 pub struct Dice(ChaCha8Rng);
@@ -68,6 +70,12 @@ impl Dice {
     /// One of the items, if there are any.
     pub fn pick_any<'a, T>(&mut self, items: &'a [T]) -> Option<&'a T> {
         (!items.is_empty()).then(|| self.pick(items))
+    }
+
+    /// One of a table's rows, if it has any.
+    pub fn pick_row<'a>(&mut self, rows: &'a Rows) -> Option<&'a Row> {
+        let place = (!rows.is_empty()).then(|| self.within(0..rows.len()))?;
+        rows.iter().nth(place)
     }
 
     /// One of the items, as likely as its weight. Some weight must be above zero.

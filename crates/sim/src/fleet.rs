@@ -50,6 +50,11 @@ impl Simulation {
         }
     }
 
+    pub(crate) fn read_copies(&self, world: WorldId) -> Vec<NodeId> {
+        let copies = directory::copies_of(self.directory(), world).into_iter();
+        copies.map(|copy| copy.node).collect()
+    }
+
     pub(crate) fn operate(&mut self) -> Checked {
         let extras: Vec<_> = (self.settings.node_ids().filter(|it| !is_voter(*it))).collect();
         for &node in &extras {

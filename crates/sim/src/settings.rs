@@ -64,6 +64,17 @@ impl Settings {
         }
     }
 
+    /// As in what ships, a primary has room for twice the largest module.
+    pub(crate) fn make_room_for(&mut self, module_bytes: usize) {
+        let room = &mut self.tuning.uncommitted_bytes;
+        *room = (2 * module_bytes).max(*room);
+    }
+
+    /// Whether the worlds are large enough, beside the limit, for a live query to be closed.
+    pub(crate) fn may_overrun(&self) -> bool {
+        self.tuning.advance_bytes < Tuning::default().advance_bytes
+    }
+
     pub(crate) fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
         (1..=self.nodes).map(NodeId)
     }
@@ -111,12 +122,16 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         entry_gap: dice.micros(1..=20_000),
         entry_inputs: dice.magnitude(1..=64) as usize,
         message_bytes,
-        uncommitted_bytes: message_bytes.max(dice.magnitude(512 << 10..=32 << 20) as usize),
+        uncommitted_bytes: message_bytes.max(dice.magnitude(1..=32 << 20) as usize),
         messages_in_flight: dice.magnitude(4..=256) as usize,
         input_retry: dice.millis(100..=1000),
         request_timeout: dice.millis(1000..=5000),
         write_interval: dice.millis(1..=100),
         inline_rows: dice.magnitude(1..=200) as usize,
+        advance_bytes: match dice.one_in(20) {
+            true => dice.magnitude(100..=2000) as usize,
+            false => usual.advance_bytes,
+        },
         merge_bytes: dice.magnitude(16..=4096) as usize,
         client_backlog_bytes: dice.magnitude(256..=1 << 20) as usize,
         check_interval: dice.millis(50..=1000),

@@ -70,10 +70,8 @@ impl Simulation {
         mut trace: Trace,
     ) -> Self {
         let mut dice = Dice::new(seed);
-        let (settings, storm) = (Settings::draw(&mut dice), Storm::draw(&mut dice));
+        let (mut settings, storm) = (Settings::draw(&mut dice), Storm::draw(&mut dice));
         trace.detail(Moment(0), || format!("{storm:?}"));
-        trace.detail(Moment(0), || format!("{settings:?}"));
-        trace.detail(Moment(0), || format!("{:?}", settings.tuning));
 
         let weighted: Vec<_> = workloads.iter().map(|it| (it, it.weight())).collect();
         let game = |number| {
@@ -84,6 +82,10 @@ impl Simulation {
             )
         };
         let checker = Checker::new(&runtime, (1..=settings.worlds).map(game).collect());
+        let modules = (checker.histories[1..].iter()).flat_map(|it| it.model().game.modules());
+        modules.for_each(|module| settings.make_room_for(module.len()));
+        trace.detail(Moment(0), || format!("{settings:?}"));
+        trace.detail(Moment(0), || format!("{:?}", settings.tuning));
         let names: Vec<&str> = checker.histories[1..].iter().map(|it| &*it.name).collect();
         let (nodes, players) = (settings.nodes, settings.players);
         let text = format!("{nodes} nodes, {players} players, and {}", names.join(", "));

@@ -46,7 +46,7 @@ struct Loading {
 impl Views {
     pub(super) fn new(position: Position, config: &Config, seed: u64) -> Self {
         let mut views = Self {
-            feeds: Feeds::with_seed(seed),
+            feeds: Feeds::new(seed, config.tuning.advance_bytes),
             history: History::new(MAX_HISTORY_BYTES),
             held: vec![0; config.gateways.into()],
             unindexed: BTreeMap::new(),

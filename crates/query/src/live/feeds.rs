@@ -46,19 +46,20 @@ struct Watched {
 
 impl Default for Feeds {
     fn default() -> Self {
-        Self::with_seed(0)
+        Self::new(0, MAX_ADVANCE_BYTES)
     }
 }
 
 impl Feeds {
     /// A seed that players do not know stops them choosing values that collide in the hash tables.
-    /// It has no effect on any result.
-    pub fn with_seed(seed: u64) -> Self {
+    /// It has no effect on any result. If one batch yields more than `max_bytes`, the largest feeds
+    /// are given up on.
+    pub fn new(seed: u64, max_bytes: usize) -> Self {
         Self::with_ceiling(
             seed,
             Budget {
                 rows: MAX_JOIN_CREDIT_ROWS,
-                bytes: MAX_ADVANCE_BYTES,
+                bytes: max_bytes,
             },
         )
     }

@@ -9,21 +9,18 @@ use std::sync::Arc;
 
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
-use reprise_store::{Direction, KeyRange, Tables};
+use reprise_store::Tables;
 use reprise_types::input::{Batch, Input, Origin};
 use reprise_types::{
-    Answer, ErrorCode, Identity, IndexId, LogIndex, NodeId, Position, Sequence, SessionId, TableId,
-    Timestamp, Value, wire,
+    Answer, ErrorCode, Identity, LogIndex, NodeId, Position, Sequence, SessionId, Timestamp, wire,
 };
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
+use super::tables::Comparison;
 use super::{Checked, Promise, require};
-use crate::model::{Fate, Hints, Model, Row, Run, Source, State, Told};
+use crate::model::{Fate, Hints, Model, Run, Source, State, Told};
 use crate::workloads::Game;
-
-/// Every index of every table is compared with the model once in so many inputs.
-const INPUTS_PER_AUDIT: usize = 16;
 
 pub(crate) struct History {
     pub(crate) name: String,
@@ -291,13 +288,17 @@ impl History {
         );
 
         let state = model.state.clone();
-        let is_audit = self.checkpoints.len().is_multiple_of(INPUTS_PER_AUDIT);
-        for table in (0..state.schema().tables.len() as u16).map(TableId) {
-            let was_written = output.changes.iter().any(|change| change.table == table);
-            if is_audit || was_written || !state.shares(&before, table) {
-                self.table_matches(&state, table, is_audit, promise)?;
-            }
-        }
+        let comparison = Comparison {
+            found: self.tables(),
+            changes: &output.changes,
+            before: (!output.published).then_some(&before),
+            expected: &state,
+            promise,
+        };
+        comparison.run(self.checkpoints.len()).map_err(|problem| {
+            let detail = format!("at position {position} of {name}, {}", problem.detail);
+            problem.promise.broken(detail)
+        })?;
         if !matches!(input, Input::Tick) && !output.published {
             self.failure_leaves_no_trace(&step.runs)?;
         }
@@ -322,45 +323,6 @@ impl History {
             self.name,
             self.position()
         );
-        Ok(())
-    }
-
-    fn table_matches(
-        &self,
-        state: &State,
-        table: TableId,
-        every_index: bool,
-        promise: Promise,
-    ) -> Checked {
-        let declared = state.schema().table(table);
-        let count = if every_index { usize::MAX } else { 1 };
-        for (id, index) in (0..).map(IndexId).zip(&declared.indexes).take(count) {
-            let key = |row: &Row| -> Vec<Value> {
-                let values = index.columns.iter().map(|&place| &row[usize::from(place)]);
-                values.cloned().collect()
-            };
-            let mut expected = state.rows(table).to_vec();
-            if id != IndexId::PRIMARY {
-                expected.sort_by(|a, b| key(a).partial_cmp(&key(b)).expect("keys have an order"));
-            }
-
-            let all = KeyRange::all();
-            let found = || self.tables().scan(table, id, &all, Direction::Forward);
-            require!(
-                if id == IndexId::PRIMARY {
-                    promise
-                } else {
-                    NoTrace
-                },
-                found().eq(expected.iter().map(|row| state.pack(table, row))),
-                "at position {} of {}, index {} of {} holds {:?}, and the model has {expected:?}",
-                self.position(),
-                self.name,
-                index.name,
-                declared.name,
-                super::unpack_rows(&declared.columns, found())
-            );
-        }
         Ok(())
     }
 

@@ -21,6 +21,8 @@ pub(crate) struct Ledger {
     committed: BTreeMap<WorldId, Vec<Epoch>>,
     primaries: BTreeMap<(WorldId, Epoch), NodeId>,
     votes: BTreeMap<(NodeId, WorldId, Epoch), NodeId>,
+    /// The copies that the directory has taken away, though it may have given them back since.
+    removed: BTreeSet<(NodeId, WorldId)>,
     /// The one node whose disk has lost something, until it has caught up.
     harmed: Option<NodeId>,
 }
@@ -36,6 +38,8 @@ struct Copy {
     owes: LogIndex,
     /// The latest epoch that it has ever synced.
     highest_epoch: Epoch,
+    /// The present process has asked for the log to be emptied, and that has not been synced.
+    is_being_dropped: bool,
 }
 
 impl Copy {
@@ -70,8 +74,45 @@ impl Ledger {
             {
                 self.elected(node, *world, epoch)?;
             }
+            if let RecordBody::Reset {
+                index: LogIndex(0), ..
+            } = body
+            {
+                require!(
+                    Survival,
+                    self.removed.contains(&(node, *world)),
+                    "node {node} empties its log of world {world}, and has not been told to"
+                );
+                self.copies
+                    .entry((node, *world))
+                    .or_default()
+                    .is_being_dropped = true;
+            }
         }
         Ok(())
+    }
+
+    /// The directory no longer wants a copy that it did.
+    pub(crate) fn remove(&mut self, node: NodeId, world: WorldId) {
+        self.removed.insert((node, world));
+    }
+
+    /// A node has met a peer's present process. If that has lost an entry, then the node must not
+    /// count it as a holder when its own flush of that entry comes.
+    pub(crate) fn has_met(&mut self, node: NodeId, peer: NodeId) {
+        for (&world, committed) in &self.committed {
+            let copy = self.copies.get(&(peer, world));
+            let next = LogIndex(committed.len() as u64 + 1);
+            let open = (world, next, Epoch(0))..=(world, LogIndex(u64::MAX), Epoch(u64::MAX));
+            for (&(_, index, epoch), holders) in self.holders.range_mut(open) {
+                if self.primaries.get(&(world, epoch)) == Some(&node)
+                    && !holders.contains(&node)
+                    && copy.is_none_or(|it| it.last() < index)
+                {
+                    holders.remove(&peer);
+                }
+            }
+        }
     }
 
     /// A node speaks to a peer as the primary of an epoch.
@@ -95,7 +136,10 @@ impl Ledger {
                     copy.highest_epoch = copy.highest_epoch.max(standing.epoch);
                     self.count_vote(node, *world, standing)?;
                 }
-                RecordBody::Reset { index, .. } => (copy.base, copy.epochs) = (index.0, Vec::new()),
+                RecordBody::Reset { index, .. } => {
+                    (copy.base, copy.epochs) = (index.0, Vec::new());
+                    copy.is_being_dropped &= index > LogIndex(0);
+                }
                 RecordBody::Commit(_) | RecordBody::Trim { .. } => {}
             }
         }
@@ -134,7 +178,9 @@ impl Ledger {
             });
             let kept = kept.unwrap_or_default();
             // A record that drops a read copy may outlive a crash before it is synced.
-            let is_dropped = kept.is_dropped(node, world) && found.worlds.contains_key(&world);
+            let is_dropped = copy.is_being_dropped
+                && kept.last() == LogIndex(0)
+                && found.worlds.contains_key(&world);
             let kept = kept.agreement(committed);
             let synced = copy.agreement(committed);
             require!(

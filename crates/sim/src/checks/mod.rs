@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `ledger.rs` | What each disk has synced, votes and elections | 1, 2, 6, 10 |
 //! | `history.rs` | The committed log, and each copy's hashes | 2, 3, 4, 7, 8 |
+//! | `tables.rs` | The rows and indexes after each input | 3, 7 |
 //! | `answers.rs` | What calls and queries return, and in what order | 3, 5, 8 |
 //! | `views.rs` | Each client's cache and events | 5, 9 |
 
@@ -11,9 +12,10 @@ mod answers;
 mod history;
 mod ledger;
 mod promise;
+mod tables;
 mod views;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use reprise_disk::Entry;
@@ -79,7 +81,11 @@ impl Checker {
         for (index, entry) in (first.0..).map(LogIndex).zip(entries) {
             if history.is_new(node, index, entry)? {
                 self.ledger.commit(world, entry.epoch)?;
+                let before = (realm == 0).then(|| read_copies(history));
                 history.extend(entry)?;
+                for (node, world) in before.iter().flat_map(|it| it - &read_copies(history)) {
+                    self.ledger.remove(node, world);
+                }
             }
         }
 
@@ -132,6 +138,12 @@ impl Checker {
         let realm = self.realms.get(&world).copied();
         realm.ok_or_else(|| Promise::DurableFirst.broken(problem()))
     }
+}
+
+/// The read copies that the directory lists.
+fn read_copies(directory: &History) -> BTreeSet<(NodeId, WorldId)> {
+    let copies = directory::copies(directory.tables());
+    copies.map(|copy| (copy.node, copy.world)).collect()
 }
 
 /// Packed rows, for a person to read.

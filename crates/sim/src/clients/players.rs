@@ -118,6 +118,7 @@ impl Simulation {
                 player.client = Some(Client::new(
                     Core::new(config, dice.number(), now),
                     player.identity,
+                    self.settings.may_overrun(),
                 ));
             }
             None => {}
@@ -163,15 +164,16 @@ impl Simulation {
             }
             Output::Event(News::Closed(reason)) => {
                 let history = &self.checker.histories[player.realm];
+                let has_overrun = reason.as_ref().is_some_and(|it| client.has_overrun(it));
                 let is_fair = reason
                     .as_ref()
                     .is_none_or(|it| client.is_turned_away(it, history));
                 require!(
                     Promise::OnlyForward,
-                    is_fair,
+                    is_fair || has_overrun,
                     "player {id} gives up: {reason:?}"
                 );
-                player.is_banned = is_calm;
+                player.is_banned = is_calm && !has_overrun;
                 player.quit();
             }
             Output::Event(news) => {
@@ -188,9 +190,13 @@ impl Simulation {
 
     /// The game is killed, or loses power, or says goodbye without waiting for its answers.
     pub(crate) fn crash_player(&mut self, until: Moment) -> Option<Blow> {
-        let (id, now) = (self.dice.within(0..self.players.len()), self.now());
-        let mut last_words = Vec::new();
-        if self.dice.one_in(3) {
+        let (id, is_polite) = (self.dice.within(0..self.players.len()), self.dice.one_in(3));
+        self.end_client(id, is_polite, until)
+    }
+
+    pub(crate) fn end_client(&mut self, id: usize, is_polite: bool, until: Moment) -> Option<Blow> {
+        let (now, mut last_words) = (self.now(), Vec::new());
+        if is_polite {
             let core = &mut self.client(id)?.core;
             core.close();
             while let Some(Output::Send { frame, .. }) = core.poll(now) {

@@ -1,6 +1,7 @@
 //! WebSockets: ordered and reliable, until they are reset or fall silent.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use reprise_client::LinkId;
 use reprise_node::{ConnectionId, GatewayEvent, GatewayId};
@@ -223,6 +224,17 @@ impl Simulation {
         let player = self.socket(connection).player;
         self.socket_event(connection, SocketEvent::Close);
         Blow::sudden([], format!("the socket of player {player} is reset"))
+    }
+
+    /// A player gives a socket up, and its node is not told. Returns the player and the node.
+    pub(crate) fn forsake_socket(&mut self, after: Duration) -> Option<(usize, NodeId)> {
+        let connection = self.any_socket()?;
+        let &mut Socket {
+            player, link, node, ..
+        } = self.socket(connection);
+        let closed = PlayerEvent::Closed((connection, link));
+        self.agenda.after(after, Event::Player(player, closed));
+        Some((player, node))
     }
 
     /// Neither end is told, and nothing more gets through.

@@ -9,7 +9,8 @@ use reprise_world::World;
 use crate::checks::{Checked, Promise, Realm, require};
 use crate::dice::Dice;
 use crate::disk::Disk;
-use crate::settings::is_voter;
+use crate::faults::Stray;
+use crate::settings::{VOTERS, is_voter};
 use crate::simulation::Simulation;
 
 /// The disks are audited for one in so many of the things that leave a node.
@@ -65,11 +66,13 @@ impl Simulation {
     /// Promise 4 rests on this: a sound voter gives up its log only for a snapshot that a majority has
     /// borne out, since any other could bring it a peer's fault.
     pub(super) fn audit_reset(&self, node: NodeId, world: WorldId, index: LogIndex) -> Checked {
+        let is_stray = |it: &Stray| (it.node, it.world) == (node, world);
         let has_no_choice = self.checker.ledger.is_suspect(node, world)
             || self.checker.ledger.harmed() == Some(node)
-            || self.machines.iter().any(|machine| machine.was_damaged)
-            || self.stray.as_ref().is_some_and(|stray| stray.node == node)
-            || self.poison.is_some();
+            || self.stray.as_ref().is_some_and(is_stray)
+            || self.is_past_poison(world, index)
+            // The proven snapshot is lost, either its own or the one that it would have been lent.
+            || (VOTERS.iter()).any(|it| self.machines[it.0 as usize - 1].has_spoiled(world));
         let history = self.checker.history(world)?;
         require!(
             Promise::SameHash,
@@ -84,12 +87,13 @@ impl Simulation {
 
     /// A snapshot that exists is whole, wherever the work on it was cut short.
     pub(super) fn audit_interrupted_work(&mut self, node: NodeId) -> Checked {
-        if self.machine(node).was_damaged || self.stray.as_ref().is_some_and(|it| it.node == node) {
+        if self.stray.as_ref().is_some_and(|it| it.node == node) {
             return Ok(());
         }
         let disk = Disk::new(self.machine(node).disk.durable(), Dice::new(0));
         for (world, indexes) in snapshot::list(&disk).unwrap_or_default() {
-            for index in indexes {
+            let is_spoiled = self.machine(node).has_spoiled(world);
+            for index in indexes.into_iter().filter(|_| !is_spoiled) {
                 self.load(&disk, world, index).map_err(|problem| {
                     let snapshot = format!("a snapshot of world {world} at entry {index}");
                     Promise::Survival.broken(format!("node {node} has {snapshot}, but {problem}"))

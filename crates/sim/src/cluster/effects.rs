@@ -138,6 +138,10 @@ impl Simulation {
             Report::Saved {
                 world, position, ..
             } => _ = self.checker.history_mut(world)?.proven.insert(position),
+            Report::Link { ref peer, up: true } => {
+                let peer = self.settings.node_ids().find(|it| it.to_string() == *peer);
+                peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
+            }
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
             Report::Retired => self.has_retired(node)?,
             Report::Dropped { .. } | Report::Cleared { .. } => self.cue(Cue::Cleared, node),

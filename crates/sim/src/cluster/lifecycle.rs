@@ -135,10 +135,10 @@ impl Simulation {
     /// and the right one, since the harm may have been to a snapshot.
     pub(super) fn review_harm(&mut self, node: NodeId) {
         if self.checker.ledger.harmed() == Some(node)
-            && !self.is_tainted(node)
             && self.checker.worlds().all(|(world, _)| {
                 self.copy(node, world).is_some() && !self.checker.ledger.is_suspect(node, world)
             })
+            && !(self.stray.as_ref()).is_some_and(|it| self.is_astray(node, it.world))
         {
             self.checker.ledger.heal();
         }

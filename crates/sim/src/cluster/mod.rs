@@ -43,8 +43,8 @@ pub(crate) struct Machine {
     pub(crate) doom: (Ending, Duration),
     /// An operator vouches for the disk at the next start.
     pub(crate) is_vouched_for: bool,
-    /// Damaged files may lie about long after the node has caught up.
-    pub(crate) was_damaged: bool,
+    /// The files that were damaged, which may lie about long after the node has caught up.
+    pub(crate) damaged: Vec<String>,
     pub(crate) backup: Option<Image>,
     pub(crate) crumbs: Crumbs,
 }
@@ -87,10 +87,16 @@ impl Machine {
             disk_stalled_until: Moment(0),
             doom: (Ending::Crash, Duration::ZERO),
             is_vouched_for: false,
-            was_damaged: false,
+            damaged: Vec::new(),
             backup: None,
             crumbs: Crumbs::default(),
         }
+    }
+
+    /// Whether a file of one of a world's snapshots was damaged.
+    fn has_spoiled(&self, world: WorldId) -> bool {
+        let prefix = format!("snapshot-{world}-");
+        self.damaged.iter().any(|file| file.starts_with(&prefix))
     }
 
     fn now(&self, time: Moment) -> Now {

@@ -50,6 +50,12 @@ impl Simulation {
         mut records: Vec<Record>,
     ) -> Checked {
         self.checker.ledger.appended(node, &records)?;
+        for Record { world, body } in &records {
+            let is_primary = self.checker.ledger.primary(*world) == Some(node);
+            if is_primary && matches!(body, RecordBody::Entries { .. }) {
+                self.spring_ambush(node, *world);
+            }
+        }
         let writer = &mut self.process(node).writer;
         writer.waiting.last = write;
         writer.waiting.records.append(&mut records);

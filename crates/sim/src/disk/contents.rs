@@ -74,13 +74,12 @@ impl Contents {
     }
 
     /// Changes one bit where there is data, or loses a whole file. Says what it did.
-    pub(super) fn damage(&mut self, dice: &mut Dice) -> Option<String> {
+    pub(super) fn damage(&mut self, dice: &mut Dice) -> Option<(String, String)> {
         let names: Vec<_> = self.names.clone().into_iter().collect();
         let (name, inode) = dice.pick_any(&names)?;
         if dice.one_in(5) {
-            self.names.remove(name);
-            self.durable_names.remove(name);
-            return Some(format!("{name} vanishes"));
+            self.lose(|it| it == name);
+            return Some((name.clone(), format!("{name} vanishes")));
         }
 
         let file = &mut self.files[*inode];
@@ -97,7 +96,15 @@ impl Contents {
                 .take(1)
                 .for_each(|it| *it ^= bit);
         }
-        Some(format!("a bit flips at byte {offset} of {name}"))
+        Some((
+            name.clone(),
+            format!("a bit flips at byte {offset} of {name}"),
+        ))
+    }
+
+    pub(super) fn lose(&mut self, is_lost: impl Fn(&str) -> bool) {
+        self.names.retain(|name, _| !is_lost(name));
+        self.durable_names.retain(|name, _| !is_lost(name));
     }
 
     fn of(files: impl Iterator<Item = (String, Vec<u8>)>) -> Self {

@@ -74,10 +74,14 @@ impl Disk {
         self.device().mark = None;
     }
 
-    /// Spoils one file, and says how, unless there is nothing to spoil.
-    pub(crate) fn damage(&self) -> Option<String> {
+    /// Spoils one file, and says which and how, unless there is nothing to spoil.
+    pub(crate) fn damage(&self) -> Option<(String, String)> {
         let Device { contents, dice, .. } = &mut *self.device();
         contents.damage(dice)
+    }
+
+    pub(crate) fn lose_files(&self, prefix: &str) {
+        self.device().contents.lose(|name| name.starts_with(prefix));
     }
 
     pub(crate) fn set_full(&self, is_full: bool) {

@@ -7,7 +7,7 @@ use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{Moment, NodeId};
 
 use super::{Blow, Fault, FaultEvent};
-use crate::cluster::{Address, Ending, Mail};
+use crate::cluster::{Address, Ending, Machine, Mail};
 use crate::disk::Image;
 use crate::simulation::{Event, Simulation};
 
@@ -157,10 +157,19 @@ impl Simulation {
         self.take_down(node, ending, until);
         self.checker.ledger.harm(node);
 
-        self.machine(node).was_damaged |= fault == Fault::Damage;
-        let disk = &self.machine(node).disk;
+        let Machine { disk, damaged, .. } = self.machine(node);
         let harm = match (fault, backup) {
-            (Fault::Damage, _) => disk.damage().unwrap_or("nothing is there to damage".into()),
+            (Fault::Damage, _) => match disk.damage() {
+                Some((file, harm)) => {
+                    damaged.push(file);
+                    harm
+                }
+                None => "nothing is there to damage".into(),
+            },
+            (Fault::LostLog, _) => {
+                disk.lose_files("log-");
+                "its log vanishes".into()
+            }
             (Fault::RollBack, Some(backup)) => {
                 disk.restore(backup);
                 "its disk is put back from an old image".into()

@@ -8,6 +8,7 @@ mod lasting;
 mod links;
 mod machines;
 mod memory;
+mod plots;
 mod poison;
 mod remedies;
 
@@ -43,6 +44,10 @@ pub(crate) enum Fault {
     Wipe,
     RollBack,
     Damage,
+    /// Every file of the log vanishes, and the snapshots stay.
+    LostLog,
+    /// See [`Simulation::spring_ambush`].
+    Ambush,
     Misstep,
     BitFlip,
     ExecutorPanic,
@@ -58,10 +63,13 @@ pub(crate) enum Fault {
     PlayerPause,
     SocketReset,
     SocketSilence,
+    StrandedCalls,
+    /// This player says goodbye.
+    Farewell(usize),
 }
 
 /// Each fault, and its weight in a seed that has it.
-const FAULTS: [(Fault, u32); 32] = [
+const FAULTS: &[(Fault, u32)] = &[
     (Fault::Stop(Ending::Crash), 10),
     (Fault::Stop(Ending::PowerCut), 6),
     (Fault::StopAmidDiskWork(Ending::Crash), 4),
@@ -79,6 +87,8 @@ const FAULTS: [(Fault, u32); 32] = [
     (Fault::Wipe, 3),
     (Fault::RollBack, 4),
     (Fault::Damage, 4),
+    (Fault::LostLog, 2),
+    (Fault::Ambush, 2),
     (Fault::Misstep, 2),
     (Fault::BitFlip, 2),
     (Fault::ExecutorPanic, 1),
@@ -94,6 +104,7 @@ const FAULTS: [(Fault, u32); 32] = [
     (Fault::PlayerPause, 4),
     (Fault::SocketReset, 6),
     (Fault::SocketSilence, 3),
+    (Fault::StrandedCalls, 2),
 ];
 
 /// A moment at which a node is easy to hurt.
@@ -113,6 +124,8 @@ pub(crate) enum FaultEvent {
     Next,
     /// A cue has drawn a fault on to this node.
     Strike(NodeId),
+    /// A step of a plot, and when it ends.
+    Planned(Fault, NodeId, Moment),
     /// A full disk has room again.
     Room(NodeId),
     /// An operator tries something against a poison input.
@@ -133,6 +146,8 @@ pub(crate) struct Storm {
     longest_us: u64,
     /// One in so many cues draws a fault.
     cue_odds: u32,
+    /// Whether the next entry that a primary sends walks into one.
+    has_ambush: bool,
     pub(crate) ends: Moment,
     /// The nodes that the lasting fault touches.
     casualties: Vec<NodeId>,
@@ -143,7 +158,7 @@ impl Storm {
         let odds = dice.within(1..=4);
         let mut mix = FAULTS.to_vec();
         mix.retain(|_| dice.one_in(odds));
-        mix.push(*dice.pick(&FAULTS));
+        mix.push(*dice.pick(FAULTS));
         for (_, weight) in &mut mix {
             *weight *= dice.within(1..=4);
         }
@@ -152,6 +167,7 @@ impl Storm {
             mean_gap: dice.millis(100..=2000),
             longest_us: dice.magnitude(200_000..=8_000_000),
             cue_odds: *dice.pick(&[0, 0, 3, 6, 20]),
+            has_ambush: false,
             ends: Moment(0) + dice.millis(4000..=20_000),
             casualties: Vec::new(),
         }
@@ -190,6 +206,7 @@ impl Simulation {
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
             FaultEvent::Hush(node) => self.hush(node),
             FaultEvent::Race(node) => self.race(node),
+            FaultEvent::Planned(fault, node, until) => self.inflict(fault, node, until),
             FaultEvent::Strike(node) => self.strike(node),
             FaultEvent::Next => {
                 let victim = self.choose_victim();
@@ -257,7 +274,10 @@ impl Simulation {
             Fault::EveryDiskStalls => self.stall_disks(self.settings.node_ids().collect(), until),
             Fault::DiskError => self.arm_disk_error(node),
             Fault::DiskFull => self.fill_disk(node, until),
-            Fault::Wipe | Fault::RollBack | Fault::Damage => self.harm_disk(fault, node, until),
+            Fault::Wipe | Fault::RollBack | Fault::Damage | Fault::LostLog => {
+                self.harm_disk(fault, node, until)
+            }
+            Fault::Ambush => return self.storm.has_ambush = true,
             Fault::Misstep | Fault::BitFlip | Fault::ExecutorPanic => self.lead_astray(fault, node),
             Fault::Poison => self.brew_poison(),
             Fault::ClockJump => self.jump_clock(node),
@@ -271,6 +291,8 @@ impl Simulation {
             Fault::PlayerPause => self.pause_player(until),
             Fault::SocketReset => self.reset_socket(),
             Fault::SocketSilence => self.silence_socket(),
+            Fault::StrandedCalls => self.strand_calls(),
+            Fault::Farewell(player) => self.end_client(player, true, until),
         };
         let Some(Blow { nodes, text, lasts }) = outcome else {
             return;

@@ -16,6 +16,7 @@ use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
 
 use super::Blow;
 use crate::checks::{Checked, Promise, require};
+use crate::settings::VOTERS;
 use crate::simulation::Simulation;
 
 /// What a machine remembers of how its processes fared. Here even a power cut spares it, which
@@ -50,6 +51,9 @@ pub(crate) struct Poison {
     /// The nodes whose present state has been told to fail the input.
     warned: BTreeSet<NodeId>,
     in_doubt: BTreeSet<NodeId>,
+    /// The nodes that have ever stopped at the input, and those that have ever run it.
+    stopped: BTreeSet<NodeId>,
+    ran: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,7 +66,13 @@ impl Simulation {
     /// A copy that goes astray needs both others to outvote it, so a run has one or the other.
     pub(super) fn brew_poison(&mut self) -> Option<Blow> {
         (self.poison.is_none() && self.stray.is_none() && self.is_set_up()).then_some(())?;
-        let worlds: Vec<_> = self.checker.worlds().skip(1).collect();
+        let mut worlds: Vec<_> = self.checker.worlds().skip(1).collect();
+        if worlds
+            .iter()
+            .any(|(it, _)| !self.read_copies(*it).is_empty())
+        {
+            worlds.retain(|(it, _)| !self.read_copies(*it).is_empty());
+        }
         let (world, _) = *self.dice.pick_any(&worlds)?;
         self.poison = Some(Poison {
             world,
@@ -73,6 +83,8 @@ impl Simulation {
             fixed: BTreeSet::new(),
             warned: BTreeSet::new(),
             in_doubt: BTreeSet::new(),
+            stopped: BTreeSet::new(),
+            ran: BTreeSet::new(),
         });
         Blow::sudden([], format!("an input of world {world} will be poison"))
     }
@@ -80,6 +92,14 @@ impl Simulation {
     /// Whether the node's copy may have run the input, and has yet to show it.
     pub(crate) fn is_in_doubt(&self, node: NodeId, world: WorldId) -> bool {
         (self.poison.as_ref()).is_some_and(|it| it.world == world && it.in_doubt.contains(&node))
+    }
+
+    /// A copy that has stopped at the input takes any snapshot from beyond it.
+    pub(crate) fn is_past_poison(&self, world: WorldId, index: LogIndex) -> bool {
+        let poison = self.poison.as_ref().filter(|it| it.world == world);
+        poison
+            .and_then(|it| it.place)
+            .is_some_and(|place| place.entry <= index)
     }
 
     /// Looks at an event on its way to an executor, before the history does.
@@ -104,6 +124,12 @@ impl Simulation {
             }
             ExecutorEvent::Condemn(_) => {
                 poison.warned.insert(node);
+                require!(
+                    Promise::SerialOrder,
+                    VOTERS.iter().all(|voter| poison.stopped.contains(voter)),
+                    "{place} of world {world} is condemned, and only {:?} have stopped at it",
+                    poison.stopped
+                );
                 self.settle_fate(world, Fate::Condemned)?;
             }
             ExecutorEvent::Committed { first, entries, .. }
@@ -112,6 +138,7 @@ impl Simulation {
             {
                 match (poison.fixed.contains(&node), poison.aborts) {
                     (true, _) => {
+                        poison.ran.insert(node);
                         self.doubt(node, world);
                         self.hush_now_and_then(node, 3);
                     }
@@ -128,7 +155,11 @@ impl Simulation {
     pub(crate) fn hear_of_poison(&mut self, node: NodeId, report: &Report) -> Checked<bool> {
         match *report {
             Report::Stopped { world, ref reason } | Report::Rebuilding { world, ref reason } => {
-                return Ok(self.poison_in(world).is_some() && reason.contains("the input at"));
+                let poison = self
+                    .poison_in(world)
+                    .filter(|_| reason.contains("the input at"));
+                let stopped = matches!(report, Report::Stopped { .. }).then_some(node);
+                return Ok(poison.map(|(it, _)| it.stopped.extend(stopped)).is_some());
             }
             Report::Serving {
                 world,
@@ -212,6 +243,12 @@ impl Simulation {
         let (poison, place) = self.poison_in(world).expect("only poison casts doubt");
         poison.in_doubt.remove(&node);
         if poison.fate.is_none() && Some(reached) >= place.position {
+            // A read copy may be removed before it can object, and the voters may then fail the input.
+            require!(
+                Promise::SerialOrder,
+                VOTERS.iter().any(|voter| poison.ran.contains(voter)),
+                "node {node} shows {place} of world {world}, which no voter has run"
+            );
             self.settle_fate(world, Fate::Ran)?;
             self.hush_now_and_then(node, 1);
         }

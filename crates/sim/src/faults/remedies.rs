@@ -21,10 +21,8 @@ impl Simulation {
     }
 
     pub(super) fn hush(&mut self, node: NodeId) {
-        let until = self
-            .storm
-            .ends
-            .min(self.now() + self.dice.millis(500..=5000));
+        let span = self.dice.millis(500..=5000);
+        let until = self.soon(span);
         match self.dice.within(0..3) {
             0 => self.swap_binary(node),
             1 => self.inflict(Fault::Stop(Ending::Crash), node, until),
@@ -45,15 +43,31 @@ impl Simulation {
             .as_ref()
             .expect("only poison calls the operator");
         let is_cured = VOTERS.iter().any(|voter| poison.fixed.contains(voter));
+        let canary = self
+            .read_copies(poison.world)
+            .pop()
+            .filter(|_| poison.fixed.is_empty());
         match (poison.has_a_fix, is_calm) {
             (true, true) if is_cured || poison.fate == Some(Fate::Condemned) => return,
             (false, _) if poison.fate.is_some() => return,
             (true, true) => self.swap_binary(node),
+            (true, false) if canary.is_some() && self.dice.one_in(2) => {
+                canary.into_iter().for_each(|it| self.try_fix_on(it));
+                return;
+            }
             (true, false) if self.dice.one_in(4) => self.swap_binary(node),
             (true, false) if self.dice.one_in(4) => self.race_a_motion(),
             _ => self.move_to_fail(node),
         }
         self.call_operator();
+    }
+
+    /// A careful operator gives the fixed binary to a read copy first, and waits to see.
+    fn try_fix_on(&mut self, read_copy: NodeId) {
+        self.swap_binary(read_copy);
+        let wait = self.dice.millis(500..=2000);
+        self.agenda
+            .at(self.soon(wait), Event::Fault(FaultEvent::Operator));
     }
 
     /// One voter is away while a motion is made. Another is given the fixed binary just after it has
@@ -62,18 +76,15 @@ impl Simulation {
         let first = self.dice.within(0..VOTERS.len());
         let [late, mover, racer] = [0, 1, 2].map(|step| VOTERS[(first + step) % VOTERS.len()]);
         let wait = self.settings.tuning.peer_timeout * 8;
-        let until = self.storm.ends.min(self.now() + wait + wait / 4);
+        let until = self.soon(wait + wait / 4);
         self.inflict(Fault::Stop(Ending::Crash), late, until);
         self.move_to_fail(mover);
         (self.agenda).after(wait, Event::Fault(FaultEvent::Race(racer)));
     }
 
     pub(super) fn race(&mut self, node: NodeId) {
-        let until = self
-            .storm
-            .ends
-            .min(self.now() + self.dice.millis(1000..=5000));
-        self.inflict(Fault::Isolate, node, until);
+        let span = self.dice.millis(1000..=5000);
+        self.inflict(Fault::Isolate, node, self.soon(span));
         self.swap_binary(node);
     }
 

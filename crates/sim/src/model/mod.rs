@@ -4,6 +4,7 @@
 //! lists of unpacked rows, a query is a closure, and a rollback is a copy thrown away.
 
 mod bars;
+mod rows;
 mod sessions;
 mod state;
 mod timers;
@@ -13,6 +14,7 @@ use std::rc::Rc;
 
 use reprise_types::{Identity, Position, TableId, Timestamp, Value};
 
+pub use rows::Rows;
 pub use state::{Conflict, State, pack_all};
 pub(crate) use world::{Fate, Hints, Model, Run, Source, Told};
 

@@ -4,9 +4,10 @@ use std::cmp::Ordering;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use reprise_types::{Index, Schema, Table, TableId, Type, Value};
+use reprise_types::{Index, IndexId, Schema, Table, TableId, Type, Value};
 
-use super::Row;
+use super::rows::Place;
+use super::{Row, Rows};
 
 /// Every table at one position. A clone shares the tables until they change.
 #[derive(Clone, Debug, Default)]
@@ -18,7 +19,7 @@ pub struct State {
 #[derive(Clone, Debug, Default)]
 struct Contents {
     /// In the order of their primary keys.
-    rows: Vec<Row>,
+    rows: Rows,
     /// The highest number that the auto-increment column has held.
     counter: i128,
 }
@@ -47,7 +48,7 @@ impl State {
     }
 
     /// A table's rows, in the order of their primary keys.
-    pub fn rows(&self, table: TableId) -> &[Row] {
+    pub fn rows(&self, table: TableId) -> &Rows {
         &self.tables[usize::from(table.0)].rows
     }
 
@@ -68,7 +69,7 @@ impl State {
     /// The row with this primary key.
     pub fn get(&self, table: TableId, key: &[Value]) -> Option<&Row> {
         let place = self.find(table, key).ok()?;
-        Some(&self.rows(table)[place])
+        Some(self.rows(table).at(place))
     }
 
     /// Adds a row and returns it, numbered if its auto-increment column was 0.
@@ -97,7 +98,7 @@ impl State {
         let place = place.map_err(|_| Conflict::Missing)?;
         self.check_unique(table, &row, Some(place))?;
         let row = Row::from(row);
-        self.change(table, &row).rows[place] = row.clone();
+        self.change(table, &row).rows.replace(place, row.clone());
         Ok(())
     }
 
@@ -127,24 +128,40 @@ impl State {
         pack_all(types, row)
     }
 
-    fn find(&self, table: TableId, key: &[Value]) -> Result<usize, usize> {
+    /// The opposite of [`pack`](Self::pack), for a row that the real system has checked.
+    pub fn unpack(&self, table: TableId, row: &[u8]) -> Vec<Value> {
+        let ty = Type::Struct(self.schema.table(table).columns.clone());
+        match Value::from_packed(&ty, row) {
+            Ok(Value::Struct(columns)) => columns,
+            _ => unreachable!("the sandbox checked the row"),
+        }
+    }
+
+    /// A row's primary key as the real system would hold it.
+    pub fn packed_key(&self, table: TableId, row: &[Value]) -> Vec<u8> {
+        let mut key = Vec::new();
+        (self.schema.table(table)).write_key(&mut key, IndexId::PRIMARY, &self.pack(table, row));
+        key
+    }
+
+    fn find(&self, table: TableId, key: &[Value]) -> Result<Place, Place> {
         let primary = &self.schema.table(table).indexes[0];
         let order = |row: &Row| values(primary, row).partial_cmp(key);
-        let rows = self.rows(table);
-        rows.binary_search_by(|row| order(row).unwrap_or(Ordering::Equal))
+        self.rows(table)
+            .find(|row| order(row).unwrap_or(Ordering::Equal))
     }
 
     fn check_unique(
         &self,
         table: TableId,
         row: &[Value],
-        replacing: Option<usize>,
+        replacing: Option<Place>,
     ) -> Result<(), Conflict> {
+        let replaced = replacing.map(|place| self.rows(table).at(place));
+        let is_replaced = |other: &Row| replaced.is_some_and(|it| Rc::ptr_eq(it, other));
         let is_taken = |index: &Index| {
-            let mut others = self.rows(table).iter().enumerate();
-            others.any(|(place, other)| {
-                Some(place) != replacing && values(index, other).eq(values(index, row))
-            })
+            let mut others = self.rows(table).iter().filter(|it| !is_replaced(it));
+            others.any(|other| values(index, other).eq(values(index, row)))
         };
         let mut secondary = self.schema.table(table).indexes.iter().skip(1);
         match secondary.any(|index| index.unique && is_taken(index)) {

@@ -13,8 +13,8 @@ use reprise_sandbox::{
 };
 use reprise_store::{Change, Store};
 use reprise_types::{
-    Bytes, Failure, FailureKind, Field, Identity, IndexId, Position, Reducer, ReducerId, Table,
-    TableId, TableKind, Timestamp, Trigger, Type, Value, Visibility,
+    Bytes, Failure, FailureKind, Field, Identity, Position, Reducer, ReducerId, Table, TableId,
+    TableKind, Timestamp, Trigger, Type, Value, Visibility,
 };
 
 use super::random::any_value;
@@ -25,12 +25,13 @@ use crate::model::{State, Transaction, pack_all};
 
 /// A call that makes more writes than this is a bulk writer.
 const BULK_WRITES: usize = 50;
-/// The plain model is slow in a world with more rows than this.
+/// Past this many rows, a world has had enough of them.
 const MANY_ROWS: usize = 300;
-/// Any span may become the period of a timer that adds a row each time. A world gets one timer that is
-/// brisk, and the rest no faster than slow.
-const BRISK: Duration = Duration::from_millis(20);
+/// Any span may become the period of a timer that adds a row each time. While a world has a timer that
+/// is faster than this, it is given no more, or it would soon be running a million transactions.
 const SLOW: Duration = Duration::from_millis(200);
+/// How much more often a game calls the few reducers that it favours.
+const FAVOUR: u32 = 20;
 
 /// Any module.
 pub struct Studio {
@@ -47,6 +48,10 @@ struct StudioGame {
     store: Store,
     /// Reducers that have written many rows at once. They are seldom called in a large world.
     bulk_writers: BTreeSet<String>,
+    /// Some bugs take many calls of one kind, so each game has its own habits.
+    favourites: BTreeSet<String>,
+    /// One text in so many is a long one.
+    wordiness: u32,
     /// The model's tables when they were last the same as the store's.
     mirror: State,
     /// The latest transaction, if the invariants have not been asked about it.
@@ -90,8 +95,10 @@ impl Workload for Studio {
         1
     }
 
-    fn deal(&self, _: &mut Dice) -> Box<dyn Game> {
+    fn deal(&self, dice: &mut Dice) -> Box<dyn Game> {
         let schema = self.module.schema();
+        let odds = *dice.pick(&[0, 8]);
+        let favourites = schema.reducers.iter().filter(|_| dice.one_in(odds));
         Box::new(StudioGame {
             wasm: self.wasm.clone(),
             heeds_invariants: self.heeds_invariants,
@@ -99,6 +106,8 @@ impl Workload for Studio {
             store: Store::new(schema.clone()),
             mirror: State::default().migrate(schema.clone()),
             bulk_writers: BTreeSet::new(),
+            favourites: favourites.map(|it| it.name.clone()).collect(),
+            wordiness: *dice.pick(&[8, 2]),
             uninspected: None,
         })
     }
@@ -107,16 +116,12 @@ impl Workload for Studio {
 impl StudioGame {
     /// Copies to the store what the model has done on its own, which is to consume timers.
     fn follow(&mut self, state: &State) {
-        for (table, declared) in tables(state).filter(|(it, _)| !state.shares(&self.mirror, *it)) {
-            for row in self.mirror.rows(table) {
+        for (table, _) in tables(state).filter(|(it, _)| !state.shares(&self.mirror, *it)) {
+            for row in self.mirror.rows(table).unshared(state.rows(table)) {
                 match state.get(table, &state.key(table, row)) {
                     Some(now) if Rc::ptr_eq(now, row) => {}
                     Some(now) => drop(self.store.update(table, &state.pack(table, now))),
-                    None => {
-                        let mut key = Vec::new();
-                        declared.write_key(&mut key, IndexId::PRIMARY, &state.pack(table, row));
-                        self.store.delete(table, &key);
-                    }
+                    None => drop(self.store.delete(table, &state.packed_key(table, row))),
                 }
             }
         }
@@ -131,7 +136,7 @@ impl StudioGame {
         let mut last = BTreeMap::new();
         for change in &changes {
             if let Some(before) = &change.before {
-                let key = state.key(change.table, &unpack(state, change.table, before));
+                let key = state.key(change.table, &state.unpack(change.table, before));
                 state.delete(change.table, &key);
             }
             last.insert((change.table, &change.key), &change.after);
@@ -139,7 +144,7 @@ impl StudioGame {
         for ((table, _), after) in last {
             let inserted = after
                 .as_ref()
-                .map(|row| state.insert(table, unpack(state, table, row)));
+                .map(|row| state.insert(table, state.unpack(table, row)));
             inserted.transpose().expect("the store took the row");
         }
         self.mirror = state.clone();
@@ -155,19 +160,8 @@ fn tables(state: &State) -> impl Iterator<Item = (TableId, &Table)> {
     (0..).map(TableId).zip(&state.schema().tables)
 }
 
-fn unpack(state: &State, table: TableId, row: &[u8]) -> Vec<Value> {
-    let ty = Type::Struct(state.schema().table(table).columns.clone());
-    match Value::from_packed(&ty, row) {
-        Ok(Value::Struct(columns)) => columns,
-        _ => unreachable!("the sandbox checked the row"),
-    }
-}
-
 /// Often something that is in the world already, so that ids name things that exist.
 fn choose_argument(parameter: &Field, state: &State, caller: Identity, dice: &mut Dice) -> Value {
-    if parameter.ty == Type::String && dice.one_in(8) {
-        return Value::String("long ".repeat(dice.magnitude(1..=2000) as usize));
-    }
     let mut columns = Vec::new();
     for (id, table) in tables(state).filter(|(id, _)| !state.rows(*id).is_empty()) {
         let fitting = table
@@ -185,10 +179,12 @@ fn choose_argument(parameter: &Field, state: &State, caller: Identity, dice: &mu
         return any_value(&parameter.ty, &[caller], dice);
     }
     let &(table, place) = dice.weighted(&columns);
-    dice.pick(state.rows(table))[place].clone()
+    dice.pick_row(state.rows(table))
+        .expect("the table has rows")[place]
+        .clone()
 }
 
-/// The shortest span to pass to a reducer. If no timer can repeat, any will do.
+/// The shortest span to pass to a reducer.
 fn shortest_span(state: &State) -> Duration {
     let floor = |(id, table): (TableId, &Table)| {
         let TableKind::Timers {
@@ -201,7 +197,7 @@ fn shortest_span(state: &State) -> Duration {
         let mut periods = state.rows(id).iter().map(|row| &row[usize::from(column)]);
         match periods.any(|period| at_least(period.clone(), SLOW) != *period) {
             true => SLOW,
-            false => BRISK,
+            false => Duration::ZERO,
         }
     };
     tables(state).map(floor).max().unwrap_or_default()
@@ -211,6 +207,23 @@ fn at_least(value: Value, shortest: Duration) -> Value {
     match value {
         Value::Duration(span) => Value::Duration(span.max(shortest)),
         Value::Option(Some(inner)) => Value::Option(Some(at_least(*inner, shortest).into())),
+        other => other,
+    }
+}
+
+/// Makes one text in so many a long one.
+fn lengthen(value: Value, odds: u32, dice: &mut Dice) -> Value {
+    match value {
+        Value::String(_) if dice.one_in(odds) => {
+            let longest = *dice.pick(&[20, 200, 2000]);
+            Value::String("long ".repeat(dice.within(1..=longest)))
+        }
+        Value::Struct(fields) => Value::Struct(
+            fields
+                .into_iter()
+                .map(|it| lengthen(it, odds, dice))
+                .collect(),
+        ),
         other => other,
     }
 }
@@ -252,15 +265,22 @@ impl Game for StudioGame {
             Trigger::Owner => 100 * u32::from(caller == Identity::OWNER),
             _ => 0,
         };
+        let favour = |it: &Reducer| match self.favourites.contains(&it.name) {
+            true => FAVOUR,
+            false => 1,
+        };
         let reducers = state.schema().reducers.iter();
-        let reducer = *dice.weighted(&reducers.map(|it| (it, weight(it))).collect::<Vec<_>>());
-        let arguments =
-            (reducer.parameters.iter()).map(|it| choose_argument(it, state, caller, dice));
+        let reducers: Vec<_> = reducers.map(|it| (it, weight(it) * favour(it))).collect();
+        let reducer = *dice.weighted(&reducers);
+
+        let shortest = shortest_span(state);
+        let argument = |it: &Field| {
+            let chosen = at_least(choose_argument(it, state, caller, dice), shortest);
+            lengthen(chosen, self.wordiness, dice)
+        };
         Move::new(
             &reducer.name,
-            arguments
-                .map(|it| at_least(it, shortest_span(state)))
-                .collect::<Vec<_>>(),
+            Vec::from_iter(reducer.parameters.iter().map(argument)),
         )
     }
 
@@ -315,7 +335,7 @@ impl Game for StudioGame {
         let unpacked = emitted
             .events
             .iter()
-            .map(|it| (it.table, unpack(state, it.table, &it.row).into()));
+            .map(|it| (it.table, state.unpack(it.table, &it.row).into()));
         events.extend(unpacked);
         Ok(Value::from_packed(&reducer.returns, &packed).expect("the sandbox checked the value"))
     }

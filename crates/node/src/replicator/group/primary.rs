@@ -75,7 +75,7 @@ impl Group {
         if self.primary() == Some(peer) {
             self.disbelieve();
         }
-        if self.is_primary() {
+        if self.is_primary() && !planted("trust-old-acknowledgements") {
             self.forget_acknowledgements(peer);
             let fresh = Progress::new(self.last_index().0 + 1, self.node.raft.max_inflight);
             if let Some(progress) = self.node.raft.mut_prs().get_mut(peer.0) {

@@ -193,7 +193,7 @@ impl<'a> Author<'a> {
     }
 
     fn likely_row(&mut self, table: TableId) -> Vec<Value> {
-        match self.dice.pick_any(self.state.rows(table)) {
+        match self.dice.pick_row(self.state.rows(table)) {
             Some(row) if !self.dice.one_in(8) => row.to_vec(),
             _ => self.random_row(table),
         }

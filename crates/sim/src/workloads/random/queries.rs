@@ -261,7 +261,7 @@ impl Selection {
 
         for source in &self.sources[1..] {
             for mut rows in std::mem::take(&mut matches) {
-                for row in state.rows(source.id) {
+                for row in state.rows(source.id).iter() {
                     rows.push(row);
                     if passes(&source.on, &rows) && passes(&source.rule, &[row]) {
                         matches.push(rows.clone());

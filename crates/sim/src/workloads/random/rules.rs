@@ -9,7 +9,7 @@ use std::time::Duration;
 use reprise_types::{FailureKind, IndexId, Reader, Table, TableId, Value, abi};
 
 use super::program::{Edge, Operation, Step, Visit, Walk};
-use crate::model::{Conflict, Row, Transaction};
+use crate::model::{Conflict, Row, Rows, Transaction};
 
 /// Runs a program, and returns its transcript.
 pub(super) fn run(transaction: &mut Transaction, program: &[Step]) -> Result<Value, FailureKind> {
@@ -133,7 +133,7 @@ impl Turn<'_> {
         let mut last: Option<Row> = None;
         for _ in 0..walk.batches {
             let is_ahead = |row: &Row| last.as_ref().is_none_or(|last| order(last, row).is_lt());
-            let mut batch = self.rows().to_vec();
+            let mut batch = Vec::from_iter(self.rows().iter().cloned());
             batch.retain(|row| lower(row) && upper(row) && is_ahead(row));
             batch.sort_by(order);
             batch.truncate(walk.batch_rows.into());
@@ -182,7 +182,7 @@ impl Turn<'_> {
         Ok(index.ok_or(FailureKind::Trap)?.columns.clone())
     }
 
-    fn rows(&self) -> &[Row] {
+    fn rows(&self) -> &Rows {
         self.transaction.state.rows(self.id)
     }
 

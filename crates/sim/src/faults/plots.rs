@@ -1,0 +1,65 @@
+//! Several faults in a set order, aimed at a moment that chance would take too long to find.
+//!
+//! Each step is an ordinary fault, and keeps to the fault model by itself.
+
+use std::time::Duration;
+
+use reprise_types::{Moment, NodeId, WorldId, probe};
+
+use super::{Blow, Fault, FaultEvent};
+use crate::cluster::Address;
+use crate::settings::VOTERS;
+use crate::simulation::{Event, Simulation};
+
+impl Simulation {
+    /// Inflicts a fault after a delay, for a time that the storm's end may cut short.
+    pub(super) fn plan(&mut self, fault: Fault, node: NodeId, delay: Duration, span: Duration) {
+        let until = self.soon(delay + span);
+        let event = Event::Fault(FaultEvent::Planned(fault, node, until));
+        self.agenda.after(delay, event);
+    }
+
+    pub(super) fn soon(&self, wait: Duration) -> Moment {
+        self.storm.ends.min(self.now() + wait)
+    }
+
+    /// A primary has just sent an entry. One replica alone flushes it and says so, and then loses its
+    /// disk and returns, all before the primary's own flush. By then the entry is on one disk.
+    pub(crate) fn spring_ambush(&mut self, primary: NodeId, world: WorldId) {
+        let is_allowed = self.stray.is_none() && self.checker.ledger.harmed().is_none();
+        if !self.storm.has_ambush || !is_allowed || self.is_calm() || world == WorldId::DIRECTORY {
+            return;
+        }
+        probe::reached("sim: the one replica that has flushed an entry is wiped");
+        self.storm.has_ambush = false;
+        let mut others: Vec<_> = VOTERS.into_iter().filter(|it| *it != primary).collect();
+        let replica = others.remove(self.dice.within(0..others.len()));
+
+        let acknowledged = (self.settings.sync + self.settings.weather.delay) * 4;
+        let flushed = acknowledged + self.dice.millis(50..=500);
+        self.plan(Fault::DiskStall, primary, Duration::ZERO, flushed);
+        self.plan(Fault::DiskStall, others[0], Duration::ZERO, flushed * 2);
+        self.plan(Fault::Wipe, replica, acknowledged, Duration::ZERO);
+        self.plan(Fault::DiskStall, replica, acknowledged, flushed);
+    }
+
+    /// A node's gateways are held up, with a player's calls in an inbox. The player goes to another, and says
+    /// goodbye there before they wake up and propose them.
+    pub(super) fn strand_calls(&mut self) -> Option<Blow> {
+        let patience = self.dice.millis(50..=500);
+        let (player, node) = self.forsake_socket(patience)?;
+        let farewell = patience + self.dice.millis(200..=1500);
+        let until = self.soon(farewell * 3 / 2);
+        let process = self.machine(node).process.as_mut()?;
+        for address in process.addresses() {
+            if let Address::Gateway(_) = address {
+                process.schedule(address).busy_until = until;
+            }
+        }
+        self.plan(Fault::Farewell(player), node, farewell, Duration::ZERO);
+        Blow::sudden(
+            [node],
+            format!("the gateways of node {node} keep player {player} waiting"),
+        )
+    }
+}
