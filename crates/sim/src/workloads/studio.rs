@@ -14,7 +14,7 @@ use reprise_sandbox::{
 use reprise_store::{Change, Store};
 use reprise_types::{
     Bytes, Failure, FailureKind, Field, Identity, Position, Reducer, ReducerId, Table, TableId,
-    TableKind, Timestamp, Trigger, Type, Value, Visibility,
+    TableKind, Timestamp, Trigger, Value, Visibility,
 };
 
 use super::random::any_value;
