@@ -130,6 +130,14 @@ asked its peers for any snapshot. The only one up was astray, knew that its hash
 one all the same. A disputed copy now keeps its newest snapshot to itself. The first version held back
 the presumed one too, and then two disputed copies left the third unable to settle their dispute (73240).
 
+**A throttled player could not get their view back** (liveness; 96123 at `cda2c12`). One query read 4,915 rows,
+the seed's allowance was 104 a second, and their socket was then reset, so they were blind for 37 s. The rule was
+as documented, and we first took the check to be wrong. But a player whose socket stays up keeps their view
+whatever they owe, so the wait punished a lost connection and not the query. Capping the debt would have
+raised what a hostile reader gets. Instead a connection with no view may load one every 5 s, and it is added to
+the debt: the largest view at that pace is the usual allowance. With the fix switched on only in the calm, the
+same storm passes. A unit test in `executor/quotas.rs` keeps watch.
+
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 
@@ -200,6 +208,11 @@ Corrections that are not listed here came later and have not had one.
 | 87506, a deposed winner | The check was wrong: the first to log an entry need not be its author. The new one is a little weaker. It infers the author from the votes, so a second primary that is deposed in its first turn would pass, if the winner too has logged nothing and moved on. It should credit whoever sends the entry |
 | A snapshot's power cut: the disk works again | The test was wrong: its disk still refused every sync after the restart, which showed only once loading synced. As strict. What survives is settled before the disk works again, and the steps, seeds and assertions are the same |
 
+Four of those have since been made strict again. A harmed copy is excused only while its state is wrong (1837).
+A log may be found empty only if its node had asked for that, and it may ask only if the directory has removed
+the copy. No made-up span is raised to 20 ms (41). And an unproven snapshot is excused only by damage to a
+voter's snapshots of that same world, or by lying beyond that world's poison input.
+
 **The list of failed seeds proves little.** A seed repeats its failure only at the commit where it
 failed, and the draws have changed many times since. Today the list is so many more arbitrary seeds,
 and its test passing does not show that any fix holds. The list and `SIMULATOR.md` say that runs change,
@@ -209,16 +222,11 @@ recorded story. Keeping each seed's commit beside it would let it be run again.
 
 ## Still open
 
-Seeds 46632 and 96123 fail today, so they are not yet in the list that must pass.
+Seed 46632 fails at `cda2c12`, so it is not yet in the list that must pass.
 
 **A sound copy in dispute cannot help a third that has nothing** (liveness; 46632). The other is astray, and its disk
 has stalled for good. The sound one has no proven snapshot that will do, and cannot know that it is the sound one. This
 is the price of the fix for 7857: the world waits, where before it took a chance.
-
-**A player who is rightly throttled fails the liveness check** (96123). One query read 4,915 rows, the
-seed's allowance was 104 a second, and so the player could not resume their view for 37 s, as they were
-told. That is what `docs/LIMITS.md` says, and the check allows 20 s. With the real allowance, four of the
-largest queries at once cost about 20 s without reads. Neither the rule nor the check has been changed.
 
 **A fixed binary does not help on a copy whose log begins after the input** (liveness; 9593). It had
 taken a snapshot from beyond a poison input, and lost it; the lender had gone back to the old binary.
@@ -235,7 +243,3 @@ the voters' execution. `docs/RECOVERY.md` says so. The simulator changes binarie
 
 **A repair whose sync failed** reads well from memory after a plain restart, and a second sync does not
 mend it. The damage shows again at the next reboot, and is repaired then.
-
-**One planted bug escapes.** `trust-old-acknowledgements` survived 20,000 seeds at `04ed519`, and has been taken
-out of the hunt ([why we think that it is masked](simulator.md)). `serve-ahead-of-voters` is caught by one seed
-in 20,000, so any change may let it through. Both need a fault that aims at them.

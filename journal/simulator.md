@@ -41,13 +41,44 @@ absences, a wipe as the storm ends, and a misstep on cue when a trim leaves a vo
 reshuffle the first escaped 6,000, so that had been luck. It now has a check on its cause (a sound voter
 takes only a snapshot that some copy has reported as borne out), which took 442.
 
-## A planted bug that stopped being one
+## A planted bug that seemed to have stopped being one
 
-`trust-old-acknowledgements` had the primary keep a restarted peer's progress. It was caught at seed 298,
-by liveness. After read copies got a handshake of their own, it escaped more than 3,000. By reading, the
-reset is now a second line of defence: a voter that lost entries fetches them before it rejoins, and a
-read copy is dismissed and admitted again, which `trust-dropped-copy` covers. So the plant was removed
-and the reset kept. That is an argument, and no run proves it.
+`trust-old-acknowledgements` has the primary keep a restarted peer's progress. It was caught at seed 298,
+by liveness, and after read copies got a handshake of their own it escaped 20,000. We argued that the
+reset had become redundant, since a voter that lost entries fetches them before it rejoins, and took the
+plant out. The argument was right about liveness and wrong about promise 1. A replica flushes an entry
+and says so; it is wiped and returns; the primary meets the new process; and only then does the primary's
+own flush end. With the bug, it commits an entry that it knows to be on one disk.
+
+Two things hid that. The ledger counted every disk that had *ever* held an entry, and now strikes one off
+once the primary has met its empty successor. And chance hardly lines up two stalled disks, a wipe and a
+restart inside the few hundred milliseconds before the primary hands over, so that is now a plot
+(`faults/plots.rs`): ordinary faults in a set order, drawn like any other.
+
+| Planted bug | Seeds to catch it before | After | By |
+|---|---|---|---|
+| `trust-old-acknowledgements` | escaped 20,000 | 3 | That plot, and the stricter ledger |
+| `serve-ahead-of-voters` | about 20,000 | 12 | An operator who tries the fix on a read copy first; and a check that some voter has run what a read copy shows |
+| `condemn-by-majority` | about 3,500 | 10 | A check that every voter has stopped at an input before it is failed |
+
+The slowest of the rest then took 152.
+
+## Five paths that no seed had taken
+
+| Path | Why never | Now | Seeds in 4,000 |
+|---|---|---|---|
+| A feed overruns | The limit was a constant, 512 MiB | It is in `Tuning`, and one seed in 27 draws it tiny. Planted: `hide-overrun` | 28 |
+| The primary has no room | The least limit drawn was 512 KiB, for the sake of publishes | The least is twice the seed's own largest module | over 29 |
+| Snapshots outlive their log | Damage took one file, and a log has several | A fault takes them all | 10 |
+| A call after its player has left | It takes two nodes and a goodbye | A plot. Pausing the first node gave 2, as it woke with its links down and dropped the call; holding up only its gateways is better | 2 in 100 of `mischief` |
+| A leaf splits in three | Long texts went only into appended rows | They also go inside structs, and each game favours a few reducers | 2 in 100 of `mischief` |
+
+## A model for large tables
+
+The model copied a table for each write and compared all of it, so a 1 ms timer that adds a row made a
+run take minutes, and made-up timers had been held to 20 ms. Rows are now in pages that versions share,
+and past 512 rows only what either side wrote is compared, with the count. The floor is gone. What stays
+is that a world with one fast timer is given no second: fifty would be a million transactions, on each copy.
 
 ## Seeds do not keep
 
@@ -66,7 +97,6 @@ On a busy 32-core machine, one thread, 150 seeds each, in a release build:
 | The other two | 140 and 140 |
 
 That includes compiling the modules. 20,000 mixed seeds, with debug assertions, took 254 s on 12 threads:
-0.12 core-seconds each, and 100 simulated seconds in a core-second. The profile is flat. The plain model
-is the limit on size: it copies a table for each write, so worlds must stay at a few hundred rows.
+0.12 core-seconds each, and 100 simulated seconds in a core-second. The profile is flat.
 
 The first 40 seeds gave one trace hash in the debug, release and planted builds.

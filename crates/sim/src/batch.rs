@@ -70,10 +70,9 @@ impl Simulator {
         let (verdict, reached) =
             probe::count_reached(|| catch_panic(is_verbose, || simulation.run()));
 
-        simulation.trace.finish(simulation.agenda.now());
         Run {
             verdict,
-            trace: simulation.trace,
+            trace: simulation.into_trace(),
             reached,
         }
     }

@@ -151,6 +151,13 @@ impl Simulation {
         Err(Promise::Progress.broken(format!("{MAX_EVENTS} events have led nowhere")))
     }
 
+    pub(crate) fn into_trace(mut self) -> Trace {
+        let name = |(world, realm): (_, usize)| (world, self.checker.histories[realm].name.clone());
+        let names = self.checker.worlds().map(name).collect();
+        (self.trace).finish(self.storm.ends, self.agenda.now(), names);
+        self.trace
+    }
+
     fn fill_agenda(&mut self) {
         for node in self.settings.node_ids() {
             self.agenda

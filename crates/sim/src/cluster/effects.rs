@@ -144,7 +144,11 @@ impl Simulation {
             }
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
             Report::Retired => self.has_retired(node)?,
-            Report::Dropped { .. } | Report::Cleared { .. } => self.cue(Cue::Cleared, node),
+            Report::Dropped { world } => {
+                self.trace.dropped(at, node, world);
+                self.cue(Cue::Cleared, node);
+            }
+            Report::Cleared { .. } => self.cue(Cue::Cleared, node),
             _ => {}
         }
         self.trace.detail(at, || text);

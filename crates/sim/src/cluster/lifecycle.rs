@@ -10,6 +10,7 @@ use reprise_types::{Moment, NodeId, probe};
 use super::{Internal, Process};
 use crate::checks::{Checked, Promise, require};
 use crate::disk::Disk;
+use crate::faults::Fault;
 use crate::settings::CLUSTER;
 use crate::simulation::{Event, Simulation};
 
@@ -120,7 +121,8 @@ impl Simulation {
 
         probe::reached("sim: a node dies between two disk operations");
         let text = format!("node {node} dies between two disk operations ({ending:?})");
-        self.trace.fault(now, now + downtime, &[node], text);
+        let legend = Fault::StopAmidDiskWork(ending).legend();
+        self.trace.fault(now..now + downtime, &[node], legend, text);
         self.stop(node, ending);
         true
     }

@@ -105,7 +105,14 @@ impl Simulation {
         } else {
             "executors"
         };
-        let text = format!("the {who} of {nodes:?} get a turn only every {gap:?}");
+        let whose = match nodes[..] {
+            [node] => format!("node {node}"),
+            _ => "every node".into(),
+        };
+        let text = format!(
+            "the {who} of {whose} get a turn every {} ms",
+            gap.as_millis()
+        );
         Blow::lasting(nodes, text)
     }
 

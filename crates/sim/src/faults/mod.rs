@@ -4,6 +4,7 @@
 //! after a vote, an election or a commit, where they do the most harm. Each ends by the time the storm
 //! does, except for one that may last for ever.
 
+mod kinds;
 mod lasting;
 mod links;
 mod machines;
@@ -16,6 +17,8 @@ use std::time::Duration;
 
 use reprise_types::{Moment, NodeId};
 
+use self::kinds::FAULTS;
+pub(crate) use self::kinds::Fault;
 pub(crate) use self::memory::Stray;
 pub(crate) use self::poison::{Crumbs, Poison};
 pub(crate) use self::remedies::MOTION_REQUEST;
@@ -24,88 +27,6 @@ use crate::cluster::Ending;
 use crate::dice::Dice;
 use crate::settings::{VOTERS, is_voter};
 use crate::simulation::{Event, Simulation};
-
-/// A kind of fault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fault {
-    Stop(Ending),
-    StopAmidDiskWork(Ending),
-    /// A crash that lasts long enough for the others to trim their logs past the node.
-    Absence,
-    Blackout,
-    HandOver,
-    Pause,
-    BusyThread,
-    Starvation,
-    DiskStall,
-    EveryDiskStalls,
-    DiskError,
-    DiskFull,
-    Wipe,
-    RollBack,
-    Damage,
-    /// Every file of the log vanishes, and the snapshots stay.
-    LostLog,
-    /// See [`Simulation::spring_ambush`].
-    Ambush,
-    Misstep,
-    BitFlip,
-    ExecutorPanic,
-    Poison,
-    ClockJump,
-    EveryClockLeaps,
-    Isolate,
-    OneWayCut,
-    PartialCut,
-    Flapping,
-    ConnectionReset,
-    PlayerCrash,
-    PlayerPause,
-    SocketReset,
-    SocketSilence,
-    StrandedCalls,
-    /// This player says goodbye.
-    Farewell(usize),
-}
-
-/// Each fault, and its weight in a seed that has it.
-const FAULTS: &[(Fault, u32)] = &[
-    (Fault::Stop(Ending::Crash), 10),
-    (Fault::Stop(Ending::PowerCut), 6),
-    (Fault::StopAmidDiskWork(Ending::Crash), 4),
-    (Fault::StopAmidDiskWork(Ending::PowerCut), 4),
-    (Fault::Absence, 2),
-    (Fault::Blackout, 3),
-    (Fault::HandOver, 3),
-    (Fault::Pause, 6),
-    (Fault::BusyThread, 5),
-    (Fault::Starvation, 5),
-    (Fault::DiskStall, 6),
-    (Fault::EveryDiskStalls, 1),
-    (Fault::DiskError, 3),
-    (Fault::DiskFull, 3),
-    (Fault::Wipe, 3),
-    (Fault::RollBack, 4),
-    (Fault::Damage, 4),
-    (Fault::LostLog, 2),
-    (Fault::Ambush, 2),
-    (Fault::Misstep, 2),
-    (Fault::BitFlip, 2),
-    (Fault::ExecutorPanic, 1),
-    (Fault::Poison, 4),
-    (Fault::ClockJump, 3),
-    (Fault::EveryClockLeaps, 1),
-    (Fault::Isolate, 8),
-    (Fault::OneWayCut, 5),
-    (Fault::PartialCut, 6),
-    (Fault::Flapping, 3),
-    (Fault::ConnectionReset, 5),
-    (Fault::PlayerCrash, 3),
-    (Fault::PlayerPause, 4),
-    (Fault::SocketReset, 6),
-    (Fault::SocketSilence, 3),
-    (Fault::StrandedCalls, 2),
-];
 
 /// A moment at which a node is easy to hurt.
 #[derive(Clone, Copy, Debug)]
@@ -307,7 +228,8 @@ impl Simulation {
             true if until > self.storm.ends => (until, ", for good".into()),
             true => (until, format!(", for {} ms", until.since(now).as_millis())),
         };
-        self.trace.fault(now, until, &nodes, text + &span);
+        self.trace
+            .fault(now..until, &nodes, fault.legend(), text + &span);
     }
 }
 

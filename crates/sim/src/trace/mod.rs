@@ -2,13 +2,17 @@
 
 mod page;
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use reprise_types::{Epoch, Moment, NodeId, Position, WorldId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// How many notes a failure's timeline shows.
 const TIMELINE_NOTES: usize = 30;
+/// The role of a copy that has been dropped.
+const GONE: &str = "gone";
 
 /// What a run did.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +21,8 @@ pub struct Trace {
     notes: Vec<Note>,
     phases: Vec<Phase>,
     progress: Vec<(Moment, WorldId, Position)>,
+    names: Vec<(WorldId, String)>,
+    calm: Moment,
     end: Moment,
     is_verbose: bool,
 }
@@ -28,9 +34,13 @@ struct Note {
     /// When a fault ends.
     until: Moment,
     nodes: Vec<NodeId>,
-    is_fault: bool,
+    /// Only a fault has one.
+    legend: Option<Legend>,
     text: String,
 }
+
+/// The family of a fault, and its name.
+pub(crate) type Legend = (&'static str, &'static str);
 
 /// What one copy of a world is, from some time until its next phase.
 #[derive(Clone, Copy, Debug)]
@@ -83,50 +93,68 @@ impl Trace {
     }
 
     pub(crate) fn note(&mut self, at: Moment, nodes: &[NodeId], text: String) {
-        self.add(at, at, nodes, false, text);
+        self.add(at..at, nodes, None, text);
     }
 
-    pub(crate) fn fault(&mut self, at: Moment, until: Moment, nodes: &[NodeId], text: String) {
-        self.add(at, until, nodes, true, text);
+    pub(crate) fn fault(
+        &mut self,
+        span: Range<Moment>,
+        nodes: &[NodeId],
+        legend: Legend,
+        text: String,
+    ) {
+        self.add(span, nodes, Some(legend), text);
     }
 
     pub(crate) fn phase(&mut self, phase: Phase) {
         self.phases.push(phase);
     }
 
-    /// Notes that a copy has become nothing at all.
+    /// Notes that a node's copies have become nothing at all.
     pub(crate) fn down(&mut self, at: Moment, node: NodeId) {
         let ours = self.phases.iter().filter(|phase| phase.node == node);
-        let mut worlds: Vec<WorldId> = ours.map(|phase| phase.world).collect();
-        worlds.sort_unstable();
-        worlds.dedup();
-        self.phases.extend(worlds.into_iter().map(|world| Phase {
-            at,
-            node,
-            world,
-            role: "down",
-            epoch: Epoch(0),
-        }));
+        let latest: BTreeMap<_, _> = ours.map(|phase| (phase.world, phase.role)).collect();
+        for (world, _) in latest.into_iter().filter(|(_, role)| *role != GONE) {
+            self.phases.push(Phase::idle(at, node, world, "down"));
+        }
+    }
+
+    /// Notes that a node has given a copy up.
+    pub(crate) fn dropped(&mut self, at: Moment, node: NodeId, world: WorldId) {
+        self.phases.push(Phase::idle(at, node, world, GONE));
     }
 
     pub(crate) fn committed(&mut self, at: Moment, world: WorldId, position: Position) {
         self.progress.push((at, world, position));
     }
 
-    pub(crate) fn finish(&mut self, end: Moment) {
-        self.end = end;
+    pub(crate) fn finish(&mut self, calm: Moment, end: Moment, names: Vec<(WorldId, String)>) {
+        (self.calm, self.end, self.names) = (calm, end, names);
     }
 
-    fn add(&mut self, at: Moment, until: Moment, nodes: &[NodeId], is_fault: bool, text: String) {
+    fn add(&mut self, span: Range<Moment>, nodes: &[NodeId], legend: Option<Legend>, text: String) {
+        let (at, until) = (span.start, span.end);
         self.absorb(at, text.as_bytes());
         self.detail(at, || format!("** {text}"));
         self.notes.push(Note {
             at,
             until,
             nodes: nodes.to_vec(),
-            is_fault,
+            legend,
             text,
         });
+    }
+}
+
+impl Phase {
+    fn idle(at: Moment, node: NodeId, world: WorldId, role: &'static str) -> Self {
+        Self {
+            at,
+            node,
+            world,
+            role,
+            epoch: Epoch(0),
+        }
     }
 }
 

@@ -14,7 +14,7 @@ impl Trace {
                 "at": note.at.0,
                 "until": note.until.min(self.end).0,
                 "nodes": note.nodes,
-                "fault": note.is_fault,
+                "fault": note.legend,
                 "text": note.text,
             })
         };
@@ -32,6 +32,8 @@ impl Trace {
         let data = json!({
             "heading": heading,
             "failure": verdict.err(),
+            "names": self.names,
+            "calm": self.calm.min(self.end).0,
             "end": self.end.0,
             "notes": self.notes.iter().map(note).collect::<Json>(),
             "phases": self.phases.iter().map(phase).collect::<Json>(),

@@ -1,0 +1,117 @@
+//! The kinds of fault, how often each is drawn, and how it is shown.
+
+use crate::cluster::Ending;
+use crate::trace::Legend;
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    Stop(Ending),
+    StopAmidDiskWork(Ending),
+    /// A crash that lasts long enough for the others to trim their logs past the node.
+    Absence,
+    Blackout,
+    HandOver,
+    Pause,
+    BusyThread,
+    Starvation,
+    DiskStall,
+    EveryDiskStalls,
+    DiskError,
+    DiskFull,
+    Wipe,
+    RollBack,
+    Damage,
+    /// Every file of the log vanishes, and the snapshots stay.
+    LostLog,
+    /// The one replica that has flushed an entry is wiped before the primary has.
+    Ambush,
+    Misstep,
+    BitFlip,
+    ExecutorPanic,
+    Poison,
+    ClockJump,
+    EveryClockLeaps,
+    Isolate,
+    OneWayCut,
+    PartialCut,
+    Flapping,
+    ConnectionReset,
+    PlayerCrash,
+    PlayerPause,
+    SocketReset,
+    SocketSilence,
+    StrandedCalls,
+    /// This player says goodbye.
+    Farewell(usize),
+}
+
+/// Each fault, and its weight in a seed that has it.
+pub(super) const FAULTS: &[(Fault, u32)] = &[
+    (Fault::Stop(Ending::Crash), 10),
+    (Fault::Stop(Ending::PowerCut), 6),
+    (Fault::StopAmidDiskWork(Ending::Crash), 4),
+    (Fault::StopAmidDiskWork(Ending::PowerCut), 4),
+    (Fault::Absence, 2),
+    (Fault::Blackout, 3),
+    (Fault::HandOver, 3),
+    (Fault::Pause, 6),
+    (Fault::BusyThread, 5),
+    (Fault::Starvation, 5),
+    (Fault::DiskStall, 6),
+    (Fault::EveryDiskStalls, 1),
+    (Fault::DiskError, 3),
+    (Fault::DiskFull, 3),
+    (Fault::Wipe, 3),
+    (Fault::RollBack, 4),
+    (Fault::Damage, 4),
+    (Fault::LostLog, 2),
+    (Fault::Ambush, 2),
+    (Fault::Misstep, 2),
+    (Fault::BitFlip, 2),
+    (Fault::ExecutorPanic, 1),
+    (Fault::Poison, 4),
+    (Fault::ClockJump, 3),
+    (Fault::EveryClockLeaps, 1),
+    (Fault::Isolate, 8),
+    (Fault::OneWayCut, 5),
+    (Fault::PartialCut, 6),
+    (Fault::Flapping, 3),
+    (Fault::ConnectionReset, 5),
+    (Fault::PlayerCrash, 3),
+    (Fault::PlayerPause, 4),
+    (Fault::SocketReset, 6),
+    (Fault::SocketSilence, 3),
+    (Fault::StrandedCalls, 2),
+];
+
+impl Fault {
+    /// How it is drawn: what it strikes, and a word or two that fits in a short bar.
+    pub(crate) fn legend(self) -> Legend {
+        match self {
+            Self::Stop(Ending::Crash) | Self::Absence => ("process", "crash"),
+            Self::Stop(Ending::PowerCut) | Self::Blackout => ("process", "power"),
+            Self::StopAmidDiskWork(_) => ("process", "dies"),
+            Self::HandOver => ("process", "exit"),
+            Self::Pause => ("process", "pause"),
+            Self::BusyThread | Self::Starvation => ("process", "busy"),
+            Self::ClockJump | Self::EveryClockLeaps => ("process", "clock"),
+            Self::DiskStall | Self::EveryDiskStalls | Self::Ambush => ("disk", "stall"),
+            Self::DiskError => ("disk", "error"),
+            Self::DiskFull => ("disk", "full"),
+            Self::Wipe | Self::LostLog => ("loss", "wipe"),
+            Self::RollBack => ("loss", "old disk"),
+            Self::Damage => ("loss", "damage"),
+            Self::Misstep | Self::BitFlip | Self::ExecutorPanic => ("loss", "astray"),
+            Self::Poison => ("loss", "poison"),
+            Self::Isolate => ("network", "cut off"),
+            Self::OneWayCut => ("network", "one way"),
+            Self::PartialCut => ("network", "cut"),
+            Self::Flapping => ("network", "flaps"),
+            Self::ConnectionReset | Self::SocketReset => ("network", "reset"),
+            Self::SocketSilence | Self::StrandedCalls => ("network", "silence"),
+            Self::PlayerCrash | Self::Farewell(_) => ("process", "quits"),
+            Self::PlayerPause => ("process", "slow"),
+        }
+    }
+}
