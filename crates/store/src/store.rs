@@ -100,6 +100,16 @@ impl Store {
         self.write(table, row, Expect::Either)
     }
 
+    /// Adds or replaces a row exactly as it is given, and leaves the counter alone.
+    pub fn put_back(&mut self, table: TableId, row: &[u8]) -> Result<(), WriteError> {
+        let stored = self.tables.table(table);
+        if stored.trees.is_empty() {
+            return Err(WriteError::NotStored);
+        }
+        stored.plan.check_row(row)?;
+        self.put(table, row.into(), Expect::Either)
+    }
+
     /// Removes a row, and says whether it was there.
     pub fn delete(&mut self, table: TableId, primary_key: &[u8]) -> bool {
         let (now, scratch) = (self.tables.generation, &mut self.scratch);
@@ -196,7 +206,7 @@ impl Store {
     }
 
     /// Numbers that rows bring with them count too, so the counter never gives one that is taken.
-    fn raise_counter(&mut self, table: TableId, number: u64) {
+    pub fn raise_counter(&mut self, table: TableId, number: u64) {
         let counter = &mut self.tables.tables[usize::from(table.0)].counter;
         if number > *counter {
             self.old_counters.push((table, *counter));

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::ration::Ration;
 use crate::whereabouts::Place;
-use crate::{BootId, Digest, Identity, LogIndex, NodeId, Sequence, SessionId, Timestamp, wire};
+use crate::{
+    BootId, Digest, Field, Identity, LogIndex, NodeId, Sequence, SessionId, TableId, Timestamp,
+    wire,
+};
 
 /// One log entry: inputs, with the time and the seed that the primary gave them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,6 +195,53 @@ pub enum Action {
         /// Sets the largest budget that a reducer may declare, in nominal microseconds.
         ceiling_us: Option<u32>,
     },
+    /// Takes a step towards giving a new world the state that another once had.
+    Restore(Restoration),
+    /// Writes the owner's rows into a table, all or none.
+    Import(Import),
+}
+
+/// A step of a restore. None does anything to a world that has been opened or published to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Restoration {
+    /// Makes the module's tables, empty. The world stays closed: it takes no call and fires no timer.
+    Begin {
+        /// The WebAssembly.
+        module: Bytes,
+        /// The version of the rules that it was metered by.
+        metering: u32,
+        /// The ceiling that it ran under.
+        ceiling_us: u32,
+    },
+    /// Puts some rows back.
+    Rows {
+        /// Whose.
+        table: TableId,
+        /// Packed.
+        rows: Vec<Bytes>,
+    },
+    /// Opens the world, if it has come out right.
+    Open {
+        /// Each table's auto-increment counter.
+        counters: Vec<u64>,
+        /// The players whom the game had seen arrive and not leave. It is told that they have left.
+        present: Vec<Identity>,
+        /// The state hash that the original had.
+        state: Digest,
+    },
+}
+
+/// Rows from outside the game, such as its static data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Import {
+    /// The table's name.
+    pub table: String,
+    /// What the rows were packed for, in case a publish comes before their turn.
+    pub columns: Vec<Field>,
+    /// Each takes the place of any row with its primary key.
+    pub rows: Vec<Bytes>,
+    /// Whether the table's other rows are deleted.
+    pub is_whole: bool,
 }
 
 /// A connection's claim to a session.

@@ -4,7 +4,7 @@ use reprise_types::input::Batch;
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{Position, Timestamp, whereabouts};
 
-use crate::limits::EXPIRY_STEP;
+use crate::limits::{EXPIRY_STEP, MAX_LEAP_POSITION};
 
 /// Hands out positions. Every input takes at least one, and no two transactions share one.
 #[derive(Debug, Default)]
@@ -16,6 +16,8 @@ pub(crate) struct Clock {
     is_vacant: bool,
     /// Where nothing is to run, by an operator's decision.
     pub(crate) condemned: Vec<Position>,
+    /// Where a replay is to stop, even in the middle of a tick.
+    pub(crate) halt: Option<Position>,
 }
 
 impl Clock {
@@ -47,6 +49,17 @@ impl Clock {
     fn step(&mut self) {
         self.position.0 += 1;
         whereabouts::move_to(Some(self.position));
+    }
+
+    pub(crate) fn has_halted(&self) -> bool {
+        !self.is_vacant && self.halt.is_some_and(|halt| self.position >= halt)
+    }
+
+    /// Moves to the position that is the time in microseconds. No world runs a million transactions
+    /// a second all its life, so that is beyond whatever a client saw of any earlier one.
+    pub(crate) fn leap(&mut self) {
+        let landing = self.time.0.clamp(0, MAX_LEAP_POSITION);
+        self.position = self.position.max(Position(landing.unsigned_abs()));
     }
 
     pub(crate) fn is_condemned(&self) -> bool {

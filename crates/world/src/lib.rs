@@ -17,12 +17,13 @@ mod inputs;
 mod keys;
 pub mod limits;
 mod output;
+mod rerun;
 mod sessions;
 mod tabs;
 mod world;
 
 pub use frozen::{Frozen, Header, RestoreError};
-pub use output::{Cost, Footprint, Notice, NoticeBody, Output};
+pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Transaction};
 pub use reprise_sandbox::{Event, HostFault};
 pub use tabs::{Bar, Cause, Party};
 pub use world::{Hashes, World};

@@ -35,6 +35,11 @@ pub const MIN_TIMER_PERIOD: Duration = Duration::from_millis(1);
 /// failover loses none. One that is later fires once and skips the rest.
 pub const MAX_TIMER_CATCH_UP: Duration = Duration::from_secs(1);
 
+/// The highest position that a restored world opens at, which JSON can still count on from.
+pub const MAX_LEAP_POSITION: i64 = 1 << 52;
+/// The rows that an import may look through for those that it leaves out.
+pub const MAX_REPLACED_ROWS: u64 = 100_000;
+
 /// A node's URL, or its peer address, in the directory.
 pub const MAX_ADDRESS_BYTES: usize = 256;
 /// The administrators' tokens of one cluster, and the worlds that each may name.

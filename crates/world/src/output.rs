@@ -1,10 +1,13 @@
 //! What comes out of a world.
 
-use reprise_sandbox::Event;
+use std::sync::Arc;
+
+use reprise_sandbox::{Event, Finished};
 use reprise_store::Change;
 use reprise_types::input::Origin;
 use reprise_types::{
-    Answer, Error, Identity, LogLine, Position, ReducerId, Sequence, SessionId, TableId,
+    Answer, Bytes, Error, Identity, LogLine, Position, ReducerId, Schema, Sequence, SessionId,
+    TableId,
 };
 
 use crate::{Bar, Cause};
@@ -31,6 +34,32 @@ pub struct Output {
     /// Whether a module was published, so that every view must be rebuilt. The changes, events, costs
     /// and bars from before it were dropped, since their ids belonged to the old schema.
     pub published: bool,
+    /// If this is there to begin with, each run of a reducer is added to it, and takes its changes,
+    /// events and log lines along. Only those who replay the past ask for it.
+    pub transcript: Option<Vec<Transaction>>,
+}
+
+/// All that there is to know of one run of a reducer.
+#[derive(Clone, Debug)]
+pub struct Transaction {
+    /// Where it ran.
+    pub position: Position,
+    /// What gives the ids here their meaning.
+    pub schema: Arc<Schema>,
+    /// What ran.
+    pub reducer: ReducerId,
+    /// For whom.
+    pub caller: Identity,
+    /// Packed.
+    pub arguments: Bytes,
+    /// What came of it, and what it cost.
+    pub finished: Finished,
+    /// Its writes in order, beginning with its timer's if it had one.
+    pub changes: Vec<Change>,
+    /// What it sent.
+    pub events: Vec<Event>,
+    /// What it logged.
+    pub logs: Vec<LogLine>,
 }
 
 /// News for a connection or a request. Every copy makes it, and the one at its origin delivers it.

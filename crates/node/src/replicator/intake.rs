@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use rand::Rng;
-use reprise_types::input::{Action, Batch, Check, Input};
+use reprise_types::input::{Action, Batch, Check, Import, Input, Restoration};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, wire};
 
@@ -95,6 +95,10 @@ fn payload_bytes(input: &Input) -> usize {
         Input::Keyed(keyed) => match &keyed.action {
             Action::Invoke(invocation) => invocation.arguments.len(),
             Action::Publish { module, .. } => module.len(),
+            Action::Restore(Restoration::Begin { module, .. }) => module.len(),
+            Action::Restore(Restoration::Open { present, .. }) => size_of_val(&present[..]),
+            Action::Restore(Restoration::Rows { rows, .. })
+            | Action::Import(Import { rows, .. }) => rows.iter().map(|row| row.len()).sum(),
         },
         _ => 0,
     }

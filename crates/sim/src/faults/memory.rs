@@ -215,7 +215,7 @@ fn alter(entry: &mut Entry) -> Option<()> {
         Input::Call(call) => call.invocation.as_mut(),
         Input::Keyed(keyed) => match &mut keyed.action {
             Action::Invoke(invocation) => Some(invocation),
-            Action::Publish { .. } => None,
+            _ => None,
         },
         _ => None,
     });

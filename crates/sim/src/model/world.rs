@@ -182,6 +182,7 @@ impl Model {
                 let fate = match &keyed.action {
                     Action::Invoke(it) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
                     Action::Publish { .. } => self.publish(schema),
+                    Action::Restore(_) | Action::Import(_) => unreachable!("no client asks for it"),
                 };
                 let receipt = Receipt {
                     action: keyed.action.clone(),

@@ -1,8 +1,10 @@
 //! The half of a world that the game can see: its tables, and the rules that change them one
 //! transaction at a time.
 
+mod import;
 mod publish;
 mod rationed;
+mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
 mod timers;
@@ -25,7 +27,7 @@ use crate::clock::Clock;
 use crate::fingerprint::Fingerprint;
 use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
 use crate::tabs::Tabs;
-use crate::{Cost, Footprint, Output, directory};
+use crate::{Cost, Footprint, Output, Transaction, directory};
 
 const CONDEMNED: &str = "it tripped a fault in the server, and an operator had it fail unrun";
 
@@ -43,6 +45,8 @@ enum Rules {
     Unpublished,
     Directory,
     Module(Box<Live>),
+    /// The tables are being filled, and nothing runs yet.
+    Restoring(Box<Live>),
 }
 
 /// The module that was last published.
@@ -67,6 +71,7 @@ pub(crate) enum FrozenRules {
     Unpublished,
     Directory,
     Module(Terms),
+    Restoring(Terms),
 }
 
 impl Game {
@@ -101,13 +106,13 @@ impl Game {
     }
 
     pub(crate) fn is_published(&self) -> bool {
-        !matches!(self.rules, Rules::Unpublished)
+        !matches!(self.rules, Rules::Unpublished | Rules::Restoring(_))
     }
 
     pub(crate) fn hash(&self) -> Digest {
         let rules = match &self.rules {
             Rules::Unpublished | Rules::Directory => 0,
-            Rules::Module(live) => live.hash,
+            Rules::Module(live) | Rules::Restoring(live) => live.hash,
         };
         let tables = self.tables().hash().0;
         Digest(Fingerprint::new().wide(tables).wide(rules).finish())
@@ -205,28 +210,44 @@ impl Game {
                 (live.instance).call(&mut self.store, context, &mut self.emitted)?
             }
             Rules::Directory => without_work(directory::run(&mut self.store, reducer, arguments)),
-            Rules::Unpublished => unreachable!("an empty schema has no reducer to run"),
+            Rules::Unpublished | Rules::Restoring(_) => unreachable!("a closed world runs nothing"),
         };
 
         out.events.append(&mut self.emitted.events);
         out.logs.append(&mut self.emitted.logs);
         match &finished.result {
-            Ok(_) => {
-                out.footprints
-                    .extend(self.store.pending().iter().map(|change| Footprint {
-                        position: clock.position,
-                        table: change.table,
-                        hash: self.tables().quick_hash(change.table),
-                    }));
-                self.store.commit(&mut out.changes);
-            }
+            Ok(_) => self.commit(clock, out),
             Err(failure) => {
                 self.store.rollback();
                 out.logs.extend(self.obituary(reducer, failure, clock));
             }
         }
         out.costs.extend(cost(reducer, caller, &finished));
+        if let Some(transcript) = &mut out.transcript {
+            transcript.push(Transaction {
+                position: clock.position,
+                schema: self.tables().schema().clone(),
+                reducer,
+                caller,
+                arguments: Bytes::copy_from_slice(arguments),
+                finished: finished.clone(),
+                changes: std::mem::take(&mut out.changes),
+                events: std::mem::take(&mut out.events),
+                logs: std::mem::take(&mut out.logs),
+            });
+        }
         Ok(finished)
+    }
+
+    #[inline]
+    fn commit(&mut self, clock: &Clock, out: &mut Output) {
+        out.footprints
+            .extend(self.store.pending().iter().map(|change| Footprint {
+                position: clock.position,
+                table: change.table,
+                hash: self.tables().quick_hash(change.table),
+            }));
+        self.store.commit(&mut out.changes);
     }
 
     /// A line about a failure, unless it was only a rule saying no to someone who will be told.
@@ -249,7 +270,7 @@ impl Game {
     fn ceiling_us(&self) -> u32 {
         match &self.rules {
             Rules::Module(live) => live.terms.ceiling_us,
-            Rules::Unpublished | Rules::Directory => DEFAULT_CEILING_US,
+            Rules::Unpublished | Rules::Directory | Rules::Restoring(_) => DEFAULT_CEILING_US,
         }
     }
 }

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use reprise_sandbox::{HostFault, Instance, LoadError, Runtime};
+use reprise_sandbox::{HostFault, Instance, LoadError, METERING_VERSION, Runtime};
 use reprise_store::{Store, Tables};
 use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, Schema, Trigger, probe};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::restoring::load_closed;
 use super::{FrozenRules, Game, Live, Rules, Terms, condemned, never_runs};
 use crate::clock::Clock;
 use crate::limits::MAX_CEILING_US;
@@ -41,6 +42,15 @@ impl Game {
             }
             Err(LoadError::Host(fault)) => Err(fault),
         }
+    }
+
+    /// See [`World::substitute`](crate::World::substitute).
+    pub(crate) fn substitute(&mut self, wasm: &Bytes, clock: &mut Clock) -> Result<(), LoadError> {
+        let terms = Terms {
+            metering: METERING_VERSION,
+            ceiling_us: self.ceiling_us(),
+        };
+        self.replace_rules(wasm, terms, clock, &mut Output::default())
     }
 
     fn replace_rules(
@@ -82,6 +92,7 @@ impl Game {
             Rules::Unpublished => (FrozenRules::Unpublished, Bytes::new()),
             Rules::Directory => (FrozenRules::Directory, Bytes::new()),
             Rules::Module(live) => (FrozenRules::Module(live.terms), live.wasm.clone()),
+            Rules::Restoring(live) => (FrozenRules::Restoring(live.terms), live.wasm.clone()),
         }
     }
 
@@ -95,6 +106,7 @@ impl Game {
             FrozenRules::Unpublished => (Rules::Unpublished, Arc::default()),
             FrozenRules::Directory => (Rules::Directory, directory::schema()),
             FrozenRules::Module(terms) => load(&runtime, wasm, terms)?,
+            FrozenRules::Restoring(terms) => load_closed(&runtime, wasm, terms)?,
         };
         if schema != *tables.schema() {
             return Err(LoadError::Invalid("the tables are not the module's".into()));
@@ -103,7 +115,11 @@ impl Game {
     }
 }
 
-fn load(runtime: &Runtime, wasm: &Bytes, terms: Terms) -> Result<(Rules, Arc<Schema>), LoadError> {
+pub(super) fn load(
+    runtime: &Runtime,
+    wasm: &Bytes,
+    terms: Terms,
+) -> Result<(Rules, Arc<Schema>), LoadError> {
     let module = runtime.load(wasm, terms.metering)?;
     check_budgets(module.schema(), terms.ceiling_us).map_err(LoadError::Invalid)?;
 

@@ -2,7 +2,7 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::{Action, Keyed};
-use reprise_types::{Answer, ErrorCode, probe};
+use reprise_types::{Answer, ErrorCode, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::keys::KeyedReceipt;
@@ -48,8 +48,8 @@ impl World {
             Action::Invoke(ref invocation) => {
                 game.invoke(invocation, keyed.caller, None, clock, out)
             }
-            Action::Publish { .. } if !keyed.caller.is_owner() => {
-                let problem = "publishing needs the admin token";
+            _ if !keyed.caller.is_owner() => {
+                let problem = "that needs the admin token";
                 Ok(Answer::NeverRuns(ErrorCode::Forbidden.because(problem)))
             }
             Action::Publish {
@@ -57,6 +57,8 @@ impl World {
                 metering,
                 ceiling_us,
             } => game.publish(module, metering, ceiling_us, clock, out),
+            Action::Restore(ref step) => self.take_restoration(step, out),
+            Action::Import(ref import) => Ok(game.import(import, clock, out)),
         }
     }
 }
@@ -71,5 +73,6 @@ fn hash(action: &Action) -> u128 {
         Action::Publish {
             module, ceiling_us, ..
         } => xxh3_128_with_seed(module, ceiling_us.map_or(u64::MAX, u64::from)),
+        Action::Restore(_) | Action::Import(_) => xxh3_128_with_seed(&wire::encode(action), 0),
     }
 }

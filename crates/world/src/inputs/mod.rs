@@ -3,6 +3,7 @@
 mod attach;
 mod call;
 mod keyed;
+mod restore;
 mod tick;
 
 use reprise_sandbox::HostFault;

@@ -24,6 +24,9 @@ impl World {
     fn repeat(&mut self, step: Step, out: &mut Output) -> Result<(), HostFault> {
         let (mut steps, mut work_us) = (0, 0);
         while steps < MAX_TICK_STEPS && work_us < MAX_TICK_WORK_US {
+            if self.clock.has_halted() {
+                return Ok(());
+            }
             let Some(step_us) = step(self, out)? else {
                 return Ok(());
             };

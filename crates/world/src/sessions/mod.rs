@@ -55,6 +55,13 @@ impl Sessions {
         self.by_process.get(&(node, boot))?.first().copied()
     }
 
+    /// The identity of each session that the game has seen arrive and not leave, in order.
+    pub(crate) fn present(&self) -> Vec<Identity> {
+        let sessions = self.by_opening.values().filter_map(|id| self.get(*id));
+        let present = sessions.filter(|it| it.presence.is_present());
+        present.map(|it| it.identity).collect()
+    }
+
     /// The session that time will next move on, and when.
     pub(crate) fn next_deadline(&self) -> Option<(Timestamp, SessionId)> {
         self.by_deadline.first().copied()

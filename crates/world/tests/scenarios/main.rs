@@ -3,10 +3,12 @@
 mod calls;
 mod directory;
 mod history;
+mod importing;
 mod keyed;
 mod mischief;
 mod publishing;
 mod recorder;
+mod restoring;
 mod sessions;
 mod stage;
 mod throttling;

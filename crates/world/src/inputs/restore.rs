@@ -1,0 +1,78 @@
+//! A restore, as the new world sees it: a few inputs in its own log. So it needs nothing of
+//! replication that a call does not, and every copy checks the hash for itself.
+
+use reprise_sandbox::{HostFault, LoadError};
+use reprise_types::input::Restoration;
+use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, SessionId};
+
+use crate::limits::MAX_SESSIONS;
+use crate::sessions::{Presence, Receipts, Session};
+use crate::{Output, World};
+
+impl World {
+    /// The steps that give a new world this one's state, with about `step_bytes` of rows in each.
+    /// There are none without a module.
+    pub fn restoration(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
+        self.game.restoration(self.sessions.present(), step_bytes)
+    }
+
+    pub(super) fn take_restoration(
+        &mut self,
+        step: &Restoration,
+        out: &mut Output,
+    ) -> Result<Answer, HostFault> {
+        let refuse = |code: ErrorCode, problem: &str| Ok(Answer::NeverRuns(code.because(problem)));
+        if self.clock.is_condemned() {
+            return refuse(ErrorCode::Condemned, "an operator had it fail unrun");
+        }
+        if self.is_published() {
+            let problem =
+                "that world is live, and a restore never overwrites one; choose a new name";
+            return refuse(ErrorCode::Forbidden, problem);
+        }
+
+        let taken = match step {
+            Restoration::Begin {
+                module,
+                metering,
+                ceiling_us,
+            } => match self.game.begin_restoring(module, *metering, *ceiling_us) {
+                Ok(()) => Ok(()),
+                Err(LoadError::Invalid(problem)) => Err(problem),
+                Err(LoadError::Host(fault)) => return Err(fault),
+            },
+            Restoration::Rows { table, rows } => self.game.put_back(*table, rows),
+            Restoration::Open {
+                counters,
+                present,
+                state,
+            } => (self.game.open(counters, *state)).map(|()| self.reopen(present, out)),
+        };
+        if let Err(problem) = taken {
+            return refuse(ErrorCode::BadArguments, &problem);
+        }
+        let (position, result) = (self.clock.position, Ok(Bytes::new()));
+        Ok(Answer::Ran(Outcome { position, result }))
+    }
+
+    /// No session outlives a restore, since its calls may have been undone. But the game must still
+    /// see its players leave, so each gets a session that has already run out of time.
+    fn reopen(&mut self, present: &[Identity], out: &mut Output) {
+        out.published = true;
+        self.clock.leap();
+        for &identity in present.iter().take(MAX_SESSIONS) {
+            self.clock.begin_input();
+            let id = SessionId(self.clock.position.0);
+            self.sessions.insert(Session {
+                id,
+                identity,
+                nonce: id.0,
+                attachment: u32::MAX,
+                presence: Presence::Awaited {
+                    until: self.clock.time,
+                },
+                receipts: Receipts::default(),
+            });
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! What only a replay of the past may do to a world. A living copy that did any of it would part
+//! from the others.
+
+use reprise_sandbox::LoadError;
+use reprise_types::{Bytes, Position};
+
+use crate::World;
+
+impl World {
+    /// Cuts short the tick that comes to `position`, so that the world can be seen just there.
+    pub fn halt_at(&mut self, position: Position) {
+        self.clock.halt = Some(position);
+    }
+
+    /// Migrates to another module at once. Unlike a publish it takes no position, so that later
+    /// inputs meet the same sessions and draw the same random numbers.
+    pub fn substitute(&mut self, module: &Bytes) -> Result<(), LoadError> {
+        self.game.substitute(module, &mut self.clock)
+    }
+
+    /// Brings the world back into step with its log, after another module's timers have taken more
+    /// positions than the recorded ones did, or fewer.
+    pub fn realign(&mut self, position: Position) {
+        self.clock.position = position;
+    }
+}

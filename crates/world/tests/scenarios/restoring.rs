@@ -1,0 +1,97 @@
+//! A new world is given the state that another had.
+
+use reprise_types::input::{Action, Restoration};
+use reprise_types::{ErrorCode, Position};
+use reprise_world::World;
+
+use crate::stage::*;
+
+/// A world with a player, a few rows, and an alarm that is due in a second.
+fn original() -> Stage {
+    let mut stage = Stage::new();
+    let session = stage.join(2);
+    (1..=5).for_each(|sequence| drop(stage.answer(act(session, sequence, 7))));
+    let alarm = (1u8, START + SECOND, None::<std::time::Duration>, 9u8);
+    value(stage.ask(invoke("set_alarm", alarm)));
+    stage
+}
+
+fn steps(stage: &Stage) -> Vec<Action> {
+    let steps = stage.world.restoration(30).unwrap();
+    steps.map(Action::Restore).collect()
+}
+
+#[test]
+fn a_restored_world_has_the_same_hash_at_a_higher_position_and_sees_its_players_leave() {
+    let (original, mut restored) = (original(), Stage::unpublished());
+
+    for step in steps(&original) {
+        value(restored.ask(step));
+    }
+
+    assert!(restored.out.published);
+    assert_eq!(restored.world.hashes().state, original.world.hashes().state);
+    assert!(restored.world.position() > Position(START.0 as u64));
+    restored.ran();
+    restored.wait(SECOND);
+    assert_eq!(restored.ran(), ["alarm(9)", "disconnect(2)"]);
+}
+
+#[test]
+fn until_it_opens_nothing_runs_and_a_snapshot_keeps_its_place() {
+    let (original, mut restored) = (original(), Stage::unpublished());
+    let mut steps = steps(&original);
+    let last = steps.pop().unwrap();
+    steps
+        .into_iter()
+        .for_each(|step| drop(value(restored.ask(step))));
+
+    let mut restored = Stage::over(World::restore(runtime(), restored.world.freeze()).unwrap());
+    restored.wait(SECOND * 2);
+
+    assert_eq!(restored.rejection(open(2, 1)), ErrorCode::UnknownWorld);
+    let call = restored.ask(invoke("act", 7u8));
+    assert_eq!(never_runs(call), ErrorCode::UnknownWorld);
+    value(restored.ask(last));
+}
+
+#[test]
+fn a_world_that_lacks_a_step_stays_closed_until_the_restore_is_begun_again() {
+    let (original, mut restored) = (original(), Stage::unpublished());
+    let mut lossy = steps(&original);
+    lossy.remove(1);
+    let last = lossy.pop().unwrap();
+    lossy
+        .into_iter()
+        .for_each(|step| drop(value(restored.ask(step))));
+
+    assert_eq!(never_runs(restored.ask(last)), ErrorCode::BadArguments);
+    assert!(!restored.world.is_published());
+
+    for step in steps(&original) {
+        value(restored.ask(step));
+    }
+    assert!(restored.world.is_published());
+}
+
+#[test]
+fn no_step_touches_a_live_world() {
+    let (original, mut live) = (original(), Stage::new());
+    let before = live.world.hashes().state;
+
+    for step in steps(&original) {
+        assert_eq!(never_runs(live.ask(step)), ErrorCode::Forbidden);
+    }
+
+    assert_eq!(live.world.hashes().state, before);
+}
+
+#[test]
+fn a_step_without_a_beginning_is_refused() {
+    let mut stage = Stage::unpublished();
+    let is_begin = |it: &Action| matches!(it, Action::Restore(Restoration::Begin { .. }));
+
+    for step in steps(&original()).into_iter().filter(|it| !is_begin(it)) {
+        assert_eq!(never_runs(stage.ask(step)), ErrorCode::BadArguments);
+    }
+}
