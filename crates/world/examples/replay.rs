@@ -1,0 +1,227 @@
+//! Measures what a Lanternfall action costs the world, with no node around it:
+//! `cargo run --release -p reprise-world --example replay -- [GIGABYTES] [PLAYERS] [ACTIONS]`.
+//!
+//! The mix is the busy world's, and so are the timers. Every run plays the same game, so the hashes
+//! that it ends with show whether a change has altered any outcome.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
+use reprise_types::input::*;
+use reprise_types::*;
+use reprise_world::{NoticeBody, Output, World};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The least time between a busy world's log entries.
+const ENTRY_GAP: Duration = Duration::from_micros(200);
+const ACTIONS_PER_PLAYER_S: f64 = 6.0;
+const PLAYERS_PER_CHUNK: u32 = 4;
+const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
+
+struct Game {
+    world: World,
+    out: Output,
+    time: Timestamp,
+    /// How long the world has taken to decode and apply its batches.
+    busy: Duration,
+    random: ChaCha8Rng,
+    players: Vec<Player>,
+    /// The newest offers.
+    market: VecDeque<u64>,
+}
+
+struct Player {
+    session: SessionId,
+    calls: u64,
+    /// Two chunks side by side, which the player strolls about in.
+    home: (u32, u32),
+    tile: (u32, u32),
+    item: Option<u64>,
+    offer: Option<u64>,
+}
+
+fn main() {
+    let mut arguments = std::env::args().skip(1);
+    let mut next = |usual: f64| arguments.next().map_or(usual, |it| it.parse().unwrap());
+    let (gigabytes, players, actions) = (next(1.0), next(5000.0), next(2e6));
+
+    let mut game = Game::new();
+    game.build(players as u32, (gigabytes * SLEEPERS_PER_GIGABYTE) as u64);
+    println!("building: {:.1?}", game.busy);
+
+    let per_entry = (players * ACTIONS_PER_PLAYER_S * ENTRY_GAP.as_secs_f64()).ceil();
+    let entries = (actions / per_entry) as u32;
+    (0..entries / 4).for_each(|_| game.play(per_entry as usize));
+    game.busy = Duration::ZERO;
+    (0..entries).for_each(|_| game.play(per_entry as usize));
+
+    let each = game.busy.as_secs_f64() / actions * 1e9;
+    println!("{each:.0} ns an action, {:?}", game.world.hashes());
+}
+
+impl Game {
+    fn new() -> Self {
+        Self {
+            world: World::new(Runtime::new(Compilation::Parallel).unwrap()),
+            out: Output::default(),
+            time: Timestamp(0),
+            busy: Duration::ZERO,
+            random: ChaCha8Rng::seed_from_u64(1),
+            players: Vec::new(),
+            market: VecDeque::new(),
+        }
+    }
+
+    fn build(&mut self, players: u32, sleepers: u64) {
+        self.order(Action::Publish {
+            module: reprise_builder::bundled_module("lanternfall").unwrap().into(),
+            metering: METERING_VERSION,
+            ceiling_us: None,
+        });
+        let side = (players / PLAYERS_PER_CHUNK).isqrt() + 1;
+        for row in 0..side {
+            let strip = (0u32, row, side + 1, 1u32);
+            self.order(Action::Invoke(invocation("build_map", strip)));
+        }
+        for first in (0..sleepers).step_by(200) {
+            let sleepers = (first, 200u32, 1u64);
+            self.order(Action::Invoke(invocation("load_sleepers", sleepers)));
+        }
+        self.apply(vec![Input::Ration(Box::default())]);
+        (0..players).for_each(|_| self.admit(side));
+    }
+
+    fn order(&mut self, action: Action) {
+        let keyed = Keyed {
+            origin: origin(0),
+            caller: Identity::OWNER,
+            key: self.random.random(),
+            action,
+        };
+        self.apply(vec![Input::Keyed(keyed.into())]);
+    }
+
+    fn admit(&mut self, side: u32) {
+        let attach = Attach {
+            origin: origin(self.players.len()),
+            identity: Identity(self.random.random()),
+            claim: Claim::Open { nonce: 0 },
+            attachment: 1,
+        };
+        self.time = self.time + ENTRY_GAP;
+        self.apply(vec![Input::Attach(attach.into())]);
+
+        let home = [(); 2].map(|()| 16 * self.random.random_range(0..side));
+        let mut player = Player {
+            session: SessionId(self.world.position().0),
+            calls: 0,
+            home: home.into(),
+            tile: home.into(),
+            item: None,
+            offer: None,
+        };
+        let arrival = ("someone".to_owned(), home[0], home[1]);
+        self.apply(vec![player.call(invocation("enter", arrival))]);
+        self.players.push(player);
+    }
+
+    /// One log entry.
+    fn play(&mut self, actions: usize) {
+        self.time = self.time + ENTRY_GAP;
+        let (mut inputs, mut reducers) = (Vec::new(), Vec::new());
+        for _ in 0..actions {
+            let number = self.random.random_range(0..self.players.len());
+            let chosen = self.players[number].choose(&self.market, &mut self.random);
+            reducers.push((number, chosen.reducer.clone()));
+            inputs.push(self.players[number].call(chosen));
+        }
+        let is_due = self.world.next_due().is_some_and(|due| due <= self.time);
+        inputs.extend(is_due.then_some(Input::Tick));
+        self.apply(inputs);
+
+        for ((number, reducer), notice) in reducers.into_iter().zip(&self.out.notices) {
+            if let NoticeBody::Reply { answer, .. } = &notice.body
+                && let Answer::Ran(outcome) = answer
+                && let Some(id) = outcome.result.as_ref().ok().map(|it| u64::from_packed(it))
+            {
+                let player = &mut self.players[number];
+                match &reducer[..] {
+                    "offer" => player.offer = id.ok().inspect(|&id| self.market.push_front(id)),
+                    "craft" | "accept" | "cancel" => player.item = id.ok(),
+                    _ => {}
+                }
+            }
+        }
+        self.market.truncate(256);
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "this is a measurement")]
+    fn apply(&mut self, inputs: Vec<Input>) {
+        let entry = wire::encode(&Batch::new(self.time, self.random.random(), inputs));
+        let start = Instant::now();
+        self.out.clear();
+        let batch = wire::decode(&entry).unwrap();
+        self.world.apply(&batch, &mut self.out).unwrap();
+        drop(batch);
+        self.busy += start.elapsed();
+    }
+}
+
+impl Player {
+    fn choose(&mut self, market: &VecDeque<u64>, random: &mut impl Rng) -> Invocation {
+        let ((x, y), (left, top)) = (self.tile, self.home);
+        match random.random_range(0..100) {
+            0..70 => {
+                let mut step = |from: u32, least: u32, most: u32| {
+                    random.random_range(from.saturating_sub(2).max(least)..=most.min(from + 2))
+                };
+                self.tile = (step(x, left, left + 31), step(y, top, top + 15));
+                invocation("move_to", self.tile)
+            }
+            70..82 => {
+                let chunk = u64::from(y / 16 * 1000 + x / 16);
+                invocation("gather", chunk * 4 + random.random_range(0..3))
+            }
+            82..90 => invocation("craft", ()),
+            90..92 if let Some(offer) = self.offer.take() => invocation("cancel", offer),
+            90..95 if let Some(item) = self.item.take() => invocation("offer", (item, 10u64)),
+            90..98 => {
+                let offer = market.get(random.random_range(0..256));
+                invocation("accept", offer.copied().unwrap_or(0))
+            }
+            _ => invocation("say", "hello there".to_owned()),
+        }
+    }
+
+    fn call(&mut self, invocation: Invocation) -> Input {
+        let earlier = Sequence(self.calls);
+        self.calls += 1;
+        Input::Call(Call {
+            session: self.session,
+            sequence: Sequence(self.calls),
+            after: earlier,
+            acknowledged: earlier,
+            invocation: Some(invocation),
+        })
+    }
+}
+
+fn origin(ticket: usize) -> Origin {
+    Origin {
+        node: NodeId(1),
+        boot: BootId(1),
+        ticket: ticket as u64,
+    }
+}
+
+fn invocation(reducer: &str, arguments: impl Data) -> Invocation {
+    Invocation {
+        reducer: reducer.into(),
+        arguments: arguments.to_packed().into(),
+    }
+}
