@@ -3,8 +3,6 @@
 //! Whoever writes to a module's memory marks the card that the write falls in, so going back costs
 //! in proportion to what the call wrote, plus one look at each 512th of the memory.
 
-use std::ops::Range;
-
 use wasmtime::Val;
 
 use crate::limits::CARD_SHIFT;
@@ -57,9 +55,4 @@ impl Image {
     pub(crate) fn last_card(&self) -> Option<usize> {
         (self.memory.len() >> CARD_SHIFT).checked_sub(1)
     }
-}
-
-/// Marks the cards that the host wrote to.
-pub(crate) fn mark(map: &mut [u8], written: Range<usize>) {
-    map[written.start >> CARD_SHIFT..written.end.div_ceil(CARD_BYTES)].fill(1);
 }

@@ -14,6 +14,7 @@ mod instance;
 mod limits;
 mod machine;
 mod module;
+mod panel;
 mod price;
 mod rewrite;
 mod runtime;

@@ -1,7 +1,7 @@
 //! One running copy of a rewritten module: its memory, its globals and its way in.
 
 use reprise_types::{Bytes, Failure, abi, probe};
-use wasmtime::{Global, InstancePre, TypedFunc, Val};
+use wasmtime::{Global, InstancePre, TypedFunc};
 
 use crate::host::{Handles, Host};
 use crate::image::Image;
@@ -9,9 +9,9 @@ use crate::limits::{
     CARD_SHIFT, LOAD_BUDGET_US, MAX_IDLE_BUFFER_BYTES, MAX_SCHEMA_BYTES, MAX_STACK_BYTES,
     PAGE_BYTES,
 };
+use crate::panel::Panel;
 use crate::rewrite::export;
-use crate::verdict::{self, Gauges};
-use crate::{HostFault, price};
+use crate::{HostFault, price, verdict};
 
 /// How a run ended, and the units of work that it had left, which may be fewer than none.
 pub(crate) type Ran = (Result<Bytes, Failure>, i64);
@@ -21,8 +21,6 @@ pub(crate) struct Machine {
     instance: wasmtime::Instance,
     handles: Handles,
     call: TypedFunc<(u32, u32), ()>,
-    stack: Global,
-    growth: Global,
     own_globals: Vec<Global>,
     /// Scratch space for the reset.
     marked: Vec<u32>,
@@ -35,27 +33,20 @@ impl Machine {
         let mut runtime = wasmtime::Store::new(linked.module().engine(), Host::new());
         let instance = linked.instantiate(&mut runtime)?;
 
-        let [memory, cards] = [export::MEMORY, export::CARDS]
+        let [memory, panel] = [export::MEMORY, export::PANEL]
             .map(|name| instance.get_memory(&mut runtime, name).expect(ADDED));
-        let mut global = |name| instance.get_global(&mut runtime, name).expect(ADDED);
-        let [fuel, stack, growth] = [export::FUEL, export::STACK, export::GROWTH].map(&mut global);
+        let global = |name| instance.get_global(&mut runtime, name).expect(ADDED);
         let names = linked.module().exports().map(|export| export.name());
         let own_names = names.filter(|name| name.starts_with(export::GLOBAL));
         let own_globals = own_names.map(global).collect();
 
-        let handles = Handles {
-            memory,
-            cards,
-            fuel,
-        };
+        let handles = Handles { memory, panel };
         runtime.data_mut().handles = Some(handles);
         Ok(Self {
             call: instance.get_typed_func(&mut runtime, abi::CALL)?,
             runtime,
             instance,
             handles,
-            stack,
-            growth,
             own_globals,
             marked: Vec::new(),
         })
@@ -63,6 +54,10 @@ impl Machine {
 
     pub(crate) fn host(&mut self) -> &mut Host {
         self.runtime.data_mut()
+    }
+
+    fn panel(&mut self) -> Panel<'_> {
+        self.handles.panel(&mut self.runtime)
     }
 
     /// Runs `reprise_prepare` or `reprise_describe`, if the module has it.
@@ -89,24 +84,16 @@ impl Machine {
         fuel: i64,
         enter: impl FnOnce(&mut Self) -> wasmtime::Result<()>,
     ) -> Result<Ran, HostFault> {
-        self.handles.fuel.set(&mut self.runtime, Val::I64(fuel))?;
-        (self.stack).set(&mut self.runtime, Val::I32(MAX_STACK_BYTES as i32))?;
+        self.panel().start(fuel, MAX_STACK_BYTES);
         let ended = enter(self);
 
-        let fuel = self.handles.fuel.get(&mut self.runtime).unwrap_i64();
+        let gauges = self.panel().gauges();
+        let fuel = gauges.fuel;
         let said = std::mem::replace(&mut self.host().outcome, Ok(Bytes::new()));
         let result = match ended {
             Ok(()) if fuel < 0 => Err(verdict::out_of_budget()),
             Ok(()) => said,
-            Err(error) => {
-                let gauges = Gauges {
-                    fuel,
-                    stack: self.stack.get(&mut self.runtime).unwrap_i32(),
-                    growth: self.growth.get(&mut self.runtime).unwrap_i32(),
-                };
-                self.growth.set(&mut self.runtime, Val::I32(0))?;
-                Err(verdict::explain(error, gauges)?)
-            }
+            Err(error) => Err(verdict::explain(error, gauges)?),
         };
         Ok((result, fuel))
     }
@@ -115,20 +102,20 @@ impl Machine {
     pub(crate) fn capture(&mut self) -> Image {
         let value = |global: &Global| global.get(&mut self.runtime);
         let globals = self.own_globals.iter().map(value).collect();
-        let memory = self.handles.memory.data(&self.runtime);
+        let memory: Box<[u8]> = self.handles.memory.data(&self.runtime).into();
         Image {
-            memory: memory.into(),
+            prepared: self.panel().cards()[..memory.len() >> CARD_SHIFT].into(),
+            memory,
             globals,
-            prepared: self.handles.cards.data(&self.runtime)[..memory.len() >> CARD_SHIFT].into(),
         }
     }
 
     /// Brings a new machine to the state of the image, touching only what preparing wrote.
     pub(crate) fn adopt(&mut self, image: &Image) -> Result<(), HostFault> {
-        let Handles { memory, cards, .. } = self.handles;
+        let memory = self.handles.memory;
         let missing_bytes = image.memory.len() - memory.data_size(&self.runtime);
         memory.grow(&mut self.runtime, (missing_bytes / PAGE_BYTES) as u64)?;
-        cards.data_mut(&mut self.runtime)[..image.prepared.len()].copy_from_slice(&image.prepared);
+        self.panel().cards()[..image.prepared.len()].copy_from_slice(&image.prepared);
         self.restore(image).map(drop)
     }
 
@@ -151,7 +138,7 @@ impl Machine {
     }
 
     fn restore(&mut self, image: &Image) -> Result<usize, HostFault> {
-        let map = self.handles.cards.data_mut(&mut self.runtime);
+        let map = self.handles.panel(&mut self.runtime).cards();
         image.take_marks(map, &mut self.marked);
         let count = self.marked.len();
         let memory = self.handles.memory.data_mut(&mut self.runtime);

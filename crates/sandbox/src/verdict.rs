@@ -8,14 +8,7 @@ use wasmtime::Trap;
 
 use crate::HostFault;
 use crate::limits::{MAX_MEMORY_PAGES, PAGE_BYTES};
-use crate::rewrite::{GROWTH_FAILED, GROWTH_OVER_LIMIT};
-
-/// The globals that the rewriting pass added, as a stopped call left them.
-pub(crate) struct Gauges {
-    pub(crate) fuel: i64,
-    pub(crate) stack: i32,
-    pub(crate) growth: i32,
-}
+use crate::panel::{GROWTH_FAILED, GROWTH_OVER_LIMIT, Gauges};
 
 /// Carries a failure from a host call out through the module's frames.
 #[derive(Debug, thiserror::Error)]

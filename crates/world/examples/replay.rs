@@ -79,7 +79,9 @@ impl Game {
 
     fn build(&mut self, players: u32, sleepers: u64) {
         self.order(Action::Publish {
-            module: reprise_builder::bundled_module("lanternfall").unwrap().into(),
+            module: reprise_builder::bundled_module("lanternfall")
+                .unwrap()
+                .into(),
             metering: METERING_VERSION,
             ceiling_us: None,
         });

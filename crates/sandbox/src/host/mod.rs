@@ -12,11 +12,12 @@ use std::sync::Arc;
 use reprise_store::Store;
 use reprise_types::limits::MAX_RESULT_BYTES;
 use reprise_types::{Bytes, Failure, LogLevel, Position, abi};
-use wasmtime::{Caller, Engine, Global, Linker, Memory, Val};
+use wasmtime::{Caller, Engine, Linker, Memory, StoreContextMut};
 
 use self::guest::Guest;
+use crate::panel::Panel;
 use crate::verdict::Stopped;
-use crate::{Event, image, price};
+use crate::{Event, price};
 
 /// What the imports work on during a call.
 pub(crate) struct Host {
@@ -39,8 +40,14 @@ pub(crate) struct Host {
 #[derive(Clone, Copy)]
 pub(crate) struct Handles {
     pub(crate) memory: Memory,
-    pub(crate) cards: Memory,
-    pub(crate) fuel: Global,
+    pub(crate) panel: Memory,
+}
+
+impl Handles {
+    #[inline]
+    pub(crate) fn panel<'a>(self, runtime: impl Into<StoreContextMut<'a, Host>>) -> Panel<'a> {
+        Panel(self.panel.data_mut(runtime))
+    }
 }
 
 impl Host {
@@ -112,16 +119,17 @@ fn serve<T>(
     import: impl FnOnce(&mut Host, &mut Guest<'_>) -> Result<T, Failure>,
 ) -> wasmtime::Result<T> {
     let handles = (caller.data().handles).expect("a module has no start function");
-    let fuel = handles.fuel.get(&mut caller).unwrap_i64();
+    let fuel = handles.panel(&mut caller).fuel();
     let (memory, host) = handles.memory.data_and_store_mut(&mut caller);
 
     let mut guest = Guest::new(memory, fuel);
     let result = (guest.pay(price::HOST_CALL)).and_then(|()| import(host, &mut guest));
     let (fuel, written) = guest.finish();
 
-    handles.fuel.set(&mut caller, Val::I64(fuel))?;
+    let mut panel = handles.panel(&mut caller);
+    panel.set_fuel(fuel);
     if let Some(written) = written {
-        image::mark(handles.cards.data_mut(&mut caller), written);
+        panel.mark(written);
     }
     result.map_err(|failure| Stopped(failure).into())
 }

@@ -2,7 +2,8 @@
 //!
 //! **Work.** The code is cut into runs that have no way in or out but their ends, and each run pays
 //! for all its instructions as it starts. Only the runs that open a function or a loop look at what
-//! is left: nothing can repeat without passing one.
+//! is left: nothing can repeat without passing one. The fuel is counted in a local, and so in a
+//! register. Each payment is copied to the panel, where a callee, or the host after a trap, finds it.
 //!
 //! **Depth.** A function takes its frame from the stack that is left, remembers the rest, and hands
 //! that to each function it calls. So nothing has to be given back on any of the ways out.
@@ -14,26 +15,27 @@ use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
 use wasm_encoder::{Function, InstructionSink, ValType};
 use wasmparser::{FuncToValidate, FunctionBody, MemArg, Operator, ValidatorResources};
 
-use super::helpers::{mark_card, trap_if};
-use super::{Added, frame, helpers};
+use super::helpers::{check_fuel, in_panel, load_fuel, mark_card, pay, stop_if};
+use super::{Added, frame};
 use crate::limits::CARD_SHIFT;
-use crate::{LoadError, price};
+use crate::{LoadError, panel, price};
 
 /// The locals that are added after the function's own, in the order of [`Local`].
 const LOCALS: [(u32, ValType); 4] = [
     (4, ValType::I32),
-    (1, ValType::I64),
+    (2, ValType::I64),
     (1, ValType::F32),
     (1, ValType::F64),
 ];
 
-/// The locals that the pass adds. The last four hold a value on its way to memory.
+/// The locals that the pass adds. Those named for a type hold a value on its way to memory.
 #[derive(Clone, Copy)]
 pub(crate) enum Local {
     StackLeft,
     Address,
     Length,
     I32,
+    Fuel,
     I64,
     F32,
     F64,
@@ -63,7 +65,7 @@ pub(super) fn rewrite(
         run_is_checked: true,
     };
 
-    writer.take_frame(frame_bytes);
+    writer.enter(frame_bytes);
     let mut operators = body.get_operators_reader()?;
     while !operators.eof() {
         let start = operators.original_position() - body.range().start;
@@ -116,12 +118,20 @@ impl Writer {
         InstructionSink::new(&mut self.run)
     }
 
-    fn take_frame(&mut self, frame_bytes: u32) {
-        let (stack, left) = (self.added.stack, self.local(Local::StackLeft));
-        let mut code = self.function.instructions();
-        code.global_get(stack).i32_const(frame_bytes as i32);
-        code.i32_sub().local_tee(left).global_set(stack);
-        trap_if(code.local_get(left).i32_const(0).i32_lt_s());
+    fn enter(&mut self, frame_bytes: u32) {
+        let (left, fuel) = (self.local(Local::StackLeft), self.local(Local::Fuel));
+        let code = &mut self.function.instructions();
+        code.i32_const(0).i32_load(in_panel(panel::STACK));
+        code.i32_const(frame_bytes as i32).i32_sub();
+        code.local_tee(left).i32_const(0).i32_lt_s();
+        stop_if(code, panel::STACK, -1);
+        load_fuel(code, fuel);
+    }
+
+    /// Whatever was just called has spent some.
+    fn reload_fuel(&mut self) {
+        let fuel = self.local(Local::Fuel);
+        load_fuel(&mut self.code(), fuel);
     }
 
     fn instruction(&mut self, operator: &Operator<'_>, encoded: &[u8]) {
@@ -130,11 +140,15 @@ impl Writer {
         match operator {
             Operator::Call { .. } | Operator::CallIndirect { .. } => {
                 let left = self.local(Local::StackLeft);
-                self.code().local_get(left).global_set(added.stack);
+                (self.code().i32_const(0).local_get(left)).i32_store(in_panel(panel::STACK));
                 self.run.extend(encoded);
+                self.reload_fuel();
             }
             Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } => self.bulk_write(encoded),
-            Operator::MemoryGrow { .. } => _ = self.code().call(added.grow),
+            Operator::MemoryGrow { .. } => {
+                self.code().call(added.grow);
+                self.reload_fuel();
+            }
             _ => match stored(operator) {
                 Some((place, value)) => self.store(place, value, encoded),
                 None => self.run.extend(encoded),
@@ -169,17 +183,17 @@ impl Writer {
 
         let wrote = self.added.wrote;
         self.code().local_get(address).local_get(length).call(wrote);
+        self.reload_fuel();
     }
 
     fn end_run(&mut self) {
-        let (fuel, price) = (self.added.fuel, std::mem::take(&mut self.run_price));
-        let mut code = self.function.instructions();
+        let (fuel, price) = (self.local(Local::Fuel), std::mem::take(&mut self.run_price));
+        let code = &mut self.function.instructions();
         if price > 0 {
-            code.global_get(fuel).i64_const(price);
-            code.i64_sub().global_set(fuel);
+            pay(code, fuel, |code| _ = code.i64_const(price));
         }
         if self.run_is_checked {
-            helpers::check_fuel(&mut code, self.added);
+            check_fuel(code, fuel);
         }
         self.function.raw(self.run.drain(..));
     }

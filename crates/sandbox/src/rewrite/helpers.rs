@@ -2,33 +2,58 @@
 
 use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, ValType};
 
-use super::{Added, CARD_MEMORY, GROWTH_FAILED, GROWTH_OVER_LIMIT, OWN_MEMORY};
+use super::{OWN_MEMORY, PANEL_MEMORY};
 use crate::limits::CARD_SHIFT;
+use crate::panel::{self, GROWTH_FAILED, GROWTH_OVER_LIMIT};
 use crate::price;
 
-/// Pops a condition. The host tells why the module stopped from the globals.
-pub(super) fn trap_if(code: &mut InstructionSink<'_>) {
+/// A place in the panel. The address to go with it is 0, or a card's number.
+pub(super) fn in_panel(offset: usize) -> MemArg {
+    MemArg {
+        offset: offset as u64,
+        align: 0,
+        memory_index: PANEL_MEMORY,
+    }
+}
+
+pub(super) fn load_fuel(code: &mut InstructionSink<'_>, local: u32) {
+    code.i32_const(0).i64_load(in_panel(panel::FUEL));
+    code.local_set(local);
+}
+
+/// Takes what `price` pushes from the fuel in `local`, and from the panel's.
+pub(super) fn pay(
+    code: &mut InstructionSink<'_>,
+    local: u32,
+    price: impl FnOnce(&mut InstructionSink<'_>),
+) {
+    price(code.i32_const(0).local_get(local));
+    code.i64_sub().local_tee(local);
+    code.i64_store(in_panel(panel::FUEL));
+}
+
+/// The host tells why the module stopped from the panel.
+pub(super) fn check_fuel(code: &mut InstructionSink<'_>, local: u32) {
+    code.local_get(local).i64_const(0).i64_lt_s();
     code.if_(BlockType::Empty).unreachable().end();
 }
 
-pub(super) fn check_fuel(code: &mut InstructionSink<'_>, added: Added) {
-    trap_if(code.global_get(added.fuel).i64_const(0).i64_lt_s());
+/// Pops a condition. If it holds, stops with `reason` at that place in the panel.
+pub(super) fn stop_if(code: &mut InstructionSink<'_>, offset: usize, reason: i32) {
+    code.if_(BlockType::Empty).i32_const(0).i32_const(reason);
+    code.i32_store(in_panel(offset)).unreachable().end();
 }
 
 /// Pops a card's number.
 pub(super) fn mark_card(code: &mut InstructionSink<'_>) {
-    code.i32_const(1).i32_store8(MemArg {
-        offset: 0,
-        align: 0,
-        memory_index: CARD_MEMORY,
-    });
+    code.i32_const(1).i32_store8(in_panel(panel::CARDS));
 }
 
 /// `(address, length)`: follows a bulk write, to mark its cards and pay for its size.
-pub(super) fn wrote(added: Added) -> Function {
-    let (address, length, card, last_card) = (0, 1, 2, 3);
+pub(super) fn wrote() -> Function {
+    let (address, length, card, last_card, fuel) = (0, 1, 2, 3, 4);
     let shift = CARD_SHIFT as i32;
-    let mut function = Function::new([(2, ValType::I32)]);
+    let mut function = Function::new([(2, ValType::I32), (1, ValType::I64)]);
     let code = &mut function.instructions();
 
     code.local_get(length).i32_eqz().br_if(0);
@@ -43,36 +68,34 @@ pub(super) fn wrote(added: Added) -> Function {
     code.local_get(card).i32_const(1).i32_add().local_tee(card);
     code.local_get(last_card).i32_le_u().br_if(0).end();
 
-    pay_for_each(code, added, length, price::BYTE_MOVED);
+    pay_for_each(code, fuel, length, price::BYTE_MOVED);
     code.end();
     function
 }
 
 /// `(pages) -> old size`: stands in for `memory.grow`, but stops the call rather than return -1.
-pub(super) fn grow(added: Added, max_pages: u64) -> Function {
-    let (pages, old_size) = (0, 1);
-    let stop_if = |code: &mut InstructionSink<'_>, reason| {
-        code.if_(BlockType::Empty).i32_const(reason);
-        code.global_set(added.growth).unreachable().end();
-    };
-    let mut function = Function::new([(1, ValType::I32)]);
+pub(super) fn grow(max_pages: u64) -> Function {
+    let (pages, old_size, fuel) = (0, 1, 2);
+    let mut function = Function::new([(1, ValType::I32), (1, ValType::I64)]);
     let code = &mut function.instructions();
 
     code.local_get(pages).i32_const(max_pages as i32);
     code.memory_size(OWN_MEMORY).i32_sub().i32_gt_u();
-    stop_if(code, GROWTH_OVER_LIMIT);
-    pay_for_each(code, added, pages, price::PAGE_GROWN);
+    stop_if(code, panel::GROWTH, GROWTH_OVER_LIMIT);
+    pay_for_each(code, fuel, pages, price::PAGE_GROWN);
 
     code.local_get(pages).memory_grow(OWN_MEMORY);
     code.local_tee(old_size).i32_const(-1).i32_eq();
-    stop_if(code, GROWTH_FAILED);
+    stop_if(code, panel::GROWTH, GROWTH_FAILED);
     code.local_get(old_size).end();
     function
 }
 
-fn pay_for_each(code: &mut InstructionSink<'_>, added: Added, count: u32, price: i64) {
-    code.global_get(added.fuel);
-    code.local_get(count).i64_extend_i32_u().i64_const(price);
-    code.i64_mul().i64_sub().global_set(added.fuel);
-    check_fuel(code, added);
+fn pay_for_each(code: &mut InstructionSink<'_>, fuel: u32, count: u32, price: i64) {
+    load_fuel(code, fuel);
+    pay(code, fuel, |code| {
+        code.local_get(count).i64_extend_i32_u();
+        code.i64_const(price).i64_mul();
+    });
+    check_fuel(code, fuel);
 }

@@ -3,7 +3,7 @@
 //! The runtime's fuel changes between releases and its stack limit is in native bytes, so neither
 //! may decide an outcome. What this pass adds is plain WebAssembly, and means the same everywhere.
 //!
-//! Everything is added after what the module has: a memory for the card map, three globals and two
+//! Everything is added after what the module has: a memory for the [panel](crate::panel), and two
 //! functions. The module was validated without them, so none of its own instructions can name them.
 
 mod body;
@@ -17,45 +17,31 @@ mod validate;
 use reprise_types::abi;
 use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
 use wasm_encoder::{
-    CodeSection, ConstExpr, ExportKind, ExportSection, FunctionSection, GlobalSection, GlobalType,
-    MemorySection, MemoryType, RawSection, SectionId, TypeSection, ValType,
+    CodeSection, ExportKind, ExportSection, FunctionSection, MemorySection, MemoryType, RawSection,
+    SectionId, TypeSection, ValType,
 };
 
 pub(crate) use self::body::stored;
 use self::survey::Survey;
-use crate::LoadError;
-use crate::limits::{CARD_SHIFT, MAX_MEMORY_PAGES};
+use crate::limits::{CARD_SHIFT, MAX_MEMORY_PAGES, PAGE_BYTES};
+use crate::{LoadError, panel};
 
 /// The names under which a rewritten module exports what the host needs.
 pub(crate) mod export {
     /// The module's own memory.
     pub(crate) const MEMORY: &str = "memory";
-    /// A byte for each card of that memory, which is 1 if the card was written.
-    pub(crate) const CARDS: &str = "cards";
-    /// The units of work that are left. It is negative once the budget has run out.
-    pub(crate) const FUEL: &str = "fuel";
-    /// The bytes of stack that are left. It is negative once calls have nested too deeply.
-    pub(crate) const STACK: &str = "stack";
-    /// Why `memory.grow` stopped the call, or 0.
-    pub(crate) const GROWTH: &str = "growth";
+    /// The memory in which it keeps count.
+    pub(crate) const PANEL: &str = "panel";
     /// Starts the name of each of the module's own mutable globals.
     pub(crate) const GLOBAL: &str = "global ";
 }
 
-/// In [`export::GROWTH`]: the module asked for more than it may have.
-pub(crate) const GROWTH_OVER_LIMIT: i32 = 1;
-/// In [`export::GROWTH`]: the module was within its rights, but this machine had no memory to give.
-pub(crate) const GROWTH_FAILED: i32 = 2;
-
 const OWN_MEMORY: u32 = 0;
-const CARD_MEMORY: u32 = 1;
+const PANEL_MEMORY: u32 = 1;
 
-/// The indexes of the globals and functions that the pass adds.
+/// The indexes of the functions that the pass adds.
 #[derive(Clone, Copy)]
 struct Added {
-    fuel: u32,
-    stack: u32,
-    growth: u32,
     wrote: u32,
     grow: u32,
 }
@@ -64,13 +50,9 @@ struct Added {
 pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
     let types = validate::validate(wasm)?;
     let mut survey = Survey::of(wasm, types.as_ref())?;
-    let (globals, functions) = (survey.global_count, survey.function_count);
     let added = Added {
-        fuel: globals,
-        stack: globals + 1,
-        growth: globals + 2,
-        wrote: functions,
-        grow: functions + 1,
+        wrote: survey.function_count,
+        grow: survey.function_count + 1,
     };
 
     let mut code = CodeSection::new();
@@ -78,8 +60,8 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
     for (function, body) in std::mem::take(&mut survey.bodies) {
         code.function(&body::rewrite(function, &body, added, &mut tangle)?);
     }
-    code.function(&helpers::wrote(added));
-    code.function(&helpers::grow(added, survey.max_pages));
+    code.function(&helpers::wrote());
+    code.function(&helpers::grow(survey.max_pages));
 
     let (types, functions) = signatures(&survey)?;
     let mut module = wasm_encoder::Module::new();
@@ -94,8 +76,8 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
     module.section(&functions);
     copy(&mut module, SectionId::Table);
     module.section(&memories(&survey));
-    module.section(&self::globals(&survey)?);
-    module.section(&exports(&survey, added));
+    copy(&mut module, SectionId::Global);
+    module.section(&exports(&survey));
     copy(&mut module, SectionId::Element);
     module.section(&code);
     copy(&mut module, SectionId::Data);
@@ -125,33 +107,17 @@ fn memories(survey: &Survey<'_>) -> MemorySection {
         shared: false,
         page_size_log2: None,
     };
-    let card_pages = MAX_MEMORY_PAGES.div_ceil(1 << CARD_SHIFT);
+    let cards = (MAX_MEMORY_PAGES as usize * PAGE_BYTES) >> CARD_SHIFT;
+    let panel_pages = (panel::CARDS + cards).div_ceil(PAGE_BYTES) as u64;
 
     let mut memories = MemorySection::new();
     memories.memory(memory(survey.initial_pages, survey.max_pages));
-    memories.memory(memory(card_pages, card_pages));
+    memories.memory(memory(panel_pages, panel_pages));
     memories
 }
 
-fn globals(survey: &Survey<'_>) -> Result<GlobalSection, LoadError> {
-    let mut globals = GlobalSection::new();
-    if let Some(own) = survey.globals.clone() {
-        RoundtripReencoder.parse_global_section(&mut globals, own)?;
-    }
-
-    let mutable = |val_type| GlobalType {
-        val_type,
-        mutable: true,
-        shared: false,
-    };
-    globals.global(mutable(ValType::I64), &ConstExpr::i64_const(0));
-    globals.global(mutable(ValType::I32), &ConstExpr::i32_const(0));
-    globals.global(mutable(ValType::I32), &ConstExpr::i32_const(0));
-    Ok(globals)
-}
-
 /// The module's other exports are dropped, so that none can clash with ours.
-fn exports(survey: &Survey<'_>, added: Added) -> ExportSection {
+fn exports(survey: &Survey<'_>) -> ExportSection {
     let mut exports = ExportSection::new();
     for name in [abi::PREPARE, abi::DESCRIBE, abi::CALL] {
         if let Some(&function) = survey.entries.get(name) {
@@ -160,10 +126,7 @@ fn exports(survey: &Survey<'_>, added: Added) -> ExportSection {
     }
 
     exports.export(export::MEMORY, ExportKind::Memory, OWN_MEMORY);
-    exports.export(export::CARDS, ExportKind::Memory, CARD_MEMORY);
-    exports.export(export::FUEL, ExportKind::Global, added.fuel);
-    exports.export(export::STACK, ExportKind::Global, added.stack);
-    exports.export(export::GROWTH, ExportKind::Global, added.growth);
+    exports.export(export::PANEL, ExportKind::Memory, PANEL_MEMORY);
     for &global in &survey.mutable_globals {
         let name = format!("{}{global}", export::GLOBAL);
         exports.export(&name, ExportKind::Global, global);

@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 use reprise_types::abi;
 use wasmparser::types::{CoreTypeId, TypesRef};
 use wasmparser::{
-    Export, ExternalKind, FuncToValidate, FunctionBody, FunctionSectionReader, GlobalSectionReader,
-    Import, Parser, Payload, TypeRef, TypeSectionReader, ValidPayload, Validator,
-    ValidatorResources,
+    Export, ExternalKind, FuncToValidate, FunctionBody, FunctionSectionReader, Import, Parser,
+    Payload, TypeRef, TypeSectionReader, ValidPayload, Validator, ValidatorResources,
 };
 
 use super::validate::ALLOWED;
@@ -42,12 +41,10 @@ pub(super) struct Survey<'a> {
     pub(super) sections: BTreeMap<u8, &'a [u8]>,
     pub(super) types: Option<TypeSectionReader<'a>>,
     pub(super) functions: Option<FunctionSectionReader<'a>>,
-    pub(super) globals: Option<GlobalSectionReader<'a>>,
     pub(super) bodies: Vec<(FuncToValidate<ValidatorResources>, FunctionBody<'a>)>,
     /// The functions that the host calls, by name.
     pub(super) entries: BTreeMap<&'a str, u32>,
     pub(super) function_count: u32,
-    pub(super) global_count: u32,
     pub(super) mutable_globals: Vec<u32>,
     pub(super) initial_pages: u64,
     /// Our limit, or the module's own if that is lower.
@@ -84,7 +81,6 @@ impl<'a> Survey<'a> {
         match payload {
             Payload::TypeSection(section) => self.types = Some(section),
             Payload::FunctionSection(section) => self.functions = Some(section),
-            Payload::GlobalSection(section) => self.globals = Some(section),
             Payload::ImportSection(section) => {
                 for (place, import) in section.into_imports().enumerate() {
                     check_import(import?, types)?;
@@ -126,14 +122,13 @@ impl<'a> Survey<'a> {
 
     fn count(&mut self, types: TypesRef<'_>) -> Result<(), LoadError> {
         self.function_count = types.function_count();
-        self.global_count = types.global_count();
         let tables = (0..types.table_count()).map(|table| types.table_at(table).initial);
         let type_count = types.core_type_count_in_module();
         for (what, count, limit) in [
             ("functions", self.function_count.into(), MAX_FUNCTIONS),
             ("function types", type_count.into(), MAX_FUNCTIONS),
             ("places in its table", tables.sum::<u64>(), MAX_FUNCTIONS),
-            ("globals", self.global_count.into(), MAX_GLOBALS),
+            ("globals", types.global_count().into(), MAX_GLOBALS),
         ] {
             require!(
                 count <= limit,
@@ -142,7 +137,7 @@ impl<'a> Survey<'a> {
         }
 
         let is_mutable = |&global: &u32| types.global_at(global).mutable;
-        self.mutable_globals = (0..self.global_count).filter(is_mutable).collect();
+        self.mutable_globals = (0..types.global_count()).filter(is_mutable).collect();
         Ok(())
     }
 
