@@ -18,6 +18,7 @@ mod sabotage;
 mod store;
 mod table;
 mod tables;
+mod trail;
 mod tree;
 
 pub use audit::Audit;
@@ -29,4 +30,5 @@ pub use row::Row;
 pub use store::{Change, Store};
 pub use table::WriteError;
 pub use tables::{Scan, Tables};
+pub use trail::{Trail, prefetch};
 pub use tree::{Generation, Span, Sweep};

@@ -9,3 +9,12 @@ pub(crate) const BRANCH_CHILDREN: usize = 32;
 /// Branches on the way to a leaf. Only those on a tree's right edge are under a quarter full, so
 /// no memory could hold a deeper tree.
 pub(crate) const MAX_DEPTH: usize = 14;
+
+/// What a processor fetches from memory at once.
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
+/// The places that a [`Trail`](crate::Trail) remembers. A lookup takes up to four.
+pub(crate) const TRAIL_STOPS: usize = 47;
+/// The levels of branches that are so few as to stay in the cache, and that a trail leaves out.
+pub(crate) const WARM_LEVELS: usize = 2;
+/// The lines that are fetched of one place: a whole leaf of a usual index.
+pub(crate) const MAX_STOP_LINES: usize = 32;

@@ -68,7 +68,5 @@ impl KeyRange {
 /// The lowest key above all those that start with `prefix`.
 fn first_past(prefix: &[u8]) -> Option<Row> {
     let last = prefix.iter().rposition(|&byte| byte != u8::MAX)?;
-    let mut key = prefix[..=last].to_vec();
-    key[last] += 1;
-    Some(key.into())
+    Some(Row::edited(&prefix[..=last], |key| key[last] += 1))
 }

@@ -19,15 +19,29 @@ enum Holder {
     Shared(Arc<[u8]>),
 }
 
-impl From<&[u8]> for Row {
+impl Row {
+    /// A copy of `bytes`, as `edit` leaves it.
     #[inline]
-    fn from(bytes: &[u8]) -> Self {
+    pub(crate) fn edited(bytes: &[u8], edit: impl FnOnce(&mut [u8])) -> Self {
         if bytes.len() > INLINE_BYTES {
-            return Self(Holder::Shared(bytes.into()));
+            let mut shared = Arc::from(bytes);
+            edit(Arc::get_mut(&mut shared).expect("it is new"));
+            return Self(Holder::Shared(shared));
         }
         let mut inline = [0; INLINE_BYTES];
         inline[..bytes.len()].copy_from_slice(bytes);
+        edit(&mut inline[..bytes.len()]);
         Self(Holder::Inline(bytes.len() as u8, inline))
+    }
+}
+
+impl From<&[u8]> for Row {
+    #[inline]
+    fn from(bytes: &[u8]) -> Self {
+        match bytes.len() {
+            ..=INLINE_BYTES => Self::edited(bytes, |_| {}),
+            _ => Self(Holder::Shared(bytes.into())),
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use reprise_types::{IndexId, Schema, TableId, probe};
 
 use crate::table::{Scratch, StoredTable};
 use crate::tree::Generation;
-use crate::{Row, Tables, WriteError, migrate};
+use crate::{Direction, KeyRange, Row, Scan, Tables, Trail, WriteError, migrate};
 
 /// One write to one row. A transaction that writes a row twice makes two of these.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,7 @@ pub struct Store {
     /// What counters were before the open transaction raised them.
     old_counters: Vec<(TableId, u64)>,
     scratch: Scratch,
+    trail: Box<Trail>,
 }
 
 /// Whether a write wants its row to be there already.
@@ -58,6 +59,7 @@ impl Store {
             changes: Vec::new(),
             old_counters: Vec::new(),
             scratch: Scratch::default(),
+            trail: Box::default(),
         }
     }
 
@@ -65,6 +67,30 @@ impl Store {
     #[inline]
     pub fn tables(&self) -> &Tables {
         &self.tables
+    }
+
+    /// As [`Tables::get_by`], but leaving a trail.
+    #[inline]
+    pub fn get_by(&self, table: TableId, index: IndexId, key: &[u8]) -> Option<&[u8]> {
+        (self.tables.table(table)).get_by(index, key, Some(&self.trail))
+    }
+
+    /// As [`Tables::scan`], but leaving a trail.
+    #[inline]
+    pub fn scan(
+        &self,
+        table: TableId,
+        index: IndexId,
+        range: &KeyRange,
+        direction: Direction,
+    ) -> Scan<'_> {
+        (self.tables.scan(table, index, range, direction)).leaving(&self.trail)
+    }
+
+    /// Has reads leave their trail in another from now on, and hands back the one that they used.
+    #[inline]
+    pub fn swap_trail(&mut self, other: &mut Box<Trail>) {
+        std::mem::swap(&mut self.trail, other);
     }
 
     /// A view of the rows as they are now, which later writes leave alone.

@@ -6,9 +6,9 @@ use reprise_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
 use reprise_types::{Digest, IndexId, Malformed, Table};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
-use crate::Row;
 use crate::plan::Plan;
 use crate::tree::{Edit, Generation, Tree};
+use crate::{Row, Trail};
 
 /// Why a write was refused. It changed nothing, and the transaction may go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -114,6 +114,20 @@ impl StoredTable {
         (self.totals).table_hash(&self.plan.definition.name, self.counter)
     }
 
+    #[inline]
+    pub(crate) fn get_by(
+        &self,
+        index: IndexId,
+        key: &[u8],
+        trail: Option<&Trail>,
+    ) -> Option<&[u8]> {
+        let value = self.trees.get(usize::from(index.0))?.get(key, trail)?;
+        match index {
+            IndexId::PRIMARY => Some(value),
+            _ => self.trees[0].get(value, trail),
+        }
+    }
+
     /// Checks that `row` can go into every other index, in place of `before`.
     pub(crate) fn check_indexes(
         &self,
@@ -126,7 +140,7 @@ impl StoredTable {
                 continue;
             }
             self.plan.tree_key(&mut scratch.key, index, row)?;
-            if self.plan.is_unique(index) && tree.get(&scratch.key).is_some() {
+            if self.plan.is_unique(index) && tree.get(&scratch.key, None).is_some() {
                 return Err(WriteError::Duplicate { index });
             }
         }

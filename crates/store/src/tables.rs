@@ -7,8 +7,8 @@ use reprise_types::{Digest, IndexId, Schema, TableId};
 
 use crate::checkpoint::Lineage;
 use crate::table::StoredTable;
-use crate::tree::{Cursor, Generation, Layout, Tree};
-use crate::{Direction, KeyRange, Row, Sweep};
+use crate::tree::{Cursor, Generation, Layout, Tree, compare};
+use crate::{Direction, KeyRange, Row, Sweep, Trail};
 
 /// A world's rows. A clone is a frozen view: it costs a few pointers for each table, and keeps alive
 /// whatever the store has overwritten since.
@@ -68,18 +68,22 @@ impl Tables {
     /// The row with this primary key.
     #[inline]
     pub fn get(&self, table: TableId, primary_key: &[u8]) -> Option<&[u8]> {
-        self.table(table).trees.first()?.get(primary_key)
+        self.table(table).trees.first()?.get(primary_key, None)
     }
 
     /// The row with this whole key in a unique index.
     #[inline]
     pub fn get_by(&self, table: TableId, index: IndexId, key: &[u8]) -> Option<&[u8]> {
-        let trees = &self.table(table).trees;
-        let value = trees.get(usize::from(index.0))?.get(key)?;
-        match index {
-            IndexId::PRIMARY => Some(value),
-            _ => trees[0].get(value),
-        }
+        self.table(table).get_by(index, key, None)
+    }
+
+    /// The lowest key in an index. If the index is not unique, the row's primary key follows it.
+    #[inline]
+    pub fn first_key(&self, table: TableId, index: IndexId) -> Option<&[u8]> {
+        self.table(table)
+            .trees
+            .get(usize::from(index.0))?
+            .first_key()
     }
 
     /// The rows whose keys in an index are in `range`. Ties are in order of their primary keys.
@@ -101,6 +105,7 @@ impl Tables {
             rows: trees.first().filter(|_| index != IndexId::PRIMARY),
             direction,
             stop,
+            trail: None,
         }
     }
 
@@ -159,6 +164,15 @@ pub struct Scan<'a> {
     rows: Option<&'a Tree>,
     direction: Direction,
     stop: Option<Row>,
+    trail: Option<&'a Trail>,
+}
+
+impl<'a> Scan<'a> {
+    pub(crate) fn leaving(mut self, trail: &'a Trail) -> Self {
+        self.cursor.iter().for_each(|(it, _)| it.note(trail));
+        self.trail = Some(trail);
+        self
+    }
 }
 
 impl<'a> Iterator for Scan<'a> {
@@ -172,7 +186,7 @@ impl<'a> Iterator for Scan<'a> {
             true => cursor.forward()?,
             false => cursor.backward()?,
         };
-        let is_past = |stop: &[u8]| (layout.key(entry) < stop) != is_forward;
+        let is_past = |stop: &[u8]| compare(layout.key(entry), stop).is_lt() != is_forward;
         if self.stop.as_deref().is_some_and(is_past) {
             return None;
         }
@@ -180,7 +194,7 @@ impl<'a> Iterator for Scan<'a> {
         let value = layout.value(entry);
         Some(match self.rows {
             Some(rows) => rows
-                .get(value)
+                .get(value, self.trail)
                 .expect("an index names only rows that exist"),
             None => value,
         })

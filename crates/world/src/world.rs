@@ -15,6 +15,9 @@ use crate::game::Game;
 use crate::keys::Keys;
 use crate::sessions::Sessions;
 
+/// The inputs whose sessions are fetched from memory together.
+const LOOK_AHEAD: usize = 32;
+
 /// One copy of a world. Two that have applied the same batches are alike in every way.
 pub struct World {
     pub(crate) clock: Clock,
@@ -61,7 +64,7 @@ impl World {
             self.game.tabs.on_stamp(batch.time, &self.clock);
             self.clock.begin_batch(batch);
         }
-        (batch.inputs.iter()).try_for_each(|input| self.apply_input(input, out))?;
+        (batch.inputs.chunks(LOOK_AHEAD)).try_for_each(|inputs| self.apply_inputs(inputs, out))?;
         whereabouts::move_to(None);
         Ok(())
     }

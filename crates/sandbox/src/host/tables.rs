@@ -37,10 +37,10 @@ impl Host {
         let (id, index, table) = self.index(index)?;
         guest.pay(price::SEEK + row_lookup_price(index))?;
 
-        let (tables, key) = (self.store.tables(), guest.read(key)?);
+        let (store, key) = (&self.store, guest.read(key)?);
         let row = match table.indexes[usize::from(index.0)].unique {
-            true => tables.get_by(id, index, key),
-            false => (tables.scan(id, index, &KeyRange::prefix(key), Direction::Forward)).next(),
+            true => store.get_by(id, index, key),
+            false => (store.scan(id, index, &KeyRange::prefix(key), Direction::Forward)).next(),
         };
         let Some(row) = row else {
             return Ok(abi::MISSING);
@@ -54,7 +54,6 @@ impl Host {
     pub(super) fn scan(&self, guest: &mut Guest<'_>, scan: Scan) -> Result<u64, Failure> {
         let (id, index, table) = self.index(scan.index)?;
         guest.pay(price::SCAN)?;
-        let tables = self.store.tables();
         let direction = match scan.flags & abi::SCAN_BACKWARD {
             0 => Direction::Forward,
             _ => Direction::Backward,
@@ -64,9 +63,12 @@ impl Host {
         if scan.after.1 > 0 {
             let after = guest.read(scan.after)?;
             check_resumable(table, index, after)?;
-            range = tables.range_after(id, index, &range, direction, after);
+            range = self
+                .store
+                .tables()
+                .range_after(id, index, &range, direction, after);
         }
-        let scanned = scan.fill(guest, index, tables.scan(id, index, &range, direction))?;
+        let scanned = scan.fill(guest, index, self.store.scan(id, index, &range, direction))?;
         Ok(scanned.to_bits())
     }
 

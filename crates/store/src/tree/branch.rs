@@ -4,12 +4,18 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 
-use super::layout::head;
+use super::layout::{compare, head};
 use super::{Generation, Node};
+use crate::Trail;
 use crate::limits::BRANCH_CHILDREN;
 
 /// A leaf can split in three around a large row, and its parent splits only afterwards.
 const ROOM: usize = BRANCH_CHILDREN + 2;
+
+/// A search first chooses a group of this many heads, which is about a cache line.
+const GROUP: usize = 8;
+/// Stands where there is no separator, and is below no key.
+const NO_HEAD: u64 = u64::MAX;
 
 /// Every key under child `n` is below separator `n`, and none under child `n + 1` is.
 #[derive(Clone)]
@@ -18,7 +24,7 @@ pub(crate) struct Branch {
     /// When anything below was last written.
     pub(super) written: Generation,
     /// The separators' heads, which settle most searches.
-    heads: ArrayVec<u64, ROOM>,
+    heads: [u64; ROOM],
     pub(super) children: ArrayVec<Node, ROOM>,
     /// Where each separator ends in `separators`.
     ends: ArrayVec<u32, ROOM>,
@@ -37,7 +43,7 @@ impl Branch {
         let first = children.next().expect("a branch has children");
         let mut branch = Self {
             written: first.node.written(),
-            heads: ArrayVec::new(),
+            heads: [NO_HEAD; ROOM],
             children: ArrayVec::from_iter([first.node]),
             ends: ArrayVec::new(),
             separators: Vec::new(),
@@ -55,7 +61,7 @@ impl Branch {
 
     /// The children, the first of them with the separator that is given.
     pub(super) fn siblings<'a>(&'a self, first: &'a [u8]) -> impl Iterator<Item = Sibling> {
-        let separators = (0..self.heads.len()).map(|place| self.separator(place));
+        let separators = (0..self.ends.len()).map(|place| self.separator(place));
         let pairs = [first].into_iter().chain(separators).zip(&self.children);
         pairs.map(|(separator, node)| Sibling {
             separator: separator.to_vec(),
@@ -67,19 +73,30 @@ impl Branch {
     #[inline]
     pub(super) fn route(&self, key: &[u8]) -> usize {
         let head = head(key);
-        // Unlike a binary search, counting lets the processor fetch all the cache lines at once.
-        let below = self.heads.iter().filter(|&&other| other < head).count();
-        match self.heads.get(below) == Some(&head) {
+        // Always the same ten comparisons, so the processor has no branch to guess.
+        let is_below = |place: usize| usize::from(self.heads[place] < head);
+        let groups = (1..BRANCH_CHILDREN / GROUP).map(|group| is_below(group * GROUP - 1));
+        let start = GROUP * groups.sum::<usize>();
+        let below = start + (0..GROUP - 1).map(|it| is_below(start + it)).sum::<usize>();
+        match self.heads[below] == head {
             true => self.route_among_ties(below, key),
             false => below,
         }
     }
 
+    /// Notes what a search read on its way to the child at `place`.
+    #[inline]
+    pub(super) fn note(&self, place: usize, trail: &Trail) {
+        trail.note(&self.heads);
+        trail.note(&self.children[place]);
+    }
+
     fn route_among_ties(&self, mut low: usize, key: &[u8]) -> usize {
-        let mut high = low + self.heads[low..].partition_point(|&other| other == self.heads[low]);
+        let rest = &self.heads[low..self.ends.len()];
+        let mut high = low + rest.partition_point(|&other| other == self.heads[low]);
         while low < high {
             let middle = (low + high) / 2;
-            match self.separator(middle) <= key {
+            match compare(self.separator(middle), key).is_le() {
                 true => low = middle + 1,
                 false => high = middle,
             }
@@ -94,7 +111,8 @@ impl Branch {
     /// Adds a child anywhere but first.
     pub(super) fn insert(&mut self, place: usize, Sibling { separator, node }: Sibling) {
         let start = self.start(place - 1);
-        self.heads.insert(place - 1, head(&separator));
+        self.heads.copy_within(place - 1..ROOM - 1, place);
+        self.heads[place - 1] = head(&separator);
         self.ends.insert(place - 1, start as u32);
         for end in &mut self.ends[place - 1..] {
             *end += separator.len() as u32;
@@ -106,7 +124,7 @@ impl Branch {
     /// Takes out any child but the first.
     pub(super) fn remove(&mut self, place: usize) -> Sibling {
         let extent: Range<usize> = self.start(place - 1)..self.ends.remove(place - 1) as usize;
-        self.heads.remove(place - 1);
+        self.heads.copy_within(place.., place - 1);
         for end in &mut self.ends[place - 1..] {
             *end -= extent.len() as u32;
         }

@@ -5,7 +5,8 @@ use arrayvec::ArrayVec;
 use super::branch::Branch;
 use super::leaf::Leaf;
 use super::{Node, Tree};
-use crate::limits::MAX_DEPTH;
+use crate::Trail;
+use crate::limits::{MAX_DEPTH, WARM_LEVELS};
 
 /// A gap between two entries.
 pub(crate) struct Cursor<'a> {
@@ -28,6 +29,14 @@ impl Tree {
 }
 
 impl<'a> Cursor<'a> {
+    /// Notes what seeking this gap read.
+    pub(crate) fn note(&self, trail: &Trail) {
+        for (branch, place) in self.path.iter().skip(WARM_LEVELS) {
+            branch.note(*place, trail);
+        }
+        self.leaf.note_all(trail);
+    }
+
     /// Steps over the entry after the gap.
     #[inline]
     pub(crate) fn forward(&mut self) -> Option<&'a [u8]> {

@@ -69,22 +69,30 @@ fn frame_end(entry: &[u8]) -> usize {
 /// their heads do.
 #[inline]
 pub(super) fn head(key: &[u8]) -> u64 {
-    match key.first_chunk() {
-        Some(first) => u64::from_be_bytes(*first),
-        None => (key.iter().zip((0..8).rev())).fold(0, |head, (&byte, place)| {
-            head | u64::from(byte) << (8 * place)
-        }),
+    if let Some(first) = key.first_chunk() {
+        return u64::from_be_bytes(*first);
+    }
+    // The two ends of a shorter key overlap, and agree where they do.
+    match (key.first_chunk(), key.last_chunk()) {
+        (Some(&first), Some(&last)) => {
+            let [first, last] = [first, last].map(|half| u64::from(u32::from_be_bytes(half)));
+            first << 32 | last << (64 - 8 * key.len())
+        }
+        _ => (key.iter().zip([56, 48, 40]))
+            .fold(0, |head, (&byte, shift)| head | u64::from(byte) << shift),
     }
 }
 
-/// Compares keys, most often without a call to `memcmp`.
+/// Compares keys a word at a time. They are too short to repay a call to `memcmp`.
 #[inline]
-pub(super) fn compare(left: &[u8], right: &[u8]) -> Ordering {
-    let rest = || match (left.get(8..), right.get(8..)) {
-        (Some(left @ [_, ..]), Some(right @ [_, ..])) => left.cmp(right),
-        _ => left.len().cmp(&right.len()),
-    };
-    head(left).cmp(&head(right)).then_with(rest)
+pub(crate) fn compare(mut left: &[u8], mut right: &[u8]) -> Ordering {
+    loop {
+        let order = head(left).cmp(&head(right));
+        if order.is_ne() || left.len() <= 8 || right.len() <= 8 {
+            return order.then(left.len().cmp(&right.len()));
+        }
+        (left, right) = (&left[8..], &right[8..]);
+    }
 }
 
 /// A one-byte hash of a key's two ends. Colliding tags cost at most a look at each entry of a leaf.

@@ -12,9 +12,11 @@ use std::iter::repeat_n;
 use std::ops::Range;
 
 use triomphe::{Arc, HeaderSlice};
+use wide::u8x16;
 
 use super::Generation;
 use super::layout::{Layout, compare, tag};
+use crate::Trail;
 use crate::limits::{LEAF_BYTES, LEAF_ENTRIES};
 
 /// The reference count, the header, and a word that is left to the allocator: mimalloc adds the
@@ -99,7 +101,7 @@ impl Leaf {
         self.len() < LEAF_ENTRIES / 4 && self.entry_bytes() < LEAF_BYTES / 4
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn entry(&self, place: usize) -> &[u8] {
         &self.0.slice[self.extent(place)]
     }
@@ -119,8 +121,36 @@ impl Leaf {
     /// The place of the entry with this key.
     #[inline]
     pub(super) fn find(&self, layout: Layout, key: &[u8]) -> Option<usize> {
-        memchr::memchr_iter(tag(key), &self.0.slice[..self.len()])
-            .find(|&place| compare(layout.key(self.entry(place)), key).is_eq())
+        let mut places = self.tagged(tag(key));
+        while places != 0 {
+            let place = places.trailing_zeros() as usize;
+            if compare(layout.key(self.entry(place)), key).is_eq() {
+                return Some(place);
+            }
+            places &= places - 1;
+        }
+        None
+    }
+
+    /// A bit for each entry that has this tag.
+    #[inline]
+    fn tagged(&self, tag: u8) -> u64 {
+        let (parts, _) = self.0.slice[..LEAF_ENTRIES].as_chunks();
+        let matches = |part: &[u8; 16]| u8x16::from_array(*part).simd_eq(u8x16::splat(tag)).to_bitmask();
+        let all = (parts.iter().rev()).fold(0, |all, part| all << 16 | u64::from(matches(part)));
+        all & !u64::MAX.unbounded_shl(self.0.header.count)
+    }
+
+    /// Notes what finding the entry at `place` read.
+    #[inline]
+    pub(super) fn note(&self, place: usize, trail: &Trail) {
+        trail.note_from(&self.0.header, &self.0.slice[self.len() + 2 * place]);
+        trail.note(self.entry(place));
+    }
+
+    /// Notes the whole leaf, for a search that may look anywhere in it.
+    pub(super) fn note_all(&self, trail: &Trail) {
+        trail.note(&*self.0);
     }
 
     /// How many entries are below `key`.
@@ -282,8 +312,10 @@ pub(super) fn size_step(bytes: usize) -> usize {
     (1 << bytes.ilog2()) / 4
 }
 
-/// Rounds up to what the allocator would take anyway, so that the leaf can use it.
+/// Rounds up to what the allocator would take anyway, so that the leaf can use it. Even the
+/// smallest has room for a full set of tags, which a search reads whether or not they are there.
 fn size_class(bytes: usize) -> usize {
+    let bytes = bytes.max(FIXED_BYTES + LEAF_ENTRIES);
     match bytes <= LEAF_BYTES {
         true => bytes.next_multiple_of(size_step(bytes)),
         false => bytes,

@@ -17,10 +17,12 @@ use triomphe::Arc;
 use self::branch::Branch;
 pub(crate) use self::build::Builder;
 pub(crate) use self::cursor::Cursor;
-pub(crate) use self::layout::Layout;
+pub(crate) use self::layout::{Layout, compare};
 use self::leaf::{Age, Leaf};
 pub use self::sweep::{Span, Sweep};
 pub(crate) use self::write::Edit;
+use crate::Trail;
+use crate::limits::WARM_LEVELS;
 
 /// The span between two checkpoints of one store. It means nothing to any other store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,10 +58,33 @@ impl Tree {
 
     /// The value that goes with `key`.
     #[inline]
-    pub(crate) fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        let leaf = self.root.descend(|branch| branch.route(key));
-        let place = leaf.find(self.layout, key)?;
-        Some(self.layout.value(leaf.entry(place)))
+    pub(crate) fn get(&self, key: &[u8], trail: Option<&Trail>) -> Option<&[u8]> {
+        let (mut node, mut depth, mut parent) = (&self.root, 0, None);
+        let leaf = loop {
+            match node {
+                Node::Leaf(leaf) => break leaf,
+                Node::Branch(branch) => {
+                    let place = branch.route(key);
+                    (node, depth, parent) =
+                        (&branch.children[place], depth + 1, Some((branch, place)));
+                }
+            }
+        };
+        let found = leaf.find(self.layout, key)?;
+        if let (Some(trail), Some((branch, place))) = (trail, parent) {
+            if depth > WARM_LEVELS {
+                branch.note(place, trail);
+            }
+            leaf.note(found, trail);
+        }
+        Some(self.layout.value(leaf.entry(found)))
+    }
+
+    /// The lowest key, if there is any.
+    #[inline]
+    pub(crate) fn first_key(&self) -> Option<&[u8]> {
+        let leaf = self.root.descend(|_| 0);
+        (leaf.len() > 0).then(|| self.layout.key(leaf.entry(0)))
     }
 }
 

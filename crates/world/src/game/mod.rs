@@ -15,7 +15,7 @@ use reprise_sandbox::{
     CallContext, DEFAULT_BUDGET_US, DEFAULT_CEILING_US, Emitted, Finished, HostFault, Instance,
     Runtime,
 };
-use reprise_store::{Store, Tables};
+use reprise_store::{Store, Tables, Trail};
 use reprise_types::input::Invocation;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
@@ -116,6 +116,19 @@ impl Game {
         };
         let tables = self.tables().hash().0;
         Digest(Fingerprint::new().wide(tables).wide(rules).finish())
+    }
+
+    /// Notes in `trail` what `work` reads.
+    #[inline]
+    pub(crate) fn leaving<T>(
+        &mut self,
+        trail: &mut Box<Trail>,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        self.store.swap_trail(trail);
+        let result = work(self);
+        self.store.swap_trail(trail);
+        result
     }
 
     /// Runs the reducer that a client names, if it is there, is theirs and takes those arguments.

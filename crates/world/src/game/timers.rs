@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use reprise_sandbox::{Finished, HostFault};
-use reprise_store::{Direction, KeyRange};
+use reprise_store::{Row, Tables};
 use reprise_types::{
-    Data, Identity, IndexId, ReducerId, Table, TableId, TableKind, Timestamp, Type, probe, row,
+    Data, Identity, IndexId, Reader, ReducerId, Table, TableId, TableKind, Timestamp, Type, probe,
+    row,
 };
 
 use super::{Game, cost};
@@ -20,9 +21,10 @@ struct Timer<'a> {
     ready: Timestamp,
     id: TableId,
     table: &'a Table,
-    row: &'a [u8],
+    /// Its key in the index of due times, which ends in its primary key unless that index is unique.
+    key: &'a [u8],
+    index: IndexId,
     reducer: ReducerId,
-    due_column: u16,
     period_column: Option<u16>,
 }
 
@@ -45,9 +47,9 @@ impl Game {
         };
         let is_overdue = clock.time.since(timer.due) > MAX_TIMER_CATCH_UP;
         let backlog = is_overdue.then(|| self.count_timers());
-        let (id, reducer, row) = (timer.id, timer.reducer, timer.row.to_vec());
+        let (id, reducer, row) = (timer.id, timer.reducer, timer.row(self.tables()));
 
-        if let Some(advanced) = timer.advanced(clock.time) {
+        if let Some(advanced) = timer.advanced(&row, clock.time) {
             let updated = self.store.update(id, &advanced);
             updated.expect("a due time is in no key or unique index");
         } else {
@@ -108,18 +110,17 @@ impl Game {
             else {
                 return None;
             };
-            let row = (tables.scan(id, due, &KeyRange::all(), Direction::Forward)).next()?;
-            let due_column = table.indexes[usize::from(due.0)].columns[0];
-            let due: Timestamp = read(table, row, due_column);
+            let (index, key) = (due, tables.first_key(id, due)?);
+            let due = Timestamp::unpack(&mut Reader::new(key)).expect("the schema was checked");
             let bar = self.tabs.bar(reducer, Party::Timers);
             Some(Timer {
                 due,
                 ready: bar.map_or(due, |(until, _)| due.max(until)),
                 id,
                 table,
-                row,
+                key,
+                index,
                 reducer,
-                due_column,
                 period_column: every,
             })
         })
@@ -127,12 +128,21 @@ impl Game {
 }
 
 impl Timer<'_> {
+    fn row(&self, tables: &Tables) -> Row {
+        let row = match self.table.indexes[usize::from(self.index.0)].unique {
+            true => tables.get_by(self.id, self.index, self.key),
+            false => tables.get(self.id, &self.key[size_of::<Timestamp>()..]),
+        };
+        row.expect("an index names only rows that exist").into()
+    }
+
     /// The row with its next due time, if it repeats.
-    fn advanced(&self, now: Timestamp) -> Option<Vec<u8>> {
-        let next = next_due(self.due, self.period()?, now);
-        let mut advanced = Vec::with_capacity(self.row.len());
-        for (place, value) in (0..).zip(row::columns(&self.table.columns, self.row)) {
-            match place == self.due_column {
+    fn advanced(&self, row: &[u8], now: Timestamp) -> Option<Vec<u8>> {
+        let next = next_due(self.due, self.period(row)?, now);
+        let due_column = self.table.indexes[usize::from(self.index.0)].columns[0];
+        let mut advanced = Vec::with_capacity(row.len());
+        for (place, value) in (0..).zip(row::columns(&self.table.columns, row)) {
+            match place == due_column {
                 true => next.pack(&mut advanced),
                 false => advanced.extend_from_slice(value),
             }
@@ -140,11 +150,11 @@ impl Timer<'_> {
         Some(advanced)
     }
 
-    fn period(&self) -> Option<Duration> {
+    fn period(&self, row: &[u8]) -> Option<Duration> {
         let place = self.period_column?;
         match self.table.columns[usize::from(place)].ty {
-            Type::Duration => Some(read(self.table, self.row, place)),
-            _ => read(self.table, self.row, place),
+            Type::Duration => Some(read(self.table, row, place)),
+            _ => read(self.table, row, place),
         }
     }
 }

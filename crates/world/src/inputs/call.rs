@@ -6,21 +6,22 @@ use reprise_types::{Answer, ErrorCode, Identity, probe};
 
 use crate::clock::Clock;
 use crate::game::Game;
-use crate::sessions::{Receipts, Turn};
+use crate::sessions::{Receipts, Trails, Turn};
 use crate::{NoticeBody, Output, World};
 
 impl World {
     #[inline]
     pub(super) fn call(&mut self, call: &Call, out: &mut Output) -> Result<(), HostFault> {
         let (game, clock) = (&mut self.game, &mut self.clock);
-        let handled = (self.sessions).with_receipts(call.session, |caller, presence, receipts| {
-            let answer = answer(call, caller, receipts, game, clock, out)?;
-            if let (Some(answer), Some(origin)) = (answer, presence.connection()) {
-                let sequence = call.sequence;
-                out.tell(origin, NoticeBody::Reply { sequence, answer });
-            }
-            Ok(())
-        });
+        let handled =
+            (self.sessions).with_receipts(call.session, |caller, presence, receipts, trails| {
+                let answer = answer(call, caller, (receipts, trails), game, clock, out)?;
+                if let (Some(answer), Some(origin)) = (answer, presence.connection()) {
+                    let sequence = call.sequence;
+                    out.tell(origin, NoticeBody::Reply { sequence, answer });
+                }
+                Ok(())
+            });
         handled.unwrap_or_else(|| {
             probe::reached("world: a call came after its player had left");
             Ok(())
@@ -32,7 +33,7 @@ impl World {
 fn answer(
     call: &Call,
     caller: Identity,
-    receipts: &mut Receipts,
+    (receipts, trails): (&mut Receipts, &mut Trails),
     game: &mut Game,
     clock: &mut Clock,
     out: &mut Output,
@@ -56,7 +57,9 @@ fn answer(
             Answer::NeverRuns(ErrorCode::Overloaded.because(problem))
         }
         (Turn::Next, Some(invocation)) => {
-            let answer = game.invoke(invocation, caller, Some(call.session), clock, out)?;
+            let answer = game.leaving(trails.renew(&invocation.reducer), |game| {
+                game.invoke(invocation, caller, Some(call.session), clock, out)
+            })?;
             receipts.keep(call.sequence, answer.clone());
             answer
         }

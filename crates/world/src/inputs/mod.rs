@@ -12,8 +12,28 @@ use reprise_types::input::Input;
 use crate::{Output, World};
 
 impl World {
+    /// While each input runs, what the next will read is on its way from memory.
+    pub(crate) fn apply_inputs(
+        &mut self,
+        inputs: &[Input],
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
+        let calls = inputs.iter().filter_map(|input| match input {
+            Input::Call(call) => Some(call),
+            _ => None,
+        });
+        calls.clone().for_each(|call| self.sessions.expect(call));
+
+        let mut ahead = calls;
+        ahead.next().inspect(|call| self.sessions.warm(call));
+        inputs.iter().try_for_each(|input| {
+            ahead.next().inspect(|call| self.sessions.warm(call));
+            self.apply_input(input, out)
+        })
+    }
+
     #[inline]
-    pub(crate) fn apply_input(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
+    fn apply_input(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
         self.game.tabs.keep_up(&self.clock);
         self.clock.begin_input();
         match *input {

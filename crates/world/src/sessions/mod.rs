@@ -5,15 +5,19 @@
 
 mod receipts;
 mod session;
+mod trails;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use reprise_store::{Trail, prefetch};
+use reprise_types::input::Call;
 use reprise_types::{BootId, Identity, NodeId, SessionId, Timestamp};
 use rustc_hash::FxHashMap;
 
 pub(crate) use receipts::{Receipts, Turn};
 pub(crate) use session::{Presence, Session};
+pub(crate) use trails::Trails;
 
 #[derive(Default)]
 pub(crate) struct Sessions {
@@ -28,6 +32,7 @@ pub(crate) struct Sessions {
 struct Slot {
     session: Arc<Session>,
     hash: u128,
+    trails: Trails,
 }
 
 impl Sessions {
@@ -85,12 +90,20 @@ impl Sessions {
         let hash = session.hash();
         self.hash = self.hash.wrapping_add(hash);
         let session = Arc::new(session);
-        self.by_id.insert(id, Slot { session, hash });
+        let trails = Trails::default();
+        self.by_id.insert(
+            id,
+            Slot {
+                session,
+                hash,
+                trails,
+            },
+        );
     }
 
     /// Takes a session out: for good, or to change anything but its receipts and put it back.
     pub(crate) fn take(&mut self, id: SessionId) -> Session {
-        let Slot { session, hash } = self.by_id.remove(&id).expect("the session was looked up");
+        let Slot { session, hash, .. } = self.by_id.remove(&id).expect("the session was looked up");
         self.hash = self.hash.wrapping_sub(hash);
 
         self.by_opening.remove(&(session.identity, session.nonce));
@@ -103,16 +116,46 @@ impl Sessions {
         Arc::unwrap_or_clone(session)
     }
 
+    /// Starts to fetch what [`warm`](Self::warm) will read.
+    #[inline]
+    pub(crate) fn expect(&self, call: &Call) {
+        if let Some((session, trail)) = self.behind(call) {
+            prefetch(session);
+            trail.inspect(|trail| prefetch(*trail));
+        }
+    }
+
+    /// Starts to fetch what running the call is likely to read.
+    #[inline]
+    pub(crate) fn warm(&self, call: &Call) {
+        if let Some((session, trail)) = self.behind(call) {
+            session.receipts.warm();
+            trail.inspect(|trail| trail.follow());
+        }
+    }
+
+    #[inline]
+    fn behind(&self, call: &Call) -> Option<(&Session, Option<&Trail>)> {
+        let slot = self.by_id.get(&call.session)?;
+        let reducer = &call.invocation.as_ref()?.reducer;
+        Some((&slot.session, slot.trails.get(reducer)))
+    }
+
     /// Lets `work` change the receipts of a session, if it exists and is present.
     #[inline]
     pub(crate) fn with_receipts<T>(
         &mut self,
         id: SessionId,
-        work: impl FnOnce(Identity, Presence, &mut Receipts) -> T,
+        work: impl FnOnce(Identity, Presence, &mut Receipts, &mut Trails) -> T,
     ) -> Option<T> {
         let slot = (self.by_id.get_mut(&id)).filter(|it| it.session.presence.is_present())?;
         let session = Arc::make_mut(&mut slot.session);
-        let result = work(session.identity, session.presence, &mut session.receipts);
+        let result = work(
+            session.identity,
+            session.presence,
+            &mut session.receipts,
+            &mut slot.trails,
+        );
 
         let before = std::mem::replace(&mut slot.hash, session.hash());
         self.hash = self.hash.wrapping_sub(before).wrapping_add(slot.hash);

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use reprise_store::prefetch;
 use reprise_types::input::Call;
 use reprise_types::limits::MAX_UNSETTLED_CALLS;
 use reprise_types::{Answer, Error, Outcome, Sequence, probe};
@@ -46,6 +47,16 @@ impl Receipts {
             self.kept_bytes -= payload(&answer).len();
             self.kept_hash = self.kept_hash.wrapping_sub(hash(sequence, &answer));
         }
+        if self.kept.is_empty() {
+            // Goes back to the start of the ring, so that one call at a time uses one cache line.
+            self.kept.clear();
+        }
+    }
+
+    /// Starts to fetch the receipt that the next call will probably drop.
+    #[inline]
+    pub(super) fn warm(&self) {
+        self.kept.front().inspect(|oldest| prefetch(*oldest));
     }
 
     /// Applies the rule that [`Call`] states.
