@@ -73,6 +73,13 @@ pub enum RecordBody {
         /// Its epoch.
         epoch: Epoch,
     },
+    /// Puts committed entries back in front of the first. They must leave no gap.
+    Earlier {
+        /// The entry before them.
+        base: (LogIndex, Epoch),
+        /// In order.
+        entries: Vec<Entry>,
+    },
 }
 
 /// What the log held when it was opened. All of it is durable.

@@ -21,7 +21,9 @@ use crate::limits::ABORTS_BEFORE_QUARANTINE;
 
 #[derive(Default)]
 pub(crate) struct Docket {
-    /// The last entry that has been read.
+    /// The entries after this one have been read...
+    base: LogIndex,
+    /// ...up to this one.
     read: LogIndex,
     /// The latest entry that some copy says it has executed.
     attested: LogIndex,
@@ -57,8 +59,13 @@ impl Case {
 }
 
 impl Docket {
-    /// Forgets the entries up to `base`. Every state from then on is past them.
+    /// Forgets the entries up to `base`. Every state from then on is past them. Returns the entry to
+    /// read on from, which is `base` itself if the log has come to begin earlier.
     pub(crate) fn rebase(&mut self, base: LogIndex) -> LogIndex {
+        if base < std::mem::replace(&mut self.base, base) {
+            self.cases.clear();
+            self.read = base;
+        }
         self.cases.retain(|case| case.motion > base);
         self.read = self.read.max(base);
         self.read
@@ -158,13 +165,7 @@ impl Docket {
     /// Whether a state as of `index` has yet to pass a motion that may condemn one of its inputs. A
     /// snapshot of it could not be told from a tainted one, and a read might show that input.
     pub(crate) fn is_pending_at(&self, index: LogIndex) -> bool {
-        self.is_pending_between(index, LogIndex(u64::MAX))
-    }
-
-    /// The same for a state that will be given no entry after `last`.
-    pub(crate) fn is_pending_between(&self, index: LogIndex, last: LogIndex) -> bool {
-        (self.open_cases().chain(self.carried()))
-            .any(|case| index < case.motion && case.place.entry <= last)
+        (self.open_cases().chain(self.carried())).any(|case| index < case.motion)
     }
 }
 

@@ -107,8 +107,6 @@ pub(crate) const PIECES_IN_FLIGHT: usize = 8;
 pub(crate) const PIECES_SOUGHT_AT_ONCE: usize = 64;
 /// How long a snapshot is kept for a peer that has stopped asking for it.
 pub(crate) const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
-/// How long a copy that cannot show any snapshot to be proven keeps a peer waiting for one.
-pub(crate) const PROOF_WAIT: Duration = Duration::from_secs(5);
 /// The rows that one job of an audit reads.
 pub(crate) const AUDIT_STEP_BYTES: usize = 16 << 20;
 /// The rounds of hash checks that a late attestation can still count in.

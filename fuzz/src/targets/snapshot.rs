@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_disk::snapshot::{
-    Check, Label, Load, Need, Receiver, Snapshot, SnapshotOptions, Writer,
+    Check, Label, Load, Need, Proof, Receiver, Snapshot, SnapshotOptions, Writer,
 };
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::{Bytes, Digest, Epoch, LogIndex, Position, Schema, WorldId, wire};
@@ -144,7 +144,7 @@ fn pack_name(pack: u64) -> String {
 }
 
 fn receive(manifest: Bytes, peer: &Memory, folder: Arc<Memory>) -> Option<Snapshot> {
-    let mut receiver = Receiver::new(folder, manifest).ok()?;
+    let mut receiver = Receiver::new(folder, manifest, Proof::Unproven).ok()?;
     while !receiver.is_complete() {
         if let Need::Fetch(number) = receiver.next_need().ok()? {
             let piece = receiver.snapshot().read_piece(peer, number).ok()?;

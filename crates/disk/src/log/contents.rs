@@ -124,9 +124,11 @@ impl World {
                 let kept = first.0.saturating_sub(1);
                 summary.commit = summary.commit.min(LogIndex(kept));
                 summary.last = LogIndex(kept.saturating_add(entries.len() as u64));
-                for (before, entry) in (kept..u64::MAX).zip(entries) {
-                    self.hold(before + 1, Held { entry, segment }, live);
-                }
+                self.hold_after(LogIndex(kept), entries, segment, live);
+            }
+            RecordBody::Earlier { base, entries } => {
+                summary.base = base;
+                self.hold_after(base.0, entries, segment, live);
             }
             RecordBody::Commit(index) => summary.commit = summary.commit.max(index),
             RecordBody::Standing(standing) => summary.standing = standing,
@@ -137,6 +139,18 @@ impl World {
             RecordBody::Reset { index, epoch } => {
                 (summary.base, summary.commit, summary.last) = ((index, epoch), index, index);
             }
+        }
+    }
+
+    fn hold_after(
+        &mut self,
+        after: LogIndex,
+        entries: Vec<Entry>,
+        segment: u64,
+        live: &mut LiveBytes,
+    ) {
+        for (before, entry) in (after.0..u64::MAX).zip(entries) {
+            self.hold(before + 1, Held { entry, segment }, live);
         }
     }
 

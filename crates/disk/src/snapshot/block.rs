@@ -10,6 +10,7 @@ use zstd::bulk::Decompressor;
 
 use super::error::at;
 use super::files::pack_name;
+use super::limits::MAX_RESERVED_BYTES;
 use super::{Result, SnapshotError};
 use crate::{File, Folder};
 
@@ -17,7 +18,7 @@ use crate::{File, Folder};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct PackId(pub(super) u64);
 
-/// Where one zstd frame is.
+/// Where one zstd frame is, with any padding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Block {
     pub(super) pack: PackId,
@@ -90,9 +91,7 @@ impl<'a> BlockReader<'a> {
 
     /// A blob as it was before compression.
     pub(super) fn raw(&mut self, blob: &Blob) -> Result<Vec<u8>> {
-        let mut raw = Vec::new();
-        // Only a hint: a manifest that asks too much fails below, on a block that is not there.
-        let _ = raw.try_reserve_exact(raw_bytes(blob));
+        let mut raw = Vec::with_capacity(raw_bytes(blob).min(MAX_RESERVED_BYTES));
         for block in blob {
             let (start, size) = (raw.len(), block.raw_bytes as usize);
             raw.resize(start + size, 0);

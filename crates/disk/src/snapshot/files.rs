@@ -1,24 +1,34 @@
 //! The names of snapshots' files, and the moments at which a snapshot starts and ceases to exist.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use reprise_types::{Bytes, LogIndex, WorldId, probe};
 
 use super::block::PackId;
 use super::error::at;
 use super::limits::MAX_MANIFEST_BYTES;
-use super::{Label, Result, Snapshot, SnapshotError};
+use super::{Proof, Result, Snapshot, SnapshotError};
 use crate::Folder;
 
 const FOLDER: &str = "the data folder";
 const MANIFEST: &str = ".manifest";
+const PROVEN: &str = ".proven";
 
 fn prefix(world: WorldId) -> String {
     format!("snapshot-{world}-")
 }
 
-pub(super) fn manifest_name(world: WorldId, index: LogIndex) -> String {
-    format!("{}{:020}{MANIFEST}", prefix(world), index.0)
+fn stem(world: WorldId, index: LogIndex) -> String {
+    format!("{}{:020}", prefix(world), index.0)
+}
+
+pub(super) fn manifest_name(world: WorldId, index: LogIndex, proof: Proof) -> String {
+    let proof = match proof {
+        Proof::Proven => PROVEN,
+        Proof::Unproven => "",
+    };
+    format!("{}{proof}{MANIFEST}", stem(world, index))
 }
 
 pub(super) fn pack_name(world: WorldId, pack: PackId) -> String {
@@ -29,7 +39,7 @@ pub(super) fn pack_name(world: WorldId, pack: PackId) -> String {
 pub fn list(folder: &dyn Folder) -> Result<BTreeMap<WorldId, Vec<LogIndex>>> {
     let parse = |name: &String| {
         let numbers = name.strip_prefix("snapshot-")?.strip_suffix(MANIFEST)?;
-        let (world, index) = numbers.split_once('-')?;
+        let (world, index) = numbers.trim_end_matches(PROVEN).split_once('-')?;
         Some((WorldId(world.parse().ok()?), LogIndex(index.parse().ok()?)))
     };
     let names = folder.list().map_err(at(FOLDER))?;
@@ -46,7 +56,9 @@ pub fn remove_unused(folder: &dyn Folder, world: WorldId, kept: &[Snapshot]) -> 
     let names = folder.list().map_err(at(FOLDER))?.into_iter();
     let mut unused: BTreeSet<_> = names.filter(|it| it.starts_with(&prefix(world))).collect();
     for snapshot in kept {
-        unused.remove(&manifest_name(world, snapshot.label().index));
+        // Under any of its names, since its proof may be being recorded.
+        let stem = stem(world, snapshot.label().index);
+        unused.retain(|name| !name.starts_with(&stem));
         for &pack in snapshot.manifest.packs.keys() {
             unused.remove(&pack_name(world, pack));
         }
@@ -65,20 +77,23 @@ pub fn remove_unused(folder: &dyn Folder, world: WorldId, kept: &[Snapshot]) -> 
     Ok(())
 }
 
-/// A repair writes into a snapshot that already exists. If a crash cut it short of its sync, the
-/// snapshot reads well now, and would be damaged again by a power cut.
-pub(super) fn make_durable(folder: &dyn Folder, snapshot: &Snapshot) -> Result<()> {
-    for &pack in snapshot.manifest.packs.keys() {
-        let name = pack_name(snapshot.label().world, pack);
-        (folder.open(&name).and_then(|file| file.sync())).map_err(at(&name))?;
-    }
+/// A process may have died before a manifest's name was durable.
+pub(super) fn make_names_durable(folder: &dyn Folder) -> Result<()> {
     folder.sync().map_err(at(FOLDER))
+}
+
+/// Makes a snapshot cease to exist under its name, and leaves its packs.
+pub(super) fn withdraw(folder: &dyn Folder, snapshot: &Snapshot) -> Result<()> {
+    let name = snapshot.name();
+    match folder.remove(&name) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(at(&name)(error)),
+        _ => make_names_durable(folder),
+    }
 }
 
 /// Makes a snapshot exist, once all its packs have been synced.
 pub(super) fn publish(folder: &dyn Folder, snapshot: &Snapshot) -> Result<()> {
-    let Label { world, index, .. } = snapshot.label();
-    let name = manifest_name(world, index);
+    let name = snapshot.name();
     let draft = format!("{name}.draft");
     let publish = || {
         let file = folder.create(&draft)?;
@@ -93,13 +108,17 @@ pub(super) fn publish(folder: &dyn Folder, snapshot: &Snapshot) -> Result<()> {
     publish().map_err(at(&name))
 }
 
-pub(super) fn read_manifest(folder: &dyn Folder, name: &str) -> Result<Bytes> {
-    let file = folder.open(name).map_err(at(name))?;
+/// `None` if there is no such file.
+pub(super) fn read_manifest(folder: &dyn Folder, name: &str) -> Result<Option<Bytes>> {
+    let file = match folder.open(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        opened => opened.map_err(at(name))?,
+    };
     let size = file.len().map_err(at(name))?;
     if size > MAX_MANIFEST_BYTES {
         return Err(SnapshotError::damaged(name, "it is too large"));
     }
     let mut bytes = vec![0; size as usize];
     file.read_at(0, &mut bytes).map_err(at(name))?;
-    Ok(bytes.into())
+    Ok(Some(bytes.into()))
 }

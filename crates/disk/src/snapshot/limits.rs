@@ -4,6 +4,11 @@
 pub(super) const MAX_BLOCK_BYTES: usize = 512 << 10;
 /// The most that a block takes on disk: noise grows a little when it is compressed.
 pub(super) const MAX_STORED_BYTES: usize = MAX_BLOCK_BYTES + (8 << 10);
+/// A block grows no more than this when it is decompressed, so a small forgery cannot fill the
+/// memory. It is part of the format.
+pub(super) const MAX_EXPANSION: usize = 64;
+/// The memory that is set aside on a manifest's word, before the blocks have been seen.
+pub(super) const MAX_RESERVED_BYTES: usize = 64 << 20;
 /// A piece of a transfer, which is some whole blocks.
 pub(super) const MAX_PIECE_BYTES: usize = 1 << 20;
 /// A manifest. That of a 20 GB world takes a few megabytes at most.

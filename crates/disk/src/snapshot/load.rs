@@ -63,7 +63,7 @@ impl Load {
         let [tables, receipts] =
             (reading.assemble(reads)).map_err(|it| reading.snapshot.inconsistent(it))?;
         let (header, module) = reading.conclude()?;
-        files::make_durable(&*reading.folder, &reading.snapshot)?;
+        files::make_names_durable(&*reading.folder)?;
 
         reading.snapshot.moments = Some([tables.moment(), receipts.moment()]);
         let frozen = Frozen {

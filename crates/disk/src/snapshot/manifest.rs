@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::block::{Blob, Block, PackId};
-use super::limits::{MAX_BLOCK_BYTES, MAX_LAYERS, MAX_STORED_BYTES};
+use super::limits::{MAX_BLOCK_BYTES, MAX_EXPANSION, MAX_LAYERS, MAX_STORED_BYTES};
 use super::{Label, Result, SnapshotError};
 
 const MAGIC: &[u8; 8] = b"RPRSSNAP";
@@ -107,9 +107,18 @@ impl Manifest {
         let is_sound = |block: &Block| {
             block.raw_bytes as usize <= MAX_BLOCK_BYTES
                 && block.stored_bytes as usize <= MAX_STORED_BYTES
+                && block.raw_bytes as usize <= block.stored_bytes as usize * MAX_EXPANSION
                 && (self.packs.get(&block.pack)).is_some_and(|&size| block.end() <= size)
         };
-        self.blocks().all(is_sound) && self.stores.iter().all(StoreRecord::is_sound)
+        self.blocks().all(is_sound)
+            && self.uses_each_byte_once()
+            && self.stores.iter().all(StoreRecord::is_sound)
+    }
+
+    fn uses_each_byte_once(&self) -> bool {
+        let mut blocks: Vec<_> = self.blocks().collect();
+        blocks.sort_unstable();
+        blocks.is_sorted_by(|one, next| (one.pack, one.end()) <= (next.pack, next.offset))
     }
 }
 

@@ -12,6 +12,7 @@
 //! - [`Writer`] writes a snapshot, a step at a time.
 //! - [`Check`] reads one back and recomputes its hashes; [`Load`] also keeps the rows.
 //! - [`Snapshot::read_piece`] and [`Receiver`] carry one to a peer.
+//! - [`Snapshot::record_proof`] notes that a majority of the copies has borne one out.
 //! - [`list`], [`Snapshot::open`] and [`remove_unused`] look after the folder.
 
 mod block;
@@ -24,6 +25,7 @@ mod load;
 mod manifest;
 mod packer;
 mod policy;
+mod repair;
 mod transfer;
 mod writer;
 
@@ -57,12 +59,22 @@ pub struct Label {
     pub epoch: Epoch,
 }
 
+/// Whether a snapshot is known to be of the right state. The name of its manifest records this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proof {
+    /// It is one copy's word.
+    Unproven,
+    /// A copy that went on from it came to the same hashes as a majority.
+    Proven,
+}
+
 /// A snapshot's manifest, which holds no rows and is cheap to clone.
 #[derive(Clone)]
 pub struct Snapshot {
     manifest: Arc<Manifest>,
     encoded: Bytes,
     pieces: Arc<[Piece]>,
+    proof: Proof,
     /// Where the living world's stores were when they matched this snapshot, if they ever did.
     moments: Option<[Checkpoint; 2]>,
 }
@@ -70,13 +82,21 @@ pub struct Snapshot {
 impl Snapshot {
     /// Reads the manifest of one of the snapshots that [`list`] found.
     pub fn open(folder: &dyn Folder, world: WorldId, index: LogIndex) -> Result<Self> {
-        let name = files::manifest_name(world, index);
-        let snapshot = Self::decode(&name, files::read_manifest(folder, &name)?)?;
-        let label = snapshot.label();
-        match (label.world, label.index) == (world, index) {
-            true => Ok(snapshot),
-            false => Err(SnapshotError::damaged(&name, "it has the wrong name")),
+        let name = |proof| files::manifest_name(world, index, proof);
+        for proof in [Proof::Proven, Proof::Unproven] {
+            if let Some(encoded) = files::read_manifest(folder, &name(proof))? {
+                let snapshot = Self::decode(&name(proof), encoded, proof)?;
+                return match snapshot.name() == name(proof) {
+                    true => Ok(snapshot),
+                    false => Err(SnapshotError::damaged(
+                        &name(proof),
+                        "it has the wrong name",
+                    )),
+                };
+            }
         }
+        let name = name(Proof::Unproven);
+        Err(SnapshotError::damaged(&name, "it is missing"))
     }
 
     /// Reads the manifest of a world's newest snapshot, if it has any.
@@ -88,6 +108,25 @@ impl Snapshot {
     /// What it is a snapshot of.
     pub fn label(&self) -> Label {
         self.manifest.label
+    }
+
+    /// Whether it is known to be right.
+    pub fn proof(&self) -> Proof {
+        self.proof
+    }
+
+    /// Durably notes that it is [`Proof::Proven`]. After a failure, do it again.
+    ///
+    /// The manifest is written anew, since by now another may have taken its name.
+    pub fn record_proof(&self, folder: &dyn Folder) -> Result<Self> {
+        let with = |proof| Self {
+            proof,
+            ..self.clone()
+        };
+        let proven = with(Proof::Proven);
+        files::publish(folder, &proven)?;
+        files::withdraw(folder, &with(Proof::Unproven))?;
+        Ok(proven)
     }
 
     /// Where the world stood.
@@ -110,23 +149,28 @@ impl Snapshot {
         self.encoded.len() as u64 + self.manifest.packs.values().sum::<u64>()
     }
 
-    fn new(manifest: Manifest, encoded: Bytes) -> Self {
+    fn new(manifest: Manifest, encoded: Bytes, proof: Proof) -> Self {
         Self {
             pieces: transfer::pieces(&manifest).into(),
             manifest: Arc::new(manifest),
             encoded,
+            proof,
             moments: None,
         }
     }
 
-    fn decode(name: &str, encoded: Bytes) -> Result<Self> {
-        Ok(Self::new(Manifest::decode(name, &encoded)?, encoded))
+    fn decode(name: &str, encoded: Bytes, proof: Proof) -> Result<Self> {
+        Ok(Self::new(Manifest::decode(name, &encoded)?, encoded, proof))
+    }
+
+    fn name(&self) -> String {
+        let Label { world, index, .. } = self.label();
+        files::manifest_name(world, index, self.proof)
     }
 
     /// For a fault that checksums did not catch, and so cannot be pinned on one pack.
     fn inconsistent(&self, problem: impl ToString) -> SnapshotError {
-        let Label { world, index, .. } = self.label();
-        SnapshotError::damaged(&files::manifest_name(world, index), problem)
+        SnapshotError::damaged(&self.name(), problem)
     }
 }
 

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::block::{Blob, Block, PackId};
 use super::error::at;
 use super::files::pack_name;
-use super::limits::{COMPRESSION_LEVEL, MAX_BLOCK_BYTES};
+use super::limits::{COMPRESSION_LEVEL, MAX_BLOCK_BYTES, MAX_EXPANSION};
 use super::{Label, Result, SnapshotOptions};
 use crate::{File, Folder};
 
@@ -65,10 +65,9 @@ impl Packer {
     /// Adds `raw` to the end of `blob`.
     pub(super) fn extend(&mut self, stream: Stream, blob: &mut Blob, raw: &[u8]) -> Result<()> {
         for raw in raw.chunks(self.block_bytes()) {
-            let stored = self
-                .compressor
-                .compress(raw)
-                .expect("any bytes can be compressed");
+            let stored = self.compressor.compress(raw);
+            let mut stored = stored.expect("any bytes can be compressed");
+            pad(&mut stored, raw.len().div_ceil(MAX_EXPANSION));
             blob.push(self.append(stream, &stored, raw.len() as u32)?);
         }
         Ok(())
@@ -140,5 +139,19 @@ impl OpenPack {
         }
         self.is_synced = true;
         Ok(())
+    }
+}
+
+/// Brings a block up to `least_bytes` with a frame of the kind that zstd skips.
+fn pad(stored: &mut Vec<u8>, least_bytes: usize) {
+    const SKIPPABLE_FRAME: u32 = 0x184d_2a50;
+    let missing = least_bytes.saturating_sub(stored.len());
+    if missing > 0 {
+        stored.extend(
+            [SKIPPABLE_FRAME, missing as u32]
+                .map(u32::to_le_bytes)
+                .as_flattened(),
+        );
+        stored.resize(stored.len() + missing, 0);
     }
 }

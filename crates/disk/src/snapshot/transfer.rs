@@ -16,7 +16,8 @@ use super::error::at;
 use super::files::{self, pack_name};
 use super::limits::{MAX_PIECE_BYTES, RECEIVER_SYNC_BYTES};
 use super::manifest::Manifest;
-use super::{Result, Snapshot, SnapshotError};
+use super::repair::Neighbours;
+use super::{Proof, Result, Snapshot, SnapshotError};
 use crate::{File, Folder};
 
 /// Blocks that lie end to end in one pack.
@@ -72,6 +73,8 @@ pub struct Receiver {
     open: Option<(PackId, Box<dyn File>)>,
     unsynced_bytes: usize,
     has_failed: bool,
+    /// `None` until something is to be written.
+    neighbours: Option<Neighbours>,
 }
 
 /// What a [`Receiver`] found when it looked for a piece.
@@ -86,9 +89,10 @@ pub enum Need {
 }
 
 impl Receiver {
-    /// Starts, or resumes, given the peer's [`Snapshot::manifest`]. It touches no file.
-    pub fn new(folder: Arc<dyn Folder>, manifest: Bytes) -> Result<Self> {
-        let snapshot = Snapshot::decode("a peer's manifest", manifest)?;
+    /// Starts, or resumes, given the peer's [`Snapshot::manifest`] and [`Snapshot::proof`]. It
+    /// touches no file.
+    pub fn new(folder: Arc<dyn Folder>, manifest: Bytes, proof: Proof) -> Result<Self> {
+        let snapshot = Snapshot::decode("a peer's manifest", manifest, proof)?;
         Ok(Self {
             folder,
             missing: (0..snapshot.piece_count()).collect(),
@@ -97,6 +101,7 @@ impl Receiver {
             open: None,
             unsynced_bytes: 0,
             has_failed: false,
+            neighbours: None,
         })
     }
 
@@ -143,6 +148,12 @@ impl Receiver {
         }
 
         if self.missing.contains(&number) {
+            let neighbours = match &mut self.neighbours {
+                Some(neighbours) => neighbours,
+                none => none.insert(Neighbours::of(&*self.folder, &self.snapshot)?),
+            };
+            neighbours.withdraw_damaged(&*self.folder, piece)?;
+
             let stored = self.store(&name, first, bytes);
             self.has_failed |= stored.is_err();
             stored.map_err(at(&name))?;
@@ -163,8 +174,7 @@ impl Receiver {
             true => Err(io::Error::other("an earlier write failed")),
             false => self.sync(),
         };
-        let label = self.snapshot.label();
-        synced.map_err(at(&files::manifest_name(label.world, label.index)))?;
+        synced.map_err(at(&self.snapshot.name()))?;
         files::publish(&*self.folder, &self.snapshot)?;
         Ok(self.snapshot)
     }

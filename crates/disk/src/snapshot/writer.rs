@@ -13,7 +13,7 @@ use super::block::{Block, BlockReader};
 use super::index_writer::IndexWriter;
 use super::manifest::{Manifest, Shard, StoreRecord, TableRecord};
 use super::packer::{Packer, Stream};
-use super::{Label, Result, Snapshot, SnapshotOptions, files, policy};
+use super::{Label, Proof, Result, Snapshot, SnapshotOptions, files, policy};
 use crate::Folder;
 
 /// A snapshot that is being written. It lets go of the frozen world as it goes.
@@ -184,7 +184,7 @@ impl Writer {
         manifest.packs.retain(|pack, _| live.contains_key(pack));
 
         let encoded = manifest.encode();
-        let mut snapshot = Snapshot::new(manifest, encoded);
+        let mut snapshot = Snapshot::new(manifest, encoded, Proof::Unproven);
         files::publish(&*self.packer.folder, &snapshot)?;
         snapshot.moments = Some(self.moments);
         Ok(snapshot)

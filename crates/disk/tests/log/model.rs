@@ -37,7 +37,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
             dies_opening_after,
         })
     });
-    let append = (0..3_u64, 0..16_u8, any::<u8>());
+    let append = (0..3_u64, 0..17_u8, any::<u8>());
     let step = prop_oneof![
         24 => append.prop_map(|(world, kind, amount)| Step::Append { world, kind, amount }),
         4 => Just(Step::Write),
@@ -76,6 +76,14 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
         5..=8 => {
             log.commit = log.commit.max(LogIndex(last.saturating_sub(some % 2)));
             RecordBody::Commit(log.commit)
+        }
+        16 => {
+            let data = vec![amount; usize::from(amount % 64)].into();
+            let entries = vec![Entry { epoch, data }; base.min(some % 4) as usize];
+            log.base = (LogIndex(base - entries.len() as u64), epoch);
+            log.entries.splice(..0, entries.clone());
+            let base = log.base;
+            RecordBody::Earlier { base, entries }
         }
         _ => {
             let kept = if kind == 9 { log.commit.0 } else { last };

@@ -140,28 +140,67 @@ fn a_lost_or_emptied_file_is_named_and_a_peer_repairs_it() {
 }
 
 #[test]
-fn a_repair_that_a_crash_cut_short_is_durable_once_it_has_been_loaded() {
+fn a_repair_that_fails_at_any_step_leaves_no_snapshot_that_only_seems_whole() {
     let mut rig = Rig::with_items(300);
     let snapshot = rig.snapshot();
     let files = rig.disk.files("snapshot-");
-    for seed in 0..8 {
+    for steps in 0.. {
         let disk = copy_of(&rig.disk);
-        for (pack, _) in files.iter().filter(|(name, _)| name.ends_with(".pack")) {
-            disk.create(pack).unwrap().sync().unwrap();
-        }
+        // All the rest is sound, so mending this one would make the snapshot readable.
+        let (pack, _) = files.iter().rfind(|it| it.0.ends_with(".pack")).unwrap();
+        disk.create(pack).unwrap().sync().unwrap();
         disk.sync().unwrap();
-        let mut receiver = Receiver::new(folder(&disk), snapshot.manifest().clone()).unwrap();
-        while !receiver.is_complete() {
-            if let Need::Fetch(number) = receiver.next_need().unwrap() {
-                let piece = snapshot.read_piece(&rig.disk, number).unwrap();
-                receiver.accept(number, &piece).unwrap();
-            }
-        }
-        drop(receiver);
 
-        load_newest(&disk).unwrap().unwrap();
-        disk.cut_power(seed);
-        assert_same(&load_newest(&disk).unwrap().unwrap().0, rig.store.tables());
+        disk.state().steps_left = Some(steps);
+        let is_repaired = transfer(&snapshot, &rig.disk, &disk).is_ok();
+        disk.state().steps_left = None;
+        let seems_whole = load_newest(&disk).is_ok_and(|it| it.is_some());
+        assert!(seems_whole || !is_repaired);
+
+        for seed in (0..8).filter(|_| seems_whole) {
+            let disk = copy_of(&disk);
+            disk.cut_power(seed);
+            assert_same(&load_newest(&disk).unwrap().unwrap().0, rig.store.tables());
+        }
+        if is_repaired {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_transfer_spares_a_sound_snapshot_that_shares_its_packs() {
+    let (mut rig, peer) = (Rig::with_items(300), Disk::default());
+    let older = rig.snapshot();
+    transfer(&older, &rig.disk, &peer).unwrap();
+    churn(&mut rig, 1);
+    transfer(&rig.snapshot(), &rig.disk, &peer).unwrap();
+
+    let kept = Snapshot::open(&peer, WORLD, older.label().index).unwrap();
+    Check::run(folder(&peer), kept).unwrap();
+}
+
+#[test]
+fn a_proof_outlives_a_power_cut_and_goes_along_to_a_peer() {
+    for steps in 0.. {
+        let mut rig = Rig::with_items(50);
+        let snapshot = rig.snapshot();
+        rig.disk.state().steps_left = Some(steps);
+        let is_recorded = snapshot.record_proof(&rig.disk).is_ok();
+        rig.disk.cut_power(steps.into());
+        rig.disk.state().steps_left = None;
+
+        remove_unused(&rig.disk, WORLD, &[snapshot]).unwrap();
+        let (_, found) = load_newest(&rig.disk).unwrap().unwrap();
+        if is_recorded {
+            let peer = Disk::default();
+            transfer(&found, &rig.disk, &peer).unwrap();
+            assert_eq!(
+                load_newest(&peer).unwrap().unwrap().1.proof(),
+                Proof::Proven
+            );
+            break;
+        }
     }
 }
 
@@ -169,7 +208,8 @@ fn a_repair_that_a_crash_cut_short_is_durable_once_it_has_been_loaded() {
 fn a_receiver_refuses_what_the_manifest_does_not_vouch_for() {
     let mut rig = Rig::with_items(300);
     let (snapshot, peer) = (rig.snapshot(), Disk::default());
-    let mut receiver = Receiver::new(folder(&peer), snapshot.manifest().clone()).unwrap();
+    let mut receiver =
+        Receiver::new(folder(&peer), snapshot.manifest().clone(), Proof::Unproven).unwrap();
     assert_eq!(receiver.next_need().unwrap(), Need::Fetch(0));
     let piece = snapshot.read_piece(&rig.disk, 0).unwrap();
 
@@ -178,7 +218,14 @@ fn a_receiver_refuses_what_the_manifest_does_not_vouch_for() {
     assert!(receiver.accept(1, &piece).is_err());
     assert!(receiver.accept(u32::MAX, &piece).is_err());
     assert!(receiver.outstanding().eq([0]) && disk_bytes(&peer) == 0);
-    assert!(Receiver::new(folder(&peer), snapshot.manifest().slice(1..)).is_err());
+    assert!(
+        Receiver::new(
+            folder(&peer),
+            snapshot.manifest().slice(1..),
+            Proof::Unproven
+        )
+        .is_err()
+    );
 }
 
 #[test]
@@ -203,7 +250,7 @@ fn a_manifest_from_a_later_release_is_not_called_damaged() {
     let mut bytes = [&b"RPRSSNAP"[..], &2u32.to_be_bytes(), b"who knows"].concat();
     bytes.extend(xxhash_rust::xxh3::xxh3_128(&bytes).to_be_bytes());
 
-    let error = Receiver::new(folder(&Disk::default()), bytes.into()).err();
+    let error = Receiver::new(folder(&Disk::default()), bytes.into(), Proof::Unproven).err();
     assert!(matches!(
         error,
         Some(SnapshotError::Newer { version: 2, .. })
@@ -219,7 +266,7 @@ fn a_manifest_that_is_wrong_about_a_shards_keys_is_not_built_on() {
     bytes[first_key.unwrap() + 4] = 2;
     bytes.extend(xxhash_rust::xxh3::xxh3_128(&bytes).to_be_bytes());
 
-    let receiver = Receiver::new(folder(&rig.disk), bytes.into()).unwrap();
+    let receiver = Receiver::new(folder(&rig.disk), bytes.into(), Proof::Unproven).unwrap();
     let loaded = Load::run(folder(&rig.disk), receiver.snapshot().clone());
     assert!(matches!(loaded, Err(SnapshotError::Damaged { .. })));
 }

@@ -172,7 +172,7 @@ pub(crate) fn load_newest(disk: &Disk) -> Result<Option<(Tables, Snapshot)>, Sna
 
 /// Fetches what `to` lacks, and says how many pieces that was.
 pub(crate) fn transfer(snapshot: &Snapshot, from: &Disk, to: &Disk) -> Result<u32, SnapshotError> {
-    let mut receiver = Receiver::new(folder(to), snapshot.manifest().clone())?;
+    let mut receiver = Receiver::new(folder(to), snapshot.manifest().clone(), snapshot.proof())?;
     let mut fetched = 0;
     while !receiver.is_complete() {
         if let Need::Fetch(number) = receiver.next_need()? {

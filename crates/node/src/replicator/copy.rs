@@ -2,16 +2,16 @@
 
 use rand::Rng;
 use reprise_disk::WorldLog;
+use reprise_types::NodeId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId};
 
 use super::chores::Chores;
 use super::delivery::Delivery;
 use super::entries::{Entries, Tip};
 use super::event::{Fault, ToReplicator};
 use super::intake::Intake;
-use super::keeper::Keeper;
+use super::keeper::{Keeper, Sources};
 use super::message::{FollowMessage, Message};
 use super::pace::Pace;
 use super::poison::Poison;
@@ -57,7 +57,7 @@ impl WorldCopy {
             intake: Intake::default(),
             chores: Chores::default(),
             delivery: Delivery::default(),
-            keeper: Keeper::new(index),
+            keeper: Keeper::new(),
             poison: Poison::new(turn),
             pace: Pace::default(),
             reads: Reads::default(),
@@ -80,7 +80,7 @@ impl WorldCopy {
 
         let stage = self.stage.emptied(turn);
         let stage = std::mem::replace(&mut self.stage, stage);
-        let keeper = std::mem::replace(&mut self.keeper, Keeper::new(LogIndex(0)));
+        let keeper = std::mem::replace(&mut self.keeper, Keeper::new());
         turn.discard((stage, keeper));
     }
 
@@ -111,8 +111,7 @@ impl WorldCopy {
             ToReplicator::Condemn(position) => self.poison.request(position),
             ToReplicator::Executed(progress) => self.delivery.on_executed(*progress),
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
-                self.keeper
-                    .on_fault(*fault, self.stage.entries(), &mut self.delivery, turn);
+                self.keeper.on_fault(*fault, &mut self.delivery, turn);
             }
             ToReplicator::Faulted(..) | ToReplicator::Listed(_) | ToReplicator::Stir => {}
         }
@@ -130,8 +129,7 @@ impl WorldCopy {
             place,
             divergence: None,
         };
-        self.keeper
-            .on_fault(fault, self.stage.entries(), &mut self.delivery, turn);
+        self.keeper.on_fault(fault, &mut self.delivery, turn);
     }
 
     pub(super) fn on_message(&mut self, from: NodeId, message: Message, turn: &mut Turn<'_>) {
@@ -160,6 +158,17 @@ impl WorldCopy {
                 if !stage.entries().reaches(base) =>
             {
                 self.keeper.on_behind(base.index, &mut self.delivery, turn);
+            }
+            (Message::Recall { base }, stage) => {
+                let earlier = stage.entries().ending_at(base, turn.tuning().message_bytes);
+                if let Some((after, entries)) = earlier {
+                    turn.send(from, Message::Recalled { after, entries });
+                }
+            }
+            (Message::Recalled { after, entries }, stage) => {
+                if self.keeper.is_recalling() && stage.prepend(after, entries, turn) {
+                    self.keeper.on_recalled(from, after, turn);
+                }
             }
             (Message::Lagging { is_swamped }, _) => self.pace.on_lagging(from, is_swamped, turn),
             (Message::Snapshot(message), _) => self.keeper.on_message(from, message, turn),
@@ -230,11 +239,15 @@ impl WorldCopy {
         self.replicate(turn);
         self.keep_pace(turn);
 
-        let (log, docket) = (self.stage.entries(), &self.poison.docket);
-        (self.keeper).reconsider(log, matches!(self.stage, Stage::Suspect(_)), turn);
-        if let Some(snapshot) =
-            self.keeper
-                .advance(log, docket, self.last_primary, &mut self.delivery, turn)
+        let sources = Sources {
+            log: self.stage.entries(),
+            commit: self.stage.commit(),
+            primary: self.last_primary,
+        };
+        let docket = &self.poison.docket;
+        if let Some(snapshot) = self
+            .keeper
+            .advance(sources, docket, &mut self.delivery, turn)
         {
             self.stage.go_on_from(snapshot, turn);
         }

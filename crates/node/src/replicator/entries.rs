@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use reprise_disk::Entry;
+use reprise_disk::snapshot::Label;
 use reprise_types::{Epoch, LogIndex};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +12,12 @@ use serde::{Deserialize, Serialize};
 pub(super) struct Tip {
     pub epoch: Epoch,
     pub index: LogIndex,
+}
+
+impl From<Label> for Tip {
+    fn from(Label { index, epoch, .. }: Label) -> Self {
+        Self { epoch, index }
+    }
 }
 
 #[derive(Default)]
@@ -72,14 +79,32 @@ impl Entries {
             self.count_through(index)
                 .expect("the range is within the log")
         };
-        let mut bytes = 0;
-        self.entries
-            .range(place(after)..place(through))
-            .take_while(move |entry| {
-                let has_room = bytes <= max_bytes;
-                bytes += entry.data.len() + 1;
-                has_room
-            })
+        fitting(self.entries.range(place(after)..place(through)), max_bytes)
+    }
+
+    /// The last entries up to `through`, about `max_bytes` of them, and the one before those.
+    pub(super) fn ending_at(&self, through: Tip, max_bytes: usize) -> Option<(Tip, Vec<Entry>)> {
+        self.contains(through).then_some(())?;
+        let end = self.count_through(through.index)?;
+        let count = fitting(self.entries.range(..end).rev(), max_bytes).count();
+        let after = self.at(LogIndex(through.index.0 - count as u64))?;
+        let entries = self.entries.range(end - count..end).cloned();
+        (count > 0).then(|| (after, entries.collect()))
+    }
+
+    /// Puts back the entries that follow `after`, if they end at the base. Says whether they do.
+    pub(super) fn prepend(&mut self, after: Tip, entries: &[Entry]) -> bool {
+        let last = entries.last().map(|last| Tip {
+            epoch: last.epoch,
+            index: LogIndex(after.index.0.saturating_add(entries.len() as u64)),
+        });
+        if last != Some(self.base) {
+            return false;
+        }
+        self.base = after;
+        self.bytes += bytes_of(entries.iter());
+        (entries.iter().rev()).for_each(|entry| self.entries.push_front(entry.clone()));
+        true
     }
 
     /// Replaces everything from `first` on.
@@ -110,6 +135,18 @@ impl Entries {
         let count = usize::try_from(index.0.checked_sub(self.base.index.0)?).ok()?;
         (count <= self.entries.len()).then_some(count)
     }
+}
+
+fn fitting<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    max_bytes: usize,
+) -> impl Iterator<Item = &'a Entry> {
+    let mut bytes = 0;
+    entries.take_while(move |entry| {
+        let has_room = bytes <= max_bytes;
+        bytes += entry.data.len() + 1;
+        has_room
+    })
 }
 
 fn bytes_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {

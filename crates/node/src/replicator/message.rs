@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reprise_disk::Entry;
+use reprise_disk::snapshot::Proof;
 use reprise_types::input::{Check, Input};
 use reprise_types::{BootId, Bytes, Epoch, LogIndex, NodeId, Timestamp, WorldId, wire};
 use serde::{Deserialize, Serialize};
@@ -111,6 +112,15 @@ pub(super) enum Message {
     Trimmed {
         base: Tip,
     },
+    /// A copy with no snapshot that its log goes on from asks for the entries that end at its base.
+    Recall {
+        base: Tip,
+    },
+    /// As many of them as fit, which follow `after`.
+    Recalled {
+        after: Tip,
+        entries: Vec<Entry>,
+    },
 }
 
 /// Between a read copy and a voter. The nonce names one life of the read copy.
@@ -130,12 +140,13 @@ pub(super) enum SnapshotMessage {
     /// Asks for one from this entry or later, to be taken if there is none.
     Want {
         first: LogIndex,
-        /// The asker's own state is lost or wrong, so the lender's is taken to be right.
-        is_desperate: bool,
+        /// The least that will do.
+        proof: Proof,
     },
     Offer {
         index: LogIndex,
         manifest: Bytes,
+        proof: Proof,
     },
     WantPiece {
         index: LogIndex,

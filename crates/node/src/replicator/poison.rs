@@ -54,11 +54,10 @@ impl Poison {
         let read = self.docket.rebase(log.base().index);
         (log.between(read, commit.max(read), usize::MAX)).for_each(|it| self.docket.read(it));
 
-        self.obey(log, keeper, delivery, turn);
+        self.obey(keeper, delivery, turn);
         let barred = self.first_barred(delivery.delivered());
         if let Some(place) = barred
             && delivery.is_running()
-            && keeper.ceiling().is_none()
             && delivery.progress().index.0 + 1 == place.entry.0
         {
             reached("node: a copy is quarantined");
@@ -67,26 +66,19 @@ impl Poison {
 
         let motions = self.docket.open_cases().map(|case| case.motion);
         let stops = motions.chain(barred.map(|place| place.entry));
-        let lasts = stops.map(|it| LogIndex(it.0 - 1)).chain(keeper.ceiling());
-        lasts.fold(commit, Ord::min)
+        stops.map(|it| LogIndex(it.0 - 1)).fold(commit, Ord::min)
     }
 
-    fn obey(
-        &self,
-        log: &Entries,
-        keeper: &mut Keeper,
-        delivery: &mut Delivery,
-        turn: &mut Turn<'_>,
-    ) {
+    fn obey(&self, keeper: &mut Keeper, delivery: &mut Delivery, turn: &mut Turn<'_>) {
         if let Some(case) = delivery.taint(&self.docket)
             && !planted("keep-condemned-state")
         {
             reached("node: a state may have run an input that was then condemned");
-            return keeper.start_before(case, log, delivery, turn);
+            return keeper.start_before(case, delivery, turn);
         }
         for case in self.docket.carried() {
             if keeper.stopped_at() == Some(case.place) {
-                keeper.start_before(case, log, delivery, turn);
+                keeper.start_before(case, delivery, turn);
             } else if delivery.condemn(case.place, turn) {
                 let (world, place) = (turn.world, case.place);
                 turn.report(Report::Condemned { world, place });

@@ -1,7 +1,7 @@
 //! Who has a copy's log: a suspect that is catching up, or a member of the Raft group.
 
 use reprise_disk::snapshot::Label;
-use reprise_disk::{RecordBody, Standing};
+use reprise_disk::{Entry, RecordBody, Standing};
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, NodeId};
 
@@ -86,8 +86,8 @@ impl Stage {
 
     /// Makes sure that the log goes on from a snapshot. If it does not hold the snapshot's last
     /// entry, which is committed, then it holds nothing of value beyond that.
-    pub(super) fn go_on_from(&mut self, Label { index, epoch, .. }: Label, turn: &mut Turn<'_>) {
-        let base = Tip { epoch, index };
+    pub(super) fn go_on_from(&mut self, snapshot: Label, turn: &mut Turn<'_>) {
+        let base @ Tip { epoch, index } = snapshot.into();
         if self.entries().contains(base) {
             return;
         }
@@ -132,10 +132,28 @@ impl Stage {
         let through = through.min(group.durably_committed());
         if through > base && turn.has_come(turn.host.next_trim_at) {
             reached("node: the log is trimmed");
-            let Tip { index, epoch } = group.trim(through.min(LogIndex(base.0 + TRIM_ENTRIES)));
+            let Tip { index, epoch } = group
+                .entries_mut()
+                .trim(through.min(LogIndex(base.0 + TRIM_ENTRIES)));
             turn.write(RecordBody::Trim { index, epoch });
             turn.host.next_trim_at = turn.wake_after(TRIM_PAUSE);
         }
+    }
+
+    /// Makes the log begin earlier, if these entries end where it begins now.
+    pub(super) fn prepend(&mut self, after: Tip, entries: Vec<Entry>, turn: &mut Turn<'_>) -> bool {
+        let log = match self {
+            Self::Suspect(suspect) => suspect.entries_mut(),
+            Self::Joining { ledger, .. } => &mut ledger.entries,
+            Self::Member(group) => group.entries_mut(),
+        };
+        let fits = log.prepend(after, &entries);
+        if fits {
+            reached("node: a log is made to begin earlier");
+            let base = (after.index, after.epoch);
+            turn.write(RecordBody::Earlier { base, entries });
+        }
+        fits
     }
 
     /// Answers a suspect.

@@ -14,7 +14,7 @@ use reprise_disk::{Entry, RecordBody, Standing};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Epoch, LogIndex, Moment, NodeId};
 
-use super::entries::Tip;
+use super::entries::{Entries, Tip};
 use super::message::Message;
 use super::stage::Ledger;
 use super::turn::Turn;
@@ -42,8 +42,7 @@ enum Step {
     },
 }
 
-/// The other voter, if its log ends in the same epoch as the source's, and so is the start of that
-/// one. It may still have entries that the source has trimmed.
+/// The other voter, which may still have entries that the source has trimmed.
 struct Spare {
     node: NodeId,
     tip: Tip,
@@ -63,6 +62,10 @@ impl Suspect {
 
     pub(super) fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    pub(super) fn entries_mut(&mut self) -> &mut Entries {
+        &mut self.ledger.entries
     }
 
     /// What it is waiting for, in words for an operator.
@@ -94,11 +97,24 @@ impl Suspect {
                     nonce,
                     epoch,
                     after,
-                    entries,
+                    mut entries,
                     commit,
                 },
-                Step::Fetching { matched, .. },
+                Step::Fetching {
+                    matched,
+                    spare,
+                    goal,
+                    ..
+                },
             ) if nonce == self.nonce && after == *matched => {
+                // A log that ends in another epoch is the start of the best only where it is committed.
+                if (spare.as_ref()).is_some_and(|it| it.node == from && it.tip.epoch != goal.epoch)
+                {
+                    entries.truncate(commit.0.saturating_sub(after.index.0) as usize);
+                    if entries.is_empty() {
+                        return;
+                    }
+                }
                 let Some(last) = entries.last() else {
                     reached("node: a suspect's source changed its log");
                     *self = Self::new(std::mem::take(&mut self.ledger), turn);
@@ -135,8 +151,7 @@ impl Suspect {
             let (&source, &goal) = best.unwrap_or((&turn.config().node, &Tip::default()));
             let matched = self.ledger.entries.at(self.ledger.commit);
             let matched = matched.expect("what is committed is in the log");
-            let spare =
-                (tips.iter()).find(|&(&node, tip)| node != source && tip.epoch == goal.epoch);
+            let spare = tips.iter().find(|&(&node, _)| node != source);
             let spare = spare.map(|(&node, &tip)| Spare {
                 node,
                 tip,

@@ -47,6 +47,14 @@ impl Copy {
         LogIndex(self.base + self.epochs.len() as u64)
     }
 
+    /// It still has whatever was trimmed since it was last recovered or reset.
+    fn prepend(&mut self, base: LogIndex, entries: &[Entry]) {
+        let missing = self.base.saturating_sub(base.0) as usize;
+        let epochs = entries.iter().take(missing).map(|entry| entry.epoch);
+        self.epochs.splice(..0, epochs);
+        self.base = self.base.min(base.0);
+    }
+
     /// How far it agrees with the committed entries.
     fn agreement(&self, committed: &[Epoch]) -> LogIndex {
         let rest = committed.iter().skip(self.base as usize);
@@ -140,6 +148,7 @@ impl Ledger {
                     (copy.base, copy.epochs) = (index.0, Vec::new());
                     copy.is_being_dropped &= index > LogIndex(0);
                 }
+                RecordBody::Earlier { base, ref entries } => copy.prepend(base.0, entries),
                 RecordBody::Commit(_) | RecordBody::Trim { .. } => {}
             }
         }

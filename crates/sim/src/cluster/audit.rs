@@ -9,8 +9,6 @@ use reprise_world::World;
 use crate::checks::{Checked, Promise, Realm, require};
 use crate::dice::Dice;
 use crate::disk::Disk;
-use crate::faults::Stray;
-use crate::settings::{VOTERS, is_voter};
 use crate::simulation::Simulation;
 
 /// The disks are audited for one in so many of the things that leave a node.
@@ -63,22 +61,13 @@ impl Simulation {
         Ok(())
     }
 
-    /// Promise 4 rests on this: a sound voter gives up its log only for a snapshot that a majority has
-    /// borne out, since any other could bring it a peer's fault.
+    /// Promise 4 rests on this: a copy gives up its log only for a snapshot that a majority has borne
+    /// out, since any other could bring it a peer's fault.
     pub(super) fn audit_reset(&self, node: NodeId, world: WorldId, index: LogIndex) -> Checked {
-        let is_stray = |it: &Stray| (it.node, it.world) == (node, world);
-        let has_no_choice = self.checker.ledger.is_suspect(node, world)
-            || self.checker.ledger.harmed() == Some(node)
-            || self.stray.as_ref().is_some_and(is_stray)
-            || self.is_past_poison(world, index)
-            // The proven snapshot is lost, either its own or the one that it would have been lent.
-            || (VOTERS.iter()).any(|it| self.machines[it.0 as usize - 1].has_spoiled(world));
         let history = self.checker.history(world)?;
         require!(
             Promise::SameHash,
-            !is_voter(node)
-                || has_no_choice
-                || history.proven.contains(&history.position_after(index)),
+            index == LogIndex(0) || history.proven.contains(&history.position_after(index)),
             "node {node} takes a snapshot of {} at entry {index} that no majority has borne out",
             history.name
         );

@@ -106,8 +106,9 @@ impl Group {
         LogIndex(self.node.raft.raft_log.applied)
     }
 
-    pub(super) fn trim(&mut self, through: LogIndex) -> Tip {
-        self.node.mut_store().entries.trim(through)
+    /// For changing where the log begins. Raft minds the rest.
+    pub(super) fn entries_mut(&mut self) -> &mut Entries {
+        &mut self.node.mut_store().entries
     }
 
     /// The primary's log begins after an entry that ours has, so this is as good as an empty append.

@@ -6,13 +6,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use reprise_disk::snapshot::{Need, Receiver, Snapshot, SnapshotError};
+use reprise_disk::snapshot::{Need, Proof, Receiver, Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Bytes, LogIndex, Moment, NodeId};
 
 use crate::Report;
 use crate::limits::{MAX_RETRY_WAIT, PIECES_IN_FLIGHT, PIECES_SOUGHT_AT_ONCE};
 use crate::pending::Pending;
+use crate::replicator::entries::Tip;
 use crate::replicator::message::{Message, SnapshotMessage};
 use crate::replicator::turn::Turn;
 
@@ -22,8 +23,7 @@ const ROUNDS_WITHOUT_PRIMARY: u32 = 3;
 const ROUNDS_OF_PATIENCE: u32 = 4;
 
 pub(super) struct Fetch {
-    first: LogIndex,
-    is_desperate: bool,
+    terms: Terms,
     transfer: Option<Transfer>,
     /// The job that has the receiver. It outlives its transfer, so that two never write at once.
     storing: Option<Pending<Result<Stored, SnapshotError>>>,
@@ -32,6 +32,19 @@ pub(super) struct Fetch {
     silences: u32,
     /// The last source that stopped sending.
     shunned: Option<NodeId>,
+}
+
+/// What is asked for. It changes as the log does.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    pub first: LogIndex,
+    pub proof: Proof,
+    /// One that is not proven must lie within the log, since it may not take the log's place.
+    pub commit: LogIndex,
+    /// Where the log begins, if an earlier snapshot would do once the entries from there have come.
+    pub recall: Option<Tip>,
+    /// The peer to spare.
+    pub primary: Option<NodeId>,
 }
 
 struct Transfer {
@@ -48,11 +61,17 @@ enum Stored {
     Done(Snapshot),
 }
 
+impl Terms {
+    fn admit(&self, index: LogIndex, proof: Proof) -> bool {
+        let is_within_log = index <= self.commit || planted("lend-unproven-snapshot");
+        index >= self.first && (proof == Proof::Proven || proof == self.proof && is_within_log)
+    }
+}
+
 impl Fetch {
-    pub(super) fn new(first: LogIndex, is_desperate: bool, turn: &Turn<'_>) -> Self {
+    pub(super) fn new(terms: Terms, turn: &Turn<'_>) -> Self {
         Self {
-            first,
-            is_desperate,
+            terms,
             transfer: None,
             storing: None,
             ask_at: turn.now(),
@@ -63,7 +82,7 @@ impl Fetch {
 
     /// Whether everyone who can send has been asked, several times, and no one has made an offer.
     pub(super) fn is_in_vain(&self) -> bool {
-        let rounds = ROUNDS_WITHOUT_PRIMARY * if self.has_met_a_stall() { 1 } else { 2 };
+        let rounds = ROUNDS_WITHOUT_PRIMARY * if self.shunned.is_some() { 1 } else { 2 };
         self.is_idle() && self.silences >= rounds
     }
 
@@ -71,12 +90,14 @@ impl Fetch {
         self.transfer.is_none() && self.storing.is_none()
     }
 
-    pub(super) fn has_met_a_stall(&self) -> bool {
-        self.shunned.is_some()
+    /// Whether every peer has been asked, and none has made an offer.
+    pub(super) fn is_unanswered(&self) -> bool {
+        self.is_idle() && self.silences > ROUNDS_WITHOUT_PRIMARY + 1
     }
 
-    pub(super) fn despair(&mut self) {
-        (self.is_desperate, self.silences) = (true, 0);
+    /// The terms have changed for the better, so it is worth asking again.
+    pub(super) fn take_heart(&mut self, turn: &mut Turn<'_>) {
+        (self.silences, self.ask_at) = (0, turn.wake_after(turn.tuning().peer_retry));
     }
 
     pub(super) fn on_message(
@@ -87,11 +108,21 @@ impl Fetch {
     ) {
         let is_ours = |it: &Transfer, index| (it.source, it.index) == (from, index);
         match (message, &mut self.transfer) {
-            (SnapshotMessage::Offer { index, manifest }, None)
-                if index >= self.first && self.storing.is_none() =>
-            {
+            (
+                SnapshotMessage::Offer {
+                    index,
+                    manifest,
+                    proof,
+                },
+                None,
+            ) if self.terms.admit(index, proof) && self.storing.is_none() => {
                 let folder = turn.folder();
-                let begin = move || store(Box::new(Receiver::new(folder, manifest)?), Vec::new());
+                let begin = move || {
+                    store(
+                        Box::new(Receiver::new(folder, manifest, proof)?),
+                        Vec::new(),
+                    )
+                };
                 self.storing = Some(turn.spawn("receive a snapshot", begin));
                 let (asked, arrived) = Default::default();
                 self.transfer = Some(Transfer {
@@ -125,11 +156,8 @@ impl Fetch {
         self.ask_at = turn.now() + self.patience(turn);
     }
 
-    pub(super) fn advance(
-        &mut self,
-        primary: Option<NodeId>,
-        turn: &mut Turn<'_>,
-    ) -> Option<Snapshot> {
+    pub(super) fn advance(&mut self, terms: Terms, turn: &mut Turn<'_>) -> Option<Snapshot> {
+        self.terms = terms;
         if let Some(stored) = self.storing.as_ref().and_then(Pending::take) {
             self.storing = None;
             match (stored, &mut self.transfer) {
@@ -157,12 +185,12 @@ impl Fetch {
         }
 
         if turn.has_come(self.ask_at) {
-            self.ask_again(primary, turn);
+            self.ask_again(turn);
         }
         None
     }
 
-    fn ask_again(&mut self, primary: Option<NodeId>, turn: &mut Turn<'_>) {
+    fn ask_again(&mut self, turn: &mut Turn<'_>) {
         // A source that owns up to its stall gets no benefit of the doubt.
         let is_ailing = |source| !turn.host.peers.is_willing_to_lead(source);
         let rounds = |source| {
@@ -188,26 +216,34 @@ impl Fetch {
                 .iter()
                 .for_each(|&number| transfer.ask(number, turn));
         } else {
-            let spared = self
-                .shunned
-                .or(primary)
-                .filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
-            let peers = turn
-                .config()
-                .other_voters()
-                .filter(|&peer| Some(peer) != spared);
-            for peer in peers.collect::<Vec<_>>() {
-                turn.send(
-                    peer,
-                    Message::Snapshot(SnapshotMessage::Want {
-                        first: self.first,
-                        is_desperate: self.is_desperate,
-                    }),
-                );
-            }
+            self.ask_for_offers(turn);
         }
         self.silences += 1;
         self.ask_at = turn.wake_after(self.patience(turn));
+    }
+
+    fn ask_for_offers(&self, turn: &mut Turn<'_>) {
+        let Terms {
+            first,
+            proof,
+            recall,
+            primary,
+            ..
+        } = self.terms;
+        let spared = (self.shunned.or(primary)).filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
+        let peers = turn
+            .config()
+            .other_voters()
+            .filter(|&peer| Some(peer) != spared);
+        for peer in peers.collect::<Vec<_>>() {
+            turn.send(
+                peer,
+                Message::Snapshot(SnapshotMessage::Want { first, proof }),
+            );
+            if let Some(base) = recall {
+                turn.send(peer, Message::Recall { base });
+            }
+        }
     }
 
     fn patience(&self, turn: &Turn<'_>) -> Duration {

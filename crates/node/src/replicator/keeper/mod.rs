@@ -3,9 +3,15 @@
 //! A copy is either getting a state ([`restore`]) or has one, which it now and then saves
 //! ([`save`]) and audits ([`audit`]). Anything that throws doubt on the state leads back to the
 //! first. All the slow work is in jobs, and none of it touches the copy's part in Raft.
+//!
+//! **A copy takes from a peer only a snapshot that a majority has borne out, and runs the rest of the
+//! log itself.** So two copies that agree have not caught the same fault from each other. The one
+//! exception is a copy that has stopped at an entry, which takes any snapshot from beyond that entry.
 
 mod audit;
 mod fetch;
+mod loans;
+mod need;
 mod restore;
 mod save;
 mod shards;
@@ -17,11 +23,12 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position};
 
 use self::audit::Auditor;
-use self::restore::{Bounds, Restore, Restored};
+use self::need::Need;
+use self::restore::{Restore, Restored};
 use self::save::Saver;
 use self::shelf::Shelf;
 use super::delivery::Delivery;
-use super::entries::Entries;
+use super::entries::{Entries, Tip};
 use super::event::Fault;
 use super::message::SnapshotMessage;
 use super::turn::Turn;
@@ -44,28 +51,21 @@ pub(super) struct Keeper {
     /// The input that it stopped at, if failing that might help.
     stopped_at: Option<Place>,
     suspicion: Option<Divergence>,
-    /// A peer needs a snapshot from this entry or later, and there is none on the shelf.
-    unmet: Option<LogIndex>,
-    encore: Option<Encore>,
 }
 
-/// A copy that has stopped at an input runs up to it once more, to make a snapshot for a peer.
-///
-/// The peer has lost its own, and its log begins after ours. Until it has a state it can neither run
-/// the input nor consent to failing it. This copy counts as stopped throughout.
-struct Encore {
-    /// The snapshot must be from this entry or later.
-    first: LogIndex,
-    /// The entry before the input's.
-    last: LogIndex,
-    /// What the copy was waiting for, and will wait for again.
-    awaited: Bounds,
+/// What a copy that needs a state has to go by.
+#[derive(Clone, Copy)]
+pub(super) struct Sources<'a> {
+    pub log: &'a Entries,
+    pub commit: LogIndex,
+    /// The peer to spare, if another can help.
+    pub primary: Option<NodeId>,
 }
 
 impl Keeper {
-    pub(super) fn new(base: LogIndex) -> Self {
+    pub(super) fn new() -> Self {
         Self {
-            restore: Some(Restore::new(Bounds::from(base))),
+            restore: Some(Restore::new(Need::ANY)),
             saver: Saver::default(),
             auditor: Auditor::default(),
             shelf: Shelf::default(),
@@ -74,8 +74,6 @@ impl Keeper {
             stopped: None,
             stopped_at: None,
             suspicion: None,
-            unmet: None,
-            encore: None,
         }
     }
 
@@ -85,11 +83,6 @@ impl Keeper {
 
     pub(super) fn stopped_at(&self) -> Option<Place> {
         self.stopped_at
-    }
-
-    /// The last entry that the executor may be given, if the copy has a state although it has stopped.
-    pub(super) fn ceiling(&self) -> Option<LogIndex> {
-        self.encore.as_ref().map(|encore| encore.last)
     }
 
     pub(super) fn want_snapshot(&mut self, first: LogIndex) {
@@ -108,32 +101,27 @@ impl Keeper {
         delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) {
-        if self
-            .restore
-            .as_ref()
-            .is_none_or(|restore| !restore.will_reach(base))
-        {
+        if !self.restore.as_mut().is_some_and(|it| it.aim_at(base)) {
             reached("node: a copy is too far behind for the log");
-            self.rebuild(Bounds::behind(base), delivery, turn);
+            self.rebuild(Need::behind(base), delivery, turn);
         }
     }
 
-    /// See [`Restore::reconsider`].
-    pub(super) fn reconsider(&mut self, log: &Entries, is_suspect: bool, turn: &Turn<'_>) {
+    /// Whether it wants the entries from before its log's first, for want of a snapshot.
+    pub(super) fn is_recalling(&self) -> bool {
+        self.restore.as_ref().is_some_and(Restore::is_recalling)
+    }
+
+    /// A peer has sent some, and the log now begins after `base`.
+    pub(super) fn on_recalled(&mut self, peer: NodeId, base: Tip, turn: &mut Turn<'_>) {
         if let Some(restore) = &mut self.restore {
-            restore.reconsider(log.base().index, is_suspect, turn);
+            restore.on_recalled(peer, base, turn);
         }
     }
 
     /// The state is wrong or lost. The first remedy is this node's own snapshot and log. If that
     /// leads to the same place, only a peer's snapshot from beyond it can help.
-    pub(super) fn on_fault(
-        &mut self,
-        fault: Fault,
-        log: &Entries,
-        delivery: &mut Delivery,
-        turn: &mut Turn<'_>,
-    ) {
+    pub(super) fn on_fault(&mut self, fault: Fault, delivery: &mut Delivery, turn: &mut Turn<'_>) {
         let Fault {
             reason,
             through,
@@ -144,10 +132,8 @@ impl Keeper {
         self.rebuilds += 1;
         self.keep_evidence(&reason, divergence.as_deref(), turn);
 
-        let mut bounds = Bounds::from(log.base().index);
-        if let Some(divergence) = &divergence {
-            bounds.last_position = divergence.agreed.unwrap_or(Position(0));
-        }
+        let agreed = (divergence.as_ref()).map(|it| it.agreed.unwrap_or(Position(0)));
+        let mut need = agreed.map_or(Need::ANY, Need::astray_after);
         if is_repeat || self.rebuilds > MAX_REBUILDS {
             reached("node: a rebuilt copy fails at the same place");
             let first = if is_repeat {
@@ -155,7 +141,7 @@ impl Keeper {
             } else {
                 LogIndex(u64::MAX)
             };
-            bounds.first = bounds.first.max(first);
+            need = need.stopped_at(first);
             self.stop(reason, place, delivery, turn);
         } else {
             turn.report(Report::Rebuilding {
@@ -166,11 +152,7 @@ impl Keeper {
 
         self.strike = Some(through);
         self.suspicion = divergence.map(|it| *it);
-        // If the input is at fault, a peer that has lost its disk needs our snapshot to get there.
-        if !is_repeat || place.is_none() {
-            self.shelf.distrust();
-        }
-        self.rebuild(bounds, delivery, turn);
+        self.rebuild(need, delivery, turn);
     }
 
     /// The state has come up to an input that would take the process down.
@@ -182,21 +164,18 @@ impl Keeper {
     ) {
         let reason = quarantine_reason(place);
         self.stop(reason, Some(place), delivery, turn);
-        self.rebuild(Bounds::from(place.entry), delivery, turn);
+        self.rebuild(Need::ANY.stopped_at(place.entry), delivery, turn);
     }
 
     /// An input has been condemned, so the state must be made again from before it.
     pub(super) fn start_before(
         &mut self,
         case: &Case,
-        log: &Entries,
         delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) {
         (self.stopped, self.stopped_at, self.strike) = (None, None, None);
-        self.shelf.distrust();
-        let bounds = Bounds::from(log.base().index).avoiding(case.place.entry..case.motion);
-        self.rebuild(bounds, delivery, turn);
+        self.rebuild(Need::avoiding(case.place.entry), delivery, turn);
     }
 
     fn stop(
@@ -212,13 +191,13 @@ impl Keeper {
         turn.report(Report::Stopped { world, reason });
     }
 
-    fn rebuild(&mut self, bounds: Bounds, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+    fn rebuild(&mut self, need: Need, delivery: &mut Delivery, turn: &mut Turn<'_>) {
         delivery.retire(turn);
         self.saver.cancel();
-        self.encore = None;
+        self.shelf.distrust();
         turn.discard((
             std::mem::take(&mut self.auditor),
-            self.restore.replace(Restore::new(bounds)),
+            self.restore.replace(Restore::new(need)),
         ));
         turn.again();
     }
@@ -252,20 +231,13 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) {
         match (message, &mut self.restore) {
-            (
-                SnapshotMessage::Want {
-                    first,
-                    is_desperate,
-                },
-                _,
-            ) => {
-                if !self.shelf.offer(from, first, is_desperate, turn) {
+            (SnapshotMessage::Want { first, proof }, _) => {
+                if !self.shelf.offer(from, first, proof, turn) {
                     self.saver.want(first);
-                    self.unmet = Some(self.unmet.map_or(first, |unmet| unmet.min(first)));
                 }
             }
             (SnapshotMessage::WantPiece { index, number }, _) => {
-                self.shelf.lend(from, index, number, turn)
+                self.shelf.loans.lend(from, index, number, turn)
             }
             (message, Some(restore)) => restore.on_message(from, message, turn),
             (_, None) => {}
@@ -275,15 +247,14 @@ impl Keeper {
     /// Returns the place of a snapshot that the log must now go on from, if there is a new one.
     pub(super) fn advance(
         &mut self,
-        log: &Entries,
+        sources: Sources<'_>,
         docket: &Docket,
-        primary: Option<NodeId>,
         delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
         self.shelf.advance(delivery.progress(), turn);
-        self.begin_encore(log, delivery, turn);
-        self.save(docket, delivery, turn);
+        let may_begin = !docket.is_pending_at(delivery.progress().index);
+        (self.saver).advance(may_begin, &mut self.shelf, delivery, turn);
 
         let Some(restore) = &mut self.restore else {
             if let Some(reason) = self.auditor.advance(self.saver.take_doubt(), turn) {
@@ -293,7 +264,7 @@ impl Keeper {
                     place: None,
                     divergence: None,
                 };
-                self.on_fault(fault, log, delivery, turn);
+                self.on_fault(fault, delivery, turn);
             }
             return None;
         };
@@ -302,57 +273,18 @@ impl Keeper {
             return None;
         }
 
-        restore.rebase(log.base().index, log.tip().index);
-        match restore.advance(primary, turn)? {
-            Restored::Found(label) => return Some(label),
+        match restore.advance(sources, turn)? {
+            Restored::Listed(proven) => self.shelf.take_stock(proven, sources.log.base().index),
+            Restored::Found(snapshot) => return Some(snapshot),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
                 delivery.restore(world, at, self.suspicion.take(), turn);
                 self.saver = Saver::from(snapshot.clone());
-                (self.shelf).replace(snapshot, restore.take_oldest(), log.base().index);
-                self.restore = None;
-                self.encore.take_if(|it| it.last < delivery.delivered());
-                match &self.encore {
-                    Some(encore) => self.saver.want(encore.first),
-                    None => (self.stopped, self.stopped_at) = (None, None),
-                }
+                self.shelf.start_from(snapshot);
+                (self.restore, self.stopped, self.stopped_at) = (None, None, None);
             }
         }
         None
-    }
-
-    fn begin_encore(&mut self, log: &Entries, delivery: &mut Delivery, turn: &mut Turn<'_>) {
-        if let Some(first) = self.unmet.take()
-            && let Some(place) = self.stopped_at.filter(|place| first < place.entry)
-            && let Some(awaited) = self.restore.as_ref().and_then(Restore::awaited)
-            && self.encore.is_none()
-        {
-            reached("node: a stopped copy makes a snapshot for a peer");
-            self.rebuild(Bounds::from(log.base().index), delivery, turn);
-            self.encore = Some(Encore {
-                first,
-                last: LogIndex(place.entry.0 - 1),
-                awaited,
-            });
-        }
-    }
-
-    fn save(&mut self, docket: &Docket, delivery: &mut Delivery, turn: &mut Turn<'_>) {
-        let index = delivery.progress().index;
-        let may_begin = match self.ceiling() {
-            Some(last) => !docket.is_pending_between(index, last),
-            None => !docket.is_pending_at(index),
-        };
-        let was_idle = !self.saver.is_busy();
-        (self.saver).advance(may_begin, &mut self.shelf, delivery, turn);
-
-        // Whether the snapshot was made or failed, there is no more to do. The peer can ask again.
-        let is_done = was_idle && !self.saver.is_busy() && delivery.is_running();
-        if let Some(encore) = self.encore.take_if(|it| is_done && index >= it.last) {
-            self.rebuild(encore.awaited, delivery, turn);
-        } else if self.encore.is_some() && !was_idle && !self.saver.is_busy() {
-            turn.again();
-        }
     }
 
     /// The last entry that the log can do without.

@@ -1,91 +1,121 @@
-//! The snapshots that a copy has on disk, and lending them to peers.
+//! The snapshots that a copy has on disk, and how far each is trusted.
+//!
+//! A snapshot is first *fresh*. Once a majority has borne out the hashes of the state that went on
+//! from it, it is proven. Once the disk records that too, it is the *anchor*: the log may be trimmed
+//! up to it, and older ones removed.
 
-use reprise_disk::snapshot::{Snapshot, SnapshotError};
+use reprise_disk::snapshot::{Proof, Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId};
 
+use super::loans::Loans;
 use crate::Report;
-use crate::limits::{PIECES_IN_FLIGHT, PROOF_WAIT, SNAPSHOT_LEASE};
+use crate::limits::MAX_RETRY_WAIT;
 use crate::pending::Pending;
 use crate::replicator::Progress;
-use crate::replicator::message::{Message, SnapshotMessage};
 use crate::replicator::turn::Turn;
 
 #[derive(Default)]
 pub(super) struct Shelf {
-    /// The newest whose hashes a majority has borne out. Only this one lets the log be trimmed.
-    agreed: Option<Snapshot>,
-    /// A newer one, which has been read back and awaits a majority.
-    fresh: Option<Snapshot>,
-    /// Stands in for `agreed` after a restart, for lending only.
-    proven_earlier: Option<Snapshot>,
-    /// Takes its place if the log does not begin there. It is proven, unless the one that was has
-    /// been lost or damaged.
-    presumed: Option<Snapshot>,
-    /// The proven one could not be read, so peers may have to make do with another.
-    has_lost_proven: bool,
-    /// This copy's hashes differ from another's, and no majority has said which is wrong.
-    is_disputed: bool,
-    /// When to stop hoping for a proven one, which a peer is waiting for.
-    hope_until: Option<Moment>,
-    /// Those that peers are fetching, and until when they are kept.
-    lent: Vec<(Snapshot, Moment)>,
-    reads: Vec<Read>,
+    anchor: Anchor,
+    /// A newer one that is proven, until the disk says so.
+    proven: Option<(Snapshot, Recording)>,
+    fresh: Fresh,
+    pub loans: Loans,
     /// Whether there may be files that no snapshot here needs.
     is_cluttered: bool,
     /// Whether one of them could not be read, so that no later one should build on it.
     is_damaged: bool,
 }
 
-struct Read {
-    peer: NodeId,
-    index: LogIndex,
-    number: u32,
-    bytes: Pending<Result<Vec<u8>, SnapshotError>>,
+/// The newest snapshot that the disk records as proven.
+#[derive(Default)]
+enum Anchor {
+    /// None is needed, since the log has its first entry.
+    #[default]
+    Unneeded,
+    /// It is missing or damaged, so this copy has none to give a peer.
+    Lost,
+    /// Its manifest has been found, but its packs may be damaged.
+    Listed(Snapshot),
+    /// It has been read back too.
+    Sound(Snapshot),
+}
+
+enum Recording {
+    Due(Moment),
+    Writing(Pending<Result<Snapshot, SnapshotError>>),
+}
+
+/// The newest snapshot of the present state, while it awaits a majority.
+#[derive(Default)]
+enum Fresh {
+    #[default]
+    None,
+    Unopposed(Snapshot),
+    /// The state's hashes differ from another copy's, and no majority has said which is wrong.
+    Disputed(Snapshot),
+}
+
+impl Anchor {
+    fn snapshot(&self) -> Option<&Snapshot> {
+        match self {
+            Self::Listed(snapshot) | Self::Sound(snapshot) => Some(snapshot),
+            Self::Unneeded | Self::Lost => None,
+        }
+    }
+}
+
+impl Fresh {
+    fn snapshot(&self) -> Option<&Snapshot> {
+        match self {
+            Self::Unopposed(snapshot) | Self::Disputed(snapshot) => Some(snapshot),
+            Self::None => None,
+        }
+    }
 }
 
 impl Shelf {
+    /// The copy has looked through its folder, and has a log that begins after `base`.
+    pub(super) fn take_stock(&mut self, newest_proven: Option<Snapshot>, base: LogIndex) {
+        self.anchor = match newest_proven.filter(|it| it.label().index >= base) {
+            Some(snapshot) => Anchor::Listed(snapshot),
+            None if base == LogIndex(0) => Anchor::Unneeded,
+            None => Anchor::Lost,
+        };
+    }
+
+    /// The copy has a new state, from this snapshot.
+    pub(super) fn start_from(&mut self, snapshot: Option<Snapshot>) {
+        if let Some(proven) = snapshot.clone().filter(|it| it.proof() == Proof::Proven) {
+            self.anchor = Anchor::Listed(proven);
+        }
+        (self.fresh, self.is_cluttered) = (snapshot.map_or(Fresh::None, Fresh::Unopposed), false);
+    }
+
     pub(super) fn add(&mut self, snapshot: Snapshot) {
-        self.fresh = Some(snapshot);
-        self.is_cluttered = true;
+        (self.fresh, self.is_cluttered) = (Fresh::Unopposed(snapshot), true);
     }
 
-    /// The copy has a new state, from this snapshot, and a log that begins after `base`.
-    pub(super) fn replace(
-        &mut self,
-        snapshot: Option<Snapshot>,
-        oldest: Option<Snapshot>,
-        base: LogIndex,
-    ) {
-        // A log is cut only for a proven snapshot, and those before that one are removed.
-        self.presumed = oldest.or(snapshot.clone()).filter(|_| base > LogIndex(0));
-        self.proven_earlier = self.presumed.take_if(|it| it.label().index == base);
-        self.hope_until = None;
-        // Until a majority bears this one out, an older one may still be needed, so none is removed.
-        (self.agreed, self.fresh, self.is_cluttered) = (None, snapshot, false);
-    }
-
-    /// The state may have been wrong when the fresh snapshot was taken.
+    /// The state has been given up, so nothing can prove the snapshots of it that are not yet.
     pub(super) fn distrust(&mut self) {
-        (self.fresh, self.presumed) = (None, None);
-        self.lent.clear();
+        self.fresh = Fresh::None;
+        self.loans.end_unproven();
     }
 
     pub(super) fn clutter(&mut self) {
         self.is_cluttered = true;
     }
 
-    /// What to keep, if it is time to remove the rest.
+    /// What to keep, if it is time to remove the rest. Until the one that the state came from is
+    /// borne out, any older one may be needed.
     pub(super) fn take_clutter(&mut self) -> Option<Vec<Snapshot>> {
-        let is_settled = self.agreed.is_some() || self.fresh.is_none();
-        let kept = self
-            .agreed
-            .iter()
-            .chain(&self.proven_earlier)
-            .chain(&self.presumed)
-            .chain(&self.fresh)
-            .chain(self.lent.iter().map(|(it, _)| it));
-        (is_settled && std::mem::take(&mut self.is_cluttered)).then(|| kept.cloned().collect())
+        let is_settled = matches!(self.anchor, Anchor::Sound(_)) || self.fresh.snapshot().is_none();
+        let kept = self.all_proven().chain(self.fresh.snapshot());
+        let kept = kept.chain(self.loans.snapshots());
+        let kept = (is_settled && self.is_cluttered).then(|| kept.cloned().collect())?;
+        self.is_cluttered = false;
+        Some(kept)
     }
 
     pub(super) fn take_damage(&mut self) -> bool {
@@ -94,15 +124,13 @@ impl Shelf {
 
     /// The last entry that no snapshot in use needs.
     pub(super) fn dispensable(&self) -> Option<LogIndex> {
-        let fresh = self
-            .fresh
-            .as_ref()
-            .filter(|_| planted("trim-before-agreement"));
-        let agreed = fresh.or(self.agreed.as_ref())?;
-        let lent = self.lent.iter().map(|(snapshot, _)| snapshot);
-        lent.chain([agreed])
-            .map(|snapshot| snapshot.label().index)
-            .min()
+        let anchor = match (&self.anchor, self.fresh.snapshot()) {
+            (_, Some(fresh)) if planted("trim-before-agreement") => fresh,
+            (Anchor::Sound(anchor), _) => anchor,
+            _ => return None,
+        };
+        let in_use = self.loans.snapshots().chain([anchor]);
+        in_use.map(|snapshot| snapshot.label().index).min()
     }
 
     /// Offers a snapshot from `first` or later. Returns whether there is one, or soon may be.
@@ -110,131 +138,114 @@ impl Shelf {
         &mut self,
         peer: NodeId,
         first: LogIndex,
-        is_desperate: bool,
+        least: Proof,
         turn: &mut Turn<'_>,
     ) -> bool {
-        let is_reckless = planted("lend-unproven-snapshot");
-        let lends_any = is_reckless || is_desperate || self.has_given_up(turn);
-        let lends_fresh =
-            is_reckless || (is_desperate || self.has_lost_proven) && !self.is_disputed;
         let will_do = |it: &&Snapshot| it.label().index >= first;
-        let proven = self.agreed.iter().chain(&self.proven_earlier).find(will_do);
-        let fresh = self.fresh.iter().find(will_do);
-        let unproven = (self.presumed.iter().find(will_do)).or(fresh.filter(|_| lends_fresh));
-        let Some(snapshot) = proven.or(unproven.filter(|_| lends_any)).cloned() else {
-            return fresh.is_some();
+        let proven = self.all_proven().find(will_do);
+        let (snapshot, proof) = match (proven, &self.fresh, least) {
+            (Some(proven), ..) => (proven, Proof::Proven),
+            (None, Fresh::Unopposed(fresh), Proof::Unproven) if will_do(&fresh) => {
+                reached("node: a snapshot that is not proven is lent to a stopped copy");
+                (fresh, Proof::Unproven)
+            }
+            _ => return self.fresh.snapshot().filter(will_do).is_some(),
         };
-        let (index, manifest) = (snapshot.label().index, snapshot.manifest().clone());
-        turn.send(
-            peer,
-            Message::Snapshot(SnapshotMessage::Offer { index, manifest }),
-        );
-
-        self.lent.retain(|(lent, _)| lent.label().index != index);
-        self.lent.push((snapshot, turn.now() + SNAPSHOT_LEASE));
+        let snapshot = snapshot.clone();
+        self.loans.offer(peer, snapshot, proof, turn);
         true
     }
 
-    /// A copy with no snapshot that it knows to be proven may also be astray, so the third voter gets
-    /// time to say so. But that one may be gone for good, and then the world needs the peer who asks.
-    fn has_given_up(&mut self, turn: &Turn<'_>) -> bool {
-        if self.presumed.is_none() && !self.has_lost_proven {
-            return false;
+    pub(super) fn advance(&mut self, progress: &Progress, turn: &mut Turn<'_>) {
+        self.judge_fresh(progress, turn);
+        self.record_proof(turn);
+        self.is_cluttered |= self.loans.expire(turn);
+        for index in self.loans.send_pieces(turn) {
+            self.forget_damaged(index);
         }
-        let has_given_up = turn.now() >= *self.hope_until.get_or_insert(turn.now() + PROOF_WAIT);
-        if has_given_up {
-            reached("node: a lender stops waiting for its snapshot to be proven");
-        }
-        has_given_up
     }
 
-    pub(super) fn lend(&mut self, peer: NodeId, index: LogIndex, number: u32, turn: &mut Turn<'_>) {
-        let Some((snapshot, until)) = self
-            .lent
-            .iter_mut()
-            .find(|(it, _)| it.label().index == index)
-        else {
-            return turn.send(
-                peer,
-                Message::Snapshot(SnapshotMessage::Withdrawn { index }),
-            );
-        };
-        *until = turn.now() + SNAPSHOT_LEASE;
+    fn all_proven(&self) -> impl Iterator<Item = &Snapshot> {
+        let newest = self.proven.iter().map(|(snapshot, _)| snapshot);
+        newest.chain(self.anchor.snapshot())
+    }
 
-        let reads = || self.reads.iter().filter(|read| read.peer == peer);
-        if reads().count() < PIECES_IN_FLIGHT && reads().all(|read| read.number != number) {
-            let (snapshot, folder) = (snapshot.clone(), turn.folder());
-            let bytes = turn.spawn("read a piece", move || {
-                snapshot.read_piece(&*folder, number)
-            });
-            self.reads.push(Read {
-                peer,
-                index,
-                number,
+    fn is_recording(&self) -> bool {
+        matches!(self.proven, Some((_, Recording::Writing(_))))
+    }
+
+    fn judge_fresh(&mut self, progress: &Progress, turn: &mut Turn<'_>) {
+        let (Fresh::Unopposed(fresh) | Fresh::Disputed(fresh)) = std::mem::take(&mut self.fresh)
+        else {
+            return;
+        };
+        let (position, checks) = (fresh.position(), &progress.checks);
+        // With no anchor and the third copy gone for good, an operator's word is all there can be.
+        let is_vouched_for =
+            turn.config().vouched && matches!(self.anchor, Anchor::Lost) && !checks.is_disputed;
+
+        if (Some(position) <= checks.agreed || is_vouched_for) && !self.is_recording() {
+            let (world, bytes) = (turn.world, fresh.disk_bytes());
+            turn.report(Report::Saved {
+                world,
+                position,
                 bytes,
             });
-        }
-    }
-
-    pub(super) fn advance(&mut self, progress: &Progress, turn: &mut Turn<'_>) {
-        self.is_disputed = progress.checks.is_disputed;
-        if let Some(fresh) = self
-            .fresh
-            .take_if(|it| Some(it.position()) <= progress.checks.agreed)
-        {
-            turn.report(Report::Saved {
-                world: turn.world,
-                position: fresh.position(),
-                bytes: fresh.disk_bytes(),
-            });
-            (self.agreed, self.proven_earlier, self.has_lost_proven) = (Some(fresh), None, false);
-            (self.presumed, self.hope_until) = (None, None);
-            self.is_cluttered = true;
-        }
-
-        let lent = self.lent.len();
-        self.lent.retain(|(_, until)| !turn.has_come(*until));
-        self.is_cluttered |= self.lent.len() < lent;
-
-        for read in std::mem::take(&mut self.reads) {
-            let Read {
-                peer,
-                index,
-                number,
-                ..
-            } = read;
-            match read.bytes.take() {
-                None => self.reads.push(read),
-                Some(Ok(bytes)) => {
-                    let piece = SnapshotMessage::Piece {
-                        index,
-                        number,
-                        bytes: bytes.into(),
-                    };
-                    turn.send(peer, Message::Snapshot(piece));
-                }
-                Some(Err(error)) => self.on_unreadable(index, &error, turn),
+            match fresh.proof() {
+                Proof::Proven => self.anchor_at(fresh),
+                Proof::Unproven => self.proven = Some((fresh, Recording::Due(turn.now()))),
             }
+        } else if checks.is_disputed {
+            self.fresh = Fresh::Disputed(fresh);
+        } else {
+            self.fresh = Fresh::Unopposed(fresh);
         }
     }
 
-    fn on_unreadable(&mut self, index: LogIndex, error: &SnapshotError, turn: &mut Turn<'_>) {
-        let is_it = |snapshot: &Snapshot| snapshot.label().index == index;
-        // If its lease has run out, its files may simply have been removed.
-        if self.lent.extract_if(.., |(it, _)| is_it(it)).count() > 0 {
-            turn.report(Report::SnapshotFailed {
-                world: turn.world,
-                problem: error.to_string(),
-            });
-            let trusted = [
-                &mut self.agreed,
-                &mut self.proven_earlier,
-                &mut self.presumed,
-            ];
-            let lost = trusted.map(|it| it.take_if(|it| is_it(it)));
-            self.has_lost_proven |= lost.iter().any(Option::is_some);
-            self.fresh.take_if(|it| is_it(it));
-            self.is_damaged = true;
+    fn record_proof(&mut self, turn: &mut Turn<'_>) {
+        let Some((snapshot, recording)) = &mut self.proven else {
+            return;
+        };
+        match recording {
+            Recording::Due(at) if turn.has_come(*at) => {
+                let (snapshot, folder) = (snapshot.clone(), turn.folder());
+                let record = move || snapshot.record_proof(&*folder);
+                *recording = Recording::Writing(turn.spawn("record a snapshot's proof", record));
+            }
+            Recording::Due(_) => {}
+            Recording::Writing(recorded) => match recorded.take() {
+                None => {}
+                Some(Ok(snapshot)) => {
+                    self.proven = None;
+                    self.anchor_at(snapshot);
+                    turn.again();
+                }
+                Some(Err(error)) => {
+                    let (world, problem) = (turn.world, error.to_string());
+                    turn.report(Report::SnapshotFailed { world, problem });
+                    *recording = Recording::Due(turn.wake_after(MAX_RETRY_WAIT));
+                }
+            },
         }
+    }
+
+    /// A rebuilt state may prove a snapshot from before the one that the log was trimmed for.
+    fn anchor_at(&mut self, snapshot: Snapshot) {
+        let index = |it: &Snapshot| it.label().index;
+        if self.anchor.snapshot().map(index) <= Some(index(&snapshot)) {
+            (self.anchor, self.is_cluttered) = (Anchor::Sound(snapshot), true);
+        }
+    }
+
+    fn forget_damaged(&mut self, index: LogIndex) {
+        let is_it = |snapshot: &Snapshot| snapshot.label().index == index;
+        if self.anchor.snapshot().is_some_and(is_it) {
+            self.anchor = Anchor::Lost;
+        }
+        if self.fresh.snapshot().is_some_and(is_it) {
+            self.fresh = Fresh::None;
+        }
+        self.proven.take_if(|(snapshot, _)| is_it(snapshot));
+        self.is_damaged = true;
     }
 }

@@ -1,0 +1,89 @@
+//! Which snapshots will do for a copy that needs a state.
+
+use reprise_disk::snapshot::{Proof, Snapshot};
+use reprise_types::probe::planted;
+use reprise_types::{LogIndex, Position};
+
+use crate::replicator::entries::Entries;
+
+#[derive(Clone, Copy)]
+pub(super) struct Need {
+    pub goal: Goal,
+    /// Of our own that are not proven, any from this entry on may be wrong...
+    doubtful_from: LogIndex,
+    /// ...and so may any after this position.
+    doubtful_after: Position,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Goal {
+    /// Any state that the log goes on from.
+    Resume,
+    /// One from this entry or later, since a peer's log begins there and ours does not reach it.
+    CatchUp(LogIndex),
+    /// One from beyond an entry that this copy cannot run. It may be that just one peer can, so that
+    /// peer's word has to do.
+    Pass(LogIndex),
+}
+
+impl Need {
+    pub(super) const ANY: Self = Self {
+        goal: Goal::Resume,
+        doubtful_from: LogIndex(u64::MAX),
+        doubtful_after: Position(u64::MAX),
+    };
+
+    pub(super) fn behind(base: LogIndex) -> Self {
+        Self {
+            goal: Goal::CatchUp(base),
+            ..Self::ANY
+        }
+    }
+
+    pub(super) fn astray_after(agreed: Position) -> Self {
+        Self {
+            doubtful_after: agreed,
+            ..Self::ANY
+        }
+    }
+
+    pub(super) fn avoiding(condemned: LogIndex) -> Self {
+        Self {
+            doubtful_from: condemned,
+            ..Self::ANY
+        }
+    }
+
+    pub(super) fn stopped_at(self, entry: LogIndex) -> Self {
+        Self {
+            goal: Goal::Pass(entry),
+            ..self
+        }
+    }
+
+    /// The earliest entry that a snapshot may be of.
+    pub(super) fn first(&self, log: &Entries) -> LogIndex {
+        match self.goal {
+            Goal::Resume => log.base().index,
+            Goal::CatchUp(first) | Goal::Pass(first) => first.max(log.base().index),
+        }
+    }
+
+    /// The least that a peer's snapshot must have.
+    pub(super) fn proof(&self) -> Proof {
+        match self.goal {
+            Goal::Pass(_) => Proof::Unproven,
+            _ if planted("lend-unproven-snapshot") => Proof::Unproven,
+            _ => Proof::Proven,
+        }
+    }
+
+    /// Whether one of this node's own will do. Only a proven one may take the log's place.
+    pub(super) fn is_met_by(&self, snapshot: &Snapshot, log: &Entries) -> bool {
+        let label = snapshot.label();
+        let is_beyond_doubt =
+            label.index < self.doubtful_from && snapshot.position() <= self.doubtful_after;
+        label.index >= self.first(log)
+            && (snapshot.proof() == Proof::Proven || is_beyond_doubt && log.contains(label.into()))
+    }
+}
