@@ -71,7 +71,8 @@ mutation that makes one factor larger reaches no new edge, so nothing leads the 
 ## Not covered
 
 - Peers' messages are only decoded. A peer that knows the secret and lies can stop a node.
-- A snapshot takes as much memory as it decompresses to. A forged one can ask for any amount.
+- A snapshot takes as much memory as it decompresses to. That was once any amount, and is now at most 64 times
+  its files ([proven-snapshots.md](proven-snapshots.md)).
 - The compiler may have other quadratic cases, and a module within the limits can still be slow to
   compile. Only the owner can publish.
 - HTTP itself is left to `hyper`, and the peers' handshake has no target.

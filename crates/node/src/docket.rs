@@ -1,8 +1,8 @@
 //! An operator's decisions to fail an input, as the log records them.
 //!
 //! A decision is logged after the input that it condemns, so it is read ahead of execution. It
-//! begins as a motion. A copy that is stopped at the input consents, and one that has executed it
-//! objects. The motion is carried once every copy has consented, unless one objects first.
+//! begins as a motion. A voter that is stopped at the input consents, and one that has executed it
+//! objects. The motion is carried once every voter has consented, unless one objects first.
 //!
 //! A copy that has consented may still go on to execute the input: with a fixed binary, say, on a
 //! disk that has forgotten the motion. But no one can see that. A new state serves only once it has
@@ -38,8 +38,6 @@ pub(crate) struct Case {
     pub place: Place,
     /// The entry that holds the motion.
     pub motion: LogIndex,
-    /// The nodes that it names as having a copy.
-    pub copies: BTreeSet<NodeId>,
     pub verdict: Verdict,
 }
 
@@ -109,12 +107,10 @@ impl Docket {
     fn open(&mut self, place: Place, copies: Vec<NodeId>) {
         // Answers name a motion by its entry, so an entry can open only one.
         if self.cases.last().is_none_or(|it| it.motion < self.read) {
-            let copies = BTreeSet::from_iter(copies);
-            let (motion, verdict) = (self.read, Verdict::Open(copies.clone()));
+            let (motion, verdict) = (self.read, Verdict::Open(BTreeSet::from_iter(copies)));
             self.cases.push(Case {
                 place,
                 motion,
-                copies,
                 verdict,
             });
             self.latest = self.cases.last().cloned();
@@ -123,6 +119,17 @@ impl Docket {
 
     pub(crate) fn latest(&self) -> Option<&Case> {
         self.latest.as_ref()
+    }
+
+    /// The log holds no motion between here and the last entry that has been read.
+    pub(crate) fn last_motion(&self) -> LogIndex {
+        self.cases.last().map_or(self.base, |case| case.motion)
+    }
+
+    /// The last entry before any input that an open motion may yet condemn.
+    pub(crate) fn last_unchallenged(&self) -> LogIndex {
+        let challenged = self.open_cases().map(|case| case.place.entry.0).min();
+        LogIndex(challenged.map_or(u64::MAX, |entry| entry.saturating_sub(1)))
     }
 
     pub(crate) fn open_cases(&self) -> impl Iterator<Item = &Case> {

@@ -64,7 +64,7 @@ pub enum Ruling {
     Motion {
         /// Which input.
         place: Place,
-        /// Every node that has a copy. All must consent.
+        /// The voters. All must consent.
         copies: Vec<NodeId>,
     },
     /// A copy is stopped at that input, and has never got past it.

@@ -1,7 +1,7 @@
 //! Writing a snapshot in steps: the indexes, the header and module, the blocks that are rescued
 //! from mostly dead packs, and last the manifest.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use reprise_store::{Checkpoint, Tables};
@@ -106,9 +106,12 @@ impl Writer {
         let since = previous.and_then(|it| tables.generation_of(&it.moments.as_ref()?[store]));
         let record = since.and(previous).map(|it| &it.manifest.stores[store]);
         let schema = tables.schema().clone();
+        // Two indexes may be alike, and no block may serve both.
+        let mut taken = BTreeSet::new();
         for (table, index, sweep) in tables.into_sweeps() {
             let old = record.and_then(|record| old_shards(record, schema.table(table), index));
-            let writer = IndexWriter::new(sweep, since, old.unwrap_or_default());
+            let old = old.filter(|(old_index, _)| taken.insert((table, *old_index)));
+            let writer = IndexWriter::new(sweep, since, old.map_or(&[], |(_, shards)| shards));
             self.indexes.push_back(((store, table, index), writer));
         }
     }
@@ -220,8 +223,15 @@ fn outline(label: Label, header: &Header, module: &[u8], stores: &[Tables; 2]) -
 }
 
 /// Finds an index in an earlier snapshot, whose schema may have numbered things differently.
-fn old_shards<'a>(store: &'a StoreRecord, table: &Table, index: IndexId) -> Option<&'a [Shard]> {
+fn old_shards<'a>(
+    store: &'a StoreRecord,
+    table: &Table,
+    index: IndexId,
+) -> Option<(IndexId, &'a [Shard])> {
     let id = store.schema.table_id(&table.name)?;
     let old = store.schema.table(id).index_like(table, index)?;
-    Some(&store.tables[usize::from(id.0)].indexes[usize::from(old.0)])
+    Some((
+        old,
+        &store.tables[usize::from(id.0)].indexes[usize::from(old.0)],
+    ))
 }

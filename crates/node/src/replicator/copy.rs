@@ -2,9 +2,9 @@
 
 use rand::Rng;
 use reprise_disk::WorldLog;
-use reprise_types::NodeId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::Place;
+use reprise_types::{NodeId, WorldId};
 
 use super::chores::Chores;
 use super::delivery::Delivery;
@@ -15,7 +15,7 @@ use super::keeper::{Keeper, Sources};
 use super::message::{FollowMessage, Message};
 use super::pace::Pace;
 use super::poison::Poison;
-use super::read_copies::{Followers, Following, Tenancy};
+use super::read_copies::{Followers, Following, Lead, Tenancy};
 use super::reads::Reads;
 use super::service::{Parts, Service};
 use super::stage::{Ledger, Stage};
@@ -87,7 +87,7 @@ impl WorldCopy {
     /// The directory has changed, and says whether it wants a copy here. Returns whether the copy
     /// needs a turn.
     pub(super) fn on_listed(&mut self, is_wanted: bool) -> bool {
-        self.tenancy.want(is_wanted) || self.poison.docket.open_cases().next().is_some()
+        self.tenancy.want(is_wanted)
     }
 
     pub(super) fn is_vacant(&self) -> bool {
@@ -191,8 +191,14 @@ impl WorldCopy {
     }
 
     fn on_follow(&mut self, from: NodeId, message: FollowMessage, turn: &mut Turn<'_>) {
-        let group = self.stage.group();
+        let (lead, group) = (self.lead(), self.stage.group());
         match (message, &mut self.following) {
+            (FollowMessage::HowFar, None) => {
+                if let Some(lead) = lead {
+                    turn.send(from, Message::Follow(FollowMessage::Lead(lead)));
+                }
+            }
+            (FollowMessage::Lead(lead), Some(following)) => following.leash.on_lead(lead),
             (FollowMessage::Ask(nonce), None) => self.followers.on_asked(from, nonce, group, turn),
             (FollowMessage::Quit, None) if !planted("trust-dropped-copy") => {
                 self.followers.forget(from, group)
@@ -200,6 +206,15 @@ impl WorldCopy {
             (FollowMessage::Admit(nonce), Some(following)) => following.on_admitted(from, nonce),
             _ => {}
         }
+    }
+
+    /// How far read copies may follow. A copy that does not serve may have run an input that it has
+    /// consented to fail.
+    fn lead(&self) -> Option<Lead> {
+        self.is_serving().then(|| Lead {
+            run: self.delivery.progress().index,
+            motions: self.poison.docket.last_motion(),
+        })
     }
 
     /// The peer's process is a new one, or is gone.
@@ -231,6 +246,9 @@ impl WorldCopy {
             tenancy: &self.tenancy,
         };
         self.service.review(parts, &mut self.reads, turn);
+        if let Some(lead) = self.lead() {
+            self.followers.lead(lead, turn);
+        }
     }
 
     fn take_part(&mut self, turn: &mut Turn<'_>) {
@@ -265,8 +283,16 @@ impl WorldCopy {
 
     fn execute(&mut self, turn: &mut Turn<'_>) {
         let (log, commit) = (self.stage.entries(), self.stage.commit());
-        let through =
+        let mut through =
             (self.poison).advance(log, commit, &mut self.keeper, &mut self.delivery, turn);
+        // The directory has no input failed, and must run while its voters are away.
+        if let Some(following) = &mut self.following
+            && turn.world != WorldId::DIRECTORY
+            && !planted("serve-ahead-of-voters")
+        {
+            let unchallenged = self.poison.docket.last_unchallenged();
+            through = (through.min(unchallenged)).min(following.leash.allow(commit, turn));
+        }
         self.delivery.deliver(log, through, turn);
 
         // A request that has been brought up to date is served even by a copy that turns others away.

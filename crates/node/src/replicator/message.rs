@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entries::Tip;
 use super::group::is_from_primary;
+use super::read_copies::Lead;
 
 /// Every message, with what the receiver needs to tell whether it is current.
 #[derive(Debug, Serialize, Deserialize)]
@@ -132,6 +133,10 @@ pub(super) enum FollowMessage {
     Admit(u64),
     /// The read copy has been dropped.
     Quit,
+    /// Asks for a [`Lead`].
+    HowFar,
+    /// The answer, which a primary also gives unasked.
+    Lead(Lead),
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

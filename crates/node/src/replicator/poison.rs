@@ -111,7 +111,7 @@ impl Poison {
     fn motion(&mut self, stopped_at: Option<Place>, turn: &Turn<'_>) -> Option<Ruling> {
         let position = self.requested.take()?;
         let place = stopped_at.filter(|place| place.position == Some(position))?;
-        let copies = turn.host.listing.holders(turn.world, turn.config());
+        let copies = turn.config().voters().collect();
         let is_new = self.docket.open_cases().all(|case| case.place != place);
         is_new.then_some(Ruling::Motion { place, copies })
     }
@@ -127,14 +127,6 @@ impl Poison {
         let Verdict::Open(awaited) = &case.verdict else {
             return None;
         };
-        // A read copy that has been removed will never answer, and one that has been added was never
-        // asked. The operator can move again.
-        let holders = turn.host.listing.holders(turn.world, turn.config());
-        let removed = awaited.iter().find(|node| !holders.contains(node));
-        let added = holders.iter().find(|node| !case.copies.contains(node));
-        if let Some(&node) = removed.or(added) {
-            return Some(Ruling::Objection { motion, node });
-        }
         let is_awaited = awaited.contains(&node);
         (is_awaited && stopped_at == Some(case.place)).then_some(Ruling::Consent { motion, node })
     }

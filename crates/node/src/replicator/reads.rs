@@ -7,12 +7,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_types::probe::{planted, reached};
-use reprise_types::{BootId, LogIndex, Moment, Position, WorldId, wire};
+use reprise_types::{BootId, LogIndex, Moment, wire};
 
 use super::delivery::Delivery;
 use super::group::Group;
 use super::turn::Turn;
-use crate::executor::{Incarnation, ToExecutor};
+use crate::executor::ToExecutor;
 use crate::gateway::Ticket;
 use crate::limits::MAX_WAITING_READS;
 
@@ -30,15 +30,28 @@ pub(super) struct Reads {
     granted: VecDeque<(LogIndex, Reader)>,
     round: u64,
     ask_at: Moment,
-    /// The entry that [`Reader::Service`] was last told to reach.
-    current_at: Option<LogIndex>,
-    is_service_waiting: bool,
-    /// When it was told, and how long the entry before that one took to reach.
-    lap_began: Moment,
-    last_lap: Option<Duration>,
-    is_current: bool,
-    /// Where a read copy's state stood when it first caught up.
-    arrival: Option<(Incarnation, Position)>,
+    currency: Currency,
+}
+
+/// Whether the copy has caught up since it was last unfit to serve. It does so in laps: it asks how
+/// far the world has come, and runs that far.
+#[derive(Default)]
+enum Currency {
+    #[default]
+    Unknown,
+    /// [`Reader::Service`] is waiting or granted.
+    Asking(Lap),
+    /// It has been given the entries up to this one.
+    Running(Lap, LogIndex),
+    Current,
+}
+
+#[derive(Clone, Copy)]
+struct Lap {
+    /// When the primary answered.
+    began: Moment,
+    /// How long the lap before took.
+    previous: Option<Duration>,
 }
 
 impl Reads {
@@ -51,35 +64,42 @@ impl Reads {
 
     /// Whether the executor has reached a commit index that was learned since the last `doubt`.
     pub(super) fn is_current(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
-        let has_arrived = |index: &mut LogIndex| delivery.progress().index >= *index;
-        if self.current_at.take_if(has_arrived).is_some() {
-            self.end_lap(turn);
+        match self.currency {
+            Currency::Unknown => self.begin_lap(None, turn),
+            Currency::Running(lap, goal) if delivery.progress().index >= goal => {
+                self.end_lap(lap, turn)
+            }
+            _ => {}
         }
-        if self.is_current {
-            return true;
-        }
-        if self.current_at.is_none() && !std::mem::replace(&mut self.is_service_waiting, true) {
-            self.waiting.push_back((self.round + 1, Reader::Service));
-            turn.again();
-        }
-        false
+        matches!(self.currency, Currency::Current)
+    }
+
+    fn begin_lap(&mut self, previous: Option<Duration>, turn: &mut Turn<'_>) {
+        let began = turn.now();
+        self.currency = Currency::Asking(Lap { began, previous });
+        self.waiting.push_back((self.round + 1, Reader::Service));
+        turn.again();
     }
 
     /// The world has moved on during a long replay, and clients would have to wait out the rest. So
     /// the copy asks again, for as long as that brings it closer.
-    fn end_lap(&mut self, turn: &Turn<'_>) {
-        let lap = turn.now().since(self.lap_began);
-        let is_gaining = self.last_lap.is_none_or(|last| lap * 4 < last * 3);
-        if is_gaining && lap > turn.tuning().peer_timeout {
+    fn end_lap(&mut self, lap: Lap, turn: &mut Turn<'_>) {
+        let time = turn.now().since(lap.began);
+        let is_gaining = lap.previous.is_none_or(|previous| time * 4 < previous * 3);
+        if is_gaining && time > turn.tuning().peer_timeout {
             reached("node: a copy that has replayed asks again how far behind it is");
-            self.last_lap = Some(lap);
+            self.begin_lap(Some(time), turn);
         } else {
-            self.is_current = true;
+            self.currency = Currency::Current;
         }
     }
 
     pub(super) fn doubt(&mut self) {
-        (self.current_at, self.last_lap, self.is_current) = (None, None, false);
+        if let Currency::Asking(_) = std::mem::take(&mut self.currency) {
+            let is_gateway = |reader: &Reader| matches!(reader, Reader::Gateway(_));
+            self.waiting.retain(|(_, reader)| is_gateway(reader));
+            self.granted.retain(|(_, reader)| is_gateway(reader));
+        }
     }
 
     /// Forgets every reader. Answers to earlier rounds then serve no later one.
@@ -117,8 +137,8 @@ impl Reads {
 
     fn grant(&mut self, round: u64, index: LogIndex, turn: &mut Turn<'_>) {
         while let Some((_, reader)) = self.waiting.pop_front_if(|(first, _)| *first <= round) {
-            if matches!(reader, Reader::Service) {
-                self.lap_began = turn.now();
+            if let (Reader::Service, Currency::Asking(lap)) = (&reader, &mut self.currency) {
+                lap.began = turn.now();
             }
             self.granted.push_back((index, reader));
         }
@@ -129,31 +149,16 @@ impl Reads {
     }
 
     pub(super) fn release(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) {
-        let is_read_copy = !turn.config().votes() && turn.world != WorldId::DIRECTORY;
-        if is_read_copy && !self.is_backed(delivery) && !planted("serve-ahead-of-voters") {
-            return;
-        }
         let delivered = delivery.delivered();
         while let Some((index, reader)) = self.granted.pop_front_if(|(it, _)| *it <= delivered) {
             match reader {
                 Reader::Gateway(ticket) => turn.tell_executor(ToExecutor::Sync(ticket)),
                 Reader::Service => {
-                    self.current_at = Some(index);
-                    self.is_service_waiting = false;
+                    if let Currency::Asking(lap) = self.currency {
+                        self.currency = Currency::Running(lap, index);
+                    }
                 }
             }
         }
-    }
-
-    /// A read copy may have run an input that stops every voter, and be removed before it can object
-    /// to failing it. So a new state shows nothing until the log says that the voters came as far.
-    fn is_backed(&mut self, delivery: &Delivery) -> bool {
-        let progress = delivery.progress();
-        self.arrival.take_if(|(it, _)| !delivery.is_current(*it));
-        if (self.granted.front()).is_some_and(|(index, _)| *index <= progress.index) {
-            (self.arrival).get_or_insert((progress.incarnation, progress.position));
-        }
-        let agreed = progress.checks.agreed.unwrap_or_default();
-        self.arrival.is_some_and(|(_, position)| position <= agreed)
     }
 }

@@ -55,6 +55,7 @@ impl Simulation {
         let machine = self.machine(node);
         config.vouched = machine.is_vouched_for;
         machine.life += 1;
+        machine.serving.clear();
         machine.clock.restart(time);
         let now = machine.now(time);
         let (folder, crumbs) = (Arc::new(disk), Arc::new(machine.crumbs.clone()));

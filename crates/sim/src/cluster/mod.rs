@@ -45,6 +45,8 @@ pub(crate) struct Machine {
     pub(crate) is_vouched_for: bool,
     /// The files that were damaged, which may lie about long after the node has caught up.
     pub(crate) damaged: Vec<String>,
+    /// The worlds that its process last said it serves.
+    pub(crate) serving: Vec<WorldId>,
     pub(crate) backup: Option<Image>,
     pub(crate) crumbs: Crumbs,
 }
@@ -88,6 +90,7 @@ impl Machine {
             doom: (Ending::Crash, Duration::ZERO),
             is_vouched_for: false,
             damaged: Vec::new(),
+            serving: Vec::new(),
             backup: None,
             crumbs: Crumbs::default(),
         }

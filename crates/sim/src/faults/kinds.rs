@@ -24,6 +24,8 @@ pub(crate) enum Fault {
     Damage,
     /// Every file of the log vanishes, and the snapshots stay.
     LostLog,
+    /// The other way round.
+    LostSnapshots,
     /// The one replica that has flushed an entry is wiped before the primary has.
     Ambush,
     Misstep,
@@ -66,6 +68,7 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::RollBack, 4),
     (Fault::Damage, 4),
     (Fault::LostLog, 2),
+    (Fault::LostSnapshots, 2),
     (Fault::Ambush, 2),
     (Fault::Misstep, 2),
     (Fault::BitFlip, 2),
@@ -101,7 +104,7 @@ impl Fault {
             Self::DiskFull => ("disk", "full"),
             Self::Wipe | Self::LostLog => ("loss", "wipe"),
             Self::RollBack => ("loss", "old disk"),
-            Self::Damage => ("loss", "damage"),
+            Self::Damage | Self::LostSnapshots => ("loss", "damage"),
             Self::Misstep | Self::BitFlip | Self::ExecutorPanic => ("loss", "astray"),
             Self::Poison => ("loss", "poison"),
             Self::Isolate => ("network", "cut off"),

@@ -177,6 +177,10 @@ impl Simulation {
                 disk.lose_files("log-");
                 "its log vanishes".into()
             }
+            (Fault::LostSnapshots, _) => {
+                disk.lose_files("snapshot-");
+                "its snapshots vanish".into()
+            }
             (Fault::RollBack, Some(backup)) => {
                 disk.restore(backup);
                 "its disk is put back from an old image".into()

@@ -148,7 +148,7 @@ impl Simulation {
     /// Promise 4, after each of an executor's turns.
     pub(crate) fn watch_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
         if self.is_in_doubt(node, world) {
-            return Ok(());
+            return self.watch_doubt(node, world);
         }
         let found = self
             .copy(node, world)

@@ -195,9 +195,11 @@ impl Simulation {
             Fault::EveryDiskStalls => self.stall_disks(self.settings.node_ids().collect(), until),
             Fault::DiskError => self.arm_disk_error(node),
             Fault::DiskFull => self.fill_disk(node, until),
-            Fault::Wipe | Fault::RollBack | Fault::Damage | Fault::LostLog => {
-                self.harm_disk(fault, node, until)
-            }
+            Fault::Wipe
+            | Fault::RollBack
+            | Fault::Damage
+            | Fault::LostLog
+            | Fault::LostSnapshots => self.harm_disk(fault, node, until),
             Fault::Ambush => return self.storm.has_ambush = true,
             Fault::Misstep | Fault::BitFlip | Fault::ExecutorPanic => self.lead_astray(fault, node),
             Fault::Poison => self.brew_poison(),

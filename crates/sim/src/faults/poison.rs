@@ -16,7 +16,7 @@ use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
 
 use super::Blow;
 use crate::checks::{Checked, Promise, require};
-use crate::settings::VOTERS;
+use crate::settings::{VOTERS, is_voter};
 use crate::simulation::Simulation;
 
 /// What a machine remembers of how its processes fared. Here even a power cut spares it, which
@@ -74,13 +74,18 @@ impl Simulation {
             worlds.retain(|(it, _)| !self.read_copies(*it).is_empty());
         }
         let (world, _) = *self.dice.pick_any(&worlds)?;
+        let has_a_fix = !self.dice.one_in(3);
+        // A node may have had the fixed binary all along, and so be serving when the input comes.
+        let is_fixed =
+            |node: &NodeId| has_a_fix && self.dice.one_in(if is_voter(*node) { 12 } else { 2 });
+        let fixed = self.settings.node_ids().filter(is_fixed).collect();
         self.poison = Some(Poison {
             world,
             place: None,
             aborts: !self.dice.one_in(3),
-            has_a_fix: !self.dice.one_in(3),
+            has_a_fix,
             fate: None,
-            fixed: BTreeSet::new(),
+            fixed,
             warned: BTreeSet::new(),
             in_doubt: BTreeSet::new(),
             stopped: BTreeSet::new(),
@@ -92,14 +97,6 @@ impl Simulation {
     /// Whether the node's copy may have run the input, and has yet to show it.
     pub(crate) fn is_in_doubt(&self, node: NodeId, world: WorldId) -> bool {
         (self.poison.as_ref()).is_some_and(|it| it.world == world && it.in_doubt.contains(&node))
-    }
-
-    /// A copy that has stopped at the input takes any snapshot from beyond it.
-    pub(crate) fn is_past_poison(&self, world: WorldId, index: LogIndex) -> bool {
-        let poison = self.poison.as_ref().filter(|it| it.world == world);
-        poison
-            .and_then(|it| it.place)
-            .is_some_and(|place| place.entry <= index)
     }
 
     /// Looks at an event on its way to an executor, before the history does.
@@ -153,6 +150,11 @@ impl Simulation {
 
     /// Looks at a node's report. Returns whether the poison explains it.
     pub(crate) fn hear_of_poison(&mut self, node: NodeId, report: &Report) -> Checked<bool> {
+        if let Report::Serving { world, ref refusal } = *report {
+            let serving = &mut self.machine(node).serving;
+            serving.retain(|it| *it != world);
+            serving.extend(refusal.is_none().then_some(world));
+        }
         match *report {
             Report::Stopped { world, ref reason } | Report::Rebuilding { world, ref reason } => {
                 let poison = self
@@ -206,6 +208,7 @@ impl Simulation {
             position: Some(Position(position)),
         });
         self.call_operator();
+        self.strip_a_voter_now_and_then();
         Ok(())
     }
 
@@ -233,6 +236,17 @@ impl Simulation {
             self.cut_off_sockets(node);
             self.cut_off_requests(node);
         }
+    }
+
+    /// A copy in doubt has had a turn. If it was serving already, it shows the input by running it.
+    pub(super) fn watch_doubt(&mut self, node: NodeId, world: WorldId) -> Checked {
+        let reached = self.copy(node, world).map(|copy| copy.position());
+        let input = self.poison_in(world).and_then(|(_, place)| place.position);
+        if reached < input || !self.machine(node).serving.contains(&world) {
+            return Ok(());
+        }
+        probe::reached("sim: a copy that is serving runs a poison input");
+        self.end_doubt(node, world)
     }
 
     /// The copy serves, so whatever it holds is there to be seen.

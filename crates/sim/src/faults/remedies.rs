@@ -1,5 +1,7 @@
 //! An operator who deals with a poison input, and who has the worst of luck and timing.
 
+use std::time::Duration;
+
 use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind};
 use reprise_types::{NodeId, RequestId};
 
@@ -27,6 +29,14 @@ impl Simulation {
             0 => self.swap_binary(node),
             1 => self.inflict(Fault::Stop(Ending::Crash), node, until),
             _ => self.inflict(Fault::Isolate, node, until),
+        }
+    }
+
+    /// Its peers stop at the input, so neither can make it a snapshot that its log goes on from.
+    pub(super) fn strip_a_voter_now_and_then(&mut self) {
+        if self.dice.one_in(4) {
+            let (voter, delay) = (*self.dice.pick(&VOTERS), self.dice.millis(1..=1000));
+            self.plan(Fault::LostSnapshots, voter, delay, Duration::ZERO);
         }
     }
 

@@ -34,8 +34,7 @@ impl Gateway {
             Some(Verdict::Carried) => return Ok(Step::Respond(json!({"position": position}))),
             Some(Verdict::Dismissed(node)) => {
                 return Err(ErrorCode::Superseded.because(format!(
-                    "node {} knows that the input has been executed, or has gained or lost a read \
-                     copy meanwhile, so the motion is dismissed",
+                    "node {} knows that the input has been executed, so the motion is dismissed",
                     name(node)
                 )));
             }

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use reprise_types::{Moment, NodeId};
 
+use super::Leash;
 use crate::replicator::message::{FollowMessage, Message};
 use crate::replicator::turn::Turn;
 
@@ -16,6 +17,7 @@ pub(in crate::replicator) struct Following {
     nonce: u64,
     admitted_by: BTreeSet<NodeId>,
     ask_at: Moment,
+    pub leash: Leash,
 }
 
 impl Following {
@@ -24,6 +26,7 @@ impl Following {
             nonce: turn.host.random.random(),
             admitted_by: BTreeSet::new(),
             ask_at: turn.now(),
+            leash: Leash::default(),
         }
     }
 
