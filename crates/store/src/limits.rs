@@ -4,6 +4,10 @@
 pub(crate) const LEAF_BYTES: usize = 8192;
 /// Entries in a leaf, so that small rows make small leaves, which are cheap to copy.
 pub(crate) const LEAF_ENTRIES: usize = 64;
+/// An entry this large is worth passing others along for, before a leaf grows to take it...
+pub(crate) const SPILLED_BYTES: usize = 112;
+/// ...to a leaf that is at most this far away.
+pub(crate) const SPILL_REACH: usize = 2;
 /// Children of a branch. Copying a branch touches the reference count of each.
 pub(crate) const BRANCH_CHILDREN: usize = 32;
 /// Branches on the way to a leaf. Only those on a tree's right edge are under a quarter full, so

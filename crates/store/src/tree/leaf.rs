@@ -96,6 +96,13 @@ impl Leaf {
         }
     }
 
+    /// Whether one more entry of this size would fit in what is already allocated.
+    #[inline]
+    pub(super) fn has_room(&self, length: usize) -> bool {
+        let (count, entry_bytes) = (self.len() + 1, self.entry_bytes() + length);
+        fit(count, entry_bytes) && size(count, entry_bytes) <= self.allocated()
+    }
+
     /// Whether it is worth trying to join this leaf to a neighbour.
     pub(super) fn is_sparse(&self) -> bool {
         self.len() < LEAF_ENTRIES / 4 && self.entry_bytes() < LEAF_BYTES / 4
@@ -136,7 +143,11 @@ impl Leaf {
     #[inline]
     fn tagged(&self, tag: u8) -> u64 {
         let (parts, _) = self.0.slice[..LEAF_ENTRIES].as_chunks();
-        let matches = |part: &[u8; 16]| u8x16::from_array(*part).simd_eq(u8x16::splat(tag)).to_bitmask();
+        let matches = |part: &[u8; 16]| {
+            u8x16::from_array(*part)
+                .simd_eq(u8x16::splat(tag))
+                .to_bitmask()
+        };
         let all = (parts.iter().rev()).fold(0, |all, part| all << 16 | u64::from(matches(part)));
         all & !u64::MAX.unbounded_shl(self.0.header.count)
     }

@@ -9,6 +9,7 @@ mod build;
 mod cursor;
 mod layout;
 mod leaf;
+mod spill;
 mod sweep;
 mod write;
 
@@ -97,6 +98,20 @@ impl Node {
                 Self::Leaf(leaf) => return leaf,
                 Self::Branch(branch) => node = &branch.children[choose(branch)],
             }
+        }
+    }
+
+    fn leaf(&self) -> &Leaf {
+        match self {
+            Self::Leaf(leaf) => leaf,
+            Self::Branch(_) => unreachable!("all leaves are at the same depth"),
+        }
+    }
+
+    fn leaf_mut(&mut self) -> &mut Leaf {
+        match self {
+            Self::Leaf(leaf) => leaf,
+            Self::Branch(_) => unreachable!("all leaves are at the same depth"),
         }
     }
 

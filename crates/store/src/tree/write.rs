@@ -9,8 +9,8 @@ use triomphe::Arc;
 use super::branch::{Branch, Sibling};
 use super::layout::{Layout, tag};
 use super::leaf::{self, Age, Item, Leaf};
-use super::{Generation, Node, Tree};
-use crate::limits::BRANCH_CHILDREN;
+use super::{Generation, Node, Tree, spill};
+use crate::limits::{BRANCH_CHILDREN, SPILLED_BYTES};
 
 /// What to do about a key.
 pub(crate) enum Edit<'a> {
@@ -21,12 +21,14 @@ pub(crate) enum Edit<'a> {
 }
 
 /// What a node asks of its parent after a write.
-enum Request {
+enum Request<'a> {
     Nothing,
     /// Adopt these, to my right.
     Adopt(Vec<Sibling>),
     /// Join me to a neighbour.
     Join,
+    /// Insert this entry, for which I would have to grow. A neighbour may have room to spare.
+    Insert(&'a [u8]),
 }
 
 struct Write<'a> {
@@ -45,8 +47,13 @@ impl Tree {
         decide: impl FnOnce(Option<&[u8]>) -> Edit<'a>,
     ) {
         let layout = self.layout;
-        match (Write { layout, key, now }).descend(&mut self.root, true, decide) {
-            Request::Nothing => {}
+        let write = Write { layout, key, now };
+        let request = match write.descend(&mut self.root, true, decide) {
+            Request::Insert(entry) => write.insert_under(&mut self.root, entry, true),
+            request => request,
+        };
+        match request {
+            Request::Nothing | Request::Insert(_) => {}
             Request::Adopt(siblings) => {
                 let first = Sibling {
                     separator: Vec::new(),
@@ -72,7 +79,7 @@ impl Write<'_> {
         node: &mut Node,
         is_last: bool,
         decide: impl FnOnce(Option<&[u8]>) -> Edit<'a>,
-    ) -> Request {
+    ) -> Request<'a> {
         let branch = match node {
             Node::Leaf(leaf) => return self.edit(leaf, is_last, decide),
             Node::Branch(branch) => Arc::make_mut(branch),
@@ -80,11 +87,32 @@ impl Write<'_> {
         branch.written = self.now;
 
         let place = branch.route(self.key);
-        let is_last = is_last && place + 1 == branch.children.len();
-        match self.descend(&mut branch.children[place], is_last, decide) {
+        let is_child_last = is_last && place + 1 == branch.children.len();
+        match self.descend(&mut branch.children[place], is_child_last, decide) {
             Request::Nothing => Request::Nothing,
-            Request::Adopt(siblings) => adopt(branch, place, siblings, is_last),
-            Request::Join => self.join(branch, place),
+            request => self.grant(branch, place, request, is_child_last),
+        }
+    }
+
+    /// Does what the child at `place` asks. `is_last` says that it is on the tree's right edge.
+    fn grant(
+        &self,
+        parent: &mut Branch,
+        place: usize,
+        request: Request<'_>,
+        is_last: bool,
+    ) -> Request<'static> {
+        match request {
+            Request::Nothing => Request::Nothing,
+            Request::Adopt(siblings) => adopt(parent, place, siblings, is_last),
+            Request::Join => self.join(parent, place),
+            Request::Insert(entry) => {
+                spill::make_room(parent, place, entry.len(), self.layout, self.now);
+                let home = parent.route(self.key);
+                let is_last = is_last && home == place;
+                let request = self.insert_under(&mut parent.children[home], entry, is_last);
+                self.grant(parent, home, request, is_last)
+            }
         }
     }
 
@@ -94,7 +122,7 @@ impl Write<'_> {
         leaf: &mut Leaf,
         is_last: bool,
         decide: impl FnOnce(Option<&[u8]>) -> Edit<'a>,
-    ) -> Request {
+    ) -> Request<'a> {
         let found = leaf.find(self.layout, self.key);
         let edit = decide(found.map(|place| self.layout.value(leaf.entry(place))));
         if matches!((&edit, found), (Edit::Keep, _) | (Edit::Remove, None)) {
@@ -113,6 +141,11 @@ impl Write<'_> {
                 leaf.trim();
                 request
             }
+            (Edit::Put(entry), None)
+                if entry.len() >= SPILLED_BYTES && !leaf.has_room(entry.len()) =>
+            {
+                Request::Insert(entry)
+            }
             (Edit::Put(entry), None) => {
                 self.insert(leaf, leaf.rank(self.layout, self.key), entry, is_last)
             }
@@ -120,7 +153,19 @@ impl Write<'_> {
         }
     }
 
-    fn insert(&self, leaf: &mut Leaf, place: usize, entry: &[u8], is_last: bool) -> Request {
+    fn insert_under(&self, node: &mut Node, entry: &[u8], is_last: bool) -> Request<'static> {
+        let leaf = node.leaf_mut();
+        leaf.open(self.now);
+        self.insert(leaf, leaf.rank(self.layout, self.key), entry, is_last)
+    }
+
+    fn insert(
+        &self,
+        leaf: &mut Leaf,
+        place: usize,
+        entry: &[u8],
+        is_last: bool,
+    ) -> Request<'static> {
         let item = Item {
             entry,
             tag: tag(self.key),
@@ -148,7 +193,7 @@ impl Write<'_> {
     }
 
     /// Joins the child at `place` to a neighbour, if they fit together.
-    fn join(&self, parent: &mut Branch, place: usize) -> Request {
+    fn join(&self, parent: &mut Branch, place: usize) -> Request<'static> {
         let left = place.saturating_sub(1);
         let (joined, rest) = match &parent.children[left..=left + 1] {
             [Node::Leaf(first), Node::Leaf(second)] => match self.join_leaves(first, second) {
@@ -205,7 +250,7 @@ impl Sibling {
     }
 }
 
-fn remove(leaf: &mut Leaf, place: usize) -> Request {
+fn remove(leaf: &mut Leaf, place: usize) -> Request<'static> {
     leaf.remove(place);
     leaf.trim();
     if leaf.len() > 0 {
@@ -237,7 +282,12 @@ fn divide(items: &[Item<'_>], age: Age, leaves: &mut Vec<Leaf>) {
     divide(right, age, leaves);
 }
 
-fn adopt(branch: &mut Branch, place: usize, siblings: Vec<Sibling>, is_last: bool) -> Request {
+fn adopt(
+    branch: &mut Branch,
+    place: usize,
+    siblings: Vec<Sibling>,
+    is_last: bool,
+) -> Request<'static> {
     if siblings.len() > 1 {
         probe::reached("store: a leaf split in three");
     }
