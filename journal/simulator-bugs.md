@@ -138,6 +138,14 @@ raised what a hostile reader gets. Instead a connection with no view may load on
 the debt: the largest view at that pace is the usual allowance. With the fix switched on only in the calm, the
 same storm passes. A unit test in `executor/quotas.rs` keeps watch.
 
+**A client that ended gave out replies beside rows that did not show them** (promise 9; 9818 at `d1a12bb`). It
+was holding them until its view was restored, and the game banned the player first. It now loses the view, as it
+does when one cannot be restored, and then gives them out.
+
+**One failed read made a copy shun its own snapshot for good** (liveness; 4932, 15334 and 16762 at `d1a12bb`). No
+peer that could lend had one. Trying its own again when none comes, switched on only in the calm, mends all three
+storms; the keeper was being rewritten at the time, and does that.
+
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 

@@ -56,7 +56,7 @@ impl Simulation {
         let canary = self
             .read_copies(poison.world)
             .pop()
-            .filter(|_| poison.fixed.is_empty());
+            .filter(|it| poison.fixed.is_empty() && it.0 <= self.settings.nodes);
         match (poison.has_a_fix, is_calm) {
             (true, true) if is_cured || poison.fate == Some(Fate::Condemned) => return,
             (false, _) if poison.fate.is_some() => return,

@@ -330,8 +330,11 @@ impl View {
 
     /// Answers everything that is waiting, since the view will never move again.
     pub(super) fn give_up_all(&mut self, error: &Error, outbox: &mut Outbox) {
-        for (call, verdict) in self.held.drain(..) {
-            outbox.tell(Event::Settled { call, verdict });
+        // A verdict must not come beside rows that do not show it, so those go first.
+        if !self.held.is_empty() {
+            let lost = self.lose(self.position, error.clone(), outbox);
+            lost.expect("dropping queries reads nothing from a node");
+            self.link_lost();
         }
         while !self.changes.is_empty() {
             self.finish_change(Err(error.clone()), outbox);
