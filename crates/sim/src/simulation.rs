@@ -9,7 +9,9 @@ use reprise_types::{Moment, NodeId, Position};
 
 use crate::agenda::Agenda;
 use crate::checks::{Checked, Checker, Promise};
-use crate::clients::{Caller, CallerEvent, Player, PlayerEvent, Requests, SocketEvent, Sockets};
+use crate::clients::{
+    Administrator, Caller, CallerEvent, Player, PlayerEvent, Requests, SocketEvent, Sockets,
+};
 use crate::clock::Clock;
 use crate::cluster::{Internal, Life, Machine, Packet};
 use crate::dice::Dice;
@@ -42,6 +44,7 @@ pub(crate) struct Simulation {
     pub(crate) sockets: Sockets,
     pub(crate) callers: Vec<Caller>,
     pub(crate) requests: Requests,
+    pub(crate) administrator: Administrator,
     pub(crate) checker: Checker,
     pub(crate) trace: Trace,
     /// Once every client has been served: where each realm was then, which all must reach.
@@ -58,6 +61,8 @@ pub(crate) enum Event {
     Fault(FaultEvent),
     /// The operator may give an order.
     Operate,
+    /// A token may be issued, used or revoked.
+    Administer,
     /// See whether the run is over.
     Review,
 }
@@ -109,6 +114,7 @@ impl Simulation {
             sockets: Sockets::default(),
             callers: callers.collect(),
             requests: Requests::default(),
+            administrator: Administrator::default(),
             stray: None,
             fleet: Fleet::default(),
             poison: None,
@@ -144,6 +150,7 @@ impl Simulation {
                 Event::Caller(caller, event) => self.caller_event(caller, event)?,
                 Event::Fault(event) => self.fault_event(event)?,
                 Event::Operate => self.operate()?,
+                Event::Administer => self.administer(),
                 Event::Review if self.has_recovered()? => return self.last_checks(),
                 Event::Review => self.agenda.after(REVIEW_INTERVAL, Event::Review),
             }
@@ -177,6 +184,9 @@ impl Simulation {
         if self.settings.node_ids().any(|node| !is_voter(node)) {
             self.agenda
                 .after(self.dice.millis(100..=1000), Event::Operate);
+        }
+        if self.dice.one_in(4) {
+            self.agenda.at(Moment(0), Event::Administer);
         }
         self.agenda.at(self.storm.ends, Event::Review);
     }

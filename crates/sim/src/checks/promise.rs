@@ -1,4 +1,4 @@
-//! What can be found broken: the ten promises of the design, and four things that go without saying.
+//! What can be found broken: the ten promises of the design, and some things that go without saying.
 
 use std::fmt;
 
@@ -39,6 +39,7 @@ promises! {
     TrueViews = "promise 9", "a view equals its queries at one position, and includes a call's effects before its reply";
     CatchUpFirst = "promise 10", "a node with an old, empty or damaged disk catches up before it votes or answers";
     SoundTime = "assigned time", "one wrong clock cannot throw a world's time far ahead";
+    Revocation = "revocation", "a token works on every node from its issue, and on none after its revocation";
     Progress = "liveness", "a cluster that is healthy enough makes progress";
     NoBreakdown = "no breakdown", "nothing panics or stops without a fault to excuse it";
     GameRules = "the game's rules", "the module's own invariants hold";

@@ -1,5 +1,6 @@
 //! Everyone who uses the cluster: players on WebSockets, and callers over HTTP.
 
+mod administrator;
 mod callers;
 mod client;
 mod errands;
@@ -20,6 +21,7 @@ use crate::dice::Dice;
 use crate::model::pack_all;
 use crate::simulation::Simulation;
 use crate::workloads::Move;
+pub(crate) use administrator::Administrator;
 
 /// The longest that a client thinks in the calm, so that the time to recover is the cluster's own.
 const CALM_THOUGHT: Duration = Duration::from_millis(50);

@@ -51,6 +51,10 @@ impl Simulation {
             }
             Effect::CloseClient(connection) => self.close_from_node(connection),
             Effect::Respond(MOTION_REQUEST, _) | Effect::Redirect(MOTION_REQUEST, _) => {}
+            Effect::Redirect(request, _) if self.administrator.has_sent(request) => {}
+            Effect::Respond(request, answer) if self.administrator.has_sent(request) => {
+                self.administered(request, answer)?
+            }
             Effect::Respond(OPERATOR, Ok(_)) => {}
             Effect::Respond(OPERATOR, Err(error)) => self.order_refused(&error)?,
             Effect::Redirect(request, url) => {

@@ -1,0 +1,143 @@
+//! An owner who issues tokens and revokes them in the middle of the storm, and their holders, who
+//! go on trying them at every node.
+
+use reprise_node::{GatewayEvent, GatewayId, Grant, Request, RequestKind, TokenRequest};
+use reprise_types::{Error, ErrorCode, NodeId, RequestId};
+use serde_json::Value as Json;
+
+use crate::checks::{Checked, Promise, require};
+use crate::cluster::Mail;
+use crate::settings::ADMIN_TOKEN;
+use crate::simulation::{Event, Simulation};
+
+/// Tells these requests from the callers'.
+const FIRST_REQUEST: u64 = 1 << 62;
+
+#[derive(Default)]
+pub(crate) struct Administrator {
+    /// Those whose issue has been acknowledged.
+    tokens: Vec<Token>,
+    asked: Vec<Asked>,
+}
+
+struct Token {
+    name: String,
+    text: String,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Good,
+    BeingRevoked,
+    Revoked,
+}
+
+/// Tokens are given by their place in the list.
+#[derive(Clone, Copy)]
+enum Asked {
+    Issue,
+    Revoke(usize),
+    /// With how the token stood when the request was sent.
+    Use(usize, Standing),
+}
+
+impl Administrator {
+    pub(crate) fn has_sent(&self, request: RequestId) -> bool {
+        (FIRST_REQUEST..FIRST_REQUEST + self.asked.len() as u64).contains(&request.0)
+    }
+}
+
+impl Simulation {
+    pub(crate) fn administer(&mut self) {
+        if self.is_calm() {
+            return;
+        }
+        let (node, tokens) = (
+            self.settings.any_node(&mut self.dice),
+            &self.administrator.tokens,
+        );
+        match (tokens.len().checked_sub(1), self.dice.within(0..4)) {
+            (Some(latest), 0) if tokens[latest].standing != Standing::Revoked => {
+                self.revoke_token(node, latest);
+            }
+            (Some(latest), 1..) => self.use_token(node, latest),
+            _ => self.issue_token(node),
+        }
+        let pause = self.dice.millis(20..=400);
+        self.agenda.after(pause, Event::Administer);
+    }
+
+    fn issue_token(&mut self, node: NodeId) {
+        let issue = TokenRequest::Issue(Grant {
+            name: format!("token-{}", self.administrator.asked.len()),
+            worlds: vec!["*".to_owned()],
+            may_write: false,
+        });
+        self.ask_with(
+            ADMIN_TOKEN.into(),
+            node,
+            RequestKind::Tokens(issue),
+            Asked::Issue,
+        );
+    }
+
+    fn revoke_token(&mut self, node: NodeId, place: usize) {
+        let token = &mut self.administrator.tokens[place];
+        token.standing = Standing::BeingRevoked;
+        let revoke = RequestKind::Tokens(TokenRequest::Revoke(token.name.clone()));
+        self.ask_with(ADMIN_TOKEN.into(), node, revoke, Asked::Revoke(place));
+    }
+
+    fn use_token(&mut self, node: NodeId, place: usize) {
+        let Token { text, standing, .. } = &self.administrator.tokens[place];
+        let (text, asked) = (text.clone(), Asked::Use(place, *standing));
+        self.ask_with(text, node, RequestKind::Schema, asked);
+    }
+
+    fn ask_with(&mut self, token: String, node: NodeId, kind: RequestKind, asked: Asked) {
+        let id = RequestId(FIRST_REQUEST + self.administrator.asked.len() as u64);
+        self.administrator.asked.push(asked);
+        let request = Box::new(Request {
+            world: self.checker.histories[1].name.clone(),
+            token: Some(token),
+            kind,
+        });
+        let gateway = GatewayId(self.dice.within(0..self.settings.gateways));
+        let event = GatewayEvent::Request { id, request };
+        self.deliver(node, Mail::Gateway(gateway, event));
+    }
+
+    pub(crate) fn administered(&mut self, id: RequestId, answer: Result<Json, Error>) -> Checked {
+        let Administrator { tokens, asked } = &mut self.administrator;
+        let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
+        match (asked[(id.0 - FIRST_REQUEST) as usize], answer) {
+            (Asked::Issue, Ok(answer)) => tokens.push(Token {
+                name: text(&answer["name"]),
+                text: text(&answer["token"]),
+                standing: Standing::Good,
+            }),
+            (Asked::Revoke(place), Ok(_)) => {
+                tokens[place].standing = Standing::Revoked;
+                for node in self.settings.node_ids() {
+                    self.use_token(node, place);
+                }
+            }
+            (Asked::Use(place, standing), Ok(_)) => require!(
+                Promise::Revocation,
+                standing != Standing::Revoked,
+                "{} still works",
+                tokens[place].name
+            ),
+            (Asked::Use(place, _), Err(error)) => require!(
+                Promise::Revocation,
+                error.code != ErrorCode::Unauthenticated
+                    || tokens[place].standing != Standing::Good,
+                "{} is refused: {error}",
+                tokens[place].name
+            ),
+            (_, Err(_)) => {}
+        }
+        Ok(())
+    }
+}
