@@ -91,6 +91,12 @@ struct Options {
     /// Keeps every player on the node that is primary at the start
     #[arg(long, global = true)]
     primary_only: bool,
+    /// Has the nodes speak TLS, to the players and to each other
+    #[arg(long, global = true, conflicts_with = "url")]
+    tls: bool,
+    /// The certificate that vouches for the nodes at --url
+    #[arg(long, global = true, value_name = "FILE", env = "REPRISE_AUTHORITY")]
+    authority: Option<std::path::PathBuf>,
     /// That cluster's admin token
     #[arg(long, global = true, env = "REPRISE_TOKEN", hide_env_values = true)]
     token: Option<String>,

@@ -47,7 +47,8 @@ impl Venue {
     fn standard(options: &Options, world: String) -> Result<Self> {
         reprise_harness::raise_file_limit()?;
         eprintln!("Starting {STANDARD_NODES} nodes");
-        let local = LocalCluster::start(binary()?, STANDARD_NODES, STANDARD_FLUSH)?;
+        let tls = Vec::from_iter(options.tls.then_some("--tls"));
+        let local = LocalCluster::up(binary()?, STANDARD_NODES, STANDARD_FLUSH, &tls)?;
         Ok(Self {
             cluster: Cluster::clone(&local),
             world,
@@ -64,6 +65,7 @@ impl Venue {
             binary: binary()?,
             urls: options.url.clone(),
             token: options.token.clone().context("--url needs --token")?,
+            authority: options.authority.clone(),
         };
         Ok(Self {
             cluster,
@@ -82,12 +84,17 @@ impl Venue {
 
     /// How a new guest finds the world.
     pub(crate) fn guest(&self) -> Config {
-        match self.only_node {
+        let config = match self.only_node {
             Some(node) => Config {
                 discover: false,
                 ..Config::new([&self.cluster.urls[node]])
             },
             None => Config::new(&self.cluster.urls),
+        };
+        let authority = self.cluster.authority.clone();
+        Config {
+            authority,
+            ..config
         }
     }
 
@@ -104,6 +111,8 @@ impl Venue {
         let machine = format!("{} cores ({})", cores(), model.unwrap_or("unknown model"));
 
         let nodes = self.cluster.urls.len();
+        let is_secure = self.cluster.urls[0].starts_with("https");
+        let machine = machine + if is_secure { ", over TLS" } else { "" };
         match self.local {
             Some(_) => format!(
                 "{nodes} nodes and the players on {machine}, flushes of {STANDARD_FLUSH:?} or more"

@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use reprise_tls::Trust;
 use serde_json::Value as Json;
 use ureq::Agent;
 use ureq::http::Request;
@@ -28,6 +29,8 @@ pub struct Cluster {
     pub urls: Vec<String>,
     /// The admin token.
     pub token: String,
+    /// The certificate that vouches for the nodes, if the system's authorities do not.
+    pub authority: Option<PathBuf>,
 }
 
 /// What a node answered over HTTP.
@@ -53,6 +56,7 @@ impl Cluster {
         let mut command = Command::new(&self.binary);
         command.env("REPRISE_URL", &self.urls[0]);
         command.env("REPRISE_TOKEN", &self.token);
+        command.envs(self.authority.iter().map(|it| ("REPRISE_AUTHORITY", it)));
         command
     }
 
@@ -78,19 +82,19 @@ impl Cluster {
         if let Some(key) = key {
             request = request.header("Idempotency-Key", key);
         }
-        send(request.body(arguments.to_string())?, REQUEST_TIMEOUT)
+        self.send(request.body(arguments.to_string())?, REQUEST_TIMEOUT)
     }
 
     /// Runs a query as the owner.
     pub fn sql(&self, node: usize, world: &str, sql: &str) -> Result<Response> {
         let request = self.request("POST", node, world, "sql");
-        send(request.body(sql)?, REQUEST_TIMEOUT)
+        self.send(request.body(sql)?, REQUEST_TIMEOUT)
     }
 
     /// The `role`, `epoch`, `position` and `hash` of one node's copy.
     pub fn status(&self, node: usize, world: &str) -> Result<Json> {
         let request = self.request("GET", node, world, "status");
-        send(request.body(())?, STATUS_TIMEOUT)?.success()
+        self.send(request.body(())?, STATUS_TIMEOUT)?.success()
     }
 
     /// Sends any request, with any token. The path is what follows `/v1/`.
@@ -103,7 +107,7 @@ impl Cluster {
         body: &[u8],
     ) -> Result<Response> {
         let request = self.request_as(token, method, node, path);
-        send(request.body(body)?, REQUEST_TIMEOUT)
+        self.send(request.body(body)?, REQUEST_TIMEOUT)
     }
 
     /// Waits for a node to call itself primary. If several do, it is the one of the latest epoch.
@@ -145,6 +149,11 @@ impl Cluster {
         })
     }
 
+    /// Whose word to take for a node's certificate.
+    pub fn trust(&self) -> Result<Trust> {
+        Trust::new(self.authority.as_deref())
+    }
+
     fn request(&self, method: &str, node: usize, world: &str, path: &str) -> Builder {
         self.request_as(&self.token, method, node, &format!("worlds/{world}/{path}"))
     }
@@ -155,17 +164,20 @@ impl Cluster {
             .uri(format!("{}/v1/{path}", self.urls[node]))
             .header("Authorization", format!("Bearer {token}"))
     }
-}
 
-fn send(request: Request<impl ureq::AsSendBody>, timeout: Duration) -> Result<Response> {
-    let config = Agent::config_builder()
-        .http_status_as_error(false)
-        .max_redirects(0)
-        .proxy(None)
-        .timeout_global(Some(timeout));
-    let response = Agent::from(config.build()).run(request)?;
-    Ok(Response {
-        status: response.status().as_u16(),
-        body: serde_json::from_reader(std::io::BufReader::new(response.into_body().into_reader()))?,
-    })
+    fn send(&self, request: Request<impl ureq::AsSendBody>, timeout: Duration) -> Result<Response> {
+        let config = Agent::config_builder()
+            .tls_config(self.trust()?.for_http(&request.uri().to_string()))
+            .http_status_as_error(false)
+            .max_redirects(0)
+            .proxy(None)
+            .timeout_global(Some(timeout));
+        let response = Agent::from(config.build()).run(request)?;
+        Ok(Response {
+            status: response.status().as_u16(),
+            body: serde_json::from_reader(std::io::BufReader::new(
+                response.into_body().into_reader(),
+            ))?,
+        })
+    }
 }

@@ -42,6 +42,7 @@ pub struct LocalCluster {
 #[derive(Deserialize)]
 struct Manifest {
     token: String,
+    authority: Option<PathBuf>,
     nodes: Vec<Node>,
 }
 
@@ -73,6 +74,16 @@ impl LocalCluster {
         flush: Duration,
         node_arguments: &[&str],
     ) -> Result<Self> {
+        Self::up(binary, nodes, flush, &[&["--"], node_arguments].concat())
+    }
+
+    /// The same, with more arguments for `reprise cluster up`.
+    pub fn up(
+        binary: impl Into<PathBuf>,
+        nodes: usize,
+        flush: Duration,
+        arguments: &[&str],
+    ) -> Result<Self> {
         let binary = binary.into();
         let binary = (binary.canonicalize())
             .with_context(|| format!("{} is not built", binary.display()))?;
@@ -89,10 +100,14 @@ impl LocalCluster {
         let mut up = Command::new(&binary);
         disk.mount(&mut up);
         up.args(["cluster", "up", "--nodes", &nodes.to_string(), "--data"]);
-        run(up.arg(&data).arg("--").args(node_arguments))?;
+        run(up.arg(&data).args(arguments))?;
 
         let manifest = fs::read(data.join("cluster.json"))?;
-        let Manifest { token, nodes } = serde_json::from_slice(&manifest)?;
+        let Manifest {
+            token,
+            authority,
+            nodes,
+        } = serde_json::from_slice(&manifest)?;
         janitor.mind(nodes.iter().filter_map(|node| node.pid))?;
         let urls = nodes.iter().map(|node| node.url.clone()).collect();
         Ok(Self {
@@ -100,6 +115,7 @@ impl LocalCluster {
                 binary,
                 urls,
                 token,
+                authority,
             },
             nodes,
             folder,
@@ -112,6 +128,11 @@ impl LocalCluster {
     /// A node's data folder.
     pub fn data(&self, node: usize) -> &Path {
         &self.nodes[node].data
+    }
+
+    /// Where a node's peer port is.
+    pub fn peer_address(&self, node: usize) -> &str {
+        &self.nodes[node].peer
     }
 
     /// Everything that a node has printed, over all its runs.
@@ -192,7 +213,7 @@ impl LocalCluster {
     /// The same, with more arguments for this one run.
     pub fn restart_with(&mut self, node: usize, arguments: &[&str]) -> Result<()> {
         self.launch(node, arguments)?;
-        let address = self.nodes[node].url.trim_start_matches("http://");
+        let address = ("127.0.0.1", port(&self.nodes[node].url)?);
         let connect = || TcpStream::connect(address).ok().map(drop);
         wait_for("the node to listen", PROCESS_TIMEOUT, connect)
     }

@@ -1,6 +1,7 @@
 //! Thousands of clients on a few threads, each with the real client's core and its own WebSocket.
 
 mod alarm;
+mod door;
 mod socket;
 mod worker;
 
@@ -15,6 +16,7 @@ use reprise_client::{Core, Event};
 use reprise_types::Moment;
 
 use crate::venue::Venue;
+pub(crate) use door::{Door, Secured};
 use worker::Worker;
 
 /// How long calls have to settle once the bots have stopped making them.
@@ -72,7 +74,7 @@ impl<B: Bot> Swarm<B> {
             bots: PhantomData,
         };
         for bots in shares {
-            let worker = Worker::new(bots, &venue.world, swarm.control.clone())?;
+            let worker = Worker::new(bots, Door::of(venue)?, swarm.control.clone())?;
             let notes = Arc::<Mutex<B::Notes>>::default();
             swarm.notes.push(notes.clone());
             let thread = std::thread::Builder::new().name("bots".to_owned());

@@ -12,10 +12,12 @@ use tungstenite::handshake::MidHandshake;
 use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{ClientHandshake, Error, HandshakeError, Message, WebSocket};
 
+use super::{Door, Secured};
+
 /// Most frames are far smaller, and the library clears this much before each read.
 const READ_BUFFER_BYTES: usize = 2048;
 
-type Handshake = ClientHandshake<Stream>;
+type Handshake = ClientHandshake<Secured<Stream>>;
 
 pub(super) struct Socket {
     link: LinkId,
@@ -24,7 +26,7 @@ pub(super) struct Socket {
 
 enum State {
     Opening(Box<MidHandshake<Handshake>>),
-    Open(Box<WebSocket<Stream>>),
+    Open(Box<WebSocket<Secured<Stream>>>),
     Broken,
 }
 
@@ -32,17 +34,15 @@ impl Socket {
     /// Starts to connect. Like every method here, it tells the core what comes of it.
     pub(super) fn open(
         link: LinkId,
-        (url, world): (&str, &str),
+        (url, door): (&str, &Door),
         (registry, token): (&Registry, Token),
         core: &mut Core,
         now: Moment,
     ) -> Self {
-        let address = url.trim_start_matches("http://").trim_end_matches('/');
         let state = State::Broken;
         let mut socket = Self { link, state };
-        match Stream::connect(address, registry, token) {
-            Ok(stream) => {
-                let url = format!("ws://{address}/v1/worlds/{world}/connect");
+        match door.open(url, |address| Stream::connect(address, registry, token)) {
+            Ok((url, stream)) => {
                 let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES);
                 let step = tungstenite::client::client_with_config(url, stream, Some(config));
                 socket.shake_hands(step.map(|(open, _)| open), core, now);
@@ -64,7 +64,7 @@ impl Socket {
             return 0;
         };
 
-        open.get_mut().wake(ready);
+        open.get_mut().inner().wake(ready);
         let end = loop {
             match open.read() {
                 Ok(Message::Binary(frame)) => core.handle_frame(self.link, frame, now),
@@ -76,7 +76,7 @@ impl Socket {
             core.handle_closed(self.link);
         }
 
-        let bytes = std::mem::take(&mut open.get_mut().bytes_read);
+        let bytes = std::mem::take(&mut open.get_mut().inner().bytes_read);
         if bytes > 0 {
             core.handle_progress(self.link, now);
         }
@@ -92,7 +92,7 @@ impl Socket {
 
     fn shake_hands(
         &mut self,
-        step: Result<WebSocket<Stream>, HandshakeError<Handshake>>,
+        step: Result<WebSocket<Secured<Stream>>, HandshakeError<Handshake>>,
         core: &mut Core,
         now: Moment,
     ) {
@@ -158,6 +158,10 @@ impl Read for Stream {
 impl Write for Stream {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.tcp.write(bytes)
+    }
+
+    fn write_vectored(&mut self, parts: &[io::IoSlice<'_>]) -> io::Result<usize> {
+        self.tcp.write_vectored(parts)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -14,7 +14,7 @@ use reprise_types::Moment;
 
 use super::alarm::Alarm;
 use super::socket::Socket;
-use super::{Bot, Control};
+use super::{Bot, Control, Door};
 use crate::clock;
 
 /// Sockets read between two looks at the timers, so that a flood of updates delays no action.
@@ -28,7 +28,7 @@ pub(super) struct Worker<B> {
     timers: BinaryHeap<Reverse<(Moment, usize)>>,
     poll: Poll,
     alarm: Alarm,
-    world: String,
+    door: Door,
     control: Arc<Control>,
     phase: Phase,
 }
@@ -49,7 +49,7 @@ enum Phase {
 }
 
 impl<B: Bot> Worker<B> {
-    pub(super) fn new(bots: Vec<B>, world: &str, control: Arc<Control>) -> Result<Self> {
+    pub(super) fn new(bots: Vec<B>, door: Door, control: Arc<Control>) -> Result<Self> {
         let seat = |bot| Seat {
             bot,
             core: None,
@@ -62,7 +62,7 @@ impl<B: Bot> Worker<B> {
             timers: BinaryHeap::new(),
             alarm: Alarm::new(poll.registry())?,
             poll,
-            world: world.to_owned(),
+            door,
             control,
             phase: Phase::Starting,
         })
@@ -153,8 +153,7 @@ impl<B: Bot> Worker<B> {
         {
             match output {
                 Output::Open { link, url } => {
-                    let (to, watcher) =
-                        ((&*url, &*self.world), (self.poll.registry(), Token(place)));
+                    let (to, watcher) = ((&*url, &self.door), (self.poll.registry(), Token(place)));
                     seat.socket = Some(Socket::open(link, to, watcher, core, clock::now()));
                 }
                 Output::Send { frame, .. } => {

@@ -191,7 +191,7 @@ impl Nodes {
 
     fn command(&self, node: usize) -> Result<Command> {
         let mut command = Command::new(&self.binary);
-        command.args(["node", "--name", NAMES[node]]);
+        command.args(["node", "--insecure", "--name", NAMES[node]]);
         command.arg("--data").arg(self.data(node));
         command.arg("--mark-dir").arg(self.memory(node));
         command

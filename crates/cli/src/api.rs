@@ -1,8 +1,10 @@
 //! The HTTP API from a client's side, with the retries that its errors ask for.
 
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
 
+use reprise_tls::Trust;
 use reprise_types::{Error, ErrorCode};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -36,6 +38,9 @@ pub(crate) struct Cluster {
     /// The admin token, or a player's. Prefer the variable: others can see a process's arguments
     #[arg(long, env = "REPRISE_TOKEN", hide_env_values = true)]
     pub(crate) token: Option<String>,
+    /// The certificate that vouches for the nodes [default: those that the system trusts]
+    #[arg(long, value_name = "FILE", env = "REPRISE_AUTHORITY")]
+    pub(crate) authority: Option<PathBuf>,
 }
 
 /// Accepts a name that can go in a URL as it is.
@@ -193,16 +198,29 @@ impl Cluster {
         if let Some(key) = &request.key {
             builder = builder.header("Idempotency-Key", key);
         }
-        exchange(url, builder, &request.body)
+        exchange(url, self.authority.as_deref(), builder, &request.body)
     }
 }
 
-pub(crate) fn health(url: &str) -> Result<Value, Refusal> {
-    exchange(url, http::Request::get(format!("{url}/v1/health")), &[])
+pub(crate) fn health(url: &str, authority: Option<&Path>) -> Result<Value, Refusal> {
+    exchange(
+        url,
+        authority,
+        http::Request::get(format!("{url}/v1/health")),
+        &[],
+    )
 }
 
-fn exchange(url: &str, request: http::request::Builder, body: &[u8]) -> Result<Value, Refusal> {
+fn exchange(
+    url: &str,
+    authority: Option<&Path>,
+    request: http::request::Builder,
+    body: &[u8],
+) -> Result<Value, Refusal> {
+    let trust = Trust::new(authority);
+    let trust = trust.map_err(|error| ErrorCode::Malformed.because(format!("{error:#}")))?;
     let config = Agent::config_builder()
+        .tls_config(trust.for_http(url))
         .http_status_as_error(false)
         .max_redirects(0)
         .proxy(None);
@@ -244,6 +262,9 @@ fn describe(url: &str, error: &ureq::Error) -> Error {
         )),
         HostNotFound | Timeout(ureq::Timeout::Connect) => unreached(),
         Io(cause) if cause.kind() == io::ErrorKind::ConnectionRefused => unreached(),
+        Io(cause) if reprise_tls::is_distrust(cause) => ErrorCode::Unauthenticated.because(
+            format!("cannot trust {url}: {cause}; give the cluster's authority.pem as --authority"),
+        ),
         _ => ErrorCode::Unknown.because(format!("{url} did not answer: {error}")),
     }
 }

@@ -35,7 +35,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Run one node in the foreground
-    Node(node::Node),
+    Node(Box<node::Node>),
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),

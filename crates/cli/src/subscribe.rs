@@ -27,6 +27,7 @@ impl Subscribe {
     async fn watch(self, output: Output) -> Result<()> {
         let config = Config {
             token: self.target.cluster.token,
+            authority: self.target.cluster.authority,
             ..Config::new(self.target.cluster.urls)
         };
         let client = Client::connect(config, &self.target.world).await?;

@@ -65,6 +65,22 @@ pub(crate) const SMALL_BODY_BYTES: usize = 16 << 10;
 /// HTTP connections at once, not counting those that have become WebSockets.
 pub(crate) const MAX_HTTP_CONNECTIONS: usize = 8192;
 
+/// The arrivals that an address may make at once, as the time that they would take at its rate.
+pub(crate) const ARRIVAL_BURST: Duration = Duration::from_secs(5);
+/// Clients leave one in this many of the process's files to the log, the snapshots and the peers.
+pub(crate) const FILES_KEPT_ONE_IN: usize = 8;
+/// All that a WebSocket may send up to the end of its first message, which must sign it in.
+pub(crate) const MAX_GREETING_BYTES: usize = 16 << 10;
+
+/// How often an issuer's keys are fetched, and so how long one that it withdraws stays good.
+pub(crate) const KEY_REFRESH: Duration = Duration::from_mins(5);
+/// The least time between two fetches, however many tokens name a key that is not known.
+pub(crate) const KEY_FETCH_GAP: Duration = Duration::from_secs(3);
+pub(crate) const KEY_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const MAX_KEY_SET_BYTES: u64 = 1 << 20;
+/// How far an issuer's clock may be from a node's.
+pub(crate) const TOKEN_LEEWAY: Duration = Duration::from_secs(60);
+
 /// Every thread's stack, which is more than a module may use.
 pub(crate) const STACK_BYTES: usize = reprise_sandbox::THREAD_STACK_BYTES + (4 << 20);
 /// Executors get a thread for each core, within these bounds. The least leaves room for worlds to
@@ -72,8 +88,9 @@ pub(crate) const STACK_BYTES: usize = reprise_sandbox::THREAD_STACK_BYTES + (4 <
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 /// The same for jobs.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
-/// The threads that speak HTTP.
-pub(crate) const HTTP_THREADS: usize = 2;
+/// The threads that speak HTTP. They also make every TLS handshake, thousands at once when
+/// another node is lost.
+pub(crate) const HTTP_THREADS: (usize, usize) = (2, 4);
 
 /// The worlds whose reach is kept apart. Any more share with others, which errs on the safe side.
 pub(crate) const REACH_SLOTS: usize = 1 << 14;

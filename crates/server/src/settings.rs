@@ -5,11 +5,16 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reprise_node::Config;
+use reprise_tls::PeerTls;
 use reprise_types::{ClusterId, NodeId};
+use rustls::ServerConfig;
 use serde::{Deserialize, Serialize};
+
+use crate::AddressLimits;
 
 /// Everything that [`run`](crate::run) needs.
 pub struct Settings {
@@ -23,6 +28,8 @@ pub struct Settings {
     pub listen: SocketAddr,
     /// Where peers are accepted.
     pub peer_listen: SocketAddr,
+    /// What guards those two.
+    pub defences: Defences,
     /// The voters, other than this node.
     pub peers: Vec<Peer>,
 }
@@ -34,6 +41,16 @@ pub struct Peer {
     pub node: NodeId,
     /// Its peer port, or something that leads there.
     pub address: SocketAddr,
+}
+
+/// What guards a node's ports.
+pub struct Defences {
+    /// If this is given, clients must speak TLS.
+    pub public_tls: Option<Arc<ServerConfig>>,
+    /// If this is given, peers must, and must show a certificate.
+    pub peer_tls: Option<PeerTls>,
+    /// What one address may take of the public port.
+    pub addresses: AddressLimits,
 }
 
 /// What every node of a cluster shares, and nobody else may know.

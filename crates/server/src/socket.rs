@@ -10,6 +10,7 @@ use socket2::{Domain, Type};
 
 use crate::limits;
 use crate::reactor::Ready;
+use crate::tls::{MAX_RECORD_BYTES, Tls};
 
 pub(crate) struct Socket {
     stream: TcpStream,
@@ -17,6 +18,7 @@ pub(crate) struct Socket {
     partial: Vec<u8>,
     /// What the system would not take.
     unsent: VecDeque<u8>,
+    tls: Option<Box<Tls>>,
     can_read: bool,
     is_ending: bool,
 }
@@ -28,9 +30,15 @@ impl Socket {
             stream,
             partial: Vec::new(),
             unsent: VecDeque::new(),
+            tls: None,
             can_read: false,
             is_ending: false,
         })
+    }
+
+    /// From here on, what is read and sent goes through this.
+    pub(crate) fn secure(self, tls: Option<Box<Tls>>) -> Self {
+        Self { tls, ..self }
     }
 
     /// Keeps the system from taking much more than the other side is ready for.
@@ -55,6 +63,20 @@ impl Socket {
 
     /// Reads once into `buffer`. An error means that the connection is over.
     pub(crate) fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let Some(mut tls) = self.tls.take() else {
+            return self.read_plain(buffer);
+        };
+        let sealed = self
+            .read_plain(&mut buffer[MAX_RECORD_BYTES..])
+            .map(<[u8]>::len);
+        let opened = sealed.and_then(|length| tls.open(&mut buffer[..MAX_RECORD_BYTES + length]));
+        // A handshake needs answering, and a refusal has its reason to give.
+        let answered = tls.seal(&[], &mut Plain(self));
+        self.tls = Some(tls);
+        Ok(&buffer[..opened.and_then(|length| answered.map(|()| length))?])
+    }
+
+    fn read_plain<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
         let length = match self.stream.read(buffer) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
@@ -82,7 +104,16 @@ impl Socket {
     }
 
     /// Writes once, unless earlier bytes are still waiting, and keeps whatever is not taken.
-    pub(crate) fn send(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+    pub(crate) fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let Some(mut tls) = self.tls.take() else {
+            return self.send_plain(bytes);
+        };
+        let sent = tls.seal(bytes, &mut Plain(self));
+        self.tls = Some(tls);
+        sent
+    }
+
+    fn send_plain(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         if self.unsent.is_empty() {
             bytes = &bytes[write(&self.stream, bytes)?..];
         }
@@ -104,6 +135,19 @@ impl Socket {
 
     pub(crate) fn finish_sending(&self) -> io::Result<()> {
         self.stream.shutdown(Shutdown::Write)
+    }
+}
+
+/// A socket beneath its TLS. It takes everything.
+struct Plain<'a>(&'a mut Socket);
+
+impl Write for Plain<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.send_plain(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

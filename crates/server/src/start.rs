@@ -27,7 +27,7 @@ use crate::{clock, limits, socket};
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
 /// the process should exit when this returns. Everything acknowledged is already durable.
 pub fn run(settings: Settings) -> Result<()> {
-    allow_many_sockets();
+    let files = allow_many_sockets();
     let folder = take_over(|| DataFolder::lock(&settings.data))
         .with_context(|| format!("cannot use the data folder {}", settings.data.display()))?;
     let folder = Arc::new(folder);
@@ -54,11 +54,13 @@ pub fn run(settings: Settings) -> Result<()> {
 
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder
-        .worker_threads(limits::HTTP_THREADS)
+        .worker_threads(threads(limits::HTTP_THREADS))
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
     tokio.block_on(async {
-        let front = Front::new(addresses.gateways.clone(), settings.config.clone());
+        let sockets = files - files / limits::FILES_KEPT_ONE_IN;
+        tracing::info!("the limit on open files allows {sockets} clients");
+        let front = Front::new(addresses.gateways.clone(), &settings, sockets);
         let listener = tokio::net::TcpListener::from_std(public)?;
         (reports.supervise(front, listener, &addresses.replicator)).await
     })
@@ -90,9 +92,7 @@ fn start_threads(
     listener: TcpListener,
     supervisor: Supervisor,
 ) -> io::Result<Arc<Addresses>> {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let pool =
-        |name, (least, most)| Pool::start(name, cores.clamp(least, most), limits::STACK_BYTES);
+    let pool = |name, bounds| Pool::start(name, threads(bounds), limits::STACK_BYTES);
     let reactor = Reactor::new()?;
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
@@ -116,6 +116,7 @@ fn start_threads(
         cluster: settings.config.cluster,
         node: settings.config.node,
         secret: settings.config.secret,
+        tls: settings.defences.peer_tls.clone(),
     };
     let network = Network::new(reactor, listener, credentials, settings.peers.clone())?;
     let router = Router::new(addresses.clone());
@@ -123,6 +124,12 @@ fn start_threads(
         peers::run_replicator(node.replicator, network, &writer, router)
     })?;
     Ok(addresses)
+}
+
+/// One for each core, within bounds.
+fn threads((least, most): (usize, usize)) -> usize {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    cores.clamp(least, most)
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener> {
@@ -143,14 +150,13 @@ fn take_over<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
     }
 }
 
-/// Raises the soft limit on open files to the hard one, which is the operator's to set.
-fn allow_many_sockets() {
+/// Raises the soft limit on open files to the hard one, which is the operator's to set, and
+/// returns it.
+fn allow_many_sockets() -> usize {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     if let Err(error) = setrlimit(Resource::Nofile, limit) {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }
-    if let Some(files) = getrlimit(Resource::Nofile).current {
-        tracing::info!("the limit on open files allows about {files} connections");
-    }
+    (getrlimit(Resource::Nofile).current).map_or(usize::MAX, |files| files as usize)
 }

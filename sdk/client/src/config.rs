@@ -1,5 +1,6 @@
 //! What a client is told before it starts.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// Where a world is served, and who is asking.
@@ -9,8 +10,10 @@ pub struct Config {
     pub nodes: Vec<String>,
     /// Whether to use the other nodes that they name, too, and to spread over those that are added.
     pub discover: bool,
-    /// The admin token, or a player's. Without one, the client becomes a new guest.
+    /// An admin token, a player's, or the studio's JWT. Without one, the client becomes a new guest.
     pub token: Option<String>,
+    /// A PEM file of the authorities that may vouch for an `https` node, in place of the system's.
+    pub authority: Option<PathBuf>,
     /// How long a node may be silent.
     pub patience: Patience,
 }
@@ -22,6 +25,7 @@ impl Config {
             nodes: nodes.into_iter().map(Into::into).collect(),
             discover: true,
             token: None,
+            authority: None,
             patience: Patience::default(),
         }
     }

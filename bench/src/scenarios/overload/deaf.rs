@@ -9,20 +9,21 @@ use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe, VERSION};
 use reprise_types::{QueryId, RequestId, wire};
 use tungstenite::{Message, WebSocket};
 
+use crate::swarm::{Door, Secured};
 use crate::venue::Venue;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// It stays connected, and unread, until it is dropped.
-pub(super) struct Deaf(WebSocket<TcpStream>);
+pub(super) struct Deaf(WebSocket<Secured<TcpStream>>);
 
 impl Deaf {
     pub(super) fn connect(venue: &Venue, number: u32) -> Result<Self> {
         let urls = &venue.cluster.urls;
-        let address = urls[number as usize % urls.len()].trim_start_matches("http://");
-        let stream = TcpStream::connect(address)?;
-        stream.set_read_timeout(Some(TIMEOUT))?;
-        let url = format!("ws://{address}/v1/worlds/{}/connect", venue.world);
+        let url = &urls[number as usize % urls.len()];
+        let (url, mut stream) =
+            Door::of(venue)?.open(url, |address| TcpStream::connect(address))?;
+        stream.inner().set_read_timeout(Some(TIMEOUT))?;
         let mut deaf = Self(tungstenite::client(url, stream)?.0);
 
         deaf.send(&ClientMessage::Hello {

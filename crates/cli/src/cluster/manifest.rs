@@ -13,6 +13,9 @@ const NAME: &str = "cluster.json";
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub(super) token: String,
+    /// The certificate that vouches for the nodes, if they speak TLS.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) authority: Option<PathBuf>,
     pub(super) nodes: Vec<Node>,
 }
 

@@ -1,5 +1,6 @@
 //! `reprise cluster`: node processes on this machine, for development and tests.
 
+mod certificates;
 mod down;
 mod manifest;
 mod up;
@@ -23,6 +24,8 @@ pub(crate) enum Command {
         /// Where to write them. Give every node a copy
         file: PathBuf,
     },
+    /// Make or renew the certificates of nodes on separate machines
+    Certificates(certificates::Certificates),
 }
 
 impl Command {
@@ -30,6 +33,7 @@ impl Command {
         match self {
             Self::Up(up) => up.run(output),
             Self::Down(down) => down.run(output),
+            Self::Certificates(certificates) => certificates.run(output),
             Self::Secrets { file } => {
                 let token = Secrets::create(&file)?.token;
                 let line = format!("export REPRISE_TOKEN={token}");

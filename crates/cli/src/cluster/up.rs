@@ -15,6 +15,7 @@ use reprise_server::{Secrets, default_mark_folder, holder, mark_path};
 use reprise_types::NodeId;
 use serde_json::json;
 
+use super::certificates;
 use super::manifest::{Manifest, Node};
 use crate::api;
 use crate::output::Output;
@@ -35,6 +36,9 @@ pub(crate) struct Up {
     /// The folder for their data, their logs and `cluster.json`
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Have them speak TLS, with certificates that are made in DIR/tls
+    #[arg(long)]
+    tls: bool,
     /// Set a variable in each node's command, with `{name}` standing for the node's name
     #[arg(long = "env", value_name = "NAME=VALUE")]
     variables: Vec<String>,
@@ -61,8 +65,11 @@ impl Up {
         output.show(&json!(manifest), || {
             let urls: Vec<_> = manifest.nodes.iter().map(|it| it.url.as_str()).collect();
             let (folder, urls, token) = (self.data.display(), urls.join(","), &manifest.token);
+            let authority = manifest.authority.as_ref();
+            let trust = authority.map(|it| format!("\nexport REPRISE_AUTHORITY={}", it.display()));
             format!(
-                "# Serving from {folder}\nexport REPRISE_URL={urls}\nexport REPRISE_TOKEN={token}"
+                "# Serving from {folder}\nexport REPRISE_URL={urls}\nexport REPRISE_TOKEN={token}{}",
+                trust.unwrap_or_default()
             )
         })
     }
@@ -98,17 +105,36 @@ impl Up {
                 self.command(node, if place < FOUNDERS { &members } else { &joining })?;
         }
         let token = secrets.token;
-        Ok(Manifest { token, nodes })
+        let authority = self.certify(&mut nodes)?;
+        Ok(Manifest {
+            token,
+            authority,
+            nodes,
+        })
+    }
+
+    /// Returns the authority's certificate, if the cluster was made with `--tls`.
+    fn certify(&self, nodes: &mut [Node]) -> Result<Option<PathBuf>> {
+        let mut authority = None;
+        for node in nodes.iter_mut().filter(|it| it.url.starts_with("https")) {
+            let folder = certificates::for_local_node(&self.data, &node.name)?;
+            node.command.push(format!("--tls={}", text(&folder.0)?));
+            authority = Some(folder.authority());
+        }
+        let (is_as_asked, folder) = (authority.is_some() || !self.tls, self.data.display());
+        ensure!(is_as_asked, "{folder} already holds a cluster without TLS");
+        Ok(authority)
     }
 
     fn new_nodes(&self, secrets: &Secrets) -> Result<Vec<Node>> {
         let count = usize::from(self.nodes.unwrap_or(3));
         let ports = free_ports(2 * count)?;
         let mark = |id| Some(mark_path(&default_mark_folder()?, secrets.cluster(), id));
+        let scheme = if self.tls { "https" } else { "http" };
         let nodes = ports.chunks(2).zip('a'..).zip(1..);
         let nodes = nodes.map(|((ports, name), id)| Node {
             name: name.to_string(),
-            url: format!("http://127.0.0.1:{}", ports[0]),
+            url: format!("{scheme}://127.0.0.1:{}", ports[0]),
             peer: format!("127.0.0.1:{}", ports[1]),
             pid: 0,
             data: PathBuf::new(),
@@ -159,7 +185,7 @@ impl Up {
 
 fn await_health(node: &Node, manifest: &Manifest, started: &mut [(usize, Child)]) -> Result<()> {
     let give_up_at = Instant::now() + START_TIMEOUT;
-    while let Err(refusal) = api::health(&node.url) {
+    while let Err(refusal) = api::health(&node.url, manifest.authority.as_deref()) {
         for (place, process) in started.iter_mut() {
             if process.try_wait()?.is_some() {
                 return Err(last_words(&manifest.nodes[*place]));

@@ -1,6 +1,7 @@
 //! `reprise node`: turns flags into a server's settings, and runs it.
 
 mod join;
+mod security;
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
@@ -15,6 +16,7 @@ use reprise_server::{Peer, Secrets, Settings, default_mark_folder, mark_path};
 use reprise_types::NodeId;
 
 use self::join::Membership;
+use self::security::Security;
 use crate::api::{Cluster, path_step};
 
 /// A gateway for every so many cores, unless the operator chooses.
@@ -79,6 +81,8 @@ pub(crate) struct Node {
     /// The least time between two updates to one client. Replies never wait for it [default: 18]
     #[arg(long, value_name = "MS", env = "REPRISE_WRITE_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(..=1000))]
     write_interval_ms: Option<u64>,
+    #[command(flatten)]
+    security: Security,
 }
 
 /// A `--member`.
@@ -126,10 +130,14 @@ impl Node {
         });
         let peers = peers.collect::<Result<_>>()?;
 
-        let config = self.config(own.id, founders, secrets);
+        let config = self.config(own.id, founders, secrets)?;
+        let listen = self.listen.map_or_else(|| on_loopback(&own.url), Ok)?;
+        let peer_listen = (self.peer_listen).map_or_else(|| on_loopback(&own.peer), Ok)?;
+        self.security.check(&own.url, listen, peer_listen)?;
         Ok(Settings {
-            listen: self.listen.map_or_else(|| on_loopback(&own.url), Ok)?,
-            peer_listen: (self.peer_listen).map_or_else(|| on_loopback(&own.peer), Ok)?,
+            listen,
+            peer_listen,
+            defences: self.security.defences(&self.name)?,
             peers,
             mark_folder: self.mark_folder(&config),
             data: self.data.clone(),
@@ -171,25 +179,26 @@ impl Node {
         let cluster = Cluster {
             urls: join.split(',').map(str::to_owned).collect(),
             token: Some(secrets.token.clone()),
+            authority: self.security.public_authority(),
         };
         Membership::recall_or_join(&self.data, &cluster, &own)
     }
 
-    fn config(&self, node: NodeId, founders: Vec<Member>, secrets: Secrets) -> Config {
+    fn config(&self, node: NodeId, founders: Vec<Member>, secrets: Secrets) -> Result<Config> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let gateways = u8::try_from(cores.div_ceil(CORES_PER_GATEWAY)).unwrap_or(u8::MAX);
-        Config {
+        Ok(Config {
             cluster: secrets.cluster(),
             node,
             name: self.name.clone(),
             founders,
             secret: secrets.secret,
             admin_token: secrets.token,
-            sign_in: Default::default(),
+            sign_in: self.security.sign_in()?,
             gateways: self.gateways.unwrap_or(gateways),
             vouched: self.vouch,
             tuning: self.tuning(),
-        }
+        })
     }
 
     fn tuning(&self) -> Tuning {

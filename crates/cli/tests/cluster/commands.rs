@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
-use crate::rig::{Player, Stage, assert_says, wait_until};
+use crate::rig::{Player, Stage, assert_says, output, wait_until};
 
 /// The binary, told of every node and of the world.
 fn reprise(stage: &Stage, arguments: &[&str]) -> Command {
@@ -17,15 +17,6 @@ fn reprise(stage: &Stage, arguments: &[&str]) -> Command {
     command.env("REPRISE_URL", stage.urls.join(","));
     command.env("REPRISE_WORLD", stage.world()).args(arguments);
     command
-}
-
-/// What a command prints for a person, or its complaint.
-fn output(command: &mut Command) -> Result<String, String> {
-    let output = command.output().unwrap();
-    match output.status.success() {
-        true => Ok(String::from_utf8(output.stdout).unwrap()),
-        false => Err(String::from_utf8(output.stderr).unwrap()),
-    }
 }
 
 /// What a command prints for a program.

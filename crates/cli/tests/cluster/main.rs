@@ -17,6 +17,7 @@ mod poison;
 mod read_copies;
 mod rig;
 mod runaways;
+mod security;
 mod snapshots;
 mod throttling;
 mod verify;

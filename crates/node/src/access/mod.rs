@@ -9,7 +9,7 @@ mod token;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_types::{Error, Identity, Timestamp};
+use reprise_types::{Error, Identity};
 
 pub(crate) use self::need::{Need, only_reads, revoked};
 
@@ -37,7 +37,7 @@ impl Default for SignIn {
 /// Checks the studio's tokens. The shell provides it, since keys have to be fetched.
 pub trait Issuer: Send + Sync {
     /// Who the token says its holder is, if it is genuine and in date. It must not block.
-    fn verify(&self, token: &str, now: Timestamp) -> Result<Account, Error>;
+    fn verify(&self, token: &str) -> Result<Account, Error>;
 }
 
 /// One of the studio's players.

@@ -22,7 +22,7 @@ impl Config {
         }
         let is_jwt = token.bytes().filter(|byte| *byte == b'.').count() == 2;
         if let Some(issuer) = self.sign_in.issuer.as_ref().filter(|_| is_jwt) {
-            return Ok(self.issue_pass(issuer.verify(token, now)?, now));
+            return Ok(self.issue_pass(issuer.verify(token)?, now));
         }
 
         let claim = self.signed_claim(token).and_then(read_claim);

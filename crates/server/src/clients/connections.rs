@@ -86,7 +86,7 @@ impl Connections {
         };
         let connection = Connection {
             id,
-            socket,
+            socket: socket.secure(upgraded.tls),
             decoder: Decoder::default(),
             stage: Stage::Open,
             _seat: upgraded.seat,

@@ -18,6 +18,7 @@ use crate::clock;
 use crate::http::Seat;
 use crate::reactor::Reactor;
 use crate::router::Router;
+use crate::tls::Tls;
 
 type Responder = oneshot::Sender<Result<Answer, Error>>;
 
@@ -38,6 +39,7 @@ pub(crate) enum Mail {
 /// A socket whose WebSocket handshake is done.
 pub(crate) struct Upgraded {
     pub(crate) stream: TcpStream,
+    pub(crate) tls: Option<Box<Tls>>,
     pub(crate) world: String,
     /// What was read beyond the handshake.
     pub(crate) early: Bytes,

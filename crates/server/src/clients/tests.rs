@@ -65,6 +65,7 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
     };
     let upgraded = Upgraded {
         stream,
+        tls: None,
         world: "bank".to_owned(),
         early: Bytes::new(),
         seat: crate::http::Seats::new(1)
@@ -72,6 +73,7 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
                 Arc::new(tokio::sync::RwLock::new(()))
                     .try_read_owned()
                     .unwrap(),
+                Arc::new(crate::visitors::Visit::unlimited()),
             )
             .1,
     };
@@ -97,11 +99,11 @@ fn a_fragmented_message_is_joined_and_a_ping_inside_it_is_answered() {
 fn all_that_a_client_sent_arrives_before_its_close() {
     let (mut server, mut client) = connect();
     let largest = Bytes::from_iter((0..MAX_CLIENT_FRAME_BYTES).map(|at| (at % 251) as u8));
-    let messages = [largest, "goodbye".into()];
+    let messages = ["hello".into(), largest, "goodbye".into()];
     let sent = messages.clone().map(Message::Binary);
     thread::spawn(move || sent.map(|message| client.send(message).unwrap()));
 
-    assert!([server.next_frame(), server.next_frame()] == messages);
+    assert!([(); 3].map(|()| server.next_frame()) == messages);
     assert!(matches!(server.next(), GatewayEvent::Closed { .. }));
 }
 

@@ -9,6 +9,8 @@ use reprise_types::{Error, ErrorCode};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
+use crate::limits::MAX_GREETING_BYTES;
+
 pub(super) const BINARY: OpCode = OpCode::Data(Data::Binary);
 pub(super) const PONG: OpCode = OpCode::Control(Control::Pong);
 pub(super) const CLOSE: OpCode = OpCode::Control(Control::Close);
@@ -28,6 +30,10 @@ pub(super) enum Message {
 pub(super) struct Decoder {
     /// A message whose last frame has not come.
     fragments: Option<Vec<u8>>,
+    /// A gateway closes the connection unless its first message signs it in.
+    has_greeted: bool,
+    /// What it has sent until then.
+    greeting_bytes: usize,
 }
 
 impl Decoder {
@@ -44,25 +50,32 @@ impl Decoder {
                 _ => return Err(malformed("a frame is out of place")),
             }
             if header.is_final {
+                self.has_greeted |= self.fragments.as_ref().is_some_and(|it| !it.is_empty());
                 return Ok(self.fragments.take().map(Message::Binary));
             }
         }
         Ok(None)
     }
 
-    fn take_frame(&self, bytes: &mut &[u8]) -> Result<Option<(FrameHeader, Vec<u8>)>, Error> {
+    fn take_frame(&mut self, bytes: &mut &[u8]) -> Result<Option<(FrameHeader, Vec<u8>)>, Error> {
         let mut cursor = Cursor::new(*bytes);
         let parsed = FrameHeader::parse(&mut cursor);
         let Some((header, length)) = parsed.map_err(|error| malformed(&error.to_string()))? else {
             return Ok(None);
         };
         let mask = self.check(&header, length)?;
+        let frame_bytes = (cursor.position() + length) as usize;
+        if !self.has_greeted && self.greeting_bytes + frame_bytes > MAX_GREETING_BYTES {
+            let advice = format!("say hello within the first {MAX_GREETING_BYTES} bytes");
+            return Err(ErrorCode::TooLarge.because(advice));
+        }
 
         let rest = &bytes[cursor.position() as usize..];
         let Some((masked, rest)) = rest.split_at_checked(length as usize) else {
             return Ok(None);
         };
         *bytes = rest;
+        self.greeting_bytes += if self.has_greeted { 0 } else { frame_bytes };
         let unmask = |(at, byte): (usize, &u8)| byte ^ mask[at % 4];
         Ok(Some((
             header,

@@ -3,6 +3,7 @@
 
 mod routes;
 mod seats;
+mod stream;
 mod upgrade;
 
 use std::convert::Infallible;
@@ -18,6 +19,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use reprise_node::{Config, Request};
 use reprise_types::limits::MAX_MODULE_BYTES;
 use reprise_types::{Bytes, Error, ErrorCode, Identity};
+use rustls::ServerConfig;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, SemaphorePermit, oneshot};
@@ -27,7 +29,8 @@ use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};
 use crate::clients::{Answer, Mail};
 use crate::mailbox::Mailbox;
-use crate::{clock, limits};
+use crate::visitors::{Visit, Visitors};
+use crate::{Settings, clock, limits};
 
 type HttpRequest = hyper::Request<Incoming>;
 type HttpResponse = hyper::Response<Full<Bytes>>;
@@ -40,6 +43,8 @@ pub(crate) struct Front {
     requests: AtomicUsize,
     seats: Seats,
     config: Config,
+    tls: Option<Arc<ServerConfig>>,
+    visitors: Visitors,
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
     /// A permit for each byte of a large body.
@@ -47,12 +52,18 @@ pub(crate) struct Front {
 }
 
 impl Front {
-    pub(crate) fn new(gateways: Vec<Arc<Mailbox<Mail>>>, config: Config) -> Arc<Self> {
+    pub(crate) fn new(
+        gateways: Vec<Arc<Mailbox<Mail>>>,
+        settings: &Settings,
+        sockets: usize,
+    ) -> Arc<Self> {
         Arc::new(Self {
             seats: Seats::new(gateways.len()),
             gateways,
             requests: AtomicUsize::new(0),
-            config,
+            config: settings.config.clone(),
+            tls: settings.defences.public_tls.clone(),
+            visitors: Visitors::new(settings.defences.addresses.clone(), sockets),
             door: Arc::default(),
             room: Semaphore::new(limits::MAX_BODY_BYTES_IN_FLIGHT),
         })
@@ -60,24 +71,13 @@ impl Front {
 
     pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener) {
         let places = Arc::new(Semaphore::new(limits::MAX_HTTP_CONNECTIONS));
-        let mut is_failing = false;
         while let Ok(place) = places.clone().acquire_owned().await {
-            match listener.accept().await {
-                Ok((stream, _)) => {
-                    is_failing = false;
-                    let front = self.clone();
-                    tokio::spawn(async move {
-                        front.converse(stream).await;
-                        drop(place);
-                    });
-                }
-                Err(error) => {
-                    if !std::mem::replace(&mut is_failing, true) {
-                        tracing::warn!("cannot accept clients: {error}");
-                    }
-                    tokio::time::sleep(limits::ACCEPT_RETRY).await;
-                }
-            }
+            let (stream, visit) = self.visitors.accept(&listener).await;
+            let front = self.clone();
+            tokio::spawn(async move {
+                front.converse(stream, Arc::new(visit)).await;
+                drop(place);
+            });
         }
     }
 
@@ -89,10 +89,12 @@ impl Front {
     }
 
     /// A connection that fails is the client's own affair, so errors are not reported.
-    async fn converse(self: Arc<Self>, stream: TcpStream) {
-        _ = stream.set_nodelay(true);
+    async fn converse(self: Arc<Self>, stream: TcpStream, visit: Arc<Visit>) {
+        let Ok(stream) = stream::shake_hands(stream, self.tls.as_ref()).await else {
+            return;
+        };
         let service = service_fn(|request| async {
-            Ok::<_, Infallible>(self.answer(request).await.unwrap_or_else(refusal))
+            Ok::<_, Infallible>(self.answer(request, &visit).await.unwrap_or_else(refusal))
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new());
@@ -102,15 +104,23 @@ impl Front {
         _ = connection.with_upgrades().await;
     }
 
-    async fn answer(&self, mut request: HttpRequest) -> Result<HttpResponse, Error> {
+    async fn answer(
+        &self,
+        mut request: HttpRequest,
+        visit: &Arc<Visit>,
+    ) -> Result<HttpResponse, Error> {
         let (world, token, kind, _room) = match routes::read_open(&request) {
             Some(Open::Connect(world)) => {
-                let (gateway, seat) = self.seats.take(self.pass()?);
+                let (gateway, seat) = self.seats.take(self.pass()?, visit.clone());
                 return upgrade::accept(request, world, self.gateways[gateway].clone(), seat);
             }
-            Some(Open::Ask(kind)) => (String::new(), None, kind, None),
+            Some(Open::Ask(kind)) => {
+                visit.check(clock::steady())?;
+                visit.charge(clock::steady());
+                (String::new(), None, kind, None)
+            }
             None => {
-                let (caller, token) = self.authenticate(&mut request).await?;
+                let (caller, token) = self.authenticate(&mut request, visit).await?;
                 let room = self.reserve_room(&request, caller)?;
                 let (world, kind) = routes::read(&mut request, caller).await?;
                 (world, Some(token), kind, Some(room))
@@ -126,9 +136,16 @@ impl Front {
 
     /// Comes before the body, so that a stranger takes none of a node's memory or a gateway's time.
     /// Also returns a token that the gateway can check cheaply.
-    async fn authenticate(&self, request: &mut HttpRequest) -> Result<(Identity, String), Error> {
-        let identified = routes::bearer_token(request).and_then(|token| {
-            let bearer = self.config.identify(token, clock::now().wall)?;
+    async fn authenticate(
+        &self,
+        request: &mut HttpRequest,
+        visit: &Visit,
+    ) -> Result<(Identity, String), Error> {
+        let now = clock::now();
+        let identified = visit.check(now.steady).and_then(|()| {
+            let token = routes::bearer_token(request).inspect_err(|_| visit.charge(now.steady))?;
+            let bearer = self.config.identify(token, now.wall);
+            let bearer = bearer.inspect_err(|_| visit.charge(now.steady))?;
             let token = bearer.new_token.unwrap_or_else(|| token.to_owned());
             Ok((bearer.identity, token))
         });

@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use super::Pass;
 use crate::limits::SOCKETS_BEFORE_NEXT_GATEWAY;
+use crate::visitors::Visit;
 
 /// Counts a socket against its gateway, until it is dropped.
 pub(crate) struct Seat {
     _counted: Arc<()>,
     _pass: Pass,
+    _visit: Arc<Visit>,
 }
 
 pub(crate) struct Seats(Vec<Arc<()>>);
@@ -22,7 +24,7 @@ impl Seats {
     }
 
     /// The first gateway that is not yet busy, or else the least busy.
-    pub(crate) fn take(&self, _pass: Pass) -> (usize, Seat) {
+    pub(crate) fn take(&self, _pass: Pass, _visit: Arc<Visit>) -> (usize, Seat) {
         let load = |(_, seats): &(usize, &Arc<()>)| {
             Arc::strong_count(seats).max(SOCKETS_BEFORE_NEXT_GATEWAY)
         };
@@ -37,6 +39,7 @@ impl Seats {
             Seat {
                 _counted: seats.clone(),
                 _pass,
+                _visit,
             },
         )
     }
@@ -50,8 +53,13 @@ mod tests {
     fn one_gateway_fills_before_the_next_and_then_they_share() {
         let seats = Seats::new(2);
         let door = Arc::new(tokio::sync::RwLock::new(()));
+        let visit = Arc::new(Visit::unlimited());
         let pass = || door.clone().try_read_owned().unwrap();
-        let take = |count| (0..count).map(|_| seats.take(pass())).collect::<Vec<_>>();
+        let take = |count| {
+            (0..count)
+                .map(|_| seats.take(pass(), visit.clone()))
+                .collect::<Vec<_>>()
+        };
         let on_first = |taken: &[(usize, Seat)]| taken.iter().filter(|it| it.0 == 0).count();
 
         let early = take(SOCKETS_BEFORE_NEXT_GATEWAY);

@@ -4,12 +4,10 @@ use std::sync::Arc;
 
 use http_body_util::Full;
 use hyper::upgrade::OnUpgrade;
-use hyper_util::rt::TokioIo;
 use reprise_types::{Error, ErrorCode};
-use tokio::net::TcpStream;
 use tungstenite::handshake::server::create_response_with_body;
 
-use super::{HttpRequest, HttpResponse, Seat};
+use super::{HttpRequest, HttpResponse, Seat, stream};
 use crate::clients::{Mail, Upgraded};
 use crate::mailbox::Mailbox;
 
@@ -32,11 +30,12 @@ pub(super) fn accept(
 }
 
 async fn take_socket(upgrade: OnUpgrade, world: String, seat: Seat) -> Option<Upgraded> {
-    let parts = upgrade.await.ok()?.downcast::<TokioIo<TcpStream>>().ok()?;
+    let (stream, tls, early) = stream::take_apart(upgrade.await.ok()?)?;
     Some(Upgraded {
-        stream: parts.io.into_inner().into_std().ok()?,
+        stream,
+        tls,
         world,
-        early: parts.read_buf,
+        early,
         seat,
     })
 }

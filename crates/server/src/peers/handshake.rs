@@ -1,10 +1,11 @@
 //! How two nodes prove to each other that they know the cluster's secret.
 //!
 //! Each sends a hello with a fresh nonce, and then a keyed hash of both hellos. That keeps
-//! strangers out. It does not hide the traffic, or guard it from someone on the path.
+//! strangers out. Only TLS, inside which it then runs, guards against someone on the path.
 
 use std::io;
 
+use reprise_tls::PeerTls;
 use reprise_types::{ClusterId, NodeId, wire};
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +16,12 @@ const VERSION: u32 = 1;
 /// No message of a handshake is longer.
 pub(super) const MAX_HANDSHAKE_BYTES: usize = 128;
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Credentials {
     pub(crate) cluster: ClusterId,
     pub(crate) node: NodeId,
     pub(crate) secret: [u8; 32],
+    pub(crate) tls: Option<PeerTls>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -43,7 +45,7 @@ pub(super) enum Step {
 
 impl Handshake {
     /// Also returns the first message to send.
-    pub(super) fn start(credentials: Credentials) -> io::Result<(Self, Vec<u8>)> {
+    pub(super) fn start(credentials: &Credentials) -> io::Result<(Self, Vec<u8>)> {
         let ours = Hello {
             version: VERSION,
             cluster: credentials.cluster,

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::handshake::{Credentials, Handshake, MAX_HANDSHAKE_BYTES, Step};
 use crate::socket::Socket;
+use crate::tls::Tls;
 use crate::{clock, limits};
 
 pub(super) struct Link {
@@ -30,12 +31,14 @@ impl Link {
     pub(super) fn new(
         socket: Socket,
         dialled: Option<NodeId>,
-        credentials: Credentials,
+        credentials: &Credentials,
     ) -> io::Result<Self> {
         let (handshake, hello) = Handshake::start(credentials)?;
+        let tls = (credentials.tls.as_ref()).map(|tls| tls.connection(dialled.is_some()));
+        let tls = tls.transpose().map_err(io::Error::other)?;
         let now = clock::steady();
         let mut link = Self {
-            socket,
+            socket: socket.secure(tls.map(Tls::new).map(Box::new)),
             dialled,
             stage: Stage::Stranger(handshake),
             queued: Vec::new(),

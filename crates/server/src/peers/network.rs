@@ -155,7 +155,7 @@ impl Network {
     fn add(&mut self, mut stream: TcpStream, dialled: Option<NodeId>) -> io::Result<()> {
         self.last_link += 1;
         self.reactor.watch(&mut stream, self.last_link)?;
-        let link = Link::new(Socket::new(stream)?, dialled, self.credentials)?;
+        let link = Link::new(Socket::new(stream)?, dialled, &self.credentials)?;
         self.links.insert(self.last_link, link);
         Ok(())
     }

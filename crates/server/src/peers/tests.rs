@@ -28,6 +28,7 @@ impl End {
             cluster: ClusterId(1),
             node,
             secret: [secret; 32],
+            tls: None,
         };
         let peers = Vec::from_iter(first.map(|&End { address, .. }| Peer {
             node: FIRST,

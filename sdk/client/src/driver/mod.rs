@@ -8,6 +8,7 @@ mod task;
 
 use std::time::Duration;
 
+use reprise_tls::Trust;
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::{Data, Error, ErrorCode, Field, Position, Schema, Type, json};
@@ -31,10 +32,12 @@ impl Client {
     /// Connects to a world, on the current Tokio runtime.
     pub async fn connect(config: Config, world: &str) -> Result<Self, Error> {
         config.nodes.iter().try_for_each(|url| socket::check(url))?;
+        let trust = Trust::new(config.authority.as_deref());
+        let trust = trust.map_err(|error| ErrorCode::Malformed.because(format!("{error:#}")))?;
         let nodes = config.nodes.join(", ");
         let (commands, inbox) = mpsc::unbounded_channel();
         let (connected, first_welcome) = oneshot::channel();
-        tokio::spawn(Task::new(config, world, connected).run(inbox));
+        tokio::spawn(Task::new(config, trust, world, connected).run(inbox));
 
         match tokio::time::timeout(CONNECT_TIMEOUT, first_welcome).await {
             Ok(Ok(result)) => result.map(|()| Self { commands }),

@@ -8,11 +8,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
+use reprise_tls::{Address, Trust, is_distrust};
 use reprise_types::{Bytes, Error, ErrorCode};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
+use tokio_rustls::TlsConnector;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
 
@@ -25,10 +27,14 @@ const READ_BUFFER_BYTES: usize = 8 << 10;
 /// A whole view arrives as one frame.
 const MAX_FRAME_BYTES: usize = 256 << 20;
 
+type Outgoing = mpsc::UnboundedReceiver<Vec<u8>>;
+
 pub(super) enum News {
     Opened,
     Frame(Bytes),
     Closed,
+    /// No one who is trusted vouches for the node. `Closed` follows.
+    Distrusted(Error),
 }
 
 pub(super) struct Socket {
@@ -45,6 +51,7 @@ impl Socket {
         link: LinkId,
         url: &str,
         world: &str,
+        trust: &Trust,
         news: mpsc::Sender<(LinkId, News)>,
     ) -> Self {
         let (frames, outgoing) = mpsc::unbounded_channel();
@@ -52,7 +59,8 @@ impl Socket {
         let has_read = Arc::new(AtomicBool::new(false));
         let connection = Connection {
             link,
-            address: address(url).unwrap_or(url).to_owned(),
+            url: url.to_owned(),
+            trust: trust.clone(),
             world: world.to_owned(),
             has_read: has_read.clone(),
             news,
@@ -95,29 +103,51 @@ impl Socket {
 /// Fails unless this is a URL that a socket can be opened to.
 pub(super) fn check(url: &str) -> Result<(), Error> {
     let advice = || format!("`{url}` is not a node's URL, such as http://127.0.0.1:7001");
-    (address(url).map(drop)).ok_or_else(|| ErrorCode::Malformed.because(advice()))
-}
-
-fn address(url: &str) -> Option<&str> {
-    let address = url.strip_prefix("http://").or(url.strip_prefix("ws://"))?;
-    Some(address.trim_end_matches('/')).filter(|address| address.contains(':'))
+    (Address::parse(url).map(drop)).ok_or_else(|| ErrorCode::Malformed.because(advice()))
 }
 
 struct Connection {
     link: LinkId,
-    address: String,
+    url: String,
+    trust: Trust,
     world: String,
     has_read: Arc<AtomicBool>,
     news: mpsc::Sender<(LinkId, News)>,
 }
 
 impl Connection {
-    async fn run(&self, mut outgoing: mpsc::UnboundedReceiver<Vec<u8>>) -> tungstenite::Result<()> {
-        let stream = TcpStream::connect(&self.address).await?;
+    async fn run(&self, outgoing: Outgoing) -> tungstenite::Result<()> {
+        let address = Address::parse(&self.url).ok_or(io::Error::other("it is not a URL"))?;
+        let stream = TcpStream::connect(&address.host_and_port).await?;
         stream.set_nodelay(true)?;
         let stream = Watched(stream, self.has_read.clone());
 
-        let url = format!("ws://{}/v1/worlds/{}/connect", self.address, self.world);
+        let url = format!(
+            "ws://{}/v1/worlds/{}/connect",
+            address.host_and_port, self.world
+        );
+        let Some(name) = address.tls_name else {
+            return self.converse(url, stream, outgoing).await;
+        };
+        let connector = TlsConnector::from(self.trust.for_sockets());
+        match connector.connect(name, stream).await {
+            Ok(stream) => self.converse(url, stream, outgoing).await,
+            Err(error) if is_distrust(&error) => {
+                let reason = format!("cannot trust {}: {error}", self.url);
+                self.tell(News::Distrusted(ErrorCode::Unauthenticated.because(reason)))
+                    .await;
+                Ok(())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn converse(
+        &self,
+        url: String,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        mut outgoing: Outgoing,
+    ) -> tungstenite::Result<()> {
         let config = WebSocketConfig::default()
             .read_buffer_size(READ_BUFFER_BYTES)
             .max_frame_size(Some(MAX_FRAME_BYTES))

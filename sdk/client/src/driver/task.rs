@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use reprise_tls::Trust;
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::{Error, Moment, Position, RequestId, Sequence};
@@ -23,6 +24,7 @@ type Waiter<T> = oneshot::Sender<Result<T, Error>>;
 pub(super) struct Task {
     pub(super) core: Core,
     world: String,
+    trust: Trust,
     started: Instant,
     socket: Option<Socket>,
     /// The last socket to be closed, which may still be sending.
@@ -39,11 +41,12 @@ pub(super) struct Task {
 }
 
 impl Task {
-    pub(super) fn new(config: Config, world: &str, connected: Waiter<()>) -> Self {
+    pub(super) fn new(config: Config, trust: Trust, world: &str, connected: Waiter<()>) -> Self {
         let (reporter, news) = mpsc::channel(MAX_QUEUED_NEWS);
         Self {
             core: Core::new(config, rand::random(), Moment(0)),
             world: world.to_owned(),
+            trust,
             started: Instant::now(),
             socket: None,
             closing: None,
@@ -121,6 +124,8 @@ impl Task {
             News::Opened => self.core.handle_opened(link, self.now()),
             News::Frame(frame) => self.core.handle_frame(link, frame, self.now()),
             News::Closed => self.core.handle_closed(link),
+            // Once connected, a client has other nodes to try, and this one may be mended.
+            News::Distrusted(error) => answer(self.connected.take(), Err(error)),
         }
     }
 
@@ -132,7 +137,7 @@ impl Task {
             match output {
                 Output::Open { link, url } => {
                     let news = self.reporter.clone();
-                    self.socket = Some(Socket::open(link, &url, &self.world, news));
+                    self.socket = Some(Socket::open(link, &url, &self.world, &self.trust, news));
                 }
                 Output::Send { frame, .. } => {
                     if let Some(socket) = &self.socket {

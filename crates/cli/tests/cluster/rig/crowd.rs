@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use mischief::people::Tally;
-use reprise_client::{Client, Config, Core, Event};
+use reprise_client::{Client, Core, Event};
 use serde_json::json;
 use tokio::task::JoinHandle;
 
@@ -45,7 +45,7 @@ impl Crowd {
         let mut members = Vec::new();
         for world in &stage.worlds {
             for node in stage.running().flat_map(|node| [node; 2]) {
-                let player = Player::connect(&Config::new([&stage.urls[node]]), world);
+                let player = Player::connect(&stage.guest_at(node), world);
                 members.push(Member::start(world, player, is_over.clone()));
             }
         }

@@ -7,6 +7,7 @@ mod sabotage;
 mod socket;
 mod stage;
 
+use std::process::Command;
 use std::time::Duration;
 
 pub(crate) use crowd::Crowd;
@@ -15,7 +16,7 @@ pub(crate) use socket::Socket;
 pub(crate) use stage::{NODES, Stage, others};
 
 /// Only a test that is going to fail waits this long.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Tries until `attempt` finds something.
 #[track_caller]
@@ -32,4 +33,13 @@ pub(crate) fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
 pub(crate) fn assert_says(text: impl ToString, words: &str) {
     let text = text.to_string();
     assert!(text.contains(words), "`{words}` is not in: {text}");
+}
+
+/// What a command prints for a person, or its complaint.
+pub(crate) fn output(command: &mut Command) -> Result<String, String> {
+    let output = command.output().unwrap();
+    match output.status.success() {
+        true => Ok(String::from_utf8(output.stdout).unwrap()),
+        false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
 }

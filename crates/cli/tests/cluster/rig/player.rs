@@ -45,12 +45,12 @@ impl<T: Clone> Record<T> {
 impl Player {
     /// A guest who starts at this node, and may move to the others.
     pub(crate) fn starting_at(stage: &Stage, node: usize) -> Self {
-        Self::connect(&Config::new([&stage.urls[node]]), stage.world())
+        Self::connect(&stage.guest_at(node), stage.world())
     }
 
     /// A guest who uses this node and no other.
     pub(crate) fn bound_to(stage: &Stage, node: usize) -> Self {
-        let mut config = Config::new([&stage.urls[node]]);
+        let mut config = stage.guest_at(node);
         config.discover = false;
         Self::connect(&config, stage.world())
     }

@@ -14,9 +14,12 @@ pub(crate) struct Socket(WebSocket<TcpStream>);
 impl Socket {
     pub(crate) fn open(stage: &Stage, node: usize) -> Self {
         let address = stage.urls[node].trim_start_matches("http://");
-        let stream = TcpStream::connect(address).unwrap();
+        Self::over(TcpStream::connect(address).unwrap(), stage.world())
+    }
+
+    pub(crate) fn over(stream: TcpStream, world: &str) -> Self {
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        let url = format!("ws://{address}/v1/worlds/{}/connect", stage.world());
+        let url = format!("ws://node/v1/worlds/{world}/connect");
         Self(tungstenite::client(url, stream).unwrap().0)
     }
 
@@ -59,7 +62,7 @@ impl Socket {
         }
     }
 
-    fn receive(&mut self) -> Vec<ServerMessage> {
+    pub(crate) fn receive(&mut self) -> Vec<ServerMessage> {
         let frame = match self.0.read() {
             Ok(Message::Binary(frame)) => frame,
             other => panic!("the node hung up without a reason: {other:?}"),

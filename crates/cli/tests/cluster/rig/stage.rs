@@ -5,6 +5,7 @@ use std::sync::{Condvar, Mutex};
 use std::thread;
 
 use reprise_builder::bundled_module;
+use reprise_client::Config;
 use reprise_harness::{LocalCluster, Response, STANDARD_FLUSH};
 use serde_json::Value as Json;
 
@@ -32,10 +33,19 @@ impl Stage {
     }
 
     pub(crate) fn start(module: &str, worlds: &[&'static str], node_arguments: &[&str]) -> Self {
+        Self::up(module, worlds, &[&["--"], node_arguments].concat())
+    }
+
+    /// Like [`with`](Self::with), but everything goes over TLS.
+    pub(crate) fn secure(module: &'static str) -> Self {
+        Self::up(module, &[module], &["--tls"])
+    }
+
+    fn up(module: &str, worlds: &[&'static str], arguments: &[&str]) -> Self {
         let (module, turn) = (bundled_module(module).unwrap(), Turn::wait());
         let binary = env!("CARGO_BIN_EXE_reprise");
         let stage = Self {
-            cluster: LocalCluster::start_with(binary, 3, STANDARD_FLUSH, node_arguments).unwrap(),
+            cluster: LocalCluster::up(binary, 3, STANDARD_FLUSH, arguments).unwrap(),
             worlds: worlds.to_vec(),
             _turn: turn,
         };
@@ -48,6 +58,14 @@ impl Stage {
 
     pub(crate) fn world(&self) -> &'static str {
         self.worlds[0]
+    }
+
+    /// How a guest who starts at this node finds the cluster.
+    pub(crate) fn guest_at(&self, node: usize) -> Config {
+        Config {
+            authority: self.authority.clone(),
+            ..Config::new([&self.urls[node]])
+        }
     }
 
     pub(crate) fn leader(&self) -> usize {

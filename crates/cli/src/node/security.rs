@@ -1,0 +1,140 @@
+//! The flags of `reprise node` that say whom it lets in, and the refusal to face a network without.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use ipnet::IpNet;
+use reprise_node::{Issuer, SignIn};
+use reprise_server::{AddressLimits, Defences, JwtIssuer, KeySource};
+use reprise_tls::{CertificateFolder, Certified};
+
+const PRIVATE_NETWORKS: &str =
+    "127.0.0.0/8,10.0.0.0/8,172.16.0.0/12,192.168.0.0/16,::1/128,fc00::/7";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Security (see docs/SECURITY.md)")]
+pub(super) struct Security {
+    /// Speak TLS to clients and peers, with the files from `reprise cluster certificates`
+    #[arg(long, value_name = "DIR")]
+    tls: Option<PathBuf>,
+    /// Show clients this certificate chain instead, such as one that browsers trust
+    #[arg(long, value_name = "FILE", requires = "public_key")]
+    public_certificate: Option<PathBuf>,
+    /// The key of that certificate
+    #[arg(long, value_name = "FILE", requires = "public_certificate")]
+    public_key: Option<PathBuf>,
+    /// Accept players' JWTs whose `iss` is this
+    #[arg(long, value_name = "URL", requires = "audience")]
+    issuer: Option<String>,
+    /// Their `aud` must include this
+    #[arg(long, requires = "issuer")]
+    audience: Option<String>,
+    /// The issuer's keys, as a JWKS [default: found by OpenID Connect discovery]
+    #[arg(long, value_name = "FILE|URL", requires = "issuer")]
+    issuer_keys: Option<String>,
+    /// How long a player who has shown a JWT may go on reconnecting without one [default: 43200]
+    #[arg(long, value_name = "SECONDS", requires = "issuer")]
+    pass_seconds: Option<u32>,
+    /// Whether players with no token are let in [default: only if there is no --issuer]
+    #[arg(long)]
+    guests: Option<Guests>,
+    /// The connections that one address may have open
+    #[arg(long, value_name = "COUNT", default_value_t = 256)]
+    connections_per_address: usize,
+    /// The new connections, new guests and failed sign-ins that one address may make in a second
+    #[arg(long, value_name = "COUNT", default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
+    arrivals_per_second: u32,
+    /// Networks to which those two limits do not apply, such as a load balancer's
+    #[arg(long, value_name = "CIDR", value_delimiter = ',', default_value = PRIVATE_NETWORKS)]
+    trusted_networks: Vec<IpNet>,
+    /// Listen beyond this machine without TLS, or without a choice of who may sign in. Anyone on
+    /// the network can then read tokens and data
+    #[arg(long)]
+    insecure: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Guests {
+    Allow,
+    Refuse,
+}
+
+impl Security {
+    /// Fails if the node would be open to a network by oversight.
+    pub(super) fn check(&self, url: &str, clients: SocketAddr, peers: SocketAddr) -> Result<()> {
+        let has_public_tls = self.tls.is_some() || self.public_certificate.is_some();
+        ensure!(
+            !has_public_tls || url.starts_with("https://"),
+            "this node speaks TLS, so its URL must begin with https://, unlike {url}"
+        );
+
+        let is_excused = |address: SocketAddr| address.ip().is_loopback() || self.insecure;
+        let advice = "see docs/SECURITY.md, or add --insecure if the network is wholly your own";
+        ensure!(
+            has_public_tls || is_excused(clients),
+            "refusing to take clients on {clients} without --tls; {advice}"
+        );
+        ensure!(
+            self.tls.is_some() || is_excused(peers),
+            "refusing to take peers on {peers} without --tls; {advice}"
+        );
+        ensure!(
+            self.issuer.is_some() || self.guests.is_some() || is_excused(clients),
+            "refusing to take clients on {clients} without --issuer or --guests; {advice}"
+        );
+        Ok(())
+    }
+
+    /// Who vouches for the other nodes' public ports, unless it is an authority that the system trusts.
+    pub(super) fn public_authority(&self) -> Option<PathBuf> {
+        let folder = self.folder().filter(|_| self.public_certificate.is_none());
+        folder.map(|folder| folder.authority())
+    }
+
+    pub(super) fn defences(&self, node: &str) -> Result<Defences> {
+        let own = self.folder().map(|it| it.read(node)).transpose()?;
+        let public = self
+            .public_certificate
+            .as_ref()
+            .zip(self.public_key.as_ref());
+        let public = public.map(|(certificate, key)| Certified::read(certificate, key));
+        let public = public.transpose()?;
+
+        let peers = own.as_ref().zip(self.folder());
+        let peers = peers.map(|(own, folder)| own.for_peers(&folder.authority()));
+        Ok(Defences {
+            peer_tls: peers.transpose()?,
+            public_tls: public.or(own).map(|it| it.for_clients()).transpose()?,
+            addresses: AddressLimits {
+                connections: self.connections_per_address,
+                arrivals_per_s: self.arrivals_per_second,
+                trusted: self.trusted_networks.clone(),
+            },
+        })
+    }
+
+    pub(super) fn sign_in(&self) -> Result<SignIn> {
+        let issuer = self.issuer.clone().zip(self.audience.clone());
+        let issuer = issuer.map(|(name, audience)| {
+            let source = match self.issuer_keys.clone() {
+                None => KeySource::Discovered(name.clone()),
+                Some(url) if url.contains("://") => KeySource::Url(url),
+                Some(file) => KeySource::File(file.into()),
+            };
+            JwtIssuer::start(name, audience, source).map(|it| Arc::new(it) as Arc<dyn Issuer>)
+        });
+        let lifetime = self.pass_seconds.map(|it| Duration::from_secs(it.into()));
+        Ok(SignIn {
+            admits_guests: (self.guests).map_or(issuer.is_none(), |it| it == Guests::Allow),
+            issuer: issuer.transpose()?,
+            pass_lifetime: lifetime.unwrap_or(SignIn::default().pass_lifetime),
+        })
+    }
+
+    fn folder(&self) -> Option<CertificateFolder> {
+        self.tls.clone().map(CertificateFolder)
+    }
+}

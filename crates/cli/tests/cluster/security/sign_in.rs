@@ -1,0 +1,212 @@
+//! Signing in with the studio's own tokens.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
+use std::{fs, thread};
+
+use jsonwebtoken::jwk::Jwk;
+use jsonwebtoken::{Algorithm, EncodingKey, Header, encode, get_current_timestamp};
+use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256, PKCS_RSA_SHA256};
+use reprise_types::{ErrorCode, Identity};
+use serde_json::{Value as Json, json};
+
+use super::{ask, refusal};
+use crate::rig::{Player, Stage, assert_says, wait_until};
+
+/// An OpenID Connect issuer.
+struct Studio {
+    url: String,
+    keys: Arc<Mutex<Vec<Jwk>>>,
+}
+
+struct Key(Header, EncodingKey);
+
+impl Key {
+    fn new(id: &str, algorithm: Algorithm) -> Self {
+        let pem = |kind| KeyPair::generate_for(kind).unwrap().serialize_pem();
+        let key = match algorithm {
+            Algorithm::RS256 => EncodingKey::from_rsa_pem(pem(&PKCS_RSA_SHA256).as_bytes()),
+            _ => EncodingKey::from_ec_pem(pem(&PKCS_ECDSA_P256_SHA256).as_bytes()),
+        };
+        Self::with(id, algorithm, key.unwrap())
+    }
+
+    fn with(id: &str, algorithm: Algorithm, key: EncodingKey) -> Self {
+        let mut header = Header::new(algorithm);
+        header.kid = Some(id.to_owned());
+        Self(header, key)
+    }
+
+    fn listed(&self) -> Jwk {
+        let mut listed = Jwk::from_encoding_key(&self.1, self.0.alg).unwrap();
+        listed.common.key_id = self.0.kid.clone();
+        listed
+    }
+
+    /// A token for Ann, unless `changes` say otherwise.
+    fn sign(&self, issuer: &str, changes: Json) -> String {
+        let expiry = get_current_timestamp() + 3600;
+        let mut claims = json!({"iss": issuer, "aud": "game", "sub": "ann", "exp": expiry});
+        let fields = claims.as_object_mut().unwrap();
+        fields.extend(changes.as_object().unwrap().clone());
+        fields.retain(|_, value| !value.is_null());
+        encode(&self.0, &claims, &self.1).unwrap()
+    }
+}
+
+impl Studio {
+    fn open(key: &Key) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let keys = Arc::new(Mutex::new(vec![key.listed()]));
+        let (about, listed) = (json!({"jwks_uri": format!("{url}/keys")}), keys.clone());
+        thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let request: String = lines.take_while(|line| !line.is_empty()).collect();
+                let body = match request.contains("/.well-known/openid-configuration") {
+                    true => about.clone(),
+                    false => json!({"keys": *listed.lock().unwrap()}),
+                };
+                _ = write!(stream, "HTTP/1.0 200 OK\r\n\r\n{body}");
+            }
+        });
+        Self { url, keys }
+    }
+
+    fn stage(&self, worlds: &[&'static str], more: &[&str]) -> Stage {
+        let arguments = [&["--issuer", &self.url, "--audience=game"], more].concat();
+        Stage::start("mischief", worlds, &arguments)
+    }
+}
+
+fn sign_in(stage: &Stage, node: usize, token: &str) -> Player {
+    Player::connect(&stage.guest_at(node).token(token), stage.world())
+}
+
+#[test]
+fn a_player_is_the_same_at_every_sign_in_and_after_the_studio_changes_its_key() {
+    let (old, new) = (
+        Key::new("old", Algorithm::RS256),
+        Key::new("new", Algorithm::ES256),
+    );
+    let studio = Studio::open(&old);
+    let mut stage = studio.stage(&["mischief"], &[]);
+
+    let token = old.sign(&studio.url, json!({}));
+    let ann = sign_in(&stage, 0, &token);
+    let bob = sign_in(&stage, 1, &old.sign(&studio.url, json!({"sub": "bob"})));
+    assert!(ann.identity != bob.identity && !ann.identity.is_guest() && !ann.identity.is_owner());
+    assert_says(
+        stage.post(2, "call/context", &token, b"").body,
+        &ann.identity.to_string(),
+    );
+
+    *studio.keys.lock().unwrap() = vec![new.listed()];
+    let fresh = new.sign(&studio.url, json!({}));
+    for node in [1, 2] {
+        wait_until("the new key", || {
+            stage.post(node, "call/context", &fresh, b"").status == 200
+        });
+        assert_eq!(sign_in(&stage, node, &fresh).identity, ann.identity);
+        assert_eq!(stage.post(node, "call/context", &token, b"").status, 401);
+    }
+
+    // The token that she came with is no good any more, but she has a pass.
+    stage.kill(0).unwrap();
+    assert_eq!(
+        ann.run::<(Identity, i64, u64)>("context", &()).0,
+        ann.identity
+    );
+}
+
+#[test]
+fn a_token_that_is_forged_stale_or_meant_for_something_else_is_refused() {
+    let key = Key::new("key", Algorithm::RS256);
+    let studio = Studio::open(&key);
+    let stage = studio.stage(&["mischief"], &[]);
+    let (now, sign) = (get_current_timestamp(), |changes| {
+        key.sign(&studio.url, changes)
+    });
+    sign_in(&stage, 0, &sign(json!({})));
+
+    let public = serde_json::to_vec(&key.listed()).unwrap();
+    let confused = Key::with(
+        "key",
+        Algorithm::HS256,
+        EncodingKey::from_secret(&public).unwrap(),
+    );
+    let [good, bobs] = [json!({}), json!({"sub": "bob"})].map(sign);
+    let [good, bobs] = [&good, &bobs].map(|token| token.split('.').collect::<Vec<_>>());
+    let unsigned = "eyJhbGciOiJub25lIn0";
+    for (token, reason) in [
+        (sign(json!({"exp": now - 600})), "expired"),
+        (sign(json!({"exp": null})), "no `exp`"),
+        (sign(json!({"nbf": now + 600})), "not valid yet"),
+        (sign(json!({"aud": "forum"})), "another audience"),
+        (sign(json!({"aud": null})), "no `aud`"),
+        (sign(json!({"iss": "https://other.test"})), "another issuer"),
+        (sign(json!({"sub": null})), "sub"),
+        ([good[0], bobs[1], good[2]].join("."), "signature"),
+        ([unsigned, good[1], ""].join("."), "not a valid JWT"),
+        (
+            Key::new("key", Algorithm::RS256).sign(&studio.url, json!({})),
+            "signature",
+        ),
+        (confused.sign(&studio.url, json!({})), "no key"),
+    ] {
+        let error = refusal(&stage.guest_at(0).token(&token), "mischief");
+        assert_eq!(error.code, ErrorCode::Unauthenticated);
+        assert_says(error, reason);
+        assert_eq!(stage.post(1, "call/context", &token, b"").status, 401);
+    }
+
+    assert_says(refusal(&stage.guest_at(0), "mischief"), "no guests");
+    assert_eq!(ask(&stage, 0, "", "POST guest", "").status, 401);
+}
+
+#[test]
+fn a_player_reaches_only_the_worlds_that_the_studio_named() {
+    let key = Key::new("key", Algorithm::ES256);
+    let studio = Studio::open(&key);
+    let stage = studio.stage(&["eu-1", "us-1"], &[]);
+    let token = key.sign(&studio.url, json!({"worlds": ["eu-*", "none,us-1"]}));
+    let pass = sign_in(&stage, 0, &token).token;
+
+    let widened = pass.replace("eu-*", "*");
+    for (token, status) in [(&token, 403), (&pass, 403), (&widened, 401)] {
+        let error = refusal(&stage.guest_at(1).token(token), "us-1");
+        assert_eq!(error.code.http_status(), status);
+        for request in ["POST worlds/us-1/call/context", "GET worlds/us-1/schema"] {
+            assert_eq!(ask(&stage, 2, token, request, "").status, status);
+        }
+    }
+}
+
+#[test]
+fn a_shared_secret_in_a_file_will_do_and_guests_may_play_beside_it_and_a_pass_expires() {
+    let key = Key::with(
+        "key",
+        Algorithm::HS256,
+        EncodingKey::from_secret(&[7; 32]).unwrap(),
+    );
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, json!({"keys": [key.listed()]}).to_string()).unwrap();
+    let keys = format!("--issuer-keys={}", file.path().display());
+    let arguments = [
+        "--issuer=studio",
+        "--audience=game",
+        &keys,
+        "--guests=allow",
+        "--pass-seconds=1",
+    ];
+    let stage = Stage::start("mischief", &["mischief"], &arguments);
+
+    assert!(Player::starting_at(&stage, 0).identity.is_guest());
+    let pass = sign_in(&stage, 0, &key.sign("studio", json!({}))).token;
+    wait_until("the pass to expire", || {
+        let answer = stage.post(1, "call/context", &pass, b"").body;
+        answer.to_string().contains("this pass has expired")
+    });
+}

@@ -1,0 +1,37 @@
+//! TLS, as Reprise sets it up: whom a client trusts, what a node presents on each of its ports, and
+//! making a cluster's certificates. `docs/SECURITY.md` says how to use them.
+
+#[cfg(feature = "node")]
+mod authority;
+#[cfg(feature = "node")]
+mod node;
+mod trust;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+#[cfg(feature = "node")]
+pub use authority::{Authority, CertificateFolder};
+#[cfg(feature = "node")]
+pub use node::{Certified, PeerTls};
+pub use trust::{Address, Trust, is_distrust};
+
+/// Named everywhere, so that it does not matter what else a game links in.
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let read = || {
+        let certificates: Vec<_> =
+            CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
+        ensure!(!certificates.is_empty(), "it holds none in PEM form");
+        Ok(certificates)
+    };
+    read().with_context(|| format!("cannot read the certificates in {}", path.display()))
+}
