@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::settings::random;
 
 /// Of the framing, and of the messages that replicators exchange.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// No message of a handshake is longer.
 pub(super) const MAX_HANDSHAKE_BYTES: usize = 128;
 
@@ -29,6 +29,7 @@ struct Hello {
     version: u32,
     cluster: ClusterId,
     node: NodeId,
+    has_dialled: bool,
     nonce: [u8; 16],
 }
 
@@ -45,11 +46,15 @@ pub(super) enum Step {
 
 impl Handshake {
     /// Also returns the first message to send.
-    pub(super) fn start(credentials: &Credentials) -> io::Result<(Self, Vec<u8>)> {
+    pub(super) fn start(
+        credentials: &Credentials,
+        has_dialled: bool,
+    ) -> io::Result<(Self, Vec<u8>)> {
         let ours = Hello {
             version: VERSION,
             cluster: credentials.cluster,
             node: credentials.node,
+            has_dialled,
             nonce: random()?,
         };
         let handshake = Self {
@@ -78,6 +83,10 @@ impl Handshake {
         // Otherwise a stranger could get our proof on one connection and present it on another.
         if theirs.node == self.ours.node {
             return Err("it claims to be this node");
+        }
+        // Or dial two nodes, and have each answer the other's challenge.
+        if theirs.has_dialled == self.ours.has_dialled {
+            return Err("someone stands between two nodes, and has dialled both");
         }
         self.theirs = Some(theirs);
         let proof = self.proof(&self.ours, &theirs);

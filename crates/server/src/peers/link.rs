@@ -33,7 +33,7 @@ impl Link {
         dialled: Option<NodeId>,
         credentials: &Credentials,
     ) -> io::Result<Self> {
-        let (handshake, hello) = Handshake::start(credentials)?;
+        let (handshake, hello) = Handshake::start(credentials, dialled.is_some())?;
         let tls = (credentials.tls.as_ref()).map(|tls| tls.connection(dialled.is_some()));
         let tls = tls.transpose().map_err(io::Error::other)?;
         let now = clock::steady();
