@@ -191,7 +191,7 @@ mod tests {
     fn a_burst_of_arrivals_is_paid_off_by_time_and_costs_no_one_else() {
         let admit = visitors(100);
         let burst = std::iter::from_fn(|| admit("192.0.2.1", START)).take(100);
-        assert_eq!(burst.count() as u64, limits::ARRIVAL_BURST.as_secs() + 1);
+        assert_eq!(burst.count() as u64, limits::ARRIVAL_BURST.as_secs());
         assert!(admit("192.0.2.2", START).is_some());
         assert!(admit("192.0.2.1", START).is_none());
         assert!(admit("192.0.2.1", START + Duration::from_secs(1)).is_some());
