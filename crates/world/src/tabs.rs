@@ -6,19 +6,20 @@
 //!
 //! A costly call goes on two tabs: its caller's, and its crowd's. The first is far the smaller, so
 //! one player is barred long before the others are. Identities are free, so newcomers are a crowd
-//! of their own, and fresh guests can shut out no one but other newcomers.
+//! of their own, and fresh guests can shut out no one but other newcomers. And when the regulars' tab
+//! fills, those who have been filling it are barred first, so it takes a multitude to bar the rest.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reprise_types::probe::reached;
-use reprise_types::ration::{Allowance, Allowances, Ration};
+use reprise_types::ration::{Allowance, Ration};
 use reprise_types::{Error, ErrorCode, Identity, Position, ReducerId, SessionId, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::clock::Clock;
-use crate::limits::{NOTABLE_WORK_US, TAB_SWEEP};
+use crate::limits::{LONGEST_GREED, MODEST_CALLERS, NOTABLE_WORK_US, TAB_SWEEP};
 use crate::{Cost, Output};
 
 /// Who has a tab with a reducer.
@@ -32,6 +33,9 @@ pub enum Party {
     Newcomers,
     /// The reducer's timers, which wait and are never refused.
     Timers,
+    /// The regulars who have lately taken more than a modest share. They have the regulars' debts,
+    /// and half their credit.
+    Greedy,
 }
 
 /// Why a party is barred.
@@ -77,6 +81,8 @@ struct Tab {
     /// When each kind of debt will have been paid off.
     work_paid_at: Timestamp,
     waste_paid_at: Timestamp,
+    /// The same at a modest share. Until then a caller is one of the [`Party::Greedy`].
+    greedy_until: Timestamp,
     barred: Option<(Timestamp, Cause)>,
 }
 
@@ -95,10 +101,15 @@ impl Party {
         [Self::Caller(caller)].into_iter().chain(crowd)
     }
 
+    fn with_greedy(self) -> impl Iterator<Item = Self> {
+        let greedy = (self == Self::Regulars).then_some(Self::Greedy);
+        [self].into_iter().chain(greedy)
+    }
+
     /// What a caller is told when this party's bar stands in their way.
     pub fn refusal(self, reducer: &str, cause: Cause, wait: Duration) -> Error {
         let whose = match self {
-            Self::Caller(_) => "your calls to",
+            Self::Caller(_) | Self::Greedy => "your calls to",
             _ => "calls to",
         };
         let message = format!("{whose} `{reducer}` {}", cause.describe());
@@ -155,6 +166,7 @@ impl Tabs {
             reached("world: a tab is paid while time stands still");
             tab.work_paid_at = tab.work_paid_at - unseen;
             tab.waste_paid_at = tab.waste_paid_at - unseen;
+            tab.greedy_until = tab.greedy_until - unseen;
             tab.barred = tab.barred.map(|(until, cause)| (until - unseen, cause));
         }
     }
@@ -171,7 +183,7 @@ impl Tabs {
             self.next_regulars = (SessionId(clock.position.0), clock.time + ration.probation);
         }
         self.open.retain(|_, tabs| {
-            tabs.retain(|_, tab| tab.work_paid_at.max(tab.waste_paid_at) > clock.time);
+            tabs.retain(|_, tab| tab.paid_at() > clock.time);
             !tabs.is_empty()
         });
     }
@@ -180,6 +192,24 @@ impl Tabs {
     #[inline]
     pub(crate) fn bar(&self, reducer: ReducerId, party: Party) -> Option<(Timestamp, Cause)> {
         self.open.get(&reducer)?.get(&party)?.barred
+    }
+
+    /// The bar that stands in the way of a caller in these parties, and whose it is.
+    #[inline]
+    pub(crate) fn obstacle(
+        &self,
+        reducer: ReducerId,
+        parties: impl Iterator<Item = Party>,
+        now: Timestamp,
+    ) -> Option<(Party, Timestamp, Cause)> {
+        let tabs = self.open.get(&reducer)?;
+        let mut is_greedy = false;
+        parties.flat_map(Party::with_greedy).find_map(|party| {
+            let tab = tabs.get(&party)?;
+            is_greedy |= tab.greedy_until > now;
+            let (until, cause) = tab.barred?;
+            (until > now && (party != Party::Greedy || is_greedy)).then_some((party, until, cause))
+        })
     }
 
     /// Puts a transaction that has just run on a party's tab.
@@ -192,42 +222,69 @@ impl Tabs {
         out: &mut Output,
     ) {
         // What the owner loads on purpose is the owner's business.
-        let is_exempt =
-            matches!((party, cause), (Party::Caller(it), Cause::Heavy) if it.is_owner());
+        let is_exempt = (party, cause) == (Party::Caller(Identity::OWNER), Cause::Heavy);
         let Some(ration) = self.ration.filter(|_| !is_exempt) else {
             return;
         };
-        let (reducer, now) = (cost.reducer, clock.time);
-        let tab = self.open.entry(reducer).or_default().entry(party);
-        let tab = tab.or_default();
+        let tabs = self.open.entry(cost.reducer).or_default();
+        for party in party.with_greedy() {
+            let tab = tabs.entry(party).or_default();
+            let until = tab.charge(party, cost.work_us, cause, &ration, clock.time);
+            if until > clock.time {
+                reached("world: a party is barred");
+                tab.barred = Some((until, cause));
+                out.bars.push(Bar {
+                    position: clock.position,
+                    reducer: cost.reducer,
+                    party,
+                    cause,
+                    until,
+                });
+            }
+        }
+    }
+}
 
-        // A crowd may owe one call more, so that no single call, however large, bars everyone.
-        let (Allowances { work, waste }, grace_us) = match party {
-            Party::Caller(_) => (ration.caller, 0),
-            _ => (ration.crowd, cost.work_us),
-        };
-        let (paid_at, allowance, owed_us) = match cause {
-            Cause::Heavy => (&mut tab.work_paid_at, work, cost.work_us - NOTABLE_WORK_US),
+impl Tab {
+    fn paid_at(&self) -> Timestamp {
+        (self.work_paid_at.max(self.waste_paid_at)).max(self.greedy_until)
+    }
+
+    /// Returns when the party will be within its allowance again.
+    fn charge(
+        &mut self,
+        party: Party,
+        work_us: u32,
+        cause: Cause,
+        ration: &Ration,
+        now: Timestamp,
+    ) -> Timestamp {
+        let (paid_at, owed_us, caller, crowd) = match cause {
+            Cause::Heavy => (
+                &mut self.work_paid_at,
+                work_us - NOTABLE_WORK_US,
+                ration.caller.work,
+                ration.crowd.work,
+            ),
             _ => (
-                &mut tab.waste_paid_at,
-                waste,
-                cost.work_us.max(NOTABLE_WORK_US),
+                &mut self.waste_paid_at,
+                work_us.max(NOTABLE_WORK_US),
+                ration.caller.waste,
+                ration.crowd.waste,
             ),
         };
+        let (allowance, credit_us) = match party {
+            Party::Caller(_) => {
+                let greed = time_to_earn(crowd, owed_us) * MODEST_CALLERS;
+                self.greedy_until = (now.max(self.greedy_until) + greed).min(now + LONGEST_GREED);
+                (caller, caller.burst_us)
+            }
+            Party::Greedy => (crowd, crowd.burst_us / 2),
+            // A crowd may owe one call more, so that no single call, however large, bars everyone.
+            _ => (crowd, crowd.burst_us.saturating_add(work_us)),
+        };
         *paid_at = now.max(*paid_at) + time_to_earn(allowance, owed_us);
-
-        let until = *paid_at - time_to_earn(allowance, allowance.burst_us.saturating_add(grace_us));
-        if until > now {
-            reached("world: a party is barred");
-            tab.barred = Some((until, cause));
-            out.bars.push(Bar {
-                position: clock.position,
-                reducer,
-                party,
-                cause,
-                until,
-            });
-        }
+        *paid_at - time_to_earn(allowance, credit_us)
     }
 }
 

@@ -36,6 +36,7 @@ pub(super) fn describe(bar: &Bar, schema: &Schema) -> String {
     let subject = match bar.party {
         Party::Caller(caller) => format!("calls to `{reducer}` by {caller}"),
         Party::Regulars => format!("calls to `{reducer}`"),
+        Party::Greedy => format!("calls to `{reducer}` by those who have called it most"),
         Party::Newcomers => format!("calls to `{reducer}` by newcomers"),
         Party::Timers => format!("timers for `{reducer}`"),
     };

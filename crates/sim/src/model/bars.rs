@@ -48,7 +48,7 @@ impl Bars {
         let holds = |party| self.holds(reducer, party, now);
         let stops_crowd = match (holds(Party::Regulars), holds(Party::Newcomers)) {
             (true, true) => true,
-            (false, false) => false,
+            (false, false) if !holds(Party::Greedy) => false,
             _ => self.is_throttled,
         };
         holds(Party::Caller(caller)) || (stops_crowd && caller != Identity::OWNER)

@@ -22,14 +22,10 @@ impl Game {
         let last_regular = self.tabs.last_regular();
         let parties = || Party::of_call(caller, session, last_regular);
 
-        for party in parties() {
-            if let Some((until, cause)) = self.tabs.bar(reducer, party)
-                && until > clock.time
-            {
-                reached("world: a call in the log is throttled");
-                let name = &self.tables().schema().reducer(reducer).name;
-                return Ok(Err(party.refusal(name, cause, until.since(clock.time))));
-            }
+        if let Some((party, until, cause)) = self.tabs.obstacle(reducer, parties(), clock.time) {
+            reached("world: a call in the log is throttled");
+            let name = &self.tables().schema().reducer(reducer).name;
+            return Ok(Err(party.refusal(name, cause, until.since(clock.time))));
         }
 
         let finished = self.run(reducer, arguments, caller, clock, out)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use reprise_types::input::{Input, Invocation};
+use reprise_types::input::{Claim, Input, Invocation};
 use reprise_types::ration::Ration;
 use reprise_types::{Answer, ErrorCode, Identity, SessionId};
 use reprise_world::{Cause, NoticeBody, Party, World};
@@ -117,6 +117,53 @@ fn no_number_of_fresh_guests_shuts_a_reducer_for_the_regulars_or_the_owner() {
     assert_eq!(town.call(&guests, &dither(false)), 0);
     assert_eq!(town.call(&[regular], &dither(false)), 1);
     value(town.stage.ask(invoke("dither", false)));
+}
+
+/// For how many of a hundred tenths of a second an honest regular is refused, while these regulars
+/// make a costly call as often as they can.
+fn refusals_under_siege(
+    vandals: impl Iterator<Item = u8>,
+    costly: &Invocation,
+    cheap: &Invocation,
+) -> usize {
+    let mut town = Town::new();
+    let honest = town.join(2);
+    let open = |(nonce, player)| {
+        let mut input = open(player, 1);
+        if let Input::Attach(attach) = &mut input {
+            attach.claim = Claim::Open { nonce };
+        }
+        town.stage.attached(input)
+    };
+    let vandals: Vec<_> = (1..).zip(vandals).map(open).collect();
+    town.end_probation();
+
+    let is_refused = |_: &u32| {
+        town.stage.wait(100 * MILLISECOND);
+        town.call(&vandals, costly);
+        town.call(&[honest], cheap) == 0
+    };
+    (0..100).filter(is_refused).count()
+}
+
+#[test]
+fn one_player_with_many_sessions_shuts_a_reducer_for_no_one_else() {
+    let sessions = std::iter::repeat_n(3, 200);
+    assert_eq!(
+        refusals_under_siege(sessions, &dither(true), &dither(false)),
+        0
+    );
+}
+
+#[test]
+fn patient_vandals_shut_a_reducer_only_until_each_has_been_seen() {
+    // Each is seen after one loop of 1 ms, and the regulars may waste 20 ms a second.
+    let refusals = refusals_under_siege(3..43, &dither(true), &dither(false));
+    assert!(refusals <= 15, "{refusals}");
+
+    let [heavy, light] = [1000u32, 0].map(|rows| invocation("fill", rows));
+    let refusals = refusals_under_siege(3..23, &heavy, &light);
+    assert!(refusals <= 2, "{refusals}");
 }
 
 #[test]
