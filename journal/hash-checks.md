@@ -34,7 +34,7 @@ So a snapshot can be taken at any entry and lent at once. It is only *trimming* 
 majority at that position or later. Until then the snapshot before it is kept too.
 
 Lending at once turned out to spread a fault from one copy to a second. `simulator-bugs.md` has the
-story, and the rule that replaced it.
+story, and `proven-snapshots.md` the rule that replaced it.
 
 ## Finding the first position
 

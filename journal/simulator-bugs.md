@@ -201,7 +201,7 @@ Corrections that are not listed here came later and have not had one.
 | 228, a bar and frozen time | The excuse hid bug 7, and is gone |
 | 13076, a second flipped bit | As strict. The panic was the simulator's |
 | 1837, caught up but wrong | The check was wrong, and the new one is a little weaker. It waits for a state that has *never* been wrong, so a copy that comes right by itself stays excused from the audit of its disk. It should wait only while the state is wrong |
-| 9593, 14618, the fixed binary | **Weaker, and the test was right.** `RECOVERY.md` says that any one voter will do. That voter had lost its snapshot and fetched for ever, though its peers had sound older ones. The strict test stops at the first voter with the fix, harmed or not. Since reverted: 14618 is fixed, and 9593 is still open |
+| 9593, 14618, the fixed binary | **Weaker, and the test was right.** `RECOVERY.md` says that any one voter will do. That voter had lost its snapshot and fetched for ever, though its peers had sound older ones. The strict test stops at the first voter with the fix, harmed or not. Since reverted, and both are fixed |
 | 41, small worlds | Weaker. The slowness was the model's, and the workload paid for it. Most is restored: bulk writers are held back only past 300 rows, and Lanternfall now and then has timers of under 50 ms. A module with repeating timers still gets no made-up span under 20 ms |
 | 928, a condemned offer | As strict. The model requires `check_items` to fail from then on, every table is still compared, and `RECOVERY.md` admits the loss |
 | A snapshot while a poison input's fate is open | Was weaker: it passed unseen, and could be gone by the last audit. It is now kept and judged afterwards |
@@ -230,24 +230,5 @@ recorded story. Keeping each seed's commit beside it would let it be run again.
 
 ## Still open
 
-Seed 46632 fails at `cda2c12`, so it is not yet in the list that must pass.
-
-**A sound copy in dispute cannot help a third that has nothing** (liveness; 46632). The other is astray, and its disk
-has stalled for good. The sound one has no proven snapshot that will do, and cannot know that it is the sound one. This
-is the price of the fix for 7857: the world waits, where before it took a chance.
-
-**A fixed binary does not help on a copy whose log begins after the input** (liveness; 9593). It had
-taken a snapshot from beyond a poison input, and lost it; the lender had gone back to the old binary.
-No copy has a state that late, and a log cannot be extended backwards. Nothing is lost, and the fixed
-binary on either other voter ends it. The simulator still reports this as a failure.
-
-**A fault can still spread through a snapshot**, if one copy is astray and has also lost its proven
-snapshot, a second is behind its log, and the third stays away for five seconds. The lender cannot tell
-this from being sound with the third gone for good, when progress is owed.
-
-**A read copy on another binary than the voters'.** If it is already serving when a poison input comes, it
-may run and show it, and be removed before it can object. Closing that would hold every read copy behind
-the voters' execution. `docs/RECOVERY.md` says so. The simulator changes binaries only after the poison.
-
-**A repair whose sync failed** reads well from memory after a plain restart, and a second sync does not
-mend it. The damage shows again at the next reboot, and is repaired then.
+Nothing that we know of. Seeds 46632 and 9593, the spread of a fault through a snapshot, a read copy on another binary and a
+repair whose sync failed were all listed here, and [proven-snapshots.md](proven-snapshots.md) says how each was closed.

@@ -33,12 +33,29 @@ gateway's part is a table of deadlines. In a test, 5 of 1,000 looping calls in o
 - **A tab for each caller is not enough, and a tab for each reducer is too much.** When `gather` loops, no
   player calls it often enough to be barred. But a reducer's tab can be filled by two fresh guests a second,
   and guests are free. So newcomers have a tab of their own. A session's id is the position where it opened,
-  so two remembered positions give every session's age. Someone patient can still age 16 sessions; we found
-  no answer to that which does not make identities cost something.
+  so two remembered positions give every session's age. Someone patient can still age some sessions:
+  see below.
 - **Breeding timers are cheap**, so no cost gives them away. They are known by what they do: fire late, and
   leave more timers than they found.
 - **The model is told who is barred**, since that rests on metering. It works out for itself what a bar
   refuses or delays, and that nothing is refused without one.
+
+## Patient vandals
+
+A caller may waste 1/800 of the time and the regulars 1/50, so 16 aged identities kept a reducer shut. We had thought that only
+costly identities could help. But the world need not treat the regulars alike: those who have lately taken more than a thousandth
+of the crowd's share are now barred when its tab is half full. They can then never fill it, and the total is what it was. A tab of
+their own was the first idea, and would have doubled what a reducer that loops for everyone can waste.
+
+The table gives the tenths of the first ten seconds in which an honest regular was refused, while aged vandals looped as often as they could.
+
+| Vandals | 1 | 8 | 16 | 40 | 100 |
+|---|---|---|---|---|---|
+| Before | 0 | 18 | 99 | 100 | 100 |
+| After | 0 | 0 | 0 | 12 | 42 |
+
+What is left is each vandal's first loop, which they can repeat every 50 s. So it takes a thousand to keep a reducer shut. One identity
+with 200 sessions never could: a tab is the identity's.
 
 ## Measured
 
