@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rand::Rng;
 use reprise_types::input::Claim;
 use reprise_types::protocol::{ClientMessage, Freshness, ServerMessage, VERSION, Welcome};
@@ -211,6 +211,16 @@ impl Player {
                         .note(Note::View(self.view.update(position, &delta)?));
                 }
                 ServerMessage::Update { .. } | ServerMessage::Pong | ServerMessage::Nodes(_) => {}
+                ServerMessage::Upgraded(upgraded) => {
+                    ensure!(
+                        self.view.survives(&upgraded),
+                        "a change of code disturbs a view"
+                    );
+                    if self.view.is_live() {
+                        self.seat
+                            .note(Note::View(self.view.update(upgraded.position, &[])?));
+                    }
+                }
                 ServerMessage::Reply { sequence, answer } => self.hear(link, sequence, answer),
                 ServerMessage::Subscribed {
                     result: Ok(swap), ..

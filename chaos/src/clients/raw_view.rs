@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::protocol::{Subscribe, Swap};
+use reprise_types::protocol::{Subscribe, Swap, Upgraded};
 use reprise_types::{Data, IndexId, Position, QueryId, RequestId, Schema, TableId};
 use witness::Echo;
 
@@ -60,6 +60,12 @@ impl RawView {
     /// Whether this connection keeps the view up to date.
     pub(super) fn is_live(&self) -> bool {
         !matches!(self.change, Some(Change::Restore))
+    }
+
+    /// Whether an upgrade leaves the view just as it is.
+    pub(super) fn survives(&self, upgraded: &Upgraded) -> bool {
+        let kept = upgraded.kept.as_ref();
+        upgraded.schema == self.schema && kept.is_some_and(|it| it.iter().all(Vec::is_empty))
     }
 
     /// Asks a new connection for the whole view.

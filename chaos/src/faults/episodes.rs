@@ -237,9 +237,12 @@ fn request_failovers(it: &mut Nemesis<'_>) -> Result<()> {
     Ok(())
 }
 
-/// The module is the same, but every socket is closed and every view rebuilt.
+/// The rules are the same, but a custom section makes it another module, so every copy compiles it
+/// and every view crosses a switch.
 fn publish_again(it: &mut Nemesis<'_>) -> Result<()> {
-    it.any_world().post(it.any_node(), "publish", it.module);
+    let stamp: [u8; 8] = rand::random();
+    let module = [it.module, &[0, 9, 0], &stamp].concat();
+    it.any_world().post(it.any_node(), "publish", &module);
     Ok(())
 }
 

@@ -95,6 +95,12 @@ pub struct Tuning {
     pub least_window: usize,
     /// How many entries a replica may fall further behind before it skips to a peer's snapshot.
     pub lost_entries: u64,
+    /// How long an upgrade waits for every copy within reach to compile its module.
+    pub compile_patience: Duration,
+    /// The work in one slice of an upgrade, in nominal microseconds.
+    pub slice_us: u32,
+    /// The least time from the start of one slice to the next.
+    pub slice_interval: Duration,
     /// How often a world that is changing has its copies' hashes compared.
     pub check_interval: Duration,
     /// How often a copy recomputes its hash from its rows.
@@ -134,6 +140,9 @@ impl Default for Tuning {
             queue_delay: Duration::from_millis(50),
             least_window: 16,
             lost_entries: 1 << 16,
+            compile_patience: Duration::from_secs(10),
+            slice_us: 1000,
+            slice_interval: Duration::from_millis(3),
             check_interval: Duration::from_millis(250),
             audit_interval: Duration::from_secs(300),
             snapshot_replay: Duration::from_secs(10),

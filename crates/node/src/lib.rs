@@ -42,7 +42,9 @@ pub use breadcrumbs::Breadcrumbs;
 pub use config::{Config, Member, Tuning};
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
 pub use executor::{Executor, ExecutorEvent};
-pub use gateway::{FleetRequest, Gateway, GatewayEvent, Request, RequestKind, TokenRequest};
+pub use gateway::{
+    FleetRequest, Gateway, GatewayEvent, Publication, Request, RequestKind, TokenRequest, Until,
+};
 pub use replicator::{Replicator, ReplicatorEvent, leadership_claimed};
 pub use report::{Report, Severity};
 pub use reprise_world::directory::{Grant, MAX_FOUNDERS, Newcomer};

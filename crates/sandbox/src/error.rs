@@ -23,6 +23,12 @@ impl From<wasmtime::Error> for HostFault {
     }
 }
 
+impl From<String> for LoadError {
+    fn from(problem: String) -> Self {
+        Self::Invalid(problem)
+    }
+}
+
 impl LoadError {
     pub(crate) fn unreadable() -> Self {
         let advice = "the module is not valid WebAssembly of a kind that Reprise runs; \

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use reprise_types::upgrade::Heritage;
 use reprise_types::{Bytes, Schema, abi, probe, wire};
 use wasmtime::{InstancePre, Linker, Trap};
 
@@ -16,6 +17,7 @@ use crate::{HostFault, LoadError};
 pub struct Module {
     hash: [u8; 32],
     schema: Arc<Schema>,
+    heritage: Vec<Heritage>,
     linked: InstancePre<Host>,
     image: Image,
     /// A machine that has been reset is as good as new, and saves a round of system calls.
@@ -35,11 +37,12 @@ impl Module {
         let mut machine = Machine::new(&linked).map_err(explain_instantiation)?;
         run_once(&mut machine, abi::PREPARE)?;
         let image = machine.capture();
-        let schema = read_schema(&run_once(&mut machine, abi::DESCRIBE)?)?;
+        let (schema, heritage) = read_description(&run_once(&mut machine, abi::DESCRIBE)?)?;
 
         Ok(Self {
             hash,
             schema: Arc::new(schema),
+            heritage,
             linked,
             image,
             spares: Mutex::default(),
@@ -54,6 +57,11 @@ impl Module {
     /// What the module declares. It has passed [`Schema::check`].
     pub fn schema(&self) -> &Arc<Schema> {
         &self.schema
+    }
+
+    /// What it says of its tables' earlier forms.
+    pub fn heritage(&self) -> &[Heritage] {
+        &self.heritage
     }
 
     pub(crate) fn image(&self) -> &Image {
@@ -97,11 +105,14 @@ fn run_once(machine: &mut Machine, export: &str) -> Result<Bytes, LoadError> {
         .map_err(|failure| LoadError::Invalid(format!("`{export}` failed: {}", failure.message)))
 }
 
-fn read_schema(bytes: &[u8]) -> Result<Schema, LoadError> {
-    let schema: Schema = wire::decode(bytes).map_err(|_| {
-        let advice = "the module's schema is unreadable; build it with this release's module SDK";
-        LoadError::Invalid(advice.into())
-    })?;
-    schema.check().map_err(LoadError::Invalid)?;
-    Ok(schema)
+fn read_description(mut bytes: &[u8]) -> Result<(Schema, Vec<Heritage>), LoadError> {
+    let unreadable =
+        |_| "the module's schema is unreadable; build it with this release's module SDK".to_owned();
+    let schema: Schema = wire::take(&mut bytes).map_err(unreadable)?;
+    let heritage = match bytes {
+        [] => Vec::new(),
+        _ => wire::decode(bytes).map_err(unreadable)?,
+    };
+    schema.check()?;
+    Ok((schema, heritage))
 }

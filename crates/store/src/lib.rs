@@ -7,6 +7,7 @@
 
 mod audit;
 mod checkpoint;
+mod draft;
 mod limits;
 mod migrate;
 mod plan;
@@ -23,6 +24,7 @@ mod tree;
 
 pub use audit::Audit;
 pub use checkpoint::Checkpoint;
+pub use migrate::{Frontier, Functions, Migration};
 pub use range::{Direction, KeyRange};
 pub use recount::{Corruption, Recount, Tally};
 pub use restore::{Assembly, Part};

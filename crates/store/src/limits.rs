@@ -1,4 +1,9 @@
-//! The sizes of tree nodes. They trade speed against memory, and never decide an outcome.
+//! The sizes of tree nodes, which trade speed against memory and never decide an outcome; and one
+//! price, which does.
+
+/// Converting a row costs a nominal microsecond for each tree that it goes into, and one more for
+/// this many bytes. It decides where a slice of a migration ends.
+pub(crate) const CONVERTED_BYTES_PER_US: usize = 256;
 
 /// The most that a leaf of several entries allocates. A larger entry has a leaf to itself.
 pub(crate) const LEAF_BYTES: usize = 8192;

@@ -1,95 +1,202 @@
-//! Carrying rows over to a new schema. Each refusal says what to change.
+//! Carrying rows over to a new schema, a slice at a time, while the old tables are still in use.
+//!
+//! Only the trees that must change are made again, as drafts. A cursor passes through the old
+//! tables, and writes behind it are repeated on the drafts. So the drafts always hold exactly what
+//! the rows behind the cursor convert to: they follow from the tables and the cursor, and a snapshot
+//! need not hold them.
 
+use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 
-use reprise_types::{Index, IndexId, Schema, Table, TableId, TableKind, Type};
+use reprise_types::upgrade::{self, Descent};
+use reprise_types::{Bytes, IndexId, ReducerId, TableId, probe};
 
-use crate::Tables;
-use crate::plan::Plan;
-use crate::table::{Scratch, StoredTable};
-use crate::tree::{Builder, Tree};
+use crate::draft::Draft;
+use crate::limits::CONVERTED_BYTES_PER_US;
+use crate::table::StoredTable;
+use crate::{Change, Direction, KeyRange, Tables};
 
-pub(crate) fn migrate(old: &Tables, schema: Arc<Schema>) -> Result<Tables, String> {
-    let is_stored = |table: &Table| table.kind != TableKind::Events;
-    for table in old.schema.tables.iter().filter(|table| is_stored(table)) {
-        let new = schema.table_id(&table.name).map(|id| schema.table(id));
-        let checked = check_shape(table, new.filter(|new| is_stored(new)));
-        checked.map_err(|problem| format!("table `{}`: {problem}", table.name))?;
-    }
+/// Runs a migration function on a row. It gives the new row, and the work that it took in nominal
+/// microseconds. The same row must always give the same answer.
+pub type Functions<'a, E> = dyn FnMut(ReducerId, &[u8]) -> Result<(Bytes, u32), E> + 'a;
 
-    let carry = |table: &Table| match old.schema.table_id(&table.name) {
-        Some(id) if is_stored(old.schema.table(id)) => carry_over(old, id, table),
-        _ => Ok(StoredTable::new(table)),
-    };
-    Ok(Tables {
-        tables: schema.tables.iter().map(carry).collect::<Result<_, _>>()?,
-        schema,
-        lineage: old.lineage.clone(),
-        generation: old.generation,
-    })
+/// How far the slices have come: a new table, and the lowest old key in it that is still to do.
+pub type Frontier = (TableId, Vec<u8>);
+
+/// A change of schema that is under way. After an error it is only fit to be dropped.
+pub struct Migration {
+    plan: Arc<upgrade::Plan>,
+    /// By new table, for those that need any work.
+    drafts: BTreeMap<TableId, Draft>,
+    frontier: Frontier,
 }
 
-fn check_shape(old: &Table, new: Option<&Table>) -> Result<(), String> {
-    let new =
-        new.ok_or("it cannot be dropped or made into events, since its rows would be lost")?;
-    if new.columns != old.columns {
-        let columns = Type::Struct(old.columns.clone());
-        return Err(format!("its columns cannot change from {columns}"));
+impl Migration {
+    /// Reads no rows yet.
+    pub fn new(plan: Arc<upgrade::Plan>) -> Self {
+        let unbuilt = plan
+            .descents()
+            .filter(|(_, it)| it.unbuilt().next().is_some());
+        let draft = |(id, descent)| (id, Draft::new(plan.new.table(id), descent));
+        Self {
+            drafts: unbuilt.map(draft).collect(),
+            frontier: Frontier::default(),
+            plan,
+        }
     }
-    if new.indexes[0].columns != old.indexes[0].columns {
-        return Err("its primary key cannot change".into());
+
+    /// Makes a new migration, all at once, like one that had come to `frontier` on these tables.
+    pub fn catch_up<E: From<String>>(
+        &mut self,
+        frontier: Frontier,
+        tables: &Tables,
+        functions: &mut Functions<'_, E>,
+    ) -> Result<(), E> {
+        self.convert_until(Some(&frontier), u64::MAX, tables, functions)?;
+        self.frontier = frontier;
+        Ok(())
     }
-    if new.auto_increment != old.auto_increment {
-        return Err("which column auto-increments cannot change".into());
+
+    /// What it is carrying out.
+    pub fn plan(&self) -> &Arc<upgrade::Plan> {
+        &self.plan
     }
-    Ok(())
+
+    /// How far it has come.
+    pub fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    /// How many rows it has converted, and how many there are.
+    pub fn progress(&self, tables: &Tables) -> (u64, u64) {
+        let drafts = self.drafts.values();
+        let done = drafts.clone().map(|draft| draft.totals().count).sum();
+        (done, drafts.map(|it| tables.len(it.from)).sum())
+    }
+
+    /// The hash of the converted rows.
+    pub fn hash(&self) -> u128 {
+        let hashes = self.drafts.values().map(|draft| draft.totals().hashes);
+        hashes.fold(0, u128::wrapping_add)
+    }
+
+    /// Converts rows until it has done `budget_us` of nominal work. Says whether that was all.
+    pub fn advance<E: From<String>>(
+        &mut self,
+        budget_us: u32,
+        tables: &Tables,
+        functions: &mut Functions<'_, E>,
+    ) -> Result<bool, E> {
+        self.convert_until(None, budget_us.into(), tables, functions)
+    }
+
+    fn convert_until<E: From<String>>(
+        &mut self,
+        end: Option<&Frontier>,
+        budget_us: u64,
+        tables: &Tables,
+        functions: &mut Functions<'_, E>,
+    ) -> Result<bool, E> {
+        let (mut work_us, mut converted) = (0, Vec::new());
+        for (&id, draft) in self.drafts.range_mut(self.frontier.0..) {
+            if id != self.frontier.0 {
+                self.frontier = (id, Vec::new());
+            }
+            let (old, all) = (self.plan.old.table(draft.from), Bound::Unbounded);
+            let rest = KeyRange::new(Bound::Included(&self.frontier.1), all);
+            for row in tables.scan(draft.from, IndexId::PRIMARY, &rest, Direction::Forward) {
+                self.frontier.1.clear();
+                old.write_key(&mut self.frontier.1, IndexId::PRIMARY, row);
+                if work_us >= budget_us.max(1) || end.is_some_and(|end| self.frontier >= *end) {
+                    return Ok(false);
+                }
+                let function_us = convert(&self.plan, id, row, &mut converted, functions)?;
+                draft.add(&converted, tables)?;
+                let size_us = row.len().max(converted.len()) / CONVERTED_BYTES_PER_US;
+                work_us += u64::from(function_us) + (draft.tree_count() + size_us) as u64;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Repeats on the drafts what whole transactions did behind the frontier.
+    pub fn follow<E: From<String>>(
+        &mut self,
+        changes: &[Change],
+        tables: &Tables,
+        functions: &mut Functions<'_, E>,
+    ) -> Result<(), E> {
+        let (frontier, mut converted) = ((self.frontier.0, &self.frontier.1[..]), Vec::new());
+        for (&id, draft) in self.drafts.range_mut(..=frontier.0) {
+            let mut net = BTreeMap::new();
+            let is_behind = |it: &&Change| it.table == draft.from && (id, &it.key[..]) < frontier;
+            for change in changes.iter().filter(is_behind) {
+                probe::reached("store: a converted row was written");
+                net.entry(&change.key).or_insert((&change.before, &None)).1 = &change.after;
+            }
+            if probe::planted("migration-misses-deletes") {
+                net.retain(|_, (_, after)| after.is_some());
+            }
+
+            // All go before any comes back, since two rows may have swapped a unique value.
+            for before in net.values().filter_map(|(before, _)| before.as_ref()) {
+                convert(&self.plan, id, before, &mut converted, functions)?;
+                draft.remove(&converted)?;
+            }
+            for after in net.values().filter_map(|(_, after)| after.as_ref()) {
+                convert(&self.plan, id, after, &mut converted, functions)?;
+                draft.add(&converted, tables)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The new tables, once every row is converted. They share what they can with the old ones.
+    pub fn finish(mut self, old: &Tables) -> Tables {
+        let definitions = (0..).map(TableId).zip(&self.plan.new.tables);
+        let tables = definitions
+            .zip(&self.plan.tables)
+            .map(|((id, definition), descent)| {
+                let Some(descent) = descent else {
+                    return StoredTable::new(definition);
+                };
+                let draft = self.drafts.remove(&id);
+                (draft.unwrap_or_else(|| Draft::new(definition, descent))).finish(descent, old)
+            });
+        Tables {
+            tables: tables.collect(),
+            schema: self.plan.new.clone(),
+            lineage: old.lineage.clone(),
+            generation: old.generation,
+        }
+    }
 }
 
-fn carry_over(old: &Tables, id: TableId, definition: &Table) -> Result<StoredTable, String> {
-    let (stored, plan) = (old.table(id), Plan::new(definition));
-    let tree = |(index, wanted): (IndexId, &Index)| match stored
-        .plan
-        .definition
-        .index_like(definition, index)
-    {
-        Some(kept) => Ok(stored.trees[usize::from(kept.0)].clone()),
-        None => build_index(old, id, &plan, index).map_err(|problem| {
-            let (table, index) = (&definition.name, &wanted.name);
-            format!("table `{table}`: index `{index}` cannot be added: {problem}")
-        }),
-    };
-    let trees = plan.indexes().zip(&definition.indexes).map(tree);
-    Ok(StoredTable {
-        trees: trees.collect::<Result<_, _>>()?,
-        plan: Arc::new(plan),
-        totals: stored.totals,
-        counter: stored.counter,
-    })
-}
-
-fn build_index(old: &Tables, id: TableId, plan: &Plan, index: IndexId) -> Result<Tree, String> {
-    let layout = plan.layout(index);
-    let (mut scratch, mut primary_key) = (Scratch::default(), Vec::new());
-    let (mut bytes, mut entries) = (Vec::new(), Vec::new());
-    for row in old.rows(id) {
-        let keyed = (plan.tree_key(&mut primary_key, IndexId::PRIMARY, row))
-            .and_then(|()| plan.tree_key(&mut scratch.key, index, row));
-        keyed.map_err(|error| error.to_string())?;
-        let start = bytes.len();
-        bytes.extend(layout.entry(&scratch.key, &primary_key, &mut scratch.entry));
-        entries.push(start..bytes.len());
+/// Leaves in `out` what an old row becomes, and returns the work of its function, if it has one.
+fn convert<E>(
+    plan: &upgrade::Plan,
+    table: TableId,
+    row: &[u8],
+    out: &mut Vec<u8>,
+    functions: &mut Functions<'_, E>,
+) -> Result<u32, E> {
+    let descent: Option<&Descent> = plan.tables[usize::from(table.0)].as_ref();
+    let descent = descent.expect("only a table with a past has a draft");
+    out.clear();
+    match descent.function {
+        Some(function) => {
+            let (converted, work_us) = functions(function, row)?;
+            out.extend_from_slice(&converted);
+            return Ok(work_us);
+        }
+        None if descent.keeps_rows => out.extend_from_slice(row),
+        None => upgrade::reshape(
+            out,
+            &descent.columns,
+            &plan.old.table(descent.from).columns,
+            row,
+        ),
     }
-
-    let key = |extent: &std::ops::Range<usize>| layout.key(&bytes[extent.clone()]);
-    entries.sort_unstable_by_key(key);
-    if entries
-        .windows(2)
-        .any(|pair| key(&pair[0]) == key(&pair[1]))
-    {
-        return Err("it is unique, and two rows have the same key".into());
-    }
-
-    let mut builder = Builder::new(layout, old.generation);
-    (entries.into_iter()).for_each(|extent| builder.push(&bytes[extent]));
-    Ok(builder.finish())
+    Ok(0)
 }

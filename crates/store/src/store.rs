@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use reprise_types::upgrade::Plan;
 use reprise_types::{IndexId, Schema, TableId, probe};
 
 use crate::table::{Scratch, StoredTable};
 use crate::tree::Generation;
-use crate::{Direction, KeyRange, Row, Scan, Tables, Trail, WriteError, migrate};
+use crate::{Direction, KeyRange, Migration, Row, Scan, Tables, Trail, WriteError};
 
 /// One write to one row. A transaction that writes a row twice makes two of these.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -187,12 +188,15 @@ impl Store {
         }
     }
 
-    /// Moves to a new schema that has passed its check, between transactions. Tables are matched
-    /// by name. Tables may be added, and indexes added or dropped. Anything that would lose or
-    /// reshape rows is refused, and then nothing changes.
+    /// Does the whole of a [`Migration`] that needs no functions, between transactions. If it
+    /// fails, nothing changes.
     pub fn migrate(&mut self, schema: Arc<Schema>) -> Result<(), String> {
         assert!(self.changes.is_empty(), "a transaction is open");
-        self.tables = migrate::migrate(&self.tables, schema)?;
+        let plan = Plan::new(self.tables.schema.clone(), schema, &[])?;
+        let mut migration = Migration::new(Arc::new(plan));
+        let mut refuse = |_, _: &[u8]| Err("there is no module to run a function".to_owned());
+        while !migration.advance(u32::MAX, &self.tables, &mut refuse)? {}
+        self.tables = migration.finish(&self.tables);
         Ok(())
     }
 

@@ -76,7 +76,7 @@ impl Totals {
     }
 
     #[inline]
-    fn subtract(&mut self, row: &[u8]) {
+    pub(crate) fn subtract(&mut self, row: &[u8]) {
         self.count -= 1;
         self.bytes -= row.len() as u64;
         self.hashes = self.hashes.wrapping_sub(xxh3_128(row));

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::ration::Ration;
 use crate::whereabouts::Place;
 use crate::{
-    BootId, Digest, Field, Identity, LogIndex, NodeId, Sequence, SessionId, TableId, Timestamp,
-    wire,
+    BootId, Digest, Field, Identity, LogIndex, NodeId, Position, Sequence, SessionId, TableId,
+    Timestamp, wire,
 };
 
 /// One log entry: inputs, with the time and the seed that the primary gave them.
@@ -138,6 +138,20 @@ pub enum Input {
     Tick,
     /// Sets what the world throttles by. Until the first of these it throttles nothing.
     Ration(Box<Ration>),
+    /// A copy has compiled the module of an upgrade.
+    Compiled {
+        /// Where the upgrade began.
+        upgrade: Position,
+        /// Whose copy.
+        node: NodeId,
+    },
+    /// Converts a slice of an upgrade's tables and, if that was the last, switches to its module.
+    Upgrade {
+        /// Where the upgrade began.
+        upgrade: Position,
+        /// The size of the slice, in nominal microseconds.
+        budget_us: u32,
+    },
 }
 
 /// A reducer and its packed arguments.
@@ -186,7 +200,7 @@ pub struct Keyed {
 pub enum Action {
     /// Runs a reducer.
     Invoke(Invocation),
-    /// Makes this the world's module.
+    /// Makes this the world's first module, or begins an upgrade to it.
     Publish {
         /// The WebAssembly, as its author built it.
         module: Bytes,
@@ -194,6 +208,8 @@ pub enum Action {
         metering: u32,
         /// Sets the largest budget that a reducer may declare, in nominal microseconds.
         ceiling_us: Option<u32>,
+        /// Each `table` and `table.column` whose data it may destroy.
+        destroy: Vec<String>,
     },
     /// Takes a step towards giving a new world the state that another once had.
     Restore(Restoration),

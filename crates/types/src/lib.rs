@@ -20,6 +20,7 @@ pub mod row;
 mod schema;
 mod time;
 mod ty;
+pub mod upgrade;
 mod value;
 pub mod whereabouts;
 pub mod wire;

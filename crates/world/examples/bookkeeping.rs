@@ -88,6 +88,7 @@ fn open(runtime: &Arc<Runtime>, bank: &Bytes, sessions: u64) -> (World, SessionI
         module: bank.clone(),
         metering: METERING_VERSION,
         ceiling_us: None,
+        destroy: Vec::new(),
     };
     let mut world = World::new(runtime.clone());
     let setup = [keyed(0, publish), keyed(1, Action::Invoke(accounts()))];

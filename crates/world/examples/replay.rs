@@ -79,6 +79,7 @@ impl Game {
 
     fn build(&mut self, players: u32, sleepers: u64) {
         self.order(Action::Publish {
+            destroy: Vec::new(),
             module: reprise_builder::bundled_module("lanternfall")
                 .unwrap()
                 .into(),

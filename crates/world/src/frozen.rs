@@ -8,7 +8,7 @@ use reprise_types::{Bytes, Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
-use crate::game::{FrozenRules, Game};
+use crate::game::{FrozenRules, FrozenUpgrades, Game};
 use crate::keys::Keys;
 use crate::sessions::{Session, Sessions};
 use crate::tabs::Tabs;
@@ -39,6 +39,7 @@ pub struct Header {
     rules: FrozenRules,
     sessions: Vec<Arc<Session>>,
     tabs: Tabs,
+    upgrades: FrozenUpgrades,
 }
 
 /// Why a [`Frozen`] world could not be brought back.
@@ -65,6 +66,7 @@ impl World {
                 rules,
                 sessions: self.sessions.freeze(),
                 tabs: self.game.tabs.clone(),
+                upgrades: self.game.upgrades.freeze(),
             },
             module,
             tables: self.game.checkpoint(),
@@ -72,12 +74,14 @@ impl World {
         }
     }
 
-    /// Makes a world that is like the frozen one in every way. It may compile the module.
+    /// Makes a world that is like the frozen one in every way. It may compile the module, and
+    /// convert again the rows that an upgrade had converted.
     pub fn restore(runtime: Arc<Runtime>, frozen: Frozen) -> Result<Self, RestoreError> {
         let inconsistent = |problem: &str| RestoreError::Inconsistent(problem.into());
         let header = frozen.header;
 
         let game = Game::restore(runtime, header.rules, &frozen.module, frozen.tables);
+        let game = game.and_then(|mut it| it.restore_upgrades(header.upgrades).map(|()| it));
         let mut world = Self {
             clock: Clock::at(header.position, header.time),
             game: game.map_err(|error| match error {

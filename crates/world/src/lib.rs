@@ -23,6 +23,7 @@ mod tabs;
 mod world;
 
 pub use frozen::{Frozen, Header, RestoreError};
+pub use game::Candidate;
 pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Transaction};
 pub use reprise_sandbox::{Event, HostFault};
 pub use tabs::{Bar, Cause, Party};

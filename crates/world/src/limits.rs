@@ -15,6 +15,9 @@ pub const LONGEST_GREED: Duration = Duration::from_secs(600);
 /// How often tabs that have been paid are dropped.
 pub const TAB_SWEEP: Duration = Duration::from_secs(1);
 
+/// The most work that one step of an upgrade can be told to do.
+pub const MAX_SLICE_US: u32 = 10_000;
+
 /// Sessions in a world, including those that linger only for their receipts.
 pub const MAX_SESSIONS: usize = 1 << 20;
 /// The values and messages in one session's receipts. The call that crosses this is the last.

@@ -1,10 +1,12 @@
 //! What comes out of a world.
 
+use std::any::Any;
 use std::sync::Arc;
 
 use reprise_sandbox::{Event, Finished};
 use reprise_store::Change;
 use reprise_types::input::Origin;
+use reprise_types::upgrade::Plan;
 use reprise_types::{
     Answer, Bytes, Error, Identity, LogLine, Position, ReducerId, Schema, Sequence, SessionId,
     TableId,
@@ -31,9 +33,13 @@ pub struct Output {
     pub bars: Vec<Bar>,
     /// How many timers fired.
     pub timers_fired: u32,
-    /// Whether a module was published, so that every view must be rebuilt. The changes, events, costs
-    /// and bars from before it were dropped, since their ids belonged to the old schema.
+    /// Whether a module became live. The changes, events, costs and bars from before that were
+    /// dropped, since their ids belonged to the old schema.
     pub published: bool,
+    /// How the old tables became the new ones, if that was an upgrade.
+    pub plan: Option<Arc<Plan>>,
+    /// What the world has done with, and might take long to free.
+    pub spent: Vec<Box<dyn Any + Send>>,
     /// If this is there to begin with, each run of a reducer is added to it, and takes its changes,
     /// events and log lines along. Only those who replay the past ask for it.
     pub transcript: Option<Vec<Transaction>>,
@@ -140,10 +146,22 @@ impl Output {
         self.notices.clear();
         self.timers_fired = 0;
         self.published = false;
+        self.plan = None;
+        self.spent.clear();
+    }
+
+    /// Goes on from what the first transaction of a new module did.
+    pub(crate) fn begin_schema(&mut self, first: Self) {
+        self.forget_schema();
+        self.changes.extend(first.changes);
+        self.footprints.extend(first.footprints);
+        self.events.extend(first.events);
+        self.costs.extend(first.costs);
+        self.published = true;
     }
 
     /// Drops everything that names a table or a reducer by its id.
-    pub(crate) fn forget_schema(&mut self) {
+    fn forget_schema(&mut self) {
         self.changes.clear();
         self.events.clear();
         self.costs.clear();

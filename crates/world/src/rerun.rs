@@ -15,7 +15,7 @@ impl World {
     /// Migrates to another module at once. Unlike a publish it takes no position, so that later
     /// inputs meet the same sessions and draw the same random numbers.
     pub fn substitute(&mut self, module: &Bytes) -> Result<(), LoadError> {
-        self.game.substitute(module, &mut self.clock)
+        self.game.substitute(module, &self.clock)
     }
 
     /// Brings the world back into step with its log, after another module's timers have taken more

@@ -6,12 +6,13 @@ use reprise_sandbox::{HostFault, Runtime};
 use reprise_store::Tables;
 use reprise_types::input::Batch;
 use reprise_types::ration::Ration;
+use reprise_types::upgrade::Standing;
 use reprise_types::{BootId, Digest, NodeId, Position, SessionId, Timestamp, whereabouts};
 use serde::{Deserialize, Serialize};
 
 use crate::Output;
 use crate::clock::Clock;
-use crate::game::Game;
+use crate::game::{Candidate, Game};
 use crate::keys::Keys;
 use crate::sessions::Sessions;
 
@@ -31,7 +32,7 @@ pub struct World {
 pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
-    /// Sessions, the receipts of calls and keyed requests, and who is throttled.
+    /// Sessions, the receipts of calls and keyed requests, who is throttled, and the latest upgrade.
     pub receipts: Digest,
 }
 
@@ -105,10 +106,21 @@ impl World {
         self.game.is_published()
     }
 
+    /// How the latest upgrade stands, if there has been one.
+    pub fn upgrade(&self) -> Option<&Arc<Standing>> {
+        self.game.upgrades.standing()
+    }
+
+    /// Its module, while it is under way.
+    pub fn candidate(&self) -> Option<&Candidate> {
+        self.game.upgrades.candidate()
+    }
+
     /// Both are kept current as the world changes, so this reads no row.
     pub fn hashes(&self) -> Hashes {
         let receipts = self.sessions.hash().wrapping_add(self.keys.hash());
         let receipts = receipts.wrapping_add(self.game.tabs.hash());
+        let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         Hashes {
             state: self.game.hash(),
             receipts: Digest(receipts),

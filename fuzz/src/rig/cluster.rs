@@ -44,8 +44,10 @@ impl Cluster {
     /// Nodes that serve `mischief`.
     pub(crate) fn serving(count: u64, tuning: &Tuning) -> Self {
         let mut cluster = Self::start(count, tuning);
-        let (module, ceiling_us) = (MODULE.clone(), None);
-        cluster.insist(&RequestKind::Publish { module, ceiling_us });
+        cluster.insist(&RequestKind::Publish(Publication {
+            module: MODULE.clone(),
+            ..Publication::default()
+        }));
         cluster
     }
 

@@ -94,6 +94,7 @@ pub(crate) fn publishing(module: Bytes) -> Action {
         module,
         metering: METERING_VERSION,
         ceiling_us: None,
+        destroy: Vec::new(),
     }
 }
 

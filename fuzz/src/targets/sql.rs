@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use reprise_query::{Budget, Catalog, Feeds, History, LiveQuery};
-use reprise_store::Tables;
+use reprise_store::{Change, Tables};
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::{Identity, IndexId, Position, Schema, Table, Type, Visibility, json};
-use reprise_world::Output;
+use reprise_world::{Event, Output};
 
 use crate::rig::game::{LIVE_QUERIES, PLAYER, SCHEMA, new_world, play_round};
 
@@ -21,17 +21,23 @@ const BUDGET: Budget = Budget {
 struct Scene {
     catalog: Catalog,
     before: Tables,
-    output: Output,
+    changes: Vec<Change>,
+    events: Vec<Event>,
     after: Tables,
 }
 
 static SCENE: LazyLock<Scene> = LazyLock::new(|| {
     let mut world = new_world();
     play_round(&mut world, 0);
+    let before = world.tables().clone();
+    let Output {
+        changes, events, ..
+    } = play_round(&mut world, 1);
     Scene {
         catalog: Catalog::new(SCHEMA.clone()).unwrap(),
-        before: world.tables().clone(),
-        output: play_round(&mut world, 1),
+        before,
+        changes,
+        events,
         after: world.tables().clone(),
     }
 });
@@ -74,8 +80,8 @@ fn follow(query: &LiveQuery, scene: &Scene) {
         return;
     };
     let table = SCHEMA.table(query.table());
-    let (expected, changes) = (rows(table, &[&after]), &scene.output.changes);
-    let events = || scene.output.events.iter().map(|it| (it.table, &it.row[..]));
+    let (expected, changes) = (rows(table, &[&after]), &scene.changes);
+    let events = || scene.events.iter().map(|it| (it.table, &it.row[..]));
 
     let fed = feeds.advance(&scene.after, changes, events());
     assert_eq!(

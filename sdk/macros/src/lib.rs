@@ -1,6 +1,7 @@
 //! The attributes and derives of the Rust SDKs. Modules use them through `reprise-module`.
 
 mod data;
+mod migration;
 mod reducer;
 mod table;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use syn::{Error, parse_macro_input, parse_quote};
 /// | `#[table(name = "vein")]` | Its name, if not the struct's in snake case |
 /// | `#[table(index(rank(level, points)))]` | An index on several columns, reached by `by_rank()` |
 /// | `#[table(unique(seat(room, number)))]` | The same, refusing ties |
+/// | `#[table(was = "seam")]` | An upgrade gives it the rows of the table that had this name |
 ///
 /// | On a field | Means |
 /// |---|---|
@@ -28,6 +30,8 @@ use syn::{Error, parse_macro_input, parse_quote};
 /// | `#[due]` | Rows are timers, and this is when each one runs |
 /// | `#[every]` | How often it repeats: a `Duration`, or an `Option` of one |
 /// | `#[cursor]` | Rows are jobs, and this is how far `Tx::sweep` has come |
+/// | `#[was(ore)]` | An upgrade gives it the values of the column that had this name |
+/// | `#[default(100)]` | An upgrade that adds it gives it this value, and not 0, nothing or the first variant |
 #[proc_macro_attribute]
 pub fn table(options: TokenStream, item: TokenStream) -> TokenStream {
     table::expand(table::Kind::Rows, options.into(), parse_macro_input!(item)).into()
@@ -52,6 +56,7 @@ pub fn event(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `owner` | The holder of the admin token calls it |
 /// | `timer` | A row of the timer table that it takes is due |
 /// | `init` | The world is first published |
+/// | `upgrade` | A world switches to this module from another |
 /// | `connect`, `disconnect` | A player arrives or leaves |
 /// | `invariant` | A checker asks whether the game's rules still hold |
 ///
@@ -59,6 +64,16 @@ pub fn event(options: TokenStream, item: TokenStream) -> TokenStream {
 #[proc_macro_attribute]
 pub fn reducer(options: TokenStream, item: TokenStream) -> TokenStream {
     reducer::expand(options.into(), parse_macro_input!(item)).into()
+}
+
+/// Makes a function convert a table's rows in an upgrade.
+///
+/// It takes a struct that derives `Data` and has the table's old columns, and returns the new row or
+/// a `Result` of one. It is used only when a world's table has just those columns, so it can stay in
+/// the source. It may be run on a row more than once.
+#[proc_macro_attribute]
+pub fn migration(options: TokenStream, item: TokenStream) -> TokenStream {
+    migration::expand(options.into(), parse_macro_input!(item)).into()
 }
 
 /// Lets a struct or an enum be a column, an argument or a result, in a crate that depends on

@@ -9,10 +9,11 @@ use syn::{Error, Expr, FnArg, ItemFn, Pat, Result, ReturnType, Signature, Type, 
 use crate::{internal, plain_name};
 
 /// Each option, with the `Trigger` that it stands for.
-const TRIGGERS: [(&str, &str); 6] = [
+const TRIGGERS: [(&str, &str); 7] = [
     ("owner", "Owner"),
     ("timer", "Timer"),
     ("init", "Init"),
+    ("upgrade", "Upgrade"),
     ("connect", "Connect"),
     ("disconnect", "Disconnect"),
     ("invariant", "Invariant"),

@@ -57,7 +57,19 @@ pub struct TableDeclaration {
     pub due: Option<u16>,
     /// The place of the `#[every]` column.
     pub every: Option<u16>,
+    /// What it says of its earlier forms.
+    pub heritage: HeritageDeclaration,
 }
+
+/// A [`Heritage`](reprise_types::upgrade::Heritage) that can be a constant.
+#[allow(missing_docs)]
+pub struct HeritageDeclaration {
+    pub was: Option<&'static str>,
+    pub renamed: &'static [(&'static str, &'static str)],
+    pub defaults: &'static [(&'static str, PackedDefault)],
+}
+
+type PackedDefault = fn() -> Vec<u8>;
 
 /// A [`Visibility`](reprise_types::Visibility) that can be a constant.
 #[allow(missing_docs)]
@@ -126,6 +138,41 @@ impl<T: Data> Returns for Result<T> {
 
     fn packed(self) -> Result<Vec<u8>> {
         self.map(|value| value.to_packed())
+    }
+}
+
+/// What a migration function may return.
+#[diagnostic::on_unimplemented(
+    message = "a migration cannot return `{Self}`",
+    note = "return a struct that is marked `#[table]`, or a `Result` of one"
+)]
+pub trait Migrated {
+    /// The table's new row.
+    type Row: Row;
+
+    /// The row, or why there is none.
+    fn into_row(self) -> Result<Self::Row>;
+
+    /// The old row is the only parameter, and is named after the table.
+    fn signature<Old: Data>() -> (Vec<Field>, Type) {
+        let old = Field::new(Self::Row::declaration().name, Old::ty());
+        (vec![old], Self::Row::ty())
+    }
+}
+
+impl<R: Row> Migrated for R {
+    type Row = R;
+
+    fn into_row(self) -> Result<R> {
+        Ok(self)
+    }
+}
+
+impl<R: Row> Migrated for Result<R> {
+    type Row = R;
+
+    fn into_row(self) -> Self {
+        self
     }
 }
 

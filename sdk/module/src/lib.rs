@@ -40,7 +40,7 @@ pub use index::Index;
 pub use key::{Key, Matches};
 pub use log;
 pub use rand;
-pub use reprise_macros::{ModuleData as Data, event, reducer, table};
+pub use reprise_macros::{ModuleData as Data, event, migration, reducer, table};
 pub use reprise_types::{Blob, Data, Identity, Position, Timestamp};
 pub use rows::Rows;
 pub use sweep::{Cursor, Job};
@@ -53,7 +53,7 @@ pub mod prelude {
 
     pub use crate::rand::Rng as _;
     pub use crate::{Blob, Cursor, Data, Identity, Result, Timestamp, Tx};
-    pub use crate::{bail, ensure, event, log, reducer, table};
+    pub use crate::{bail, ensure, event, log, migration, reducer, table};
 }
 
 /// What the macros expand to. Nothing here is stable.

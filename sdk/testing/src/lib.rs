@@ -58,6 +58,7 @@ impl TestWorld {
             module: module.into(),
             metering: METERING_VERSION,
             ceiling_us: None,
+            destroy: Vec::new(),
         };
         let published = world.ask(Identity::OWNER, publish);
         published.unwrap_or_else(|failure| panic!("cannot publish: {}", failure.message));

@@ -53,6 +53,7 @@ pub enum ToExecutor {
     /// A job has read the first rows for a `Watch`.
     Loaded {
         ticket: Ticket,
+        edition: Edition,
         rows: Result<Vec<Bytes>, Error>,
     },
     /// Gives back feeds that a `Watch` opened.
@@ -104,7 +105,7 @@ pub struct State {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Incarnation(pub(crate) u32);
 
-/// Rises whenever a copy's plans and feeds become void.
+/// Rises whenever a copy's plans become void.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Edition {
     pub(crate) incarnation: Incarnation,

@@ -36,9 +36,7 @@ impl Reader<'_> {
         let (world, position) = (self.world, self.position);
         let respond = move |rows| ticket.done(world, Done::Queried(rows));
         if edition != self.edition {
-            return respond(Err(
-                ErrorCode::Unavailable.because("the world's module has changed")
-            ));
+            return ticket.done(world, Done::Outdated);
         }
         let run = move |tables: &Tables, budget, permit: &Permit| {
             let rows = permit.spend(budget, |left| query.spend(tables, left))?;

@@ -111,6 +111,10 @@ impl Resumes {
         }
     }
 
+    pub(super) fn into_running(self) -> impl Iterator<Item = Resume> {
+        self.running.into_values()
+    }
+
     /// Brings what a job found up to the present.
     pub(super) fn end(&mut self, ticket: Ticket, missed: Missed) -> (Resume, Missed) {
         let resume = self.running.remove(&ticket).expect("each has one job");

@@ -1,18 +1,22 @@
 //! An executor that has a state.
 
+mod editions;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
-use reprise_query::{Budget, Catalog};
+use reprise_query::Budget;
 use reprise_types::input::Batch;
+use reprise_types::upgrade::Standing;
 use reprise_types::{
     Digest, Error, Identity, LogIndex, LogLine, Moment, WorldId, whereabouts, wire,
 };
 use reprise_world::{Output, World};
 
+use self::editions::is_step_of_upgrade;
 use super::checks::{Checks, Divergence, Jury};
 use super::offenders::{self, Offenders};
 use super::quotas::{Permit, Purpose, Quotas};
@@ -39,6 +43,10 @@ pub(super) struct Running {
     /// `None` until the world has a module.
     views: Option<Views>,
     edition: Edition,
+    /// The edition in which `views` began. Feeds outlive an upgrade.
+    views_since: Edition,
+    /// What the gateways were last told of it.
+    upgrade: Option<Arc<Standing>>,
     /// The hash of the tables when the directory last told the other actors of them.
     listed: Option<Digest>,
     logs: VecDeque<LogLine>,
@@ -76,6 +84,8 @@ impl Running {
                 incarnation,
                 publishes: 0,
             },
+            views_since: Edition::default(),
+            upgrade: None,
             listed: None,
             logs: VecDeque::new(),
             waiting_since: None,
@@ -90,7 +100,7 @@ impl Running {
 
     pub(super) fn begin(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
         match self.world.is_published() {
-            true => self.replan(effects),
+            true => self.replan(None, effects),
             false => Ok(()),
         }
     }
@@ -104,12 +114,16 @@ impl Running {
     ) -> Result<(), Fault> {
         assert_eq!(first.0, self.applied.index.0 + 1, "entries arrive in order");
         for entry in entries {
+            let batch = (!entry.data.is_empty()).then(|| wire::decode(&entry.data));
+            if batch.iter().flatten().any(is_step_of_upgrade) {
+                self.announce(effects);
+            }
             self.applied.index.0 += 1;
             self.applied.epoch = entry.epoch;
             whereabouts::enter(self.applied.world, self.applied.index);
             self.waiting_since.get_or_insert(at);
-            if !entry.data.is_empty() {
-                let batch = wire::decode(&entry.data).map_err(|error| self.fault(error))?;
+            if let Some(batch) = batch {
+                let batch = batch.map_err(|error| self.fault(error))?;
                 self.effort.log_bytes += entry.data.len() as u64;
                 self.run(batch, effects)?;
             }
@@ -130,7 +144,12 @@ impl Running {
         self.effort.replay_us += (to.0 - from.0) * REPLAY_US_PER_POSITION;
 
         if std::mem::take(&mut self.output.published) {
-            self.replan(effects)?;
+            let plan = self
+                .output
+                .plan
+                .take()
+                .filter(|_| is_step_of_upgrade(&batch));
+            self.replan(plan, effects)?;
         } else if let Some(views) = &mut self.views {
             views.remember(
                 from,
@@ -184,25 +203,6 @@ impl Running {
         }
     }
 
-    /// Ends every feed, and gives the gateways the world's present schema.
-    fn replan(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
-        let catalog = Catalog::new(self.world.tables().schema().clone());
-        let catalog = Arc::new(catalog.map_err(|error| self.fault(error))?);
-        self.edition.publishes += 1;
-        self.views = Some(Views::new(
-            self.world.position(),
-            &self.process.config,
-            self.seed,
-        ));
-        self.output.changes.clear();
-        self.output.events.clear();
-
-        let news = || ToGateway::Catalog(self.edition, catalog.clone());
-        self.process
-            .tell_gateways(self.applied.world, effects, news);
-        Ok(())
-    }
-
     /// Tells the gateways and the replicator what the latest entries did.
     pub(super) fn announce(&mut self, effects: &mut Vec<Effect>) {
         let Label { world, index, .. } = self.applied;
@@ -214,6 +214,7 @@ impl Running {
         if world == WorldId::DIRECTORY {
             self.list(effects);
         }
+        self.announce_upgrade(effects);
         if let Some(since) = self.waiting_since.take() {
             self.fan_out(since, effects);
             self.announce_bars(since, effects);
@@ -237,6 +238,8 @@ impl Running {
             next_due: self.world.next_due(),
             ration: self.world.ration(),
             processes: self.world.attached_processes().collect(),
+            upgrade: (self.world.candidate())
+                .and_then(|it| Some((self.upgrade.clone()?, it.clone()))),
             effort: self.effort,
             checks: self.checks.progress(),
         }));
@@ -349,7 +352,11 @@ impl Running {
                     Err(error) => Some(watch.ticket.done(world, Done::Watching(Err(error)))),
                 }
             }
-            ToExecutor::Loaded { ticket, rows } => {
+            ToExecutor::Loaded {
+                ticket,
+                edition,
+                rows,
+            } if edition == self.edition => {
                 self.with_views(|views, reader| views.on_loaded(ticket, rows, reader))
             }
             ToExecutor::Resumed {
@@ -365,12 +372,15 @@ impl Running {
                 edition,
                 viewer,
                 feeds,
-            } if edition == self.edition => self.with_views(|views, _| {
+            } if edition >= self.views_since => self.with_views(|views, _| {
                 views.release(ticket.gateway(), viewer, &feeds);
                 None
             }),
-            // These are about feeds that have ended, and whose connections have been closed.
-            ToExecutor::Watch(_) | ToExecutor::Resumed { .. } | ToExecutor::Release { .. } => None,
+            // Their gateways have since been told of a new schema, and know what became of these.
+            ToExecutor::Watch(_)
+            | ToExecutor::Loaded { .. }
+            | ToExecutor::Resumed { .. }
+            | ToExecutor::Release { .. } => None,
         };
         effects.extend(effect);
     }

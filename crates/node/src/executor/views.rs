@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use reprise_query::{Budget, FeedChanges, FeedId, Feeds, History, LiveQuery};
+use reprise_query::{Budget, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
 use reprise_store::{Change, Tables};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, TableId, TableKind};
@@ -55,6 +55,20 @@ impl Views {
         };
         views.remember(position, position, &[], &[]);
         views
+    }
+
+    /// Goes on under a new schema, and returns the feeds that cannot. Views that were being loaded
+    /// or resumed are dropped, for their gateways to ask again.
+    pub(super) fn carry_over(&mut self, passage: &Passage, position: Position) -> Vec<FeedId> {
+        for (ticket, loading) in std::mem::take(&mut self.loading) {
+            self.release(ticket.gateway(), loading.viewer, &loading.feeds);
+        }
+        for Resume { watch, feeds, .. } in std::mem::take(&mut self.resumes).into_running() {
+            self.release(watch.ticket.gateway(), watch.viewer, &feeds);
+        }
+        self.history.clear();
+        self.remember(position, position, &[], &[]);
+        self.feeds.carry_over(passage)
     }
 
     pub(super) fn is_watched_by(&self, gateway: GatewayId) -> bool {
@@ -162,7 +176,7 @@ impl Views {
         if !rows.as_ref().is_err_and(is_too_costly) {
             return self.finish((ticket, viewer), feeds, rows, false, reader);
         }
-        let world = reader.world;
+        let (world, edition) = (reader.world, reader.edition);
         let kind = |query: &LiveQuery| &reader.tables.schema().table(query.table()).kind;
         let are_events = queries
             .iter()
@@ -172,7 +186,11 @@ impl Views {
             let rows = load(&queries, tables, budget, permit);
             Effect::Executor(
                 world,
-                ExecutorEvent::Local(ToExecutor::Loaded { ticket, rows }),
+                ExecutorEvent::Local(ToExecutor::Loaded {
+                    ticket,
+                    edition,
+                    rows,
+                }),
             )
         });
         match job {

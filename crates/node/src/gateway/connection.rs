@@ -139,6 +139,7 @@ impl Gateway {
             (ClientMessage::Withdraw { sequence }, true) => {
                 self.on_call(slot, sequence, Sequence(0), None);
             }
+            (ClientMessage::Noted, true) => self.connections[slot].player().view.note(),
             (ClientMessage::Subscribe(subscribe), true) => self.on_subscribe(slot, subscribe)?,
             (
                 ClientMessage::Query {

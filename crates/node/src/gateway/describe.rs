@@ -1,6 +1,7 @@
 //! The JSON of the HTTP API's answers.
 
 use reprise_types::protocol::Rows;
+use reprise_types::upgrade::{Stage, Standing};
 use reprise_types::{
     Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
     WorldId, json,
@@ -29,6 +30,19 @@ pub(super) fn rows(rows: &Rows) -> Json {
 
 pub(super) fn logs(position: Position, lines: &[LogLine]) -> Json {
     json!({"position": position, "lines": lines})
+}
+
+pub(super) fn upgrade(&Standing { began, ref stage }: &Standing) -> Json {
+    match stage {
+        Stage::Compiling(nodes) => {
+            json!({"began": began, "stage": "compiling", "copies": nodes.len()})
+        }
+        Stage::Converting { done, total } => {
+            json!({"began": began, "stage": "converting", "done": done, "total": total})
+        }
+        Stage::Switched(position) => json!({"began": began, "stage": "live", "position": position}),
+        Stage::Failed(problem) => json!({"began": began, "stage": "failed", "problem": problem}),
+    }
 }
 
 pub(super) fn schema(schema: &Schema) -> Json {
@@ -81,6 +95,7 @@ impl Gateway {
             "stopped_at": status.stopped_at.and_then(|place| place.position),
             "overloaded": status.is_outrun || venue.admission.is_limiting(),
             "refused": self.process.refusals.describe(),
+            "upgrade": catalog.and(venue.upgrade.as_deref()).map(upgrade),
             "throttled": catalog.map(|catalog| venue.bars.describe(catalog.schema())),
         })
     }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use reprise_query::{Catalog, FeedChanges, FeedId};
+use reprise_sandbox::Module;
 use reprise_types::protocol::{Freshness, Rows};
+use reprise_types::upgrade::Standing;
 use reprise_types::{
     BootId, Bytes, Error, Identity, LogLine, Moment, Position, RequestId, SessionId, Timestamp,
     WorldId,
@@ -11,7 +13,7 @@ use reprise_types::{
 use reprise_world::directory::{Grant, Newcomer};
 use reprise_world::{Bar, Hashes, Notice};
 
-use super::Ticket;
+use super::{Publication, Switch, Ticket};
 use crate::ConnectionId;
 use crate::executor::Edition;
 use crate::listing::Listing;
@@ -81,11 +83,8 @@ pub enum RequestKind {
     Status,
     /// `{"tables": [{"name", "columns"}], "reducers": [{"name", "parameters", "returns"}]}`.
     Schema,
-    /// Creates the world if it is new. `{"position", "value": null}`.
-    Publish {
-        module: Bytes,
-        ceiling_us: Option<u32>,
-    },
+    /// Creates the world if it is new. [`Until`](super::Until) has the answers.
+    Publish(Publication),
     /// `{"position", "lines": [{"position", "time", "level", "reducer", "message"}]}`.
     Logs { after: Position },
     /// Makes another copy the primary. `{"epoch", "primary"}` once one is.
@@ -138,8 +137,12 @@ pub enum ToGateway {
     Boots(Vec<BootId>),
     /// The copy's standing has changed.
     Status(Status),
-    /// The world has a new schema, and every feed has ended.
+    /// The copy has a new state or its first module, and every feed has ended.
     Catalog(Edition, Arc<Catalog>),
+    /// The world's latest upgrade has moved on.
+    Upgrade(Arc<Standing>),
+    /// The world has switched to a new module.
+    Switched(Arc<Switch>),
     /// The world has moved on.
     Advanced(Arc<Advance>),
     /// The world has throttled someone, and this was its time.
@@ -163,7 +166,9 @@ pub struct Advance {
 /// The result of something that a gateway asked for.
 pub enum Done {
     Synced,
-    Compiled(Result<(), Error>),
+    Compiled(Result<Arc<Module>, Error>),
+    /// The query was planned under a schema that has gone.
+    Outdated,
     Queried(Result<Rows, Error>),
     Watching(Result<Watching, Error>),
     Inspected(Position, Hashes),

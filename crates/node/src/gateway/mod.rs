@@ -14,6 +14,7 @@ mod greeting;
 mod outbox;
 mod retry;
 mod shedding;
+mod switch;
 mod ticket;
 mod venue;
 mod view;
@@ -30,10 +31,12 @@ use slab::Slab;
 
 use self::connection::Connection;
 use self::errand::Errand;
+pub use self::errand::{Publication, Until};
 pub(crate) use self::event::{Advance, Done, ToGateway, Watching};
 pub use self::event::{FleetRequest, GatewayEvent, Request, RequestKind, TokenRequest};
 use self::farewell::Farewell;
 use self::outbox::Schedule;
+pub(crate) use self::switch::Switch;
 pub(crate) use self::ticket::Ticket;
 use self::venue::Venue;
 use crate::executor::ToExecutor;
@@ -163,12 +166,14 @@ impl Gateway {
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(edition, _) if edition < self.venues.get(world).edition => {}
             ToGateway::Catalog(edition, catalog) => {
-                let error = ErrorCode::Unavailable.because("the world has a new module; reconnect");
+                let error =
+                    ErrorCode::Unavailable.because("this copy has been reloaded; reconnect");
                 self.close_all(world, &error, Connection::is_playing);
-                let venue = self.venues.get(world);
-                (venue.edition, venue.catalog) = (edition, Some(catalog));
-                venue.bars.clear();
+                self.venues.get(world).adopt(edition, catalog);
             }
+            ToGateway::Switched(switch) if switch.edition < self.venues.get(world).edition => {}
+            ToGateway::Switched(switch) => self.on_switch(world, &switch),
+            ToGateway::Upgrade(standing) => self.on_upgrade(world, standing),
             ToGateway::Barred(edition, time, bars) => {
                 // A copy that is replaying its log passes bars that ended long ago.
                 let venue = self.venues.get(world);

@@ -76,6 +76,13 @@ impl Outbox {
         (self.position, self.told) = (position, position);
     }
 
+    /// The same, for a message that has been encoded once for many.
+    pub(super) fn write_at(&mut self, position: Position, message: &[u8]) {
+        self.seal();
+        self.before.extend_from_slice(message);
+        (self.position, self.told) = (position, position);
+    }
+
     fn seal(&mut self) {
         if self.position > self.told {
             ServerMessage::write_update(&mut self.before, self.position, &self.delta);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use reprise_query::{Catalog, FeedId};
 use reprise_types::input::Input;
+use reprise_types::upgrade::Standing;
 use reprise_types::{Error, ErrorCode, Identity, Moment, QueryId};
 
 use super::Ticket;
@@ -22,6 +23,8 @@ pub(super) struct Venue {
     /// `None` until the world has a module.
     pub catalog: Option<Arc<Catalog>>,
     pub edition: Edition,
+    /// How its latest upgrade stands.
+    pub upgrade: Option<Arc<Standing>>,
     pub watchers: Watchers,
     /// For the replicator, at the next poll.
     pub proposals: Vec<Input>,
@@ -60,6 +63,11 @@ pub(super) struct Watcher {
 }
 
 impl Venue {
+    pub(super) fn adopt(&mut self, edition: Edition, catalog: Arc<Catalog>) {
+        (self.edition, self.catalog) = (edition, Some(catalog));
+        self.bars.clear();
+    }
+
     /// Why clients should go elsewhere, if they should.
     pub(super) fn refusal(&self) -> Option<Error> {
         match &self.status {

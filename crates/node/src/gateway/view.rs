@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
+use reprise_types::probe::planted;
 use reprise_types::protocol::{ServerMessage, Subscribe, Swap, delta};
 use reprise_types::{Error, ErrorCode, Identity, QueryId, TableId, WorldId};
 
 use super::venue::Watcher;
-use super::{Gateway, Ticket, Watching};
+use super::{Gateway, Switch, Ticket, Watching};
 use crate::executor::{Edition, Purpose, ToExecutor, Watch};
 use crate::limits::MAX_WAITING_VIEW_CHANGES;
 
@@ -19,6 +20,9 @@ pub(super) struct View {
     changes: VecDeque<Subscribe>,
     /// What each query that the first adds reads.
     adding: Vec<TableId>,
+    /// How often an upgrade has dropped the view and the client has yet to say that it knows. Its
+    /// changes until then were meant for a view that has gone.
+    unnoted: u32,
 }
 
 impl View {
@@ -31,6 +35,19 @@ impl View {
             true => Purpose::FirstView,
             false => Purpose::Other,
         }
+    }
+
+    pub(super) fn note(&mut self) {
+        self.unnoted = self.unnoted.saturating_sub(1);
+    }
+
+    /// Follows its tables to their new ids, unless one of its feeds has ended.
+    pub(super) fn carry_over(&mut self, switch: &Switch) -> bool {
+        self.queries.values_mut().all(|(feed, table)| {
+            let heir = switch.passage.table(*table);
+            *table = heir.unwrap_or(*table);
+            switch.ended.binary_search(feed).is_err()
+        })
     }
 
     fn plan(
@@ -58,7 +75,12 @@ impl View {
 
 impl Gateway {
     pub(super) fn on_subscribe(&mut self, slot: usize, change: Subscribe) -> Result<(), Error> {
-        let changes = &mut self.connections[slot].player().view.changes;
+        let View {
+            changes, unnoted, ..
+        } = &mut self.connections[slot].player().view;
+        if *unnoted > 0 && !planted("heed-stale-view-change") {
+            return Ok(());
+        }
         if changes.len() >= MAX_WAITING_VIEW_CHANGES {
             let message = "too many changes of view are waiting; wait for each to be answered";
             return Err(ErrorCode::Overloaded.because(message));
@@ -70,7 +92,7 @@ impl Gateway {
         Ok(())
     }
 
-    fn begin_view_change(&mut self, slot: usize) {
+    pub(super) fn begin_view_change(&mut self, slot: usize) {
         let ticket = self.connections[slot].ticket;
         let player = self.connections[slot].player();
         let Some(change) = player.view.changes.front() else {
@@ -188,6 +210,19 @@ impl Gateway {
             resumed,
             delta: rows.into(),
         }
+    }
+
+    /// Leaves a player with an empty view, to be filled again once they have heard of that.
+    pub(super) fn drop_view(&mut self, slot: usize) {
+        let ticket = self.connections[slot].ticket;
+        let player = self.connections[slot].player();
+        let (world, viewer, view) = (
+            player.world,
+            player.identity,
+            std::mem::take(&mut player.view),
+        );
+        player.view.unnoted = view.unnoted + 1;
+        self.end_view(world, (ticket, viewer), view);
     }
 
     pub(super) fn end_view(

@@ -1,5 +1,5 @@
-//! What a copy has logged on the world's own behalf: its ration, timers, the loss of a node, and
-//! hash checks.
+//! What a copy has logged on the world's own behalf: its ration, timers, the loss of a node,
+//! upgrades and hash checks.
 
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use super::delivery::Delivery;
 use super::group::Group;
 use super::intake::{Intake, stamp};
 use super::turn::Turn;
+use super::upgrades::Upgrade;
 
 /// The calendar can jump, so a distant timer is looked at again this often.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -23,6 +24,7 @@ pub(super) struct Chores {
     next_round_at: Moment,
     /// The round that was last attested, and when to do so again if that is not seen in the log.
     attested: (LogIndex, Moment),
+    upgrade: Option<Upgrade>,
 }
 
 impl Chores {
@@ -46,6 +48,7 @@ impl Chores {
         if group.is_primary() && !progress.checks.is_disputed {
             self.lead(group, progress, turn);
         }
+        Upgrade::advance(&mut self.upgrade, progress, (group, intake), turn);
     }
 
     /// The primary starts a round whenever the world has moved. So does a copy that has only just

@@ -1,9 +1,13 @@
 //! What can happen to the replicator.
 
+use std::sync::Arc;
+
 use reprise_types::input::Input;
 use reprise_types::ration::Ration;
+use reprise_types::upgrade::Standing;
 use reprise_types::whereabouts::Place;
 use reprise_types::{BootId, LogIndex, NodeId, Position, Timestamp, WorldId};
+use reprise_world::Candidate;
 
 use crate::executor::{CheckProgress, Divergence, Incarnation};
 use crate::gateway::Ticket;
@@ -68,6 +72,8 @@ pub struct Progress {
     pub(crate) ration: Option<Ration>,
     /// The processes that have sessions attached.
     pub(crate) processes: Vec<(NodeId, BootId)>,
+    /// The upgrade that is under way.
+    pub(crate) upgrade: Option<(Arc<Standing>, Candidate)>,
     pub(crate) effort: Effort,
     pub(crate) checks: CheckProgress,
 }

@@ -23,6 +23,7 @@ mod service;
 mod stage;
 mod suspect;
 mod turn;
+mod upgrades;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};

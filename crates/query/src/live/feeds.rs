@@ -17,7 +17,7 @@ use super::open::{Feed, OpenFeeds};
 use super::outbox::Outbox;
 use super::query::{Link, OUTPUT, PARTNER};
 use super::step::{NetSteps, Step};
-use super::{FeedChanges, FeedId, LiveQuery};
+use super::{FeedChanges, FeedId, LiveQuery, Passage};
 use crate::Budget;
 use crate::limits::{MAX_ADVANCE_BYTES, MAX_JOIN_CREDIT_ROWS, MAX_UNINDEXED_COMPARISONS};
 use crate::plan::{ColumnCounts, RowRef};
@@ -104,10 +104,34 @@ impl Feeds {
 
     /// Lets go of a feed, once for each time that it was opened.
     pub fn close(&mut self, id: FeedId) {
-        if let Some(feed) = self.open.release(id) {
+        if let Some(feed) = self.open.release(id).filter(|feed| !feed.has_ended) {
             self.unregister(id, &feed);
             self.by_query.remove(&feed.query);
         }
+    }
+
+    /// Goes on under a new schema, with the same ids. Returns, in order, the feeds that cannot.
+    /// They get no more operations, and must still be closed.
+    pub fn carry_over(&mut self, passage: &Passage) -> Vec<FeedId> {
+        let moving = (self.open).lift(|feed| !feed.has_ended && !passage.spares(&feed.query));
+        for (id, feed) in &moving {
+            self.unregister(*id, feed);
+            self.by_query.remove(&feed.query);
+        }
+
+        let mut ended = Vec::new();
+        for (id, mut feed) in moving {
+            if let Some(query) = passage.carry(&feed.query) {
+                (feed.anchors, feed.query) = (self.choose_anchors(&query), query);
+                self.register(id, &feed);
+                self.by_query.insert(feed.query.clone(), id);
+            } else {
+                feed.has_ended = true;
+                ended.push(id);
+            }
+            self.open.insert(id, feed);
+        }
+        ended
     }
 
     /// How many comparisons an open feed makes on every change to its table.

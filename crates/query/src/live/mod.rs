@@ -5,6 +5,7 @@
 //! the same for a client that has been away.
 
 mod anchor;
+mod carry;
 mod feeds;
 mod history;
 mod join;
@@ -17,6 +18,7 @@ mod query;
 mod segment;
 mod step;
 
+pub use carry::Passage;
 pub use feeds::Feeds;
 pub use history::History;
 pub use merge::merge_delta;

@@ -18,7 +18,10 @@ pub(super) struct Feed {
     pub(super) query: LiveQuery,
     pub(super) anchors: Option<Anchors>,
     pub(super) holders: usize,
+    /// Whether an upgrade has left it with nothing to do but wait to be closed.
+    pub(super) has_ended: bool,
     comparisons: usize,
+    unindexed_comparisons: usize,
 }
 
 #[derive(Default)]
@@ -42,20 +45,19 @@ impl Feed {
     pub(super) fn new(query: LiveQuery, anchors: Option<Anchors>) -> Self {
         let comparisons = query.sides().map(|side| side.filter.comparisons()).sum();
         Self {
+            // A whole table has none, so it can always be watched.
+            unindexed_comparisons: if anchors.is_some() { 0 } else { comparisons },
             query,
             anchors,
             holders: 1,
+            has_ended: false,
             comparisons,
         }
     }
 
-    /// A whole table has none, so it can always be watched.
+    /// It never changes, so what was charged for the feed is what is given back.
     pub(super) fn unindexed_comparisons(&self) -> usize {
-        if self.anchors.is_some() {
-            0
-        } else {
-            self.comparisons
-        }
+        self.unindexed_comparisons
     }
 }
 
@@ -76,6 +78,14 @@ impl OpenFeeds {
 
     pub(super) fn insert(&mut self, id: FeedId, feed: Feed) {
         self.feeds[id.place()] = Some(feed);
+    }
+
+    /// Takes out the feeds that pass a test, for `insert` to put back.
+    pub(super) fn lift(&mut self, test: impl Fn(&Feed) -> bool) -> Vec<(FeedId, Feed)> {
+        let slots = (0..).map(FeedId).zip(&mut self.feeds);
+        slots
+            .filter_map(|(id, slot)| Some((id, slot.take_if(|feed| test(feed))?)))
+            .collect()
     }
 
     pub(super) fn get(&self, id: FeedId) -> &Feed {

@@ -31,9 +31,9 @@ pub struct LiveQuery {
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Definition {
-    output: Side,
-    join: Option<(Side, Link)>,
+pub(super) struct Definition {
+    pub(super) output: Side,
+    pub(super) join: Option<(Side, Link)>,
 }
 
 /// One table of a live query, and what is asked of its rows.
@@ -41,7 +41,7 @@ struct Definition {
 pub(super) struct Side {
     pub(super) table: TableId,
     pub(super) filter: Filter,
-    guarded: ColumnSet,
+    pub(super) guarded: ColumnSet,
 }
 
 /// The two columns that a join says are equal, by side.
@@ -52,7 +52,7 @@ pub(super) struct LinkEnd {
     pub(super) table: TableId,
     pub(super) column: u16,
     /// An index that starts with the column.
-    index: IndexId,
+    pub(super) index: IndexId,
 }
 
 impl LiveQuery {
@@ -94,10 +94,14 @@ impl LiveQuery {
         } else {
             plan_join(scope, filter)?
         };
-        Ok(Self {
+        Ok(Self::new(schema, definition))
+    }
+
+    pub(super) fn new(schema: &Arc<Schema>, definition: Definition) -> Self {
+        Self {
             schema: Arc::clone(schema),
             definition: Arc::new(definition),
-        })
+        }
     }
 
     /// The table whose rows it gives.

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use http_body_util::BodyExt;
-use reprise_node::{FleetRequest, Grant, Newcomer, RequestKind, TokenRequest};
+use reprise_node::{FleetRequest, Grant, Newcomer, Publication, RequestKind, TokenRequest, Until};
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Identity, Position};
@@ -97,10 +97,14 @@ async fn of_world(
                 Err(_) if !is_owner => Vec::new(),
                 module => module?,
             };
-            RequestKind::Publish {
+            let destroy = parameter::<String>(http, "destroy")?.unwrap_or_default();
+            RequestKind::Publish(Publication {
                 module: module.into(),
                 ceiling_us: parameter(http, "ceiling_us")?,
-            }
+                destroy: destroy.split_terminator(',').map(str::to_owned).collect(),
+                key: header(http, "Idempotency-Key")?.map(str::to_owned),
+                until: until(http)?,
+            })
         }
         ("POST", ["failover"]) => RequestKind::Failover,
         ("POST", ["fail-input"]) => RequestKind::FailInput {
@@ -146,6 +150,15 @@ fn freshness(http: &HttpRequest) -> Result<Freshness, Error> {
         None | Some("latest") => Ok(Freshness::Latest),
         Some("local") => Ok(Freshness::Local),
         Some(_) => Err(malformed("`freshness` must be `latest` or `local`")),
+    }
+}
+
+fn until(http: &HttpRequest) -> Result<Until, Error> {
+    match parameter::<String>(http, "until")?.as_deref() {
+        None | Some("live") => Ok(Until::Live),
+        Some("begun") => Ok(Until::Begun),
+        Some("planned") => Ok(Until::Planned),
+        Some(_) => Err(malformed("`until` must be `planned`, `begun` or `live`")),
     }
 }
 

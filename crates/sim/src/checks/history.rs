@@ -264,6 +264,7 @@ impl History {
         };
         let before = model.state.clone();
         let step = model.apply(input, batch.time, batch.seed, hints);
+        model.follow_upgrade(self.replay.upgrade().map(|it| &**it))?;
         model.game.inspect(&model.state)?;
 
         let is_repeat = step.runs.is_empty() && matches!(input, Input::Call(_) | Input::Keyed(_));

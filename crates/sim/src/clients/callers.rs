@@ -103,7 +103,7 @@ impl Caller {
         if (!self.has_published || may_upgrade)
             && let Some(module) = self.modules.pop_front()
         {
-            return Some(Errand::Publish(module));
+            return Some(Errand::Publish(module, dice.number()));
         }
         if !history.model().is_published() || self.has_got_through {
             return None;
@@ -150,7 +150,7 @@ impl Caller {
                 let identity = answer["identity"].as_str().and_then(Identity::parse);
                 self.credentials = identity.zip(answer["token"].as_str().map(str::to_owned));
             }
-            (Errand::Publish(_), _) => self.has_published = true,
+            (Errand::Publish(..), _) => self.has_published = true,
             (Errand::Query(asked), Some(answer)) => asked.answered_in_json(answer, history)?,
             _ => return Ok(true),
         }
@@ -169,9 +169,17 @@ impl Caller {
             code => code.is_transient(),
         };
         task.is_in_doubt |= error.code == ErrorCode::Unknown;
-        match &task.errand {
+        match &mut task.errand {
             Errand::Query(_) if !may_lag => excuse(error, history).map(|()| true),
-            Errand::Publish(_) | Errand::SignUp => {
+            // Unless the rows were to blame, it is tried afresh.
+            Errand::Publish(module, key)
+                if matches!(error.code, ErrorCode::BadModule | ErrorCode::Superseded)
+                    && let Some(is_unfit) = history.model().modules.failure_of(module) =>
+            {
+                *key = key.wrapping_add(1);
+                Ok(is_unfit)
+            }
+            Errand::Publish(..) | Errand::SignUp => {
                 require!(
                     Promise::NoBreakdown,
                     may_lag,
@@ -233,7 +241,7 @@ impl Simulation {
         });
         let (node, is_publish) = (
             self.settings.any_node(dice),
-            matches!(task.errand, Errand::Publish(_)),
+            matches!(task.errand, Errand::Publish(..)),
         );
         let patience = match is_calm || is_publish {
             true => CALM_PATIENCE,

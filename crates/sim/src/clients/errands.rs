@@ -1,6 +1,6 @@
 //! What a caller can ask for over HTTP, and what each answer must be like.
 
-use reprise_node::RequestKind;
+use reprise_node::{Publication, RequestKind};
 use reprise_types::input::Invocation;
 use reprise_types::{Bytes, Identity, Position, Type, json};
 
@@ -13,7 +13,8 @@ use crate::dice::Dice;
 pub(super) enum Errand {
     /// Gets a guest's token.
     SignUp,
-    Publish(Bytes),
+    /// A module, and the number that is its idempotency key.
+    Publish(Bytes, u64),
     Call {
         invocation: Invocation,
         key: String,
@@ -47,16 +48,18 @@ impl Errand {
 
     /// Whether it has to be tried until its outcome is known.
     pub(super) fn must_settle(&self) -> bool {
-        matches!(self, Self::SignUp | Self::Publish(_) | Self::Call { .. })
+        matches!(self, Self::SignUp | Self::Publish(..) | Self::Call { .. })
     }
 
     pub(super) fn request(&self, history: &History) -> RequestKind {
         match self.clone() {
             Self::SignUp => RequestKind::Guest,
-            Self::Publish(module) => RequestKind::Publish {
+            Self::Publish(module, key) => RequestKind::Publish(Publication {
+                key: Some(key.to_string()),
                 module,
-                ceiling_us: None,
-            },
+                destroy: history.model().game.losses(),
+                ..Publication::default()
+            }),
             Self::Call {
                 invocation, key, ..
             } => RequestKind::Call {

@@ -8,6 +8,7 @@ mod rows;
 mod sessions;
 mod state;
 mod timers;
+mod upgrades;
 mod world;
 
 use std::rc::Rc;

@@ -14,6 +14,7 @@ use reprise_world::Bar;
 
 use super::bars::Bars;
 use super::sessions::Session;
+use super::upgrades::Modules;
 use super::{State, Transaction, pack_all};
 use crate::workloads::Game;
 
@@ -34,12 +35,12 @@ pub(crate) struct Model {
     pub(super) bars: Bars,
     seed: [u8; 16],
     receipts: BTreeMap<(Identity, u128), Receipt>,
-    is_published: bool,
+    pub(crate) modules: Modules,
 }
 
 /// The few things that rest on the sandbox, which the model is told and does not work out.
 pub(crate) struct Hints {
-    /// What the module declares, if the input is a publish that was accepted.
+    /// What the module declares, if the input made one live.
     pub(crate) schema: Option<Arc<Schema>>,
     /// A tick leaves timers for the next once they have done enough metered work.
     pub(crate) timers_fired: u32,
@@ -128,12 +129,12 @@ impl Model {
             bars: Bars::default(),
             seed: [0; 16],
             receipts: BTreeMap::new(),
-            is_published: false,
+            modules: Modules::default(),
         }
     }
 
     pub(crate) fn is_published(&self) -> bool {
-        self.is_published
+        self.modules.live.is_some()
     }
 
     /// Takes the next input, with its batch's time and seed.
@@ -163,7 +164,13 @@ impl Model {
                 self.expire_sessions(hints.end);
                 (self.receipts).retain(|_, receipt| receipt.expires > self.time);
             }
-            Input::Ration(_) => {}
+            Input::Upgrade { upgrade, .. } => {
+                hints
+                    .schema
+                    .into_iter()
+                    .for_each(|schema| self.switch(upgrade, schema));
+            }
+            Input::Ration(_) | Input::Compiled { .. } => {}
         }
         mem::take(&mut self.step)
     }
@@ -181,7 +188,7 @@ impl Model {
             None => {
                 let fate = match &keyed.action {
                     Action::Invoke(it) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
-                    Action::Publish { .. } => self.publish(schema),
+                    Action::Publish { module, .. } => self.publish(module, schema),
                     Action::Restore(_) | Action::Import(_) => unreachable!("no client asks for it"),
                 };
                 let receipt = Receipt {
@@ -198,24 +205,11 @@ impl Model {
         self.step.told.push((keyed.origin, Told::Answered(fate)));
     }
 
-    fn publish(&mut self, schema: Option<Arc<Schema>>) -> Fate {
-        let Some(schema) = schema else {
-            return Fate::NotRun(ErrorCode::BadModule);
-        };
-        self.upgrades += u32::from(self.is_published && schema != *self.state.schema());
-        self.state = self.state.migrate(schema);
-        self.bars.lift_all();
-        if !mem::replace(&mut self.is_published, true) {
-            self.hook(Trigger::Init, Identity::OWNER);
-        }
-        Fate::Ran(self.position, Ok(Bytes::new()))
-    }
-
     pub(super) fn invoke(&mut self, call: &Invocation, caller: Identity, source: Source) -> Fate {
         if self.condemned == Some(self.position) {
             return Fate::NotRun(ErrorCode::Condemned);
         }
-        if !self.is_published {
+        if !self.is_published() {
             return Fate::NotRun(ErrorCode::UnknownWorld);
         }
         let schema = self.state.schema().clone();

@@ -5,6 +5,7 @@
 
 mod bank;
 mod lanternfall;
+mod orchard;
 mod random;
 mod studio;
 
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use anyhow::bail;
 use reprise_builder::bundled_module;
 use reprise_sandbox::Runtime;
-use reprise_types::{Bytes, FailureKind, Identity, Reducer, Value};
+use reprise_types::{Bytes, FailureKind, Identity, Reducer, Schema, Value};
 
 use crate::checks::Checked;
 use crate::dice::Dice;
@@ -24,7 +25,7 @@ pub use random::Random;
 pub use studio::Studio;
 
 /// The workloads that come with the simulator.
-pub const NAMES: [&str; 4] = ["bank", "lanternfall", "random", "mischief"];
+pub const NAMES: [&str; 5] = ["bank", "lanternfall", "random", "orchard", "mischief"];
 
 /// One of [`NAMES`], with its module built.
 pub fn named(name: &str, runtime: &Runtime) -> anyhow::Result<Arc<dyn Workload>> {
@@ -32,6 +33,12 @@ pub fn named(name: &str, runtime: &Runtime) -> anyhow::Result<Arc<dyn Workload>>
         "bank" => Arc::new(bank::Bank(bundled_module(name)?.into())),
         "lanternfall" => Arc::new(lanternfall::Lanternfall(bundled_module(name)?.into())),
         "random" => Arc::new(Random::default()),
+        "orchard" => {
+            let build = |version| bundled_module(&format!("{name}-{version}")).map(Bytes::from);
+            Arc::new(orchard::Orchard(
+                (1..=4).map(build).collect::<Result<_, _>>()?,
+            ))
+        }
         "mischief" => Arc::new(Studio::mischief(runtime, bundled_module(name)?.into())?),
         _ => bail!("there is no workload `{name}`; there are {NAMES:?}"),
     })
@@ -56,8 +63,23 @@ pub trait Workload: Send + Sync {
 /// The `state` that choices are made from is recent, but may be out of date when they take effect.
 pub trait Game {
     /// The module to start with, then any upgrades, which are published in order during the run.
-    /// Each must be accepted.
+    /// Each must be accepted, unless the rows are unfit for it.
     fn modules(&self) -> Vec<Bytes>;
+
+    /// The tables and columns that those upgrades may destroy.
+    fn losses(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Whether these rows give an upgrade to `module` a reason to fail.
+    fn is_unfit_for(&self, _state: &State, _module: &Bytes) -> bool {
+        false
+    }
+
+    /// What an upgrade makes of the tables.
+    fn upgrade(&self, state: &State, schema: Arc<Schema>) -> State {
+        state.migrate(schema)
+    }
 
     /// What the owner calls after the first publish, before the players come.
     fn opening(&self) -> Vec<Move> {

@@ -58,8 +58,8 @@ impl Builder {
         }
         let layout = self.layout;
         level.pop().map_or(Tree::new(layout), |root| Tree {
-            layout,
             root: root.node,
+            ..Tree::new(layout)
         })
     }
 

@@ -41,6 +41,8 @@ impl Generation {
 #[derive(Clone)]
 pub(crate) struct Tree {
     pub(crate) layout: Layout,
+    /// When a migration put it in place. No snapshot from before then has any of it.
+    pub(crate) born: Generation,
     root: Node,
 }
 
@@ -54,7 +56,8 @@ enum Node {
 impl Tree {
     pub(crate) fn new(layout: Layout) -> Self {
         let root = Node::Leaf(Leaf::new(&[], Age::default()));
-        Self { layout, root }
+        let born = Generation::RESTORED;
+        Self { layout, born, root }
     }
 
     /// The value that goes with `key`.

@@ -1,7 +1,7 @@
 //! One pass over a frozen tree that lets go of each node as it passes, so that the memory which
 //! only this view holds is freed along the way.
 
-use reprise_types::Malformed;
+use reprise_types::{Malformed, probe};
 
 use super::layout::{Layout, tag};
 use super::leaf::Leaf;
@@ -12,6 +12,7 @@ use super::{Generation, Node, Tree};
 /// An entry is the bytes that the index keeps for one row. `docs/FORMATS.md` describes them.
 pub struct Sweep {
     layout: Layout,
+    born: Generation,
     /// What is left, the lowest keys last.
     nodes: Vec<Node>,
     /// How many entries of the last node have been taken, if it is a leaf.
@@ -43,6 +44,7 @@ impl Tree {
         let is_empty = matches!(&self.root, Node::Leaf(leaf) if leaf.len() == 0);
         Sweep {
             layout: self.layout,
+            born: self.born,
             nodes: if is_empty { vec![] } else { vec![self.root] },
             taken: 0,
         }
@@ -59,6 +61,8 @@ impl Sweep {
         mut visit: impl FnMut(Span<'_>),
     ) -> bool {
         let layout = self.layout;
+        let since =
+            since.filter(|&since| since >= self.born || probe::planted("patch-converted-tree"));
         while let Some(node) = self.nodes.last() {
             let is_old = since.is_some_and(|since| node.written() <= since);
             let is_below = || until.is_none_or(|until| node.last_key(layout) < until);

@@ -141,16 +141,18 @@ fn a_sweep_reports_only_the_rows_written_since_a_checkpoint() {
 }
 
 #[test]
-fn a_migration_follows_tables_by_name_and_refuses_to_lose_rows() {
+fn a_migration_follows_tables_by_name_and_refuses_to_reinterpret_rows() {
     let mut store = Store::new(checked(vec![notes()]));
     store.insert(FIRST, &note(1, 3)).unwrap();
+    store
+        .insert(FIRST, &[&[2], &note(1, 3)[1..]].concat())
+        .unwrap();
     store.commit(&mut Vec::new());
     let other = || table("other", &[Type::U8], &[0]);
 
     let mut refusal = |table| store.migrate(checked(vec![table])).unwrap_err();
-    assert!(refusal(other()).contains("cannot be dropped"));
-    assert!(refusal(table("note", &[Type::U16, Type::Bytes], &[0])).contains("columns cannot"));
-    assert!(refusal(table("note", &[Type::U8, Type::Bytes], &[1])).contains("primary key cannot"));
+    assert!(refusal(table("note", &[Type::U16, Type::Bytes], &[0])).contains("from u8 to u16"));
+    assert!(refusal(table("note", &[Type::U8, Type::Bytes], &[1])).contains("the same key"));
 
     store.migrate(checked(vec![other(), notes()])).unwrap();
     assert_eq!(store.tables().get(TableId(1), &[1]), Some(&note(1, 3)[..]));

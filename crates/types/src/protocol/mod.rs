@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::data::pack_bytes;
 use crate::input::{Claim, Invocation};
 use crate::schema::check::check_type;
+use crate::upgrade::Source;
 use crate::{
     Answer, Error, ErrorCode, Field, Identity, Malformed, Position, QueryId, RequestId, Schema,
     Sequence, SessionId, TableId, wire, write_length,
@@ -64,6 +65,8 @@ pub enum ClientMessage {
     Ping,
     /// Ends the session.
     Goodbye,
+    /// Answers an `Upgraded` that dropped the view. Until then the node ignores `Subscribe`.
+    Noted,
 }
 
 impl ClientMessage {
@@ -145,6 +148,8 @@ pub enum ServerMessage {
     Closing(Error),
     /// The URLs of the nodes that serve the world, when they change or this node is not among them.
     Nodes(Vec<String>),
+    /// The world has a new module.
+    Upgraded(Box<Upgraded>),
 }
 
 impl ServerMessage {
@@ -171,6 +176,18 @@ pub struct Welcome {
     pub schema: Arc<Schema>,
     /// The URLs of the nodes that serve this world.
     pub nodes: Vec<String>,
+}
+
+/// What becomes of a view when the world switches to a new module.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upgraded {
+    /// Where the world switched.
+    pub position: Position,
+    /// Its tables and reducers from there on.
+    pub schema: Arc<Schema>,
+    /// If the view carries on: for each new table, how to reshape the rows that are held under its
+    /// name, or nothing if they stay as they are. If not, the client must subscribe again.
+    pub kept: Option<Vec<Vec<Source>>>,
 }
 
 /// A change of view, to be applied as one step: drop the removed queries, then apply the delta.

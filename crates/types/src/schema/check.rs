@@ -166,10 +166,20 @@ impl Schema {
         let trigger = reducer.trigger;
         let is_hook = matches!(
             trigger,
-            Trigger::Init | Trigger::Connect | Trigger::Disconnect
+            Trigger::Init | Trigger::Connect | Trigger::Disconnect | Trigger::Upgrade
         );
         if is_hook || trigger == Trigger::Invariant {
             require!(reducer.parameters.is_empty(), "it can take no arguments");
+        }
+        if trigger == Trigger::Migration {
+            let makes_row = |table: &Table| {
+                matches!(&reducer.parameters[..], [only] if only.name == table.name)
+                    && reducer.returns == Type::Struct(table.columns.clone())
+            };
+            require!(
+                self.tables.iter().any(makes_row),
+                "it must take a table's old row and return its new one"
+            );
         }
         if is_hook {
             let rivals = self.reducers.iter().filter(|it| it.trigger == trigger);

@@ -104,6 +104,11 @@ pub enum Trigger {
     Disconnect,
     /// A checker asking whether the game's own rules still hold. The owner may call it too.
     Invariant,
+    /// An upgrade finding a table with the columns of its only parameter, which is named after that
+    /// table. It returns the new row, and sees nothing else of the world.
+    Migration,
+    /// The switch to this module from another. If it fails, so does the upgrade.
+    Upgrade,
 }
 
 impl Schema {

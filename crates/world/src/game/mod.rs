@@ -8,6 +8,7 @@ mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
 mod timers;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -19,10 +20,13 @@ use reprise_store::{Store, Tables, Trail};
 use reprise_types::input::Invocation;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
-    Outcome, ReducerId, SessionId, Trigger,
+    Outcome, Reducer, ReducerId, SessionId, Trigger,
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::upgrade::Candidate;
+pub(crate) use self::upgrade::FrozenUpgrades;
+use self::upgrade::Upgrades;
 use crate::clock::Clock;
 use crate::fingerprint::Fingerprint;
 use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
@@ -39,6 +43,7 @@ pub(crate) struct Game {
     emitted: Emitted,
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) tabs: Tabs,
+    pub(crate) upgrades: Upgrades,
 }
 
 enum Rules {
@@ -59,7 +64,7 @@ struct Live {
 }
 
 /// What a module runs under.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Terms {
     metering: u32,
     ceiling_us: u32,
@@ -72,6 +77,13 @@ pub(crate) enum FrozenRules {
     Directory,
     Module(Terms),
     Restoring(Terms),
+}
+
+impl Live {
+    #[inline]
+    fn budget_us(&self, reducer: &Reducer) -> u32 {
+        (reducer.budget_us).unwrap_or(DEFAULT_BUDGET_US.min(self.terms.ceiling_us))
+    }
 }
 
 impl Game {
@@ -90,6 +102,7 @@ impl Game {
             rules,
             emitted: Emitted::default(),
             tabs: Tabs::default(),
+            upgrades: Upgrades::default(),
         }
     }
 
@@ -210,7 +223,6 @@ impl Game {
                 #[cfg(debug_assertions)]
                 let arguments = altered.as_deref().unwrap_or(arguments);
 
-                let declared = self.store.tables().schema().reducer(reducer).budget_us;
                 let context = CallContext {
                     reducer,
                     arguments,
@@ -218,7 +230,7 @@ impl Game {
                     time: clock.time,
                     position: clock.position,
                     seed: clock.seed,
-                    budget_us: declared.unwrap_or(DEFAULT_BUDGET_US.min(live.terms.ceiling_us)),
+                    budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
                 };
                 (live.instance).call(&mut self.store, context, &mut self.emitted)?
             }
@@ -260,6 +272,13 @@ impl Game {
                 table: change.table,
                 hash: self.tables().quick_hash(change.table),
             }));
+        self.keep(out);
+    }
+
+    /// Every write to the game's tables must be kept this way, or an upgrade would miss it.
+    #[inline]
+    fn keep(&mut self, out: &mut Output) {
+        self.upgrades.note(self.store.pending());
         self.store.commit(&mut out.changes);
     }
 

@@ -1,25 +1,28 @@
-//! Giving a game its rules: a first module, a later one, or the one that a snapshot holds.
+//! Giving a game its rules: a first module, the start of an upgrade to a later one, or the
+//! one that a snapshot holds.
 
 use std::sync::Arc;
 
-use reprise_sandbox::{HostFault, Instance, LoadError, METERING_VERSION, Runtime};
+use reprise_sandbox::{HostFault, Instance, LoadError, Module, Runtime};
 use reprise_store::{Store, Tables};
-use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, Schema, Trigger, probe};
+use reprise_types::{
+    Answer, Bytes, ErrorCode, Failure, Identity, Outcome, Position, Schema, Trigger, probe,
+};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::restoring::load_closed;
-use super::{FrozenRules, Game, Live, Rules, Terms, condemned, never_runs};
+use super::{Candidate, FrozenRules, Game, Live, Rules, Terms, condemned, never_runs};
 use crate::clock::Clock;
 use crate::limits::MAX_CEILING_US;
 use crate::{Output, directory};
 
 impl Game {
-    /// Makes `wasm` the game's module, or else changes nothing and says why.
+    /// Makes `wasm` the game's first module, or begins an upgrade to it, or says why not.
     pub(crate) fn publish(
         &mut self,
         wasm: &Bytes,
-        metering: u32,
-        ceiling_us: Option<u32>,
+        (metering, ceiling_us): (u32, Option<u32>),
+        destroy: &[String],
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
@@ -30,10 +33,22 @@ impl Game {
             metering,
             ceiling_us: ceiling_us.unwrap_or(self.ceiling_us()),
         };
-        match self.replace_rules(wasm, terms, clock, out) {
-            Ok(()) => {
-                out.published = true;
-                let (position, result) = (clock.position, Ok(Bytes::new()));
+        let position = match self.rules {
+            Rules::Directory => Err("the directory's rules are fixed".to_owned().into()),
+            Rules::Unpublished | Rules::Restoring(_) => self.found(wasm, terms, clock, out),
+            // A retry that comes after the switch must not run the upgrade reducer again.
+            Rules::Module(ref live) if (&live.wasm, live.terms) == (wasm, terms) => {
+                self.upgrades.cancel(out);
+                Ok(clock.position)
+            }
+            Rules::Module(_) => {
+                let candidate = Candidate::new(wasm.clone(), terms, destroy.to_vec());
+                Ok(self.upgrades.begin(candidate, clock.position, out))
+            }
+        };
+        match position {
+            Ok(position) => {
+                let result = Ok(Bytes::new());
                 Ok(Answer::Ran(Outcome { position, result }))
             }
             Err(LoadError::Invalid(problem)) => {
@@ -44,46 +59,53 @@ impl Game {
         }
     }
 
-    /// See [`World::substitute`](crate::World::substitute).
-    pub(crate) fn substitute(&mut self, wasm: &Bytes, clock: &mut Clock) -> Result<(), LoadError> {
-        let terms = Terms {
-            metering: METERING_VERSION,
-            ceiling_us: self.ceiling_us(),
-        };
-        self.replace_rules(wasm, terms, clock, &mut Output::default())
-    }
-
-    fn replace_rules(
+    /// A world without a module has no players to keep waiting, so its first is loaded on the spot.
+    pub(super) fn found(
         &mut self,
         wasm: &Bytes,
         terms: Terms,
         clock: &mut Clock,
         out: &mut Output,
+    ) -> Result<Position, LoadError> {
+        let (live, module) = load(&self.runtime, wasm, terms)?;
+        let store = Store::new(module.schema().clone());
+        let game = Self::new(Arc::clone(&self.runtime), store, Rules::Module(live));
+        self.hand_over(game, Trigger::Init, clock, out)?;
+        Ok(clock.position)
+    }
+
+    /// Takes the rules and tables of `next`, if its reducer for `trigger` succeeds.
+    pub(super) fn hand_over(
+        &mut self,
+        mut next: Self,
+        trigger: Trigger,
+        clock: &mut Clock,
+        out: &mut Output,
     ) -> Result<(), LoadError> {
-        if matches!(self.rules, Rules::Directory) {
-            return Err(LoadError::Invalid("the directory's rules are fixed".into()));
+        let transcript = out.transcript.take();
+        let mut first = Output {
+            transcript,
+            ..Output::default()
+        };
+        let result = next
+            .hook(trigger, Identity::OWNER, clock, &mut first)?
+            .result;
+        out.logs.append(&mut first.logs);
+        out.transcript = first.transcript.take();
+        if result.is_ok() {
+            std::mem::swap(&mut self.store, &mut next.store);
+            std::mem::swap(&mut self.rules, &mut next.rules);
+            out.begin_schema(first);
         }
-        let (rules, schema) = load(&self.runtime, wasm, terms)?;
+        out.spent.push(Box::new(next));
 
-        if self.is_published() {
-            self.store.migrate(schema).map_err(LoadError::Invalid)?;
-            probe::reached("world: a module was replaced");
-            self.rules = rules;
-            self.tabs.forgive();
-            out.forget_schema();
-            return Ok(());
-        }
-
-        let mut game = Self::new(Arc::clone(&self.runtime), Store::new(schema), rules);
-        let init = game.hook(Trigger::Init, Identity::OWNER, clock, out);
-        if let Err(failure) = init.map_err(LoadError::Host)?.result {
-            out.forget_schema();
-            let problem = format!("the init reducer failed: {}", failure.message);
-            return Err(LoadError::Invalid(problem));
-        }
-        game.tabs = std::mem::take(&mut self.tabs);
-        *self = game;
-        Ok(())
+        let hook = if trigger == Trigger::Init {
+            "init"
+        } else {
+            "upgrade"
+        };
+        let explain = |it: Failure| format!("the {hook} reducer failed: {}", it.message).into();
+        result.map(drop).map_err(explain)
     }
 
     /// The rules and their WebAssembly, which is empty if there is no module.
@@ -105,7 +127,10 @@ impl Game {
         let (rules, schema) = match rules {
             FrozenRules::Unpublished => (Rules::Unpublished, Arc::default()),
             FrozenRules::Directory => (Rules::Directory, directory::schema()),
-            FrozenRules::Module(terms) => load(&runtime, wasm, terms)?,
+            FrozenRules::Module(terms) => {
+                let (live, module) = load(&runtime, wasm, terms)?;
+                (Rules::Module(live), module.schema().clone())
+            }
             FrozenRules::Restoring(terms) => load_closed(&runtime, wasm, terms)?,
         };
         if schema != *tables.schema() {
@@ -119,7 +144,7 @@ pub(super) fn load(
     runtime: &Runtime,
     wasm: &Bytes,
     terms: Terms,
-) -> Result<(Rules, Arc<Schema>), LoadError> {
+) -> Result<(Box<Live>, Arc<Module>), LoadError> {
     let module = runtime.load(wasm, terms.metering)?;
     check_budgets(module.schema(), terms.ceiling_us).map_err(LoadError::Invalid)?;
 
@@ -130,7 +155,7 @@ pub(super) fn load(
         terms,
         hash: xxh3_128_with_seed(&module.hash(), seed),
     };
-    Ok((Rules::Module(Box::new(live)), Arc::clone(module.schema())))
+    Ok((Box::new(live), module))
 }
 
 fn check_budgets(schema: &Schema, ceiling_us: u32) -> Result<(), String> {

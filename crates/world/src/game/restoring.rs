@@ -112,8 +112,6 @@ pub(super) fn load_closed(
     wasm: &Bytes,
     terms: Terms,
 ) -> Result<(Rules, Arc<Schema>), LoadError> {
-    Ok(match load(runtime, wasm, terms)? {
-        (Rules::Module(live), schema) => (Rules::Restoring(live), schema),
-        other => other,
-    })
+    let (live, module) = load(runtime, wasm, terms)?;
+    Ok((Rules::Restoring(live), module.schema().clone()))
 }

@@ -57,7 +57,7 @@ impl Game {
             timer.table.write_key(&mut key, IndexId::PRIMARY, &row);
             self.store.delete(id, &key);
         }
-        self.store.commit(&mut out.changes);
+        self.keep(out);
 
         if probe::planted("timer-fires-twice") && clock.position.0.is_multiple_of(4) {
             self.run(reducer, &row, Identity::WORLD, clock, out)?;

@@ -56,7 +56,8 @@ impl World {
                 ref module,
                 metering,
                 ceiling_us,
-            } => game.publish(module, metering, ceiling_us, clock, out),
+                ref destroy,
+            } => game.publish(module, (metering, ceiling_us), destroy, clock, out),
             Action::Restore(ref step) => self.take_restoration(step, out),
             Action::Import(ref import) => Ok(game.import(import, clock, out)),
         }

@@ -36,6 +36,15 @@ impl World {
     fn apply_input(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
         self.game.tabs.keep_up(&self.clock);
         self.clock.begin_input();
+        self.carry_out(input, out)?;
+        match self.game.upgrades.candidate() {
+            Some(_) => self.game.follow_upgrade(out),
+            None => Ok(()),
+        }
+    }
+
+    #[inline]
+    fn carry_out(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
         match *input {
             Input::Call(ref call) => self.call(call, out),
             Input::Keyed(ref keyed) => self.keyed(keyed, out),
@@ -48,6 +57,13 @@ impl World {
             Input::NodeLost { node, boot } => {
                 self.lose_node(node, boot, out);
                 Ok(())
+            }
+            Input::Compiled { upgrade, node } => {
+                self.game.upgrades.note_compiled(upgrade, node);
+                Ok(())
+            }
+            Input::Upgrade { upgrade, budget_us } => {
+                (self.game).step_upgrade(upgrade, budget_us, &mut self.clock, out)
             }
             Input::Tick => self.tick(out),
             Input::Ration(ref ration) => {

@@ -13,3 +13,4 @@ mod sessions;
 mod stage;
 mod throttling;
 mod timers;
+mod upgrades;

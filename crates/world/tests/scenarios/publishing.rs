@@ -20,7 +20,7 @@ fn only_the_first_publish_runs_init_and_a_later_one_keeps_rows_and_sessions() {
     assert!(stage.out.published && stage.world.is_published());
     let session = stage.attached(open(2, 1));
     let wider = altered(|schema| schema.tables.push(recorder::table::<(u8,)>("extra")));
-    value(stage.ask(publish(wider, None)));
+    stage.upgrade(wider, None).unwrap();
     stage.answer(act(session, 1, 7));
 
     assert!(stage.world.tables().schema().table_id("extra").is_some());
@@ -48,19 +48,17 @@ fn a_refused_publish_changes_nothing() {
     let greedy = altered(|schema| schema.reducers[0].budget_us = Some(10_001));
 
     for module in [Bytes::from_static(b"not wasm"), reshaped, greedy] {
-        assert_eq!(
-            never_runs(stage.ask(publish(module, None))),
-            ErrorCode::BadModule
-        );
+        stage.upgrade(module, None).unwrap_err();
     }
-    let unbounded = stage.ask(publish(recorder::module(), Some(u32::MAX)));
+    stage
+        .upgrade(recorder::module(), Some(u32::MAX))
+        .unwrap_err();
     let by_player = stage.answer(keyed(
         Identity(2),
         1,
         publish(recorder::failing("act"), None),
     ));
 
-    assert_eq!(never_runs(unbounded), ErrorCode::BadModule);
     assert_eq!(never_runs(by_player), ErrorCode::Forbidden);
     assert_eq!(stage.world.hashes().state, before);
     value(stage.ask(invoke("act", 7u8)));
@@ -71,8 +69,8 @@ fn a_raised_ceiling_stays_raised() {
     let mut stage = Stage::new();
     let greedy = altered(|schema| schema.reducers[0].budget_us = Some(50_000));
 
-    value(stage.ask(publish(recorder::module(), Some(50_000))));
-    value(stage.ask(publish(greedy, None)));
+    stage.upgrade(recorder::module(), Some(50_000)).unwrap();
+    stage.upgrade(greedy, None).unwrap();
     stage.ask(invoke("act", recorder::ENDLESS));
 
     assert!(stage.out.costs[0].work_us >= 50_000);
@@ -83,7 +81,7 @@ fn the_state_hash_covers_the_code_and_the_ceiling() {
     let mut stage = Stage::new();
     let first = stage.world.hashes().state;
     let mut hash_after = |module, ceiling_us| {
-        value(stage.ask(publish(module, Some(ceiling_us))));
+        stage.upgrade(module, Some(ceiling_us)).unwrap();
         stage.world.hashes().state
     };
 
@@ -96,11 +94,11 @@ fn the_state_hash_covers_the_code_and_the_ceiling() {
 fn the_output_holds_only_what_the_new_schema_can_explain() {
     let mut stage = Stage::new();
     let session = stage.join(2);
-    let again = keyed(Identity::OWNER, 1, publish(recorder::module(), None));
+    stage.begin(recorder::module(), Some(20_000));
 
-    let notices = stage.apply([act(session, 1, 1), again, act(session, 2, 2)]);
+    let notices = stage.apply([act(session, 1, 1), stage.step(1), act(session, 2, 2)]);
 
     assert!(stage.out.published);
-    assert_eq!((notices.len(), stage.out.changes.len()), (3, 1));
+    assert_eq!((notices.len(), stage.out.changes.len()), (2, 1));
     assert_eq!(stage.out.events[0].row, [2].as_slice());
 }

@@ -192,10 +192,10 @@ fn a_player_who_is_turned_away_on_returning_stays_absent() {
     let session = stage.join(2);
     stage.apply([detach(session, 1, false)]);
     stage.wait(PRESENCE_GRACE);
-    stage.ask(publish(recorder::failing("connect"), None));
+    stage.upgrade(recorder::failing("connect"), None).unwrap();
 
     assert_eq!(stage.rejection(resume(2, session, 2)), ErrorCode::Forbidden);
-    stage.ask(publish(recorder::module(), None));
+    stage.upgrade(recorder::module(), None).unwrap();
     assert_eq!(
         stage.rejection(resume(2, session, 2)),
         ErrorCode::Unavailable
@@ -211,7 +211,9 @@ fn a_player_who_is_turned_away_on_returning_stays_absent() {
 #[test]
 fn a_player_leaves_even_if_the_disconnect_reducer_fails() {
     let mut stage = Stage::new();
-    stage.ask(publish(recorder::failing("disconnect"), None));
+    stage
+        .upgrade(recorder::failing("disconnect"), None)
+        .unwrap();
     let session = stage.join(2);
     stage.apply([detach(session, 1, false)]);
 

@@ -83,6 +83,34 @@ impl Stage {
         self.answer(keyed(Identity::OWNER, key, action))
     }
 
+    /// Begins an upgrade.
+    #[track_caller]
+    pub(crate) fn begin(&mut self, module: Bytes, ceiling_us: Option<u32>) {
+        value(self.ask(publish(module, ceiling_us)));
+    }
+
+    /// The next step of the latest upgrade.
+    pub(crate) fn step(&self, budget_us: u32) -> Input {
+        let upgrade = self.world.upgrade().unwrap().began;
+        Input::Upgrade { upgrade, budget_us }
+    }
+
+    /// Takes its remaining steps, and says why it failed, if it did.
+    pub(crate) fn finish(&mut self) -> Result<(), String> {
+        while self.world.candidate().is_some() {
+            self.apply([self.step(20)]);
+        }
+        match &self.world.upgrade().unwrap().stage {
+            upgrade::Stage::Failed(problem) => Err(problem.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn upgrade(&mut self, module: Bytes, ceiling_us: Option<u32>) -> Result<(), String> {
+        self.begin(module, ceiling_us);
+        self.finish()
+    }
+
     #[track_caller]
     pub(crate) fn attached(&mut self, input: Input) -> SessionId {
         match self.notice(input) {
@@ -210,6 +238,7 @@ pub(crate) fn publish(module: Bytes, ceiling_us: Option<u32>) -> Action {
         module,
         metering: METERING_VERSION,
         ceiling_us,
+        destroy: vec!["scrap".into(), "tree.height".into()],
     }
 }
 

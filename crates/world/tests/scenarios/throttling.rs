@@ -203,7 +203,7 @@ fn a_throttled_request_runs_when_it_is_repeated_with_its_key_after_the_hint() {
 }
 
 #[test]
-fn a_bar_outlasts_a_snapshot_and_ends_with_a_publish() {
+fn a_bar_outlasts_a_snapshot_and_ends_with_an_upgrade() {
     let mut town = Town::new();
     let vandal = town.join(2);
     town.call(&[vandal; 10], &dither(true));
@@ -211,7 +211,7 @@ fn a_bar_outlasts_a_snapshot_and_ends_with_a_publish() {
     town.stage = Stage::over(World::restore(runtime(), town.stage.world.freeze()).unwrap());
     assert_eq!(town.call(&[vandal], &dither(false)), 0);
 
-    value(town.stage.ask(publish(module(), None)));
+    town.stage.upgrade(module(), Some(20_000)).unwrap();
     assert_eq!(town.call(&[vandal], &dither(false)), 1);
 }
 

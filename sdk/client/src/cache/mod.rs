@@ -6,6 +6,7 @@
 
 mod apply;
 mod changes;
+mod reshape;
 
 use std::sync::Arc;
 

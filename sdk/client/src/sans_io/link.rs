@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use reprise_types::input::Claim;
-use reprise_types::protocol::{ClientMessage, Rows, ServerMessage, VERSION, Welcome};
+use reprise_types::protocol::{ClientMessage, Rows, ServerMessage, Upgraded, VERSION, Welcome};
 use reprise_types::{Bytes, Error, ErrorCode, Malformed, Moment, probe, wire};
 
 use super::watch::Alarm;
@@ -170,6 +170,7 @@ impl Core {
                 result.iter().try_for_each(Rows::check)?;
                 self.queries.answered(request, result, outbox);
             }
+            ServerMessage::Upgraded(upgraded) => self.upgraded(*upgraded, now)?,
             ServerMessage::Pong => self.watch.ponged(now),
             ServerMessage::Closing(error) => self.turned_away(error, now),
             ServerMessage::Nodes(urls) => self.told_of_nodes(&urls, now),
@@ -210,6 +211,30 @@ impl Core {
             identity: welcome.identity,
             session: welcome.session,
         });
+        Ok(())
+    }
+
+    fn upgraded(&mut self, upgraded: Upgraded, now: Moment) -> Result<(), Malformed> {
+        let link = self.link.as_ref().filter(|it| it.phase == Phase::Welcomed);
+        let link = link.ok_or(Malformed("an upgrade came before the welcome"))?;
+        let Upgraded {
+            position,
+            schema,
+            kept,
+        } = upgraded;
+        self.view.check_rising(position)?;
+        (schema.check()).map_err(|_| Malformed("the schema is not valid"))?;
+
+        match kept {
+            Some(kept) => self
+                .view
+                .carry_over(schema, &kept, position, &mut self.outbox)?,
+            None => {
+                self.outbox.send(link.id, &ClientMessage::Noted);
+                self.view.link_lost();
+                self.view.welcomed(schema, position, now);
+            }
+        }
         Ok(())
     }
 

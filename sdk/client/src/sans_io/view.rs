@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use reprise_types::limits::MAX_CLIENT_FRAME_BYTES;
 use reprise_types::protocol::{ClientMessage, Subscribe, Swap};
+use reprise_types::upgrade::Source;
 use reprise_types::{
     Error, ErrorCode, Malformed, Moment, Position, QueryId, RequestId, Schema, Sequence, probe,
 };
@@ -98,6 +99,28 @@ impl View {
                 ask_at: now,
             };
         }
+    }
+
+    /// Follows an upgrade that has left the node's side of the view as it was.
+    pub(super) fn carry_over(
+        &mut self,
+        new: Arc<Schema>,
+        kept: &[Vec<Source>],
+        position: Position,
+        outbox: &mut Outbox,
+    ) -> Result<(), Malformed> {
+        if let State::Restoring {
+            schema,
+            welcomed_at,
+            ..
+        } = &mut self.state
+        {
+            (*schema, *welcomed_at) = (new, position);
+        } else {
+            self.cache.carry_over(new, kept)?;
+            self.arrive(position, false, outbox);
+        }
+        Ok(())
     }
 
     pub(super) fn link_lost(&mut self) {
@@ -301,7 +324,7 @@ impl View {
         Ok(())
     }
 
-    fn check_rising(&self, position: Position) -> Result<(), Malformed> {
+    pub(super) fn check_rising(&self, position: Position) -> Result<(), Malformed> {
         match position < self.position {
             true => Err(Malformed("the view's position went down")),
             false => Ok(()),

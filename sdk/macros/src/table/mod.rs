@@ -64,6 +64,7 @@ fn declaration(row: &syn::Ident, table: &Table) -> TokenStream {
         Some((place, _)) => quote! { Some(#place) },
         None => quote! { None },
     });
+    let heritage = heritage(table);
     quote! {
         __sdk::TableDeclaration {
             name: #name,
@@ -74,7 +75,27 @@ fn declaration(row: &syn::Ident, table: &Table) -> TokenStream {
             auto: #auto,
             due: #due,
             every: #every,
+            heritage: #heritage,
         }
+    }
+}
+
+fn heritage(table: &Table) -> TokenStream {
+    let renamed = table.columns.iter().filter_map(|column| {
+        let (name, was) = (plain_name(&column.name), plain_name(column.was.as_ref()?));
+        Some(quote! { (#name, #was) })
+    });
+    let defaults = table.columns.iter().filter_map(|column| {
+        let (name, ty, value) = (
+            plain_name(&column.name),
+            &column.ty,
+            column.default.as_ref()?,
+        );
+        Some(quote! { (#name, || <#ty as __sdk::Data>::to_packed(&(#value))) })
+    });
+    let was = (table.was.as_ref()).map_or(quote! { None }, |was| quote! { Some(#was) });
+    quote! {
+        __sdk::HeritageDeclaration { was: #was, renamed: &[#(#renamed),*], defaults: &[#(#defaults),*] }
     }
 }
 

@@ -3,8 +3,8 @@
 use heck::ToSnakeCase;
 use proc_macro2::{Ident, TokenStream};
 use syn::meta::ParseNestedMeta;
-use syn::parse::Parser;
-use syn::{Error, Fields, ItemStruct, LitStr, Result, Type};
+use syn::parse::{Parse, Parser};
+use syn::{Error, Expr, Field, Fields, ItemStruct, LitStr, Result, Type};
 
 use super::Kind;
 use crate::plain_name;
@@ -27,6 +27,7 @@ const TAKEN_NAMES: [&str; 9] = [
 pub(super) struct Table {
     /// In SQL, and as a method of `Tx`.
     pub(super) name: String,
+    pub(super) was: Option<LitStr>,
     pub(super) readers: Readers,
     pub(super) columns: Vec<Column>,
     /// The primary key first.
@@ -42,6 +43,8 @@ pub(super) enum Readers {
 pub(super) struct Column {
     pub(super) name: Ident,
     pub(super) ty: Type,
+    pub(super) was: Option<Ident>,
+    pub(super) default: Option<Expr>,
     marks: Vec<Ident>,
 }
 
@@ -63,15 +66,35 @@ pub(super) fn take_columns(item: &mut ItemStruct) -> Result<Vec<Column>> {
             word.is_ok_and(|word| MARKS.iter().any(|mark| word.is_ident(mark)))
         };
         let marks = field.attrs.extract_if(.., is_mark);
-        Column {
-            marks: marks
-                .filter_map(|it| it.path().get_ident().cloned())
-                .collect(),
+        let marks = marks
+            .filter_map(|it| it.path().get_ident().cloned())
+            .collect();
+        let (was, default) = (take_argument(field, "was"), take_argument(field, "default"));
+        Ok(Column {
             name: field.ident.clone().expect("the fields are named"),
             ty: field.ty.clone(),
-        }
+            was: was?,
+            default: default?,
+            marks,
+        })
     });
-    Ok(columns.collect())
+    Vec::from_iter(columns).into_iter().collect()
+}
+
+/// Takes off a mark of the form `#[word(argument)]`.
+fn take_argument<T: Parse>(field: &mut Field, word: &str) -> Result<Option<T>> {
+    let marks: Vec<_> = field
+        .attrs
+        .extract_if(.., |it| it.path().is_ident(word))
+        .collect();
+    match &marks[..] {
+        [] => Ok(None),
+        [mark] => mark.parse_args().map(Some),
+        [_, second, ..] => Err(Error::new_spanned(
+            second,
+            format!("a field has one `{word}`"),
+        )),
+    }
 }
 
 impl Table {
@@ -83,6 +106,7 @@ impl Table {
     ) -> Result<Self> {
         let mut table = Self {
             name: plain_name(row).to_snake_case(),
+            was: None,
             readers: Readers::Private,
             indexes: marked_indexes(&columns),
             columns,
@@ -111,11 +135,12 @@ impl Table {
             ("visible", Readers::Private) => self.readers = Readers::Rule(option.value()?.parse()?),
             ("public" | "visible", _) => return Err(option.error("say who may read it only once")),
             ("name", _) => self.name = plain_name(&option.value()?.parse::<LitStr>()?.parse()?),
+            ("was", _) => self.was = Some(option.value()?.parse()?),
             ("index" | "unique", _) => {
                 option.parse_nested_meta(|index| self.parse_index(&index, word == "unique"))?;
             }
             _ => {
-                let expected = "`public`, `visible = \"..\"`, `name = \"..\"`, \
+                let expected = "`public`, `visible = \"..\"`, `name = \"..\"`, `was = \"..\"`, \
                     `index(name(columns))` or `unique(name(columns))`";
                 return Err(option.error(format!("expected {expected}")));
             }

@@ -30,7 +30,10 @@ extern "C" fn reprise_prepare() {
 
 #[unsafe(no_mangle)]
 extern "C" fn reprise_describe() {
-    finish(abi::FINISH_VALUE, &wire::encode(&registry().schema()));
+    finish(
+        abi::FINISH_VALUE,
+        &wire::encode(&(registry().schema(), registry().heritage())),
+    );
 }
 
 #[unsafe(no_mangle)]

@@ -6,6 +6,7 @@
 use std::ptr;
 use std::sync::atomic::Ordering;
 
+use reprise_types::upgrade::Heritage;
 use reprise_types::{
     Index, IndexId, Reducer, ReducerId, Schema, Table, TableKind, Type, Visibility,
 };
@@ -40,6 +41,10 @@ impl Registry {
             tables: self.tables.iter().map(|it| self.table(it)).collect(),
             reducers: self.reducers.iter().map(|it| reducer(it)).collect(),
         }
+    }
+
+    pub(super) fn heritage(&self) -> Vec<Heritage> {
+        self.tables.iter().map(|it| heritage(it)).collect()
     }
 
     fn table(&self, table: &TableDeclaration) -> Table {
@@ -93,6 +98,23 @@ impl Registry {
                 table.name
             ),
         }
+    }
+}
+
+fn heritage(table: &TableDeclaration) -> Heritage {
+    let (renamed, defaults) = (
+        table.heritage.renamed.iter(),
+        table.heritage.defaults.iter(),
+    );
+    Heritage {
+        table: table.name.to_owned(),
+        was: table.heritage.was.map(str::to_owned),
+        renamed: renamed
+            .map(|&(name, was)| (name.into(), was.into()))
+            .collect(),
+        defaults: defaults
+            .map(|&(name, pack)| (name.into(), pack().into()))
+            .collect(),
     }
 }
 

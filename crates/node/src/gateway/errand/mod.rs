@@ -6,19 +6,23 @@
 mod condemn;
 mod cut_off;
 mod fleet;
+mod publish;
 mod steps;
 mod tokens;
 
 use std::sync::Arc;
 
+use reprise_sandbox::Module;
 use reprise_types::input::Input;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
 use reprise_types::{
-    Answer, Epoch, Error, ErrorCode, Identity, LogIndex, Moment, RequestId, Type, WorldId,
+    Answer, Epoch, Error, ErrorCode, Identity, LogIndex, Moment, Position, RequestId, Type, WorldId,
 };
 use serde_json::Value as Json;
 
+pub use self::publish::{Publication, Until};
+use self::steps::Stepped;
 use super::{Done, Gateway, Request, RequestKind, Ticket, describe};
 use crate::access::Need;
 use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};
@@ -39,7 +43,8 @@ pub(super) struct Errand {
     began_at: Moment,
     /// The last world that this node was brought up to date with for the errand's sake.
     synced: Option<WorldId>,
-    is_compiled: bool,
+    /// The module of a publish, once it is known to be fit.
+    compiled: Option<Arc<Module>>,
     wait: Wait,
 }
 
@@ -62,6 +67,8 @@ enum Wait {
         is_repeated: bool,
         _counted: Arc<()>,
     },
+    /// For the end of the upgrade that began here.
+    Upgrade(Position),
     /// For an epoch after this one to have a primary.
     Failover(Epoch),
     /// For the verdict on a motion to fail an input, after the one at this entry.
@@ -142,7 +149,7 @@ impl Gateway {
             kind,
             began_at: self.now,
             synced: None,
-            is_compiled: false,
+            compiled: None,
             wait: Wait::Result,
         };
         let ticket = self.issue_ticket(0);
@@ -150,7 +157,12 @@ impl Gateway {
     }
 
     fn proceed(&mut self, ticket: Ticket, mut errand: Errand) {
-        match self.step(ticket, &mut errand) {
+        let stepped = self.step(ticket, &mut errand);
+        self.act_on(ticket, errand, stepped);
+    }
+
+    fn act_on(&mut self, ticket: Ticket, mut errand: Errand, stepped: Stepped) {
+        match stepped {
             Ok(Step::Wait(wait)) => {
                 errand.wait = wait;
                 if let Wait::Sync(world) = errand.wait
@@ -180,10 +192,11 @@ impl Gateway {
                 errand.synced = Some(world);
                 self.proceed(ticket, errand);
             }
-            (Done::Compiled(Ok(())), _) => {
-                errand.is_compiled = true;
+            (Done::Compiled(Ok(module)), _) => {
+                errand.compiled = Some(module);
                 self.proceed(ticket, errand);
             }
+            (Done::Outdated, _) => self.proceed(ticket, errand),
             (Done::Compiled(Err(error)), _) => self.fail(errand.asker, error),
             (Done::Queried(rows), _) => self.respond_with_rows(errand.asker, rows),
             (Done::Inspected(position, hashes), _) => {
@@ -216,6 +229,12 @@ impl Gateway {
             return;
         };
         (self.venues.get(from).admission).on_answer(self.now.since(*proposed_at));
+        if let (RequestKind::Publish(publication), Answer::Ran(outcome)) = (&errand.kind, answer)
+            && from != WorldId::DIRECTORY
+        {
+            let stepped = self.follow_publish(from, outcome.position, publication.until);
+            return self.act_on(ticket, errand, stepped);
+        }
         match (describe::answer(answer, returns), from) {
             // The world keeps no receipt of throttling, so a repeat further on in the log may run.
             (Err(error), _) if error.code == ErrorCode::Throttled && *is_repeated => {
@@ -295,7 +314,7 @@ impl Gateway {
             .get_mut(&ticket)
             .expect("only errands are prodded");
         let timeout = match errand.kind {
-            RequestKind::Publish { .. } => PUBLISH_TIMEOUT,
+            RequestKind::Publish(_) => PUBLISH_TIMEOUT,
             _ => tuning.request_timeout,
         };
         let waited = now.since(errand.began_at);
@@ -303,6 +322,8 @@ impl Gateway {
         match &mut errand.wait {
             Wait::Answer { .. } if waited >= timeout => Err(ErrorCode::Unknown
                 .because("no outcome came in time; repeat the call with the same idempotency key")),
+            Wait::Upgrade(_) if waited >= timeout => Err(ErrorCode::Unknown
+                .because("the upgrade is still under way; follow it in the world's status")),
             Wait::Verdict(_) => {
                 self.proceed_with(ticket);
                 Ok(())
@@ -333,7 +354,7 @@ impl Gateway {
                 self.proceed_with(ticket);
                 Ok(())
             }
-            Wait::Sync(_) | Wait::Result => Ok(()),
+            Wait::Sync(_) | Wait::Result | Wait::Upgrade(_) => Ok(()),
         }
     }
 

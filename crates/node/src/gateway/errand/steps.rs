@@ -7,19 +7,16 @@ use std::sync::Arc;
 
 use rand::Rng;
 use reprise_query::Catalog;
-use reprise_sandbox::{LoadError, METERING_VERSION};
 use reprise_types::input::{Action, Input, Invocation, Keyed};
-use reprise_types::limits::MAX_MODULE_BYTES;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, Error, ErrorCode, Type, WorldId, json};
+use reprise_types::{Error, Type, WorldId, json};
 use reprise_world::directory;
 use serde_json::{Value as Json, json};
 
-use super::{Errand, Step, Wait};
+use super::{Errand, Publication, Step, Until, Wait};
 use crate::executor::ToExecutor;
-use crate::gateway::{Done, Gateway, RequestKind, Ticket, describe, unknown_world};
+use crate::gateway::{Gateway, RequestKind, Ticket, describe, unknown_world};
 use crate::replicator::ToReplicator;
-use crate::{Effect, Process};
 
 pub(super) type Stepped = Result<Step, Error>;
 
@@ -44,9 +41,15 @@ impl Gateway {
                     .refusal()
                     .map_or(Ok(health), Err);
             }
-            RequestKind::Publish { module, .. } if !errand.is_compiled => {
-                return Ok(self.compile(ticket, module.clone()));
-            }
+            RequestKind::Publish(publication) => match (&errand.wait, errand.world) {
+                _ if errand.compiled.is_none() => {
+                    return Ok(self.compile(ticket, publication.module.clone()));
+                }
+                (&Wait::Upgrade(began), Some(world)) => {
+                    return self.follow_upgrade(world, began, publication.until);
+                }
+                _ => {}
+            },
             // The motion must name every read copy.
             RequestKind::FailInput { .. } if errand.synced.is_none() => {
                 return Ok(self.sync(WorldId::DIRECTORY, ticket));
@@ -63,7 +66,10 @@ impl Gateway {
             }
             (Some(world), _) => self.step_in(world, ticket, errand),
             (None, _) if errand.synced.is_none() => Ok(self.sync(WorldId::DIRECTORY, ticket)),
-            (None, RequestKind::Publish { .. }) => {
+            (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
+                errand.show_plan(None)
+            }
+            (None, RequestKind::Publish(_)) => {
                 let create = Action::Invoke(directory::create_world(&errand.name, &self.boots));
                 self.propose(WorldId::DIRECTORY, ticket, errand, create, Type::U64)
             }
@@ -92,6 +98,7 @@ impl Gateway {
                 ..
             }
             | RequestKind::Schema
+            | RequestKind::Publish(_)
                 if !is_synced =>
             {
                 Ok(self.sync(world, ticket))
@@ -105,18 +112,7 @@ impl Gateway {
                 self.catalog(world, errand)?.schema(),
             ))),
             &RequestKind::Logs { after } => Ok(self.ask(world, ToExecutor::Logs { ticket, after })),
-            &RequestKind::Publish {
-                ref module,
-                ceiling_us,
-            } => {
-                let (module, metering) = (module.clone(), METERING_VERSION);
-                let publish = Action::Publish {
-                    module,
-                    metering,
-                    ceiling_us,
-                };
-                self.propose(world, ticket, errand, publish, Type::UNIT)
-            }
+            RequestKind::Publish(publication) => self.publish(world, ticket, errand, publication),
             RequestKind::Failover => Ok(self.fail_over(world, errand)),
             RequestKind::Status
             | RequestKind::FailInput { .. }
@@ -195,16 +191,6 @@ impl Gateway {
         }
     }
 
-    /// Finds what is wrong with a module before a world is created for it or it reaches a log.
-    fn compile(&mut self, ticket: Ticket, module: Bytes) -> Step {
-        let process = self.process.clone();
-        let check = move || Done::Compiled(check_module(&process, &module));
-        self.effects.push(Effect::job("compile", move || {
-            ticket.done(WorldId::DIRECTORY, check())
-        }));
-        Step::Wait(Wait::Result)
-    }
-
     pub(super) fn propose(
         &mut self,
         world: WorldId,
@@ -219,7 +205,10 @@ impl Gateway {
 
         // Without the client's key, one of our own still makes our own retries safe.
         let key = match &errand.kind {
-            RequestKind::Call { key: Some(key), .. } => {
+            RequestKind::Call { key: Some(key), .. }
+            | RequestKind::Publish(Publication { key: Some(key), .. })
+                if world != WorldId::DIRECTORY =>
+            {
                 let hash = blake3::hash(key.as_bytes());
                 u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
             }
@@ -260,23 +249,4 @@ impl Gateway {
             .clone()
             .ok_or_else(|| unknown_world(&errand.name))
     }
-}
-
-fn check_module(process: &Process, module: &[u8]) -> Result<(), Error> {
-    if module.len() > MAX_MODULE_BYTES {
-        return Err(
-            ErrorCode::TooLarge.because(format!("a module is at most {MAX_MODULE_BYTES} bytes"))
-        );
-    }
-    let module = process
-        .runtime
-        .load(module, METERING_VERSION)
-        .map_err(|error| match error {
-            LoadError::Invalid(problem) => ErrorCode::BadModule.because(problem),
-            LoadError::Host(fault) => ErrorCode::Unavailable.because(fault.to_string()),
-        })?;
-    let catalog = Catalog::new(module.schema().clone());
-    catalog
-        .map(drop)
-        .map_err(|error| ErrorCode::BadModule.because(error.message))
 }

@@ -55,6 +55,11 @@ impl Group {
         }
     }
 
+    /// The voters and the learners.
+    pub(in crate::replicator) fn copies(&self) -> impl Iterator<Item = NodeId> {
+        self.node.raft.prs().iter().map(|(&id, _)| NodeId(id))
+    }
+
     /// How much of the log every read copy within reach has. Only the primary knows.
     pub(in crate::replicator) fn held_by_learners(&self, turn: &Turn<'_>) -> LogIndex {
         let progress = self.node.raft.prs().iter().filter(|&(&id, _)| {

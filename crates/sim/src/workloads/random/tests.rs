@@ -103,8 +103,13 @@ impl Pair {
             module,
             metering: METERING_VERSION,
             ceiling_us: None,
+            destroy: Vec::new(),
         };
         self.ask(Identity::OWNER, action).unwrap();
+        let (upgrade, budget_us) = (self.world.position(), 5);
+        while self.world.candidate().is_some() {
+            self.apply(Input::Upgrade { upgrade, budget_us });
+        }
         self.state = self.state.migrate(self.world.tables().schema().clone());
 
         if is_first {

@@ -1,0 +1,110 @@
+//! Publishing. How many steps an upgrade takes rests on metered work, so the model is told when one
+//! ends. What the tables then hold, and whether it had any reason to fail, it works out.
+
+use std::sync::Arc;
+
+use reprise_types::upgrade::{Stage, Standing};
+use reprise_types::{Bytes, ErrorCode, Identity, Position, Schema, Trigger};
+
+use super::{Fate, Model};
+use crate::checks::{Checked, Promise, require};
+
+#[derive(Default)]
+pub(crate) struct Modules {
+    pub(super) live: Option<Bytes>,
+    /// The upgrade that is under way, and where it began.
+    pending: Option<(Position, Bytes)>,
+    /// The last to be published, whatever came of it.
+    latest: Option<Bytes>,
+    /// Those whose upgrades have failed, and whether the rows were to blame.
+    failed: Vec<(Bytes, bool)>,
+}
+
+impl Modules {
+    /// Whether an upgrade to this module has failed and, if so, ever because of the rows.
+    pub(crate) fn failure_of(&self, module: &Bytes) -> Option<bool> {
+        let failures = self.failed.iter().filter(|(failed, _)| failed == module);
+        failures.map(|(_, is_unfit)| *is_unfit).max()
+    }
+}
+
+impl Model {
+    /// `schema` is the module's, if it has become live.
+    pub(super) fn publish(&mut self, module: &Bytes, schema: Option<Arc<Schema>>) -> Fate {
+        let Modules {
+            live,
+            pending,
+            latest,
+            failed,
+        } = &mut self.modules;
+        // A retry that outlives its receipt may come after the next module, and get in its way.
+        let earlier = latest.replace(module.clone()).filter(|it| it != module);
+        let all = self.game.modules();
+        let is_overtaken = |earlier: &Bytes| rank(&all, Some(earlier)) > rank(&all, Some(module));
+        failed.extend(earlier.filter(is_overtaken).map(|it| (it, false)));
+
+        let began = match (&live, schema) {
+            (None, None) => return Fate::NotRun(ErrorCode::BadModule),
+            (None, Some(schema)) => {
+                *live = Some(module.clone());
+                self.state = self.state.migrate(schema);
+                self.hook(Trigger::Init, Identity::OWNER);
+                self.position
+            }
+            (Some(live), _) if live == module => {
+                *pending = None;
+                self.position
+            }
+            (Some(_), _) => {
+                pending.take_if(|(_, other)| other != module);
+                pending.get_or_insert((self.position, module.clone())).0
+            }
+        };
+        Fate::Ran(began, Ok(Bytes::new()))
+    }
+
+    pub(super) fn switch(&mut self, upgrade: Position, schema: Arc<Schema>) {
+        let pending = self.modules.pending.take_if(|(began, _)| *began == upgrade);
+        self.modules.live = Some(
+            pending
+                .expect("only the upgrade that is under way switches")
+                .1,
+        );
+        self.upgrades += u32::from(schema != *self.state.schema());
+        self.state = self.game.upgrade(&self.state, schema);
+        self.bars.lift_all();
+        self.hook(Trigger::Upgrade, Identity::OWNER);
+    }
+
+    /// After each input, compares how the real upgrade stands.
+    pub(crate) fn follow_upgrade(&mut self, real: Option<&Standing>) -> Checked {
+        let has_failed = real.is_some_and(|it| matches!(it.stage, Stage::Failed(_)));
+        if let Some((_, module)) = self.modules.pending.take_if(|_| has_failed) {
+            let all = self.game.modules();
+            let is_stale = rank(&all, Some(&module)) < rank(&all, self.modules.live.as_ref());
+            let is_unfit = self.game.is_unfit_for(&self.state, &module);
+            require!(
+                Promise::SerialOrder,
+                is_unfit || is_stale || self.condemned == Some(self.position),
+                "an upgrade fails at position {} without a reason: {real:?}",
+                self.position
+            );
+            self.modules.failed.push((module, is_unfit));
+        }
+
+        let is_open =
+            |it: &&Standing| matches!(it.stage, Stage::Compiling(_) | Stage::Converting { .. });
+        let expected = self.modules.pending.as_ref().map(|(began, _)| *began);
+        require!(
+            Promise::SerialOrder,
+            real.filter(is_open).map(|it| it.began) == expected,
+            "at position {} the model has the upgrade {expected:?} under way, and the world {real:?}",
+            self.position
+        );
+        Ok(())
+    }
+}
+
+fn rank(all: &[Bytes], module: Option<&Bytes>) -> Option<usize> {
+    all.iter().position(|it| Some(it) == module)
+}

@@ -1,0 +1,240 @@
+//! Working out which of a world's tables and columns become which of a new module's. Each refusal
+//! says what to change.
+
+use std::sync::Arc;
+
+use super::{Heritage, Source};
+use crate::{
+    Field, IndexId, Reducer, ReducerId, Schema, Table, TableId, TableKind, Trigger, Type, row,
+};
+
+/// How the tables of one schema become those of another.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// What the world has.
+    pub old: Arc<Schema>,
+    /// What it will have.
+    pub new: Arc<Schema>,
+    /// For each new table, where it comes from, unless it starts empty.
+    pub tables: Vec<Option<Descent>>,
+}
+
+/// How one table comes from an old one.
+#[derive(Clone, Debug)]
+pub struct Descent {
+    /// The old table.
+    pub from: TableId,
+    /// One for each new column.
+    pub columns: Vec<Source>,
+    /// The migration function that makes the new rows. With one, `columns` only tell the story.
+    pub function: Option<ReducerId>,
+    /// Whether the rows need nothing done to their bytes.
+    pub keeps_rows: bool,
+    /// For each new index, the old one that already holds its entries.
+    pub indexes: Vec<Option<IndexId>>,
+}
+
+impl Plan {
+    /// Both schemas must have passed their checks.
+    pub fn new(old: Arc<Schema>, new: Arc<Schema>, heritage: &[Heritage]) -> Result<Self, String> {
+        let silent = Heritage::default();
+        let said_of = |table: &Table| {
+            let said = heritage.iter().find(|it| it.table == table.name);
+            said.unwrap_or(&silent)
+        };
+        let names = new
+            .tables
+            .iter()
+            .map(|it| (&it.name, said_of(it).was.as_ref()));
+        let ancestors = ancestors(&Vec::from_iter(old.tables.iter().map(|it| &it.name)), names);
+
+        let descend = |(table, ancestor): (&Table, Option<u16>)| {
+            let is_akin = |id: &TableId| is_stored(old.table(*id)) == is_stored(table);
+            let Some(from) = ancestor.map(TableId).filter(is_akin) else {
+                return Ok(None);
+            };
+            match Descent::new(from, old.table(from), table, said_of(table), &new) {
+                // There are no old events to convert.
+                Err(_) if !is_stored(table) => Ok(None),
+                Err(problem) => Err(format!("table `{}`: {problem}", table.name)),
+                Ok(descent) => Ok(Some(descent)),
+            }
+        };
+        let tables = new.tables.iter().zip(ancestors).map(descend);
+        let tables = tables.collect::<Result<_, _>>()?;
+        Ok(Self { old, new, tables })
+    }
+
+    /// Each new table that comes from an old one.
+    pub fn descents(&self) -> impl Iterator<Item = (TableId, &Descent)> {
+        let tables = (0..).map(TableId).zip(&self.tables);
+        tables.filter_map(|(id, descent)| Some((id, descent.as_ref()?)))
+    }
+
+    /// What an old table becomes, unless it is dropped.
+    pub fn heir_of(&self, old: TableId) -> Option<(TableId, &Descent)> {
+        self.descents().find(|(_, descent)| descent.from == old)
+    }
+}
+
+impl Descent {
+    fn new(
+        from: TableId,
+        old: &Table,
+        new: &Table,
+        heritage: &Heritage,
+        schema: &Schema,
+    ) -> Result<Self, String> {
+        let function = find_function(old, new, schema);
+        let columns = sources(old, new, heritage)?;
+        if function.is_none() {
+            check_types(old, new, &columns)?;
+        }
+        if let Some(place) = new.auto_increment.map(usize::from)
+            && old.auto_increment.map(Source::Column).as_ref() != Some(&columns[place])
+        {
+            let name = &new.columns[place].name;
+            return Err(format!(
+                "`{name}` cannot begin to auto-increment; make a new table"
+            ));
+        }
+
+        let unmoved = (0..old.columns.len() as u16).map(Source::Column);
+        let keeps_rows = function.is_none() && columns.iter().cloned().eq(unmoved);
+        // Every index names its rows by their primary keys.
+        let kept = |index| {
+            let has_key = keeps_rows && old.index_like(new, IndexId::PRIMARY).is_some();
+            old.index_like(new, IndexId(index)).filter(|_| has_key)
+        };
+        Ok(Self {
+            from,
+            indexes: (0..new.indexes.len() as u16).map(kept).collect(),
+            columns,
+            function,
+            keeps_rows,
+        })
+    }
+
+    /// The new place of an old column, unless it is dropped.
+    pub fn place_of(&self, old: u16) -> Option<u16> {
+        let place = self
+            .columns
+            .iter()
+            .position(|it| *it == Source::Column(old));
+        place.map(|place| place as u16)
+    }
+
+    /// The indexes whose entries must be made from the rows.
+    pub fn unbuilt(&self) -> impl Iterator<Item = IndexId> {
+        let indexes = (0..).map(IndexId).zip(&self.indexes);
+        indexes.filter_map(|(id, kept)| kept.is_none().then_some(id))
+    }
+}
+
+pub(super) fn is_stored(table: &Table) -> bool {
+    table.kind != TableKind::Events
+}
+
+/// The old place of each thing that is given with its name and its former name. A former name
+/// counts only until the present one exists, and no old thing has two heirs.
+fn ancestors<'a>(
+    old: &[&String],
+    new: impl Iterator<Item = (&'a String, Option<&'a String>)> + Clone,
+) -> Vec<Option<u16>> {
+    let place = |name: &String| old.iter().position(|it| *it == name).map(|it| it as u16);
+    let mut found = Vec::new();
+    for (name, was) in new.clone() {
+        let renamed = was.filter(|_| place(name).is_none()).and_then(place);
+        found.push(renamed.filter(|_| !found.contains(&renamed)));
+    }
+    for (heir, (name, _)) in new.enumerate() {
+        if !found.contains(&place(name)) {
+            found[heir] = found[heir].or(place(name));
+        }
+    }
+    found
+}
+
+/// A function applies only to a change of shape, or every later publish would run it again.
+fn find_function(old: &Table, new: &Table, schema: &Schema) -> Option<ReducerId> {
+    let takes = [Field::new(&new.name, Type::Struct(old.columns.clone()))];
+    let fits = |it: &Reducer| it.trigger == Trigger::Migration && it.parameters == takes;
+    let place = schema.reducers.iter().position(fits)?;
+    (old.columns != new.columns).then_some(ReducerId(place as u16))
+}
+
+fn sources(old: &Table, new: &Table, heritage: &Heritage) -> Result<Vec<Source>, String> {
+    fn about<'a, T>(column: &Field, pairs: &'a [(String, T)]) -> Option<&'a T> {
+        let pair = pairs.iter().find(|(name, _)| *name == column.name);
+        pair.map(|(_, said)| said)
+    }
+
+    let names = (new.columns.iter()).map(|it| (&it.name, about(it, &heritage.renamed)));
+    let ancestors = ancestors(
+        &Vec::from_iter(old.columns.iter().map(|it| &it.name)),
+        names,
+    );
+    let source = |(column, ancestor): (&Field, Option<u16>)| match (
+        ancestor,
+        about(column, &heritage.defaults),
+    ) {
+        (Some(place), _) => Ok(Source::Column(place)),
+        (None, None) => Ok(Source::Value(zero(&column.ty).into())),
+        (None, Some(value)) => match row::check(std::slice::from_ref(column), value) {
+            Ok(()) => Ok(Source::Value(value.clone())),
+            Err(problem) => Err(format!("the default of `{}`: {problem}", column.name)),
+        },
+    };
+    new.columns.iter().zip(ancestors).map(source).collect()
+}
+
+fn check_types(old: &Table, new: &Table, sources: &[Source]) -> Result<(), String> {
+    for (Field { name, ty }, source) in new.columns.iter().zip(sources) {
+        if let Source::Column(place) = source
+            && let before = &old.columns[usize::from(*place)].ty
+            && !is_within(before, ty)
+        {
+            let row = Type::Struct(old.columns.clone());
+            return Err(format!(
+                "`{name}` changes from {before} to {ty}; add a `#[migration]` function that takes \
+                 a struct of {row} and returns the new row"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Whether every packed value of one type means the same in the other, which it does if enums have
+/// only gained variants at their ends.
+fn is_within(old: &Type, new: &Type) -> bool {
+    let start_alike = |old: &[Field], new: &[Field]| {
+        let is_alike =
+            |(old, new): (&Field, &Field)| old.name == new.name && is_within(&old.ty, &new.ty);
+        old.iter().zip(new).all(is_alike)
+    };
+    match (old, new) {
+        (Type::Option(old), Type::Option(new)) | (Type::List(old), Type::List(new)) => {
+            is_within(old, new)
+        }
+        (Type::Struct(old), Type::Struct(new)) => old.len() == new.len() && start_alike(old, new),
+        (Type::Enum(old), Type::Enum(new)) => old.len() <= new.len() && start_alike(old, new),
+        _ => old == new,
+    }
+}
+
+/// Packs 0, false, nothing, or the first variant.
+fn zero(ty: &Type) -> Vec<u8> {
+    let is_signed = matches!(
+        ty,
+        Type::I8 | Type::I16 | Type::I32 | Type::I64 | Type::Timestamp
+    );
+    match ty {
+        Type::Struct(fields) => fields.iter().flat_map(|field| zero(&field.ty)).collect(),
+        Type::Enum(variants) => [vec![0], zero(&variants[0].ty)].concat(),
+        _ => {
+            let mut packed = vec![0; ty.number_bytes().unwrap_or(1)];
+            packed[0] = u8::from(is_signed) << 7;
+            packed
+        }
+    }
+}

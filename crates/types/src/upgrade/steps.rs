@@ -1,0 +1,206 @@
+//! A plan in words: what it does, what it destroys, and what breaks clients of the old schema.
+
+use serde::Serialize;
+
+use super::plan::is_stored;
+use super::{Descent, Plan, Source};
+use crate::{Reducer, Table, TableId, Trigger, Type, Value};
+
+/// One thing that an upgrade does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Step {
+    /// For a person.
+    pub text: String,
+    /// The `table` or `table.column` whose data is lost, if any is.
+    pub destroys: Option<String>,
+    /// Whether a client that was built for the old schema may stop working.
+    pub breaks_clients: bool,
+}
+
+impl Step {
+    fn harmless(text: String) -> Self {
+        Self {
+            text,
+            destroys: None,
+            breaks_clients: false,
+        }
+    }
+
+    fn breaking(text: String) -> Self {
+        Self {
+            breaks_clients: true,
+            ..Self::harmless(text)
+        }
+    }
+
+    fn dropping(kind: &str, name: String, has_data: bool) -> Self {
+        let step = Self::breaking(format!("drop {kind} `{name}`"));
+        let destroys = has_data.then_some(name);
+        Self { destroys, ..step }
+    }
+}
+
+impl Plan {
+    /// Everything that changes but the code.
+    pub fn steps(&self) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for (id, table) in (0..).map(TableId).zip(&self.old.tables) {
+            if self.heir_of(id).is_none() {
+                steps.push(Step::dropping(
+                    "table",
+                    table.name.clone(),
+                    is_stored(table),
+                ));
+            }
+        }
+        for (table, descent) in self.new.tables.iter().zip(&self.tables) {
+            match descent {
+                Some(descent) => self.tell_of_table(table, descent, &mut steps),
+                None => steps.push(Step::harmless(format!("add table `{}`", table.name))),
+            }
+        }
+        self.tell_of_reducers(&mut steps);
+        steps
+    }
+
+    /// Checks that nothing is destroyed but the tables and columns that are named.
+    pub fn check_consent(&self, destroy: &[String]) -> Result<(), String> {
+        let lost = self.steps().into_iter().filter_map(|step| step.destroys);
+        let lost: Vec<_> = lost.filter(|name| !destroy.contains(name)).collect();
+        match lost.is_empty() {
+            true => Ok(()),
+            false => Err(format!(
+                "this would destroy the data in `{}`; if that is meant, publish with `--destroy`",
+                lost.join("`, `")
+            )),
+        }
+    }
+
+    fn tell_of_table(&self, new: &Table, descent: &Descent, steps: &mut Vec<Step>) {
+        let (old, name) = (self.old.table(descent.from), &new.name);
+        if old.name != *name {
+            steps.push(Step::breaking(format!(
+                "rename table `{}` to `{name}`",
+                old.name
+            )));
+        }
+        if old.visibility != new.visibility {
+            steps.push(Step::breaking(format!("change who may read `{name}`")));
+        }
+        if let Some(function) = descent.function {
+            let function = &self.new.reducer(function).name;
+            steps.push(Step::harmless(format!(
+                "convert `{name}` with `{function}`"
+            )));
+        }
+        tell_of_columns(old, new, descent, steps);
+        tell_of_indexes(old, new, descent, steps);
+    }
+
+    fn tell_of_reducers(&self, steps: &mut Vec<Step>) {
+        let is_called = |it: &Reducer| matches!(it.trigger, Trigger::Anyone | Trigger::Owner);
+        for old in self
+            .old
+            .reducers
+            .iter()
+            .filter(|it| it.trigger != Trigger::Migration)
+        {
+            let new = self
+                .new
+                .reducer_id(&old.name)
+                .map(|id| self.new.reducer(id));
+            let signature = |it: &Reducer| (it.trigger, it.parameters.clone(), it.returns.clone());
+            let verb = match new {
+                None => "drop",
+                Some(new) if signature(old) != signature(new) => "change the signature of",
+                Some(_) => continue,
+            };
+            steps.push(Step {
+                breaks_clients: is_called(old),
+                ..Step::harmless(format!("{verb} reducer `{}`", old.name))
+            });
+        }
+        for Reducer { name, trigger, .. } in &self.new.reducers {
+            match trigger {
+                Trigger::Migration => {}
+                Trigger::Upgrade => steps.push(Step::harmless(format!("run `{name}`"))),
+                _ if self.old.reducer_id(name).is_some() => {}
+                _ => steps.push(Step::harmless(format!("add reducer `{name}`"))),
+            }
+        }
+    }
+}
+
+fn tell_of_columns(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<Step>) {
+    for (place, column) in (0..).zip(&old.columns) {
+        if descent.place_of(place).is_none() {
+            let name = format!("{}.{}", old.name, column.name);
+            steps.push(Step::dropping("column", name, is_stored(old)));
+        }
+    }
+    for (column, source) in new.columns.iter().zip(&descent.columns) {
+        let (name, ty) = (format!("{}.{}", new.name, column.name), &column.ty);
+        let before = match source {
+            Source::Column(place) => &old.columns[usize::from(*place)],
+            Source::Value(value) => {
+                let is_filled = is_stored(new) && descent.function.is_none();
+                let start = is_filled.then(|| starting_as(ty, value)).flatten();
+                let start = start.unwrap_or_default();
+                steps.push(Step::harmless(format!("add column `{name}`: {ty}{start}")));
+                continue;
+            }
+        };
+        if before.name != column.name {
+            let text = format!("rename column `{}.{}` to `{name}`", old.name, before.name);
+            steps.push(Step::breaking(text));
+        }
+        if before.ty != *ty {
+            let text = format!("change column `{name}` from {} to {ty}", before.ty);
+            steps.push(Step::breaking(text));
+        }
+    }
+}
+
+/// Shows the values that are plain enough to show.
+fn starting_as(ty: &Type, packed: &[u8]) -> Option<String> {
+    Some(match Value::from_packed(ty, packed).ok()? {
+        Value::Bool(value) => format!(" = {value}"),
+        Value::Integer(value) => format!(" = {value}"),
+        Value::Float(value) => format!(" = {value}"),
+        Value::String(value) => format!(" = {value:?}"),
+        _ => return None,
+    })
+}
+
+fn tell_of_indexes(old: &Table, new: &Table, descent: &Descent, steps: &mut Vec<Step>) {
+    let (table, had) = (&new.name, old.indexes.iter());
+    let moved = |places: &[u16]| places.iter().map(|&it| descent.place_of(it)).collect();
+    let had: Vec<(Option<Vec<u16>>, bool)> =
+        had.map(|it| (moved(&it.columns), it.unique)).collect();
+    let has = new
+        .indexes
+        .iter()
+        .map(|it| (Some(it.columns.clone()), it.unique));
+    let has: Vec<_> = has.collect();
+
+    if had.first() != has.first() {
+        steps.push(Step::breaking(format!(
+            "change the primary key of `{table}`"
+        )));
+    }
+    for (verb, indexes, own, others) in [("drop", old, &had, &has), ("add", new, &has, &had)] {
+        for (index, shape) in indexes.indexes.iter().zip(own).skip(1) {
+            if !others[1..].contains(shape) {
+                let kind = if index.unique {
+                    "unique index"
+                } else {
+                    "index"
+                };
+                steps.push(Step::harmless(format!(
+                    "{verb} {kind} `{table}.{}`",
+                    index.name
+                )));
+            }
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! Replacing a game's module while it is being played.
+//!
+//! A publish only notes the module, so that each copy can compile it off the world's thread. Steps
+//! in the log then convert the tables in slices, beside the ones in use, and the step that finds
+//! nothing left to do switches module and tables together. Until then the game's state is untouched,
+//! so an upgrade that fails has nothing to undo.
+
+mod conversion;
+
+use std::sync::Arc;
+
+use reprise_sandbox::{HostFault, LoadError, METERING_VERSION, Runtime};
+use reprise_store::{Change, Frontier, Tables};
+use reprise_types::upgrade::{Stage, Standing};
+use reprise_types::{Bytes, NodeId, Position, Trigger, probe, wire};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use self::conversion::Conversion;
+use super::{CONDEMNED, Game, Rules, Terms};
+use crate::Output;
+use crate::clock::Clock;
+use crate::limits::{MAX_REFUSAL_BYTES, MAX_SLICE_US};
+
+/// The latest upgrade. No reducer can see it, so it is hashed with the receipts.
+#[derive(Default)]
+pub(crate) struct Upgrades {
+    standing: Option<Arc<Standing>>,
+    pending: Option<Box<Pending>>,
+}
+
+/// All that a snapshot needs of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FrozenUpgrades {
+    standing: Option<Arc<Standing>>,
+    pending: Option<(Candidate, Option<Frontier>)>,
+}
+
+/// A module that is waiting to become a world's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    wasm: Bytes,
+    terms: Terms,
+    destroy: Vec<String>,
+}
+
+struct Pending {
+    candidate: Candidate,
+    /// Of the candidate, which is too large to hash again and again.
+    hash: u128,
+    /// `None` until the first step.
+    conversion: Option<Conversion>,
+}
+
+impl Candidate {
+    pub(super) fn new(wasm: Bytes, terms: Terms, destroy: Vec<String>) -> Self {
+        Self {
+            wasm,
+            terms,
+            destroy,
+        }
+    }
+
+    /// Compiles it ahead of need. What comes back keeps it compiled; if it is unfit, the world will
+    /// find that out for itself.
+    pub fn compile(&self, runtime: &Runtime) -> impl Send + use<> {
+        runtime.load(&self.wasm, self.terms.metering).ok()
+    }
+
+    fn convert(&self, runtime: &Runtime, tables: &Tables) -> Result<Conversion, LoadError> {
+        let conversion = Conversion::new(&self.wasm, self.terms, runtime, tables)?;
+        conversion.migration.plan().check_consent(&self.destroy)?;
+        Ok(conversion)
+    }
+}
+
+impl Pending {
+    fn new(candidate: Candidate) -> Box<Self> {
+        Box::new(Self {
+            hash: xxh3_128(&wire::encode(&candidate)),
+            candidate,
+            conversion: None,
+        })
+    }
+}
+
+impl Upgrades {
+    pub(crate) fn standing(&self) -> Option<&Arc<Standing>> {
+        self.standing.as_ref()
+    }
+
+    #[inline]
+    pub(crate) fn candidate(&self) -> Option<&Candidate> {
+        Some(&self.pending.as_ref()?.candidate)
+    }
+
+    /// Takes the place of any other upgrade that is under way, and returns where this one began.
+    pub(super) fn begin(
+        &mut self,
+        candidate: Candidate,
+        position: Position,
+        out: &mut Output,
+    ) -> Position {
+        if let Some(standing) = self
+            .standing()
+            .filter(|_| self.candidate() == Some(&candidate))
+        {
+            probe::reached("world: a publish joined the upgrade that was under way");
+            return standing.began;
+        }
+        if let Some(other) = self.pending.replace(Pending::new(candidate)) {
+            probe::reached("world: an upgrade was superseded");
+            out.spent.push(other);
+        }
+        let (began, stage) = (position, Stage::Compiling(Vec::new()));
+        self.standing = Some(Arc::new(Standing { began, stage }));
+        began
+    }
+
+    pub(crate) fn note_compiled(&mut self, upgrade: Position, node: NodeId) {
+        if let Some(standing) = self.standing.as_mut().filter(|it| it.began == upgrade)
+            && let Stage::Compiling(nodes) = &mut Arc::make_mut(standing).stage
+            && !nodes.contains(&node)
+        {
+            nodes.push(node);
+        }
+    }
+
+    #[inline]
+    pub(super) fn note(&mut self, changes: &[Change]) {
+        if let Some(conversion) = self.conversion() {
+            conversion.unfollowed.extend_from_slice(changes);
+        }
+    }
+
+    #[inline]
+    fn conversion(&mut self) -> Option<&mut Conversion> {
+        self.pending.as_mut()?.conversion.as_mut()
+    }
+
+    fn reach(&mut self, stage: Stage) {
+        let standing = self.standing.as_mut().expect("an upgrade has begun");
+        Arc::make_mut(standing).stage = stage;
+    }
+
+    pub(super) fn cancel(&mut self, out: &mut Output) {
+        if self.pending.is_some() {
+            self.give_up("the live module was published again".into(), out);
+        }
+    }
+
+    fn fail(&mut self, error: LoadError, out: &mut Output) -> Result<(), HostFault> {
+        match error {
+            LoadError::Invalid(problem) => self.give_up(problem, out),
+            LoadError::Host(fault) => return Err(fault),
+        }
+        Ok(())
+    }
+
+    fn give_up(&mut self, mut problem: String, out: &mut Output) {
+        probe::reached("world: an upgrade failed");
+        problem.truncate(problem.floor_char_boundary(MAX_REFUSAL_BYTES));
+        out.spent.extend(self.pending.take().map(|it| it as _));
+        self.reach(Stage::Failed(problem));
+    }
+
+    pub(crate) fn hash(&self) -> u128 {
+        let Some(standing) = &self.standing else {
+            return 0;
+        };
+        let pending = self.pending.as_ref().map(|pending| {
+            let migration = pending.conversion.as_ref().map(|it| &it.migration);
+            (pending.hash, migration.map(|it| (it.frontier(), it.hash())))
+        });
+        xxh3_128(&wire::encode(&(standing, pending)))
+    }
+
+    pub(crate) fn freeze(&self) -> FrozenUpgrades {
+        let pending = self.pending.as_ref().map(|pending| {
+            let frontier = pending
+                .conversion
+                .as_ref()
+                .map(|it| it.migration.frontier().clone());
+            (pending.candidate.clone(), frontier)
+        });
+        let standing = self.standing.clone();
+        FrozenUpgrades { standing, pending }
+    }
+}
+
+impl Game {
+    /// Takes a step of the upgrade that began at `upgrade`, if it is still under way.
+    pub(crate) fn step_upgrade(
+        &mut self,
+        upgrade: Position,
+        budget_us: u32,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
+        let is_meant = self
+            .upgrades
+            .standing()
+            .is_some_and(|it| it.began == upgrade);
+        let Some(mut pending) = self.upgrades.pending.take_if(|_| is_meant) else {
+            return Ok(());
+        };
+        let stepped = self.step(&mut pending, budget_us.min(MAX_SLICE_US), clock, out);
+        self.upgrades.pending =
+            Some(pending).filter(|_| !matches!(stepped, Ok(Stage::Switched(_))));
+        match stepped {
+            Ok(stage) => self.upgrades.reach(stage),
+            Err(error) => self.upgrades.fail(error, out)?,
+        }
+        Ok(())
+    }
+
+    fn step(
+        &mut self,
+        pending: &mut Pending,
+        budget_us: u32,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Stage, LoadError> {
+        if clock.is_condemned() {
+            return Err(CONDEMNED.to_owned().into());
+        }
+        let conversion = match &mut pending.conversion {
+            Some(conversion) => conversion,
+            none => none.insert(pending.candidate.convert(&self.runtime, self.tables())?),
+        };
+        if !conversion.advance(budget_us, self.tables())? {
+            let (done, total) = conversion.migration.progress(self.tables());
+            return Ok(Stage::Converting { done, total });
+        }
+        self.switch(
+            pending.conversion.take().expect("it has just finished"),
+            clock,
+            out,
+        )?;
+        Ok(Stage::Switched(clock.position))
+    }
+
+    fn switch(
+        &mut self,
+        conversion: Conversion,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<(), LoadError> {
+        let plan = conversion.migration.plan().clone();
+        let (live, store) = conversion.finish(self.tables());
+        let next = Self::new(self.runtime.clone(), store, Rules::Module(live));
+        self.hand_over(next, Trigger::Upgrade, clock, out)?;
+
+        probe::reached("world: a module was replaced");
+        self.tabs.forgive();
+        out.plan = Some(plan);
+        Ok(())
+    }
+
+    /// Shows the conversion what an input has changed. If the new schema has no room for that, it is
+    /// the upgrade that fails and not the player's action.
+    #[cold]
+    pub(crate) fn follow_upgrade(&mut self, out: &mut Output) -> Result<(), HostFault> {
+        match (self.upgrades.conversion()).map(|it| it.follow(self.store.tables())) {
+            Some(Err(error)) => self.upgrades.fail(error, out),
+            _ => Ok(()),
+        }
+    }
+
+    /// See [`World::substitute`](crate::World::substitute).
+    pub(crate) fn substitute(&mut self, wasm: &Bytes, clock: &Clock) -> Result<(), LoadError> {
+        let terms = Terms {
+            metering: METERING_VERSION,
+            ceiling_us: self.ceiling_us(),
+        };
+        let (clock, out) = (
+            &mut Clock::at(clock.position, clock.time),
+            &mut Output::default(),
+        );
+        if !self.is_published() {
+            return self.found(wasm, terms, clock, out).map(drop);
+        }
+        let mut conversion = Conversion::new(wasm, terms, &self.runtime, self.tables())?;
+        while !conversion.advance(u32::MAX, self.tables())? {}
+        self.upgrades.cancel(out);
+        self.switch(conversion, clock, out)
+    }
+
+    /// Converts again all that had been converted.
+    pub(crate) fn restore_upgrades(&mut self, frozen: FrozenUpgrades) -> Result<(), LoadError> {
+        let pending = frozen.pending.filter(|_| frozen.standing.is_some());
+        self.upgrades.standing = frozen.standing;
+        let Some((candidate, frontier)) = pending else {
+            return Ok(());
+        };
+        let mut pending = Pending::new(candidate);
+        if let Some(frontier) = frontier {
+            probe::reached("world: restored in the middle of a conversion");
+            let conversion = pending.candidate.convert(&self.runtime, self.tables())?;
+            (pending.conversion.insert(conversion)).catch_up(frontier, self.tables())?;
+        }
+        self.upgrades.pending = Some(pending);
+        Ok(())
+    }
+}
