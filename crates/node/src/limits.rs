@@ -98,6 +98,8 @@ pub(crate) const MAX_DETACH_TRIES: u8 = 100;
 pub(crate) const REPLAY_US_PER_POSITION: u64 = 4;
 /// However large a world is, it is saved once its log has grown by this much.
 pub(crate) const MAX_SNAPSHOT_LOG_BYTES: u64 = 256 << 20;
+/// The most entries that are ever moved to make room for one more.
+pub(crate) const ENTRIES_PER_BLOCK: usize = 1024;
 /// The entries that one step of trimming drops, and the pause between steps.
 pub(crate) const TRIM_ENTRIES: u64 = 512;
 pub(crate) const TRIM_PAUSE: Duration = Duration::from_millis(4);

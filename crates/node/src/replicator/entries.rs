@@ -1,11 +1,12 @@
 //! A copy's log as it is in memory: every entry since the last snapshot, flushed or not.
 
-use std::collections::VecDeque;
-
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_types::{Epoch, LogIndex};
 use serde::{Deserialize, Serialize};
+
+use super::reel::Reel;
+use crate::limits::ENTRIES_PER_BLOCK;
 
 /// Names an entry. Of two logs, the one whose last entry is greater is the better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,7 +24,7 @@ impl From<Label> for Tip {
 #[derive(Default)]
 pub(super) struct Entries {
     base: Tip,
-    entries: VecDeque<Entry>,
+    entries: Reel<Entry, ENTRIES_PER_BLOCK>,
     bytes: u64,
 }
 
@@ -32,7 +33,7 @@ impl Entries {
         Self {
             base,
             bytes: bytes_of(entries.iter()),
-            entries: entries.into(),
+            entries: entries.into_iter().collect(),
         }
     }
 
@@ -86,7 +87,7 @@ impl Entries {
     pub(super) fn ending_at(&self, through: Tip, max_bytes: usize) -> Option<(Tip, Vec<Entry>)> {
         self.contains(through).then_some(())?;
         let end = self.count_through(through.index)?;
-        let count = fitting(self.entries.range(..end).rev(), max_bytes).count();
+        let count = fitting(self.entries.range(0..end).rev(), max_bytes).count();
         let after = self.at(LogIndex(through.index.0 - count as u64))?;
         let entries = self.entries.range(end - count..end).cloned();
         (count > 0).then(|| (after, entries.collect()))
@@ -111,7 +112,8 @@ impl Entries {
     pub(super) fn replace(&mut self, first: LogIndex, entries: &[Entry]) {
         let kept = self.count_through(LogIndex(first.0 - 1));
         let kept = kept.expect("a log has no gaps");
-        self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(self.entries.range(kept..));
+        let replaced = self.entries.range(kept..self.entries.len());
+        self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(replaced);
         self.entries.truncate(kept);
         self.entries.extend(entries.iter().cloned());
     }
@@ -122,8 +124,8 @@ impl Entries {
             .count_through(through)
             .expect("only what is held is trimmed");
         self.base = self.at(through).expect("it was just counted");
-        self.bytes -= bytes_of(self.entries.range(..count));
-        self.entries.drain(..count);
+        self.bytes -= bytes_of(self.entries.range(0..count));
+        self.entries.drop_front(count);
         self.base
     }
 

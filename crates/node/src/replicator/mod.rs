@@ -19,6 +19,7 @@ mod placement;
 mod poison;
 mod read_copies;
 mod reads;
+mod reel;
 mod service;
 mod stage;
 mod suspect;
