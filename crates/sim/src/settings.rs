@@ -156,17 +156,20 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
 
 /// So strict that one costly call may be too many, but with no bar that outlasts the calm.
 fn draw_ration(dice: &mut Dice) -> Ration {
+    const LEAST_SHARE: u16 = 400;
     let mut allowance = || Allowance {
-        one_in: dice.within(1..=400),
+        one_in: dice.within(1..=LEAST_SHARE),
         burst_us: dice.magnitude(1..=2000) as u32,
     };
     let mut allowances = || Allowances {
         work: allowance(),
         waste: allowance(),
     };
+    let (caller, crowd) = (allowances(), allowances());
     Ration {
-        caller: allowances(),
-        crowd: allowances(),
+        caller,
+        crowd,
+        long_waste_weight: (LEAST_SHARE / crowd.waste.one_in).min(4) as u8,
         probation: dice.millis(1..=5000),
     }
 }

@@ -13,6 +13,9 @@ pub struct Ration {
     pub crowd: Allowances,
     /// A session is a newcomer's for between one and two of these.
     pub probation: Duration,
+    /// Wasted work beyond a call's first millisecond counts this many times on a crowd's tab. One
+    /// long wait shows in everyone's latency, where the same time in short ones would not.
+    pub long_waste_weight: u8,
 }
 
 /// Work that came to nothing is allowed far less than work that was merely heavy.
@@ -46,6 +49,7 @@ impl Default for Ration {
                 waste: allowance(50, 15_000),
             },
             probation: Duration::from_secs(30),
+            long_waste_weight: 4,
         }
     }
 }

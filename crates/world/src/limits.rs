@@ -8,6 +8,8 @@ pub const MAX_CEILING_US: u32 = 10_000_000;
 /// A transaction that does more work than this has its [`Cost`](crate::Cost) reported, and the
 /// excess counts towards throttling.
 pub const NOTABLE_WORK_US: u32 = 100;
+/// Work that is wasted beyond this in one call counts more on a crowd's tab.
+pub const LONG_WASTE_US: u32 = 1_000;
 /// A caller's share is modest if this many such callers fit in their crowd's.
 pub const MODEST_CALLERS: u32 = 1000;
 /// However much a caller has taken, they count as modest again after this long.

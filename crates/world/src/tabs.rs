@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::clock::Clock;
-use crate::limits::{LONGEST_GREED, MODEST_CALLERS, NOTABLE_WORK_US, TAB_SWEEP};
+use crate::limits::{LONG_WASTE_US, LONGEST_GREED, MODEST_CALLERS, NOTABLE_WORK_US, TAB_SWEEP};
 use crate::{Cost, Output};
 
 /// Who has a tab with a reducer.
@@ -259,6 +259,10 @@ impl Tab {
         ration: &Ration,
         now: Timestamp,
     ) -> Timestamp {
+        let work_us = match (party, cause) {
+            (Party::Caller(_), _) | (_, Cause::Heavy) => work_us,
+            _ => weigh_waste(work_us, ration),
+        };
         let (paid_at, owed_us, caller, crowd) = match cause {
             Cause::Heavy => (
                 &mut self.work_paid_at,
@@ -286,6 +290,11 @@ impl Tab {
         *paid_at = now.max(*paid_at) + time_to_earn(allowance, owed_us);
         *paid_at - time_to_earn(allowance, credit_us)
     }
+}
+
+fn weigh_waste(work_us: u32, ration: &Ration) -> u32 {
+    let long_us = work_us.saturating_sub(LONG_WASTE_US);
+    (work_us - long_us).saturating_add(long_us.saturating_mul(ration.long_waste_weight.into()))
 }
 
 fn time_to_earn(allowance: Allowance, work_us: u32) -> Duration {

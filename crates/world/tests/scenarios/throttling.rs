@@ -107,6 +107,21 @@ fn a_reducer_that_loops_for_everyone_gets_a_fiftieth_of_the_time_and_recovers_on
 }
 
 #[test]
+fn a_long_reducer_that_loops_for_everyone_holds_up_the_world_far_less_often() {
+    let mut town = Town::new();
+    let players: Vec<_> = (2..=201).map(|player| town.join(player)).collect();
+    let long = invocation("write_then_loop_long", ());
+    assert_eq!(town.call(&players, &long), 2);
+
+    let mut runs = 0;
+    for group in players.chunks(3).cycle().take(1000) {
+        town.stage.wait(10 * MILLISECOND);
+        runs += town.call(group, &long);
+    }
+    assert_eq!(runs, 5);
+}
+
+#[test]
 fn no_number_of_fresh_guests_shuts_a_reducer_for_the_regulars_or_the_owner() {
     let mut town = Town::new();
     let regular = town.join(2);
