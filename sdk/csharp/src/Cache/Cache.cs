@@ -1,0 +1,139 @@
+// Each live query's rows, and writing what a node sends into them.
+//
+// Each query keeps its own copy of a row that it shares with another. Part-way through a delta the
+// two may be at different positions, and a patch only means something against its own query's copy.
+// They agree again when the delta ends, and only then is the game shown anything.
+
+using System;
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Reprise
+{
+    /// <summary>One live query's rows, by key. Each is its columns' packed values.</summary>
+    internal sealed class Source
+    {
+        public readonly Dictionary<Slice, Slice[]> Rows = new Dictionary<Slice, Slice[]>();
+        public TableSchema Table;
+        public Mirror Mirror;
+        public Layout Layout;
+    }
+
+    internal sealed class Cache
+    {
+        private enum Operation { Put, Patch, Remove, Event }
+
+        /// <summary>The schema that the rows follow.</summary>
+        public Schema Schema = new Schema();
+
+        private readonly Dictionary<string, Mirror> mirrors = new Dictionary<string, Mirror>();
+        private readonly Dictionary<int, Source> sources = new Dictionary<int, Source>();
+        /// <summary>A step for each row that the update in progress has touched, and for each event.</summary>
+        private readonly List<Action> showings = new List<Action>();
+
+        public void Bind(string table, Mirror mirror) => mirrors.Add(table, mirror);
+
+        public void Add(int query, int table)
+        {
+            if (!sources.TryGetValue(query, out var source)) sources[query] = source = new Source();
+            source.Table = Schema.Tables[table];
+            if (!mirrors.TryGetValue(source.Table.Name, out source.Mirror))
+            {
+                throw RepriseException.Outdated(source.Table.Name, "missing", "in the view");
+            }
+            source.Layout = source.Mirror.Shape.Within(source.Table.Columns);
+        }
+
+        public void Drop(int query)
+        {
+            var source = sources[query];
+            foreach (var key in source.Rows.Keys.ToList()) Write(source, key, null);
+            sources.Remove(query);
+        }
+
+        public void Apply(Slice delta)
+        {
+            for (var reader = new Reader(delta); !reader.IsAtEnd;)
+            {
+                var source = sources[reader.Int()];
+                for (var operations = new Reader(reader.Sized()); !operations.IsAtEnd;) Apply(source, operations);
+            }
+        }
+
+        /// <summary>Ends an update: shows the game's tables what each touched row has become.</summary>
+        public void Show()
+        {
+            foreach (var show in showings) show();
+            showings.Clear();
+        }
+
+        /// <summary>Moves every query's rows to a new schema.</summary>
+        public void CarryOver(Upgrade upgrade)
+        {
+            Schema = upgrade.Schema;
+            var names = Schema.Tables.Select(table => table.Name).ToList();
+            foreach (var query in sources.Keys.ToList())
+            {
+                var source = sources[query];
+                var table = names.IndexOf(source.Table.Name);
+                Add(query, table);
+                var columns = upgrade.Kept[table];
+                if (columns.Count == 0) continue;
+                foreach (var row in source.Rows.ToList())
+                {
+                    Write(source, row.Key, columns.Select(column => column(row.Value)).ToArray());
+                }
+            }
+            Show();
+        }
+
+        private void Apply(Source source, Reader operations)
+        {
+            var head = operations.Uint();
+            var bytes = new Slice(operations.Take(head >> 2).ToArray());
+            switch ((Operation)(head & 3))
+            {
+                case Operation.Put:
+                    var row = Layout.Split(source.Table.Columns, bytes);
+                    Write(source, KeyOf(source.Table, row), row);
+                    break;
+                case Operation.Patch:
+                    Write(source, bytes, Patched(source.Table, source.Rows[bytes], operations));
+                    break;
+                case Operation.Remove:
+                    Write(source, bytes, null);
+                    break;
+                default:
+                    var happened = source.Layout.Project(Layout.Split(source.Table.Columns, bytes));
+                    showings.Add(() => source.Mirror.Happen(happened));
+                    break;
+            }
+        }
+
+        private static Slice KeyOf(TableSchema table, Slice[] row)
+        {
+            var key = new Writer();
+            foreach (var place in table.Key) table.Columns[place].Type.WriteKey(new Reader(row[place]), key);
+            return new Slice(key.ToArray());
+        }
+
+        private static Slice[] Patched(TableSchema table, Slice[] row, Reader operations)
+        {
+            var mask = operations.Uint();
+            var values = new Reader(operations.Bytes());
+            for (var place = 0; place < row.Length; place++)
+            {
+                if ((mask >> place & 1) == 1) row[place] = table.Columns[place].Type.Take(values);
+            }
+            return row;
+        }
+
+        private void Write(Source source, Slice key, Slice[] row)
+        {
+            if (row == null) source.Rows.Remove(key);
+            else source.Rows[key] = row;
+            var mirror = source.Mirror;
+            if (mirror.Touch(key, source, row != null)) showings.Add(() => mirror.Show(key));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+// A table as the bindings know it, and finding its columns in the table as it is now.
+//
+// Columns are matched by name, so a game goes on working when its world gains new ones.
+
+using System;
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Reprise
+{
+    /// <summary>A table's name, and the name and type of each column that its rows are read from.</summary>
+    public sealed class Shape
+    {
+        private readonly List<KeyValuePair<string, string>> columns = new List<KeyValuePair<string, string>>();
+
+        public Shape(string table) { Table = table; }
+
+        public string Table { get; }
+
+        public Shape Column(string name, string type)
+        {
+            columns.Add(new KeyValuePair<string, string>(name, type));
+            return this;
+        }
+
+        /// <summary>Throws unless rows with these columns have all that the bindings promise.</summary>
+        internal Layout Within(IReadOnlyList<Field> live)
+        {
+            var names = live.Select(column => column.Name).ToList();
+            foreach (var column in columns)
+            {
+                var found = live.ElementAtOrDefault(names.IndexOf(column.Key))?.Type.ToString();
+                if (found != column.Value) throw RepriseException.Outdated($"{Table}.{column.Key}", column.Value, found);
+            }
+            return new Layout(columns.Select(column => names.IndexOf(column.Key)).ToArray());
+        }
+    }
+
+    /// <summary>Where each of the bindings' columns is in a row as the node sends it.</summary>
+    internal sealed class Layout
+    {
+        private readonly int[] places;
+
+        public Layout(int[] places) { this.places = places; }
+
+        public static Slice[] Split(IReadOnlyList<Field> columns, Slice row)
+        {
+            var reader = new Reader(row);
+            var values = new Slice[columns.Count];
+            for (var place = 0; place < values.Length; place++) values[place] = columns[place].Type.Take(reader);
+            return values;
+        }
+
+        /// <summary>The row, packed as the bindings expect it.</summary>
+        public Slice Project(Slice[] row)
+        {
+            var size = 0;
+            foreach (var place in places) size += row[place].Length;
+            var packed = new byte[size];
+            size = 0;
+            foreach (var place in places)
+            {
+                Buffer.BlockCopy(row[place].Array, row[place].Start, packed, size, row[place].Length);
+                size += row[place].Length;
+            }
+            return new Slice(packed);
+        }
+    }
+}

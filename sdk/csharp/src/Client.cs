@@ -1,0 +1,178 @@
+// A player's connection to a world, as the game uses it. Generated bindings extend this class.
+
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Threading.Tasks;
+
+namespace Reprise
+{
+    /// <summary>
+    /// It keeps a local copy of the rows that the player watches, runs each call at most once, and
+    /// moves to another node when its own fails, without the game having to notice.
+    /// </summary>
+    /// <remarks>
+    /// Use it from one thread, and call <see cref="Pump"/> there once a frame. Nothing changes, no
+    /// callback runs and no task completes at any other time. Requests may be made at once: they wait
+    /// for the connection.
+    /// </remarks>
+    public class Client : IDisposable
+    {
+        private readonly Callbacks callbacks = new Callbacks();
+        private readonly Cache cache = new Cache();
+        private readonly Session session;
+        private bool isPumping;
+
+        protected Client(Options options)
+        {
+            session = new Session(options, cache, callbacks)
+            {
+                Connected = url => callbacks.Add(() => Connected?.Invoke(url)),
+                Disconnected = reason => callbacks.Add(() => Disconnected?.Invoke(reason)),
+                Closed = reason => callbacks.Add(() => Closed?.Invoke(reason)),
+            };
+            session.View.Updated = missedEvents => callbacks.Add(() => Updated?.Invoke(missedEvents));
+            session.View.Lost = reason => callbacks.Add(() => ViewLost?.Invoke(reason));
+        }
+
+        /// <summary>The node at this URL has welcomed the client.</summary>
+        public event Action<string> Connected;
+
+        /// <summary>The node was lost, and the client is looking for another.</summary>
+        public event Action<RepriseException> Disconnected;
+
+        /// <summary>
+        /// The view has moved, and every row's callback has been called. The argument is true if the
+        /// view had to be reloaded: its rows are right, but events since the last update are lost.
+        /// </summary>
+        public event Action<bool> Updated;
+
+        /// <summary>The view could not be restored, as when a publish has dropped its table. It is now empty.</summary>
+        public event Action<RepriseException> ViewLost;
+
+        /// <summary>The client has stopped for good: for this reason, or, if it is null, because it was asked to.</summary>
+        public event Action<RepriseException> Closed;
+
+        /// <summary>Who the client is, once it has been welcomed.</summary>
+        public Identity? Identity => session.Identity;
+
+        /// <summary>The token that signs in as the same player again. A guest has one once it is welcomed.</summary>
+        public string Token => session.Token;
+
+        /// <summary>The URL of the node that the client is connected to, or null.</summary>
+        public string Node => session.Node;
+
+        /// <summary>Where the view stands. It never goes down.</summary>
+        public long Position => session.View.Position;
+
+        /// <summary>Whether a node is keeping the view up to date.</summary>
+        public bool IsLive => session.View.IsLive;
+
+        /// <summary>How long later calls go on trying. If it is null, they try until they know.</summary>
+        public TimeSpan? CallTimeout { get; set; }
+
+        /// <summary>Applies what has arrived, runs the callbacks, and looks after the connection.</summary>
+        /// <exception cref="AggregateException">What callbacks threw. The rest of them have still run.</exception>
+        public void Pump() => Step(session.Pump);
+
+        /// <summary>Says goodbye, so that the player leaves the world at once, and settles every request.</summary>
+        public void Dispose()
+        {
+            session.Close(null);
+            Step(() => { });
+        }
+
+        /// <summary>Adds live queries to the view. When this is done, their rows are in the cache.</summary>
+        public Task Subscribe(params Query[] queries) => ChangeView(queries, sql => true);
+
+        public Task Unsubscribe(params Query[] queries)
+        {
+            var unwanted = new HashSet<string>(queries.Select(query => query.ToString()));
+            return ChangeView(new Query[0], sql => !unwanted.Contains(sql));
+        }
+
+        /// <summary>Makes these the whole view, in one step. Those already in it are not loaded again.</summary>
+        public Task SetView(params Query[] queries) => ChangeView(queries, sql => false);
+
+        /// <summary>Runs a query once.</summary>
+        public Task<IReadOnlyList<TRow>> Query<TRow, TColumns>(
+            Query<TRow, TColumns> query, Freshness freshness = Freshness.Latest) where TColumns : new() =>
+            Ask(query.ToString(), freshness, query.Unpack);
+
+        /// <summary>Runs any <c>SELECT</c> once.</summary>
+        public Task<Rows> Sql(string sql, Freshness freshness = Freshness.Latest) =>
+            Ask(sql, freshness, found => new Rows(found));
+
+        /// <summary>For bindings: runs a reducer once, after this client's earlier calls.</summary>
+        public Call<T> Call<T>(string reducer, string signature, Writer arguments, Func<Reader, T> read)
+        {
+            var call = new Call<T>();
+            session.Calls.Add(new Invocation
+            {
+                Reducer = reducer,
+                Signature = signature,
+                Arguments = arguments.ToArray(),
+                Deadline = session.Now + (CallTimeout?.TotalMilliseconds ?? double.PositiveInfinity),
+                Settle = verdict => callbacks.Add(() =>
+                {
+                    var value = verdict.Error == null ? read(new Reader(verdict.Value)) : default(T);
+                    call.Settle(new Verdict<T>(verdict.Outcome, verdict.Error, verdict.Position, value));
+                }),
+            });
+            session.SendRequests();
+            return call;
+        }
+
+        internal Mirror<TRow> Bind<TRow>(Shape shape, Func<Reader, TRow> read, Action<TRow, TRow> changed)
+            where TRow : class
+        {
+            var mirror = new Mirror<TRow> { Shape = shape, Read = read };
+            mirror.Changed = (before, after) => callbacks.Add(() => changed(before, after));
+            cache.Bind(shape.Table, mirror);
+            return mirror;
+        }
+
+        /// <summary>A callback that pumps is already inside a pump, which will carry on.</summary>
+        private void Step(Action step)
+        {
+            if (isPumping) return;
+            isPumping = true;
+            try
+            {
+                step();
+                callbacks.Run();
+            }
+            finally
+            {
+                isPumping = false;
+            }
+            callbacks.Rethrow();
+        }
+
+        private Task ChangeView(Query[] add, Func<string, bool> keeps)
+        {
+            var done = new TaskCompletionSource<Unit>();
+            session.View.Change(new ViewChange
+            {
+                Add = add.Select(query => query.ToString()).ToList(),
+                Keeps = keeps,
+                Finish = error => callbacks.Finish(done, default(Unit), error),
+            });
+            session.SendRequests();
+            return done.Task;
+        }
+
+        private async Task<T> Ask<T>(string sql, Freshness freshness, Func<PackedRows, T> unpack)
+        {
+            var found = new TaskCompletionSource<PackedRows>();
+            session.Queries.Add(new Question
+            {
+                Sql = sql,
+                Freshness = freshness,
+                Answer = result => callbacks.Finish(found, result.Value, result.Error),
+            });
+            session.SendRequests();
+            return unpack(await found.Task);
+        }
+    }
+}

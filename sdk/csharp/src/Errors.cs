@@ -1,0 +1,68 @@
+// Why a request was not carried out.
+
+using System;
+
+namespace Reprise
+{
+    /// <summary>Numbered as in the protocol. docs/HTTP.md says what each means.</summary>
+    public enum ErrorCode
+    {
+        /// <summary>The world no longer has a table or reducer as the bindings know it.</summary>
+        OutdatedClient = -1,
+        Malformed,
+        UnsupportedVersion,
+        TooLarge,
+        Unauthenticated,
+        Forbidden,
+        UnknownWorld,
+        UnknownReducer,
+        BadArguments,
+        BadQuery,
+        QueryTooCostly,
+        BadModule,
+        KeyReused,
+        Superseded,
+        SessionExpired,
+        ReducerFailed,
+        Throttled,
+        Overloaded,
+        Unavailable,
+        TooSlow,
+        DiskFull,
+        Unknown,
+        UnknownPath,
+        Condemned,
+        UnknownNode,
+        Elsewhere,
+    }
+
+    /// <summary>A code for programs, and a message that says what to fix.</summary>
+    public class RepriseException : Exception
+    {
+        public RepriseException(ErrorCode code, string message, double? retryAfterMs = null)
+            : base(message)
+        {
+            Code = code;
+            RetryAfterMs = retryAfterMs;
+        }
+
+        public ErrorCode Code { get; }
+
+        /// <summary>When another attempt is worth making, if the node can tell.</summary>
+        public double? RetryAfterMs { get; }
+
+        /// <summary>Whether the same request might succeed later or elsewhere.</summary>
+        public bool IsTransient => Code >= ErrorCode.Throttled && Code <= ErrorCode.Unknown;
+
+        internal double Pause => RetryAfterMs ?? Limits.RefusalPause;
+
+        internal static RepriseException Malformed(string problem) =>
+            new RepriseException(ErrorCode.Malformed, $"the node broke the protocol: {problem}");
+
+        internal static RepriseException Outdated(string name, string expected, string found) =>
+            new RepriseException(
+                ErrorCode.OutdatedClient,
+                $"`{name}` was {expected} when this client was built, and is now {found ?? "gone"}: " +
+                "run `reprise generate` again");
+    }
+}

@@ -1,0 +1,47 @@
+// The protocol's bounds, which a node enforces, and the client's own. Times are in milliseconds.
+
+namespace Reprise
+{
+    internal static class Limits
+    {
+        public const int MaxFrameBytes = 1 << 20;
+        public const int MaxArgumentBytes = 512 << 10;
+        public const int MaxSqlBytes = 16 << 10;
+        public const int MaxQueriesInFlight = 32;
+        /// <summary>How far the newest call on the wire may be ahead of the oldest unsettled one.</summary>
+        public const int MaxUnsettledCalls = 4096;
+        public const int MaxTypeDepth = 16;
+
+        /// <summary>Calls that may be unsettled at once, sent or not. More are refused.</summary>
+        public const int MaxQueuedCalls = 1 << 16;
+        /// <summary>Queries that may be waiting at once, and likewise changes of view.</summary>
+        public const int MaxQueuedRequests = 1024;
+        /// <summary>Frames that may wait for a pump, before the socket stops reading.</summary>
+        public const int MaxQueuedFrames = 1024;
+        /// <summary>A whole view arrives as one frame.</summary>
+        public const int MaxReceivedFrameBytes = 256 << 20;
+
+        /// <summary>For the first connection. After that, a client never stops looking for a node.</summary>
+        public const double ConnectTimeout = 10_000;
+        /// <summary>How long a closed socket may go on sending.</summary>
+        public const int Linger = 1000;
+        /// <summary>The wait after a node's first failure. It doubles with each further one.</summary>
+        public const double FirstBackoff = 20;
+        public const double MaxBackoff = 1000;
+        /// <summary>How long other nodes are preferred to one that went silent.</summary>
+        public const double SilentNodeShunned = 1000;
+        /// <summary>How long a node's failure counts toward every node seeming slow.</summary>
+        public const double FailureRemembered = 6000;
+        /// <summary>Clients move to a node that has begun to serve their world within this time.</summary>
+        public const double MovesSpreadOver = 10_000;
+
+        /// <summary>The most that patience is multiplied by when every node seems slow.</summary>
+        public const int MaxStretch = 32;
+        /// <summary>A pump that is this much later than a deadline follows a pause, not a frame.</summary>
+        public const double OwnPause = 100;
+        /// <summary>Own pauses that excuse one silence, so that a slow game still moves on.</summary>
+        public const int MaxExcuses = 3;
+        /// <summary>The wait before repeating something that was refused, if the node names none.</summary>
+        public const double RefusalPause = 50;
+    }
+}

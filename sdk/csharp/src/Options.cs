@@ -1,0 +1,41 @@
+// What a client is told before it starts.
+
+using System;
+using System.Collections.Generic;
+
+namespace Reprise
+{
+    /// <summary>Where a world is served, and who is asking.</summary>
+    public sealed class Options
+    {
+        /// <param name="world">The world's name.</param>
+        /// <param name="nodes">The URLs of one or more nodes.</param>
+        public Options(string world, params string[] nodes)
+        {
+            if (nodes.Length == 0) throw new ArgumentException("a client needs the URL of a node");
+            World = world;
+            Nodes = nodes;
+        }
+
+        public string World { get; }
+        public IReadOnlyList<string> Nodes { get; }
+
+        /// <summary>A player's token, or an administrator's. Without one, the client becomes a new guest.</summary>
+        public string Token { get; set; }
+
+        /// <summary>Whether to use the other nodes that these name, too.</summary>
+        public bool Discover { get; set; } = true;
+
+        /// <summary>While an answer is owed, the silence after which the client pings.</summary>
+        public double PingAfterMs { get; set; } = 80;
+
+        /// <summary>The further silence, besides a round trip, after which it tries another node.</summary>
+        public double LeaveAfterMs { get; set; } = 120;
+
+        /// <summary>Takes the place of each of those while connecting, and while nothing is owed.</summary>
+        public double IdleMs { get; set; } = 1000;
+
+        /// <summary>Opens a WebSocket. Replace it where .NET's is missing, as in a web build.</summary>
+        public Func<Uri, ISocket> OpenSocket { get; set; } = url => new BackgroundSocket(url);
+    }
+}

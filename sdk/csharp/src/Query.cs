@@ -1,0 +1,115 @@
+// Queries that the compiler can check, and what any query finds.
+
+using System;
+using System.Collections.Generic;
+using System.Linq;
+
+namespace Reprise
+{
+    /// <summary>Something to watch: a typed query, a whole table, or a string of SQL.</summary>
+    public class Query
+    {
+        private string sql;
+
+        internal Query() { }
+
+        public static implicit operator Query(string sql) => new Query { sql = sql };
+
+        /// <summary>The SQL.</summary>
+        public override string ToString() => sql;
+    }
+
+    internal sealed class Clauses
+    {
+        public IEnumerable<Condition> Conditions = new Condition[0];
+        public string Join;
+        public IEnumerable<Condition> PartnerConditions = new Condition[0];
+        public string Order;
+        public int? Limit;
+
+        public Clauses Copy() => (Clauses)MemberwiseClone();
+    }
+
+    /// <summary>Whole rows of one table. A query never changes: each method returns another.</summary>
+    public class Query<TRow, TColumns> : Query where TColumns : new()
+    {
+        private static readonly TColumns Columns = new TColumns();
+
+        private readonly Shape shape;
+        private readonly Func<Reader, TRow> read;
+        private Clauses clauses = new Clauses();
+
+        internal Query(Shape shape, Func<Reader, TRow> read)
+        {
+            this.shape = shape;
+            this.read = read;
+        }
+
+        /// <summary>Keeps the rows for which a condition holds.</summary>
+        public Query<TRow, TColumns> Where(Func<TColumns, Condition> condition) =>
+            With(it => it.Conditions = it.Conditions.Concat(new[] { condition(Columns) }));
+
+        /// <summary>Keeps the rows that have a partner among another query's. Both columns must lead an index.</summary>
+        public Query<TRow, TColumns> Join<TOther, TOthers, T>(
+            Query<TOther, TOthers> partners, Func<TColumns, Column<T>> own, Func<TOthers, Column<T>> theirs)
+            where TOthers : new()
+        {
+            if ((clauses.Join ?? partners.clauses.Join) != null) throw new ArgumentException("a query has one join at most");
+            var on = $"a.\"{own(Columns).Name}\" = b.\"{theirs(Query<TOther, TOthers>.Columns).Name}\"";
+            return With(it =>
+            {
+                it.Join = $" JOIN \"{partners.shape.Table}\" b ON {on}";
+                it.PartnerConditions = partners.clauses.Conditions;
+            });
+        }
+
+        /// <summary>Sorts, after any earlier order. Only for a query that is run once.</summary>
+        public Query<TRow, TColumns> OrderBy<T>(Func<TColumns, Column<T>> column, bool descending = false)
+        {
+            var term = $"a.\"{column(Columns).Name}\" {(descending ? "DESC" : "ASC")}";
+            return With(it => it.Order += (it.Order == null ? " ORDER BY " : ", ") + term);
+        }
+
+        /// <summary>Only for a query that is run once.</summary>
+        public Query<TRow, TColumns> Limit(int rows) => With(it => it.Limit = rows);
+
+        public override string ToString()
+        {
+            var tests = clauses.Conditions.Select(it => it.Sql("a"))
+                .Concat(clauses.PartnerConditions.Select(it => it.Sql("b"))).ToList();
+            var filter = tests.Count == 0 ? "" : " WHERE " + string.Join(" AND ", tests);
+            var limit = clauses.Limit == null ? "" : $" LIMIT {clauses.Limit}";
+            return $"SELECT a.* FROM \"{shape.Table}\" a{clauses.Join}{filter}{clauses.Order}{limit}";
+        }
+
+        internal IReadOnlyList<TRow> Unpack(PackedRows found)
+        {
+            var layout = shape.Within(found.Columns);
+            return found.Rows.Select(row => read(new Reader(layout.Project(Layout.Split(found.Columns, row))))).ToList();
+        }
+
+        private Query<TRow, TColumns> With(Action<Clauses> change)
+        {
+            var query = new Query<TRow, TColumns>(shape, read) { clauses = clauses.Copy() };
+            change(query.clauses);
+            return query;
+        }
+    }
+
+    /// <summary>
+    /// What a query in SQL found. A struct is a dictionary, and a variant is its name, or a pair of its
+    /// name and its payload.
+    /// </summary>
+    public sealed class Rows : List<IReadOnlyDictionary<string, object>>
+    {
+        internal Rows(PackedRows found)
+        {
+            Position = found.Position;
+            var type = DataType.StructOf(found.Columns);
+            foreach (var row in found.Rows) Add((IReadOnlyDictionary<string, object>)type.Unpack(new Reader(row)));
+        }
+
+        /// <summary>The state that the query read.</summary>
+        public long Position { get; }
+    }
+}

@@ -1,0 +1,41 @@
+// The game's code that is due to run. It runs between the client's steps, never in the middle of
+// one, so it may use the client freely, and what it throws cannot harm the client.
+
+using System;
+using System.Collections.Generic;
+using System.Threading.Tasks;
+
+namespace Reprise
+{
+    internal sealed class Callbacks
+    {
+        private readonly Queue<Action> due = new Queue<Action>();
+        private readonly List<Exception> thrown = new List<Exception>();
+
+        public void Add(Action callback) => due.Enqueue(callback);
+
+        public void Finish<T>(TaskCompletionSource<T> task, T value, Exception error) => Add(() =>
+        {
+            if (error == null) task.TrySetResult(value);
+            else task.TrySetException(error);
+        });
+
+        public void Run()
+        {
+            while (due.Count > 0)
+            {
+                try { due.Dequeue()(); }
+                catch (Exception error) { thrown.Add(error); }
+            }
+        }
+
+        /// <summary>Throws what the game's code has thrown since this was last called.</summary>
+        public void Rethrow()
+        {
+            if (thrown.Count == 0) return;
+            var all = new AggregateException(thrown.ToArray());
+            thrown.Clear();
+            throw all;
+        }
+    }
+}

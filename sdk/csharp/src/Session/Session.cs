@@ -1,0 +1,266 @@
+// A client's session, carried from one link to the next: opening a link, being welcomed, reading
+// its messages and leaving it.
+
+using System;
+using System.Collections.Generic;
+using System.Diagnostics;
+
+namespace Reprise
+{
+    internal sealed class Session
+    {
+        private enum Phase { Opening, Greeted, Welcomed }
+
+        private sealed class Link
+        {
+            public Node Node;
+            public ISocket Socket;
+            public Phase Phase;
+            public long BytesReceived;
+        }
+
+        public readonly Calls Calls = new Calls();
+        public readonly Queries Queries = new Queries();
+        public readonly View View;
+        public Action<string> Connected;
+        public Action<RepriseException> Disconnected;
+        public Action<RepriseException> Closed;
+
+        private readonly Stopwatch clock = new Stopwatch();
+        private readonly Options options;
+        private readonly Callbacks callbacks;
+        private readonly Nodes nodes;
+        private readonly Watch watch;
+        private Link link;
+        /// <summary>How many links there have been. Each one's number is its attachment to the session.</summary>
+        private int links;
+        /// <summary>Claims a new session, until the client knows that session's number.</summary>
+        private long nonce = NewNonce();
+        private long? number;
+        /// <summary>The newest that a node has sent. The cache's follows once the view is restored.</summary>
+        private Schema schema;
+        /// <summary>Why the client has stopped for good, if it has.</summary>
+        private RepriseException ended;
+
+        public Session(Options options, Cache cache, Callbacks callbacks)
+        {
+            this.options = options;
+            this.callbacks = callbacks;
+            nodes = new Nodes(options.Nodes);
+            watch = new Watch(options);
+            View = new View(cache);
+            Token = options.Token;
+        }
+
+        public Identity? Identity { get; private set; }
+        public string Token { get; private set; }
+        public string Node => link?.Phase == Phase.Welcomed ? link.Node.Url : null;
+
+        /// <summary>Milliseconds since the first pump.</summary>
+        public double Now => clock.Elapsed.TotalMilliseconds;
+
+        public void Pump()
+        {
+            clock.Start();
+            if (link != null) Hear(link);
+            if (Identity == null && Now > Limits.ConnectTimeout)
+            {
+                Close(Unavailable($"`{options.World}` is not served at {string.Join(", ", options.Nodes)}"));
+            }
+            if (ended != null)
+            {
+                GiveUpAll();
+                return;
+            }
+            Calls.Expire(Now);
+            SendRequests();
+            TendLink();
+        }
+
+        /// <summary>The view goes first, so that it is restored by the time that repeated calls are answered.</summary>
+        public void SendRequests()
+        {
+            if (link?.Phase != Phase.Welcomed) return;
+            View.Send(link.Socket, Now);
+            Calls.Send(link.Socket, schema, Now);
+            Queries.Send(link.Socket);
+        }
+
+        /// <summary>Ends the session. Calls that were sent and are not yet settled become unknown.</summary>
+        public void Close(RepriseException reason)
+        {
+            if (ended != null) return;
+            if (link?.Phase == Phase.Welcomed) link.Socket.Send(Encode.Goodbye);
+            ended = reason ?? new RepriseException(ErrorCode.SessionExpired, "the client was closed");
+            DropLink();
+            GiveUpAll();
+            Closed(reason);
+        }
+
+        private void GiveUpAll()
+        {
+            View.GiveUpAll(ended);
+            Calls.GiveUp(call => true, ended);
+            Queries.GiveUpAll(ended);
+        }
+
+        private void Hear(Link heard)
+        {
+            // Read first: whatever came before the socket closed is then among its frames.
+            var state = heard.Socket.State;
+            if (heard.BytesReceived != heard.Socket.BytesReceived) watch.Heard(Now);
+            heard.BytesReceived = heard.Socket.BytesReceived;
+
+            for (var frames = 0; frames < Limits.MaxQueuedFrames && link == heard; frames++)
+            {
+                var frame = heard.Socket.Receive();
+                if (frame == null) break;
+                Read(heard, new Reader(frame));
+            }
+            if (link != heard) return;
+            if (state == SocketState.Closed) Leave(Unavailable($"the connection to {heard.Node.Url} failed"));
+            else if (state == SocketState.Open && heard.Phase == Phase.Opening) Greet();
+        }
+
+        /// <summary>The ping finds out how far away the node is.</summary>
+        private void Greet()
+        {
+            watch.Heard(Now);
+            watch.Time(Now);
+            link.Phase = Phase.Greeted;
+            link.Socket.Send(Encode.Hello(Token, nonce, number, links));
+            link.Socket.Send(Encode.Ping);
+        }
+
+        private void Read(Link heard, Reader frame)
+        {
+            while (!frame.IsAtEnd && link == heard)
+            {
+                // Trying another node would hide a fault here, and the cache may already be wrong.
+                try { Handle(frame); }
+                catch (RepriseException error) { Close(error); }
+                catch (Exception error) { Close(RepriseException.Malformed(error.ToString())); }
+                callbacks.Run();
+            }
+        }
+
+        private void Handle(Reader reader)
+        {
+            switch ((NodeMessage)reader.Int())
+            {
+                case NodeMessage.Welcome: Welcomed(Welcome.Read(reader)); break;
+                case NodeMessage.Update: View.Update(reader.Long(), reader.Sized()); break;
+                case NodeMessage.Reply: Calls.Answered(reader.Long(), Answer.Read(reader), View, Now); break;
+                case NodeMessage.Subscribed: View.Subscribed(reader.Long(), Result.Read(reader, Swap.Read), Now); break;
+                case NodeMessage.Rows: Queries.Answered(reader.Long(), Result.Read(reader, PackedRows.Read)); break;
+                case NodeMessage.Pong: watch.Ponged(Now); break;
+                case NodeMessage.Closing: TurnedAway(Result.ReadError(reader)); break;
+                case NodeMessage.Nodes: ToldOfNodes(reader.List(it => it.String())); break;
+                case NodeMessage.Upgraded: Upgraded(Upgrade.Read(reader)); break;
+                default: throw RepriseException.Malformed("a message is of an unknown kind");
+            }
+        }
+
+        private void Welcomed(Welcome welcome)
+        {
+            if (link.Phase != Phase.Greeted) throw RepriseException.Malformed("a welcome came out of turn");
+            View.Welcomed(welcome.Schema, welcome.Position, Now);
+            link.Phase = Phase.Welcomed;
+            link.Node.Failures = 0;
+            number = welcome.Session;
+            schema = welcome.Schema;
+            Identity = welcome.Identity;
+            Token = welcome.Token ?? Token;
+            if (options.Discover) nodes.Learn(welcome.Nodes);
+            Connected(link.Node.Url);
+        }
+
+        private void Upgraded(Upgrade upgrade)
+        {
+            schema = upgrade.Schema;
+            View.Upgraded(upgrade, link.Socket, Now);
+        }
+
+        private void ToldOfNodes(IReadOnlyList<string> urls)
+        {
+            if (!options.Discover) return;
+            if (link.Phase == Phase.Welcomed) nodes.ConsiderMoving(urls, Now);
+            nodes.Learn(urls);
+        }
+
+        private void TurnedAway(RepriseException error)
+        {
+            Leave(error);
+            if (error.Code == ErrorCode.SessionExpired)
+            {
+                nonce = NewNonce();
+                number = null;
+                Calls.GiveUp(call => call.Stage != Stage.Unsent, error);
+            }
+            else if (error.Code == ErrorCode.UnknownWorld)
+            {
+                // One node may not have heard of a world that the others serve.
+                if (Identity == null && nodes.HaveAllFailed(1, Now)) Close(error);
+            }
+            else if (!error.IsTransient)
+            {
+                Close(error);
+            }
+        }
+
+        private void TendLink()
+        {
+            if (link != null) MindSilence();
+            var better = nodes.TakeMove(Now);
+            if (better != null && link != null && link.Node != better)
+            {
+                Leave(Unavailable($"moving to {better.Url}, which has begun to serve the world"));
+            }
+            if (link == null && nodes.Next.RestsUntil <= Now) Open(nodes.Next);
+        }
+
+        private void MindSilence()
+        {
+            var isWaiting = Calls.AreWaiting || View.IsWaiting || Queries.AreWaiting;
+            var alarm = watch.Poll(link.Phase == Phase.Welcomed && isWaiting, Now);
+            if (alarm == Alarm.Ping && link.Phase != Phase.Opening)
+            {
+                watch.Time(Now);
+                link.Socket.Send(Encode.Ping);
+            }
+            else if (alarm == Alarm.Leave)
+            {
+                Leave(Unavailable($"{link.Node.Url} went silent"), wasSilent: true);
+                if (nodes.HaveAllFailed(watch.Stretch, Now)) watch.BeMorePatient();
+            }
+        }
+
+        private void Open(Node node)
+        {
+            links++;
+            link = new Link { Node = node, Socket = options.OpenSocket(node.SocketUrl(options.World)) };
+            watch.Restart(Now);
+        }
+
+        private void Leave(RepriseException reason, bool wasSilent = false)
+        {
+            var left = link;
+            DropLink();
+            nodes.Failed(left.Node, wasSilent, reason.RetryAfterMs ?? 0, Now);
+            if (left.Phase == Phase.Welcomed) Disconnected(reason);
+        }
+
+        private void DropLink()
+        {
+            link?.Socket.Close();
+            link = null;
+            View.LinkLost();
+            Calls.LinkLost();
+            Queries.LinkLost();
+        }
+
+        private static long NewNonce() => BitConverter.ToInt64(Guid.NewGuid().ToByteArray(), 8) & long.MaxValue;
+
+        private static RepriseException Unavailable(string message) => new RepriseException(ErrorCode.Unavailable, message);
+    }
+}

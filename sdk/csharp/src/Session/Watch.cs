@@ -1,0 +1,81 @@
+// Telling a node that is gone from one that is busy, or far away.
+//
+// A paused or cut-off node closes no socket, so silence is the only sign. Any byte counts as life:
+// a node that answers pings will see its calls through, or say that it cannot.
+
+using System;
+
+namespace Reprise
+{
+    internal enum Alarm { None, Ping, Leave }
+
+    internal sealed class Watch
+    {
+        private readonly Options patience;
+        private double heardAt;
+        /// <summary>Since when the node has owed an answer.</summary>
+        private double owedSince;
+        /// <summary>When the client pinged, if it has heard nothing since.</summary>
+        private double? pingedAt;
+        /// <summary>When the oldest unanswered ping was sent.</summary>
+        private double? timingSince;
+        private double roundTrip;
+        /// <summary>Own pauses during this silence.</summary>
+        private int excuses;
+
+        public Watch(Options patience) { this.patience = patience; }
+
+        /// <summary>What patience is multiplied by.</summary>
+        public int Stretch { get; private set; } = 1;
+
+        /// <summary>Starts on a new link.</summary>
+        public void Restart(double now)
+        {
+            Heard(now);
+            owedSince = double.PositiveInfinity;
+            timingSince = null;
+        }
+
+        public void Heard(double now)
+        {
+            heardAt = now;
+            pingedAt = null;
+            excuses = 0;
+        }
+
+        /// <summary>A ping has been sent.</summary>
+        public void Time(double now) => timingSince = timingSince ?? now;
+
+        /// <summary>A pong that would have come in good time with half the patience halves it.</summary>
+        public void Ponged(double now)
+        {
+            roundTrip = Math.Min(now - (timingSince ?? now), patience.IdleMs);
+            timingSince = null;
+            if (roundTrip * 4 < patience.LeaveAfterMs * Stretch) Stretch = Math.Max(Stretch / 2, 1);
+        }
+
+        public void BeMorePatient() => Stretch = Math.Min(Stretch * 2, Limits.MaxStretch);
+
+        /// <summary>What the silence calls for.</summary>
+        public Alarm Poll(bool isOwed, double now)
+        {
+            owedSince = isOwed ? Math.Min(owedSince, now) : double.PositiveInfinity;
+            var lateness = now - Deadline();
+            if (lateness < 0) return Alarm.None;
+            var hasPinged = pingedAt.HasValue;
+            pingedAt = now;
+            if (!hasPinged) return Alarm.Ping;
+
+            // The ping may not have left, or its answer may lie unread, so the wait starts again.
+            return lateness > Limits.OwnPause && excuses++ < Limits.MaxExcuses ? Alarm.None : Alarm.Leave;
+        }
+
+        private double Deadline()
+        {
+            var start = pingedAt ?? heardAt;
+            var whenOwed = pingedAt.HasValue ? patience.LeaveAfterMs + roundTrip : patience.PingAfterMs;
+            var owed = Math.Max(owedSince, start) + whenOwed * Stretch;
+            return Math.Min(owed, start + Math.Max(patience.IdleMs, whenOwed) * Stretch);
+        }
+    }
+}

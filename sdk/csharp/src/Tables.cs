@@ -1,0 +1,58 @@
+// The typed faces of a table. Each is also the query for all of it, and the start of narrower ones.
+
+using System;
+using System.Collections.Generic;
+
+namespace Reprise
+{
+    /// <summary>
+    /// The rows of one table that are in the view. A change replaces a row, so the objects never
+    /// change. Callbacks come during a pump, once the whole update that brought them is in the cache.
+    /// </summary>
+    public class Table<TRow, TColumns> : Query<TRow, TColumns> where TRow : class where TColumns : new()
+    {
+        private readonly Mirror<TRow> mirror;
+
+        protected Table(Client client, Shape shape, Func<Reader, TRow> read) : base(shape, read)
+        {
+            mirror = client.Bind(shape, read, (before, after) =>
+            {
+                if (before == null) Inserted?.Invoke(after);
+                else if (after == null) Deleted?.Invoke(before);
+                else Updated?.Invoke(after, before);
+            });
+        }
+
+        /// <summary>A row came into view.</summary>
+        public event Action<TRow> Inserted;
+
+        /// <summary>A row changed and is still in view. The second argument is what it was.</summary>
+        public event Action<TRow, TRow> Updated;
+
+        /// <summary>A row went out of view.</summary>
+        public event Action<TRow> Deleted;
+
+        public int Count => mirror.Count;
+
+        /// <summary>In no particular order.</summary>
+        public IEnumerable<TRow> Rows => mirror.Rows;
+
+        /// <summary>The rows for which <paramref name="writeKey"/> writes <paramref name="key"/>.</summary>
+        protected IReadOnlyList<TRow> Matching(string index, Func<Writer, TRow, Writer> writeKey, Writer key) =>
+            mirror.Index(index, writeKey).Get(key);
+
+        protected static TRow Only(IReadOnlyList<TRow> rows) => rows.Count == 0 ? null : rows[0];
+    }
+
+    /// <summary>A stream of events, which are not kept.</summary>
+    public sealed class Events<TRow, TColumns> : Query<TRow, TColumns> where TRow : class where TColumns : new()
+    {
+        public Events(Client client, Shape shape, Func<Reader, TRow> read) : base(shape, read)
+        {
+            client.Bind(shape, read, (before, after) => Happened?.Invoke(after));
+        }
+
+        /// <summary>An event comes once for each query of the view that matches it.</summary>
+        public event Action<TRow> Happened;
+    }
+}

@@ -1,0 +1,66 @@
+// Writing the pieces that both messages and packed values are made of.
+
+using System;
+using System.Collections.Generic;
+using System.IO;
+using System.Text;
+
+namespace Reprise
+{
+    /// <summary>Appends packed values. Generated bindings use it.</summary>
+    public sealed class Writer
+    {
+        private readonly MemoryStream bytes = new MemoryStream();
+
+        public Writer Bool(bool value) => BigEndian(value ? 1UL : 0UL, 1);
+        public Writer U8(byte value) => BigEndian(value, 1);
+        public Writer U16(ushort value) => BigEndian(value, 2);
+        public Writer U32(uint value) => BigEndian(value, 4);
+        public Writer U64(ulong value) => BigEndian(value, 8);
+        public Writer I8(sbyte value) => U8(unchecked((byte)(value ^ sbyte.MinValue)));
+        public Writer I16(short value) => U16(unchecked((ushort)(value ^ short.MinValue)));
+        public Writer I32(int value) => U32(unchecked((uint)(value ^ int.MinValue)));
+        public Writer I64(long value) => U64(unchecked((ulong)(value ^ long.MinValue)));
+        public Writer F32(float value) => U32(BitConverter.ToUInt32(BitConverter.GetBytes(value), 0));
+        public Writer F64(double value) => U64(unchecked((ulong)BitConverter.DoubleToInt64Bits(value)));
+        public Writer String(string value) => Bytes(Encoding.UTF8.GetBytes(value));
+        public Writer Bytes(byte[] value) => Uint(value.Length).Raw(new Slice(value));
+        public Writer Identity(Identity value) => U64(value.High).U64(value.Low);
+        public Writer Timestamp(Timestamp value) => I64(value.Microseconds);
+        public Writer Duration(Duration value) => U64(value.Microseconds);
+        public Writer Unit(Unit value) => this;
+
+        public Writer Option<T>(T value, Func<Writer, T, Writer> write) where T : class =>
+            value == null ? Bool(false) : write(Bool(true), value);
+
+        public Writer Nullable<T>(T? value, Func<Writer, T, Writer> write) where T : struct =>
+            value.HasValue ? write(Bool(true), value.Value) : Bool(false);
+
+        public Writer List<T>(IReadOnlyCollection<T> items, Func<Writer, T, Writer> write)
+        {
+            Uint(items.Count);
+            foreach (var item in items) write(this, item);
+            return this;
+        }
+
+        internal Writer Uint(long value)
+        {
+            for (; value >= 128; value >>= 7) U8((byte)(value & 127 | 128));
+            return U8((byte)value);
+        }
+
+        internal Writer Raw(Slice slice)
+        {
+            bytes.Write(slice.Array, slice.Start, slice.Length);
+            return this;
+        }
+
+        internal byte[] ToArray() => bytes.ToArray();
+
+        private Writer BigEndian(ulong value, int count)
+        {
+            while (count-- > 0) bytes.WriteByte((byte)(value >> (count * 8) & 255));
+            return this;
+        }
+    }
+}
