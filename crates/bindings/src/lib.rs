@@ -4,21 +4,31 @@
 //! spells it, and a template for that language lays the model out. The TypeScript and C# clients are
 //! written out beside their bindings, so a game needs no package and the two always match.
 
+mod csharp;
 mod model;
 mod names;
+mod rust;
 mod typescript;
 
 use minijinja::{Environment, UndefinedBehavior};
 use reprise_types::{Schema, Type};
+use serde::Serialize;
 
 use crate::model::Model;
 use crate::names::TypeNames;
 
 /// A language that has a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Language {
+pub enum Language<'a> {
     /// Modules with declarations, which serve TypeScript and JavaScript alike and need no build.
     TypeScript,
+    /// For Unity, Godot and .NET.
+    CSharp {
+        /// Where the bindings are declared.
+        namespace: &'a str,
+    },
+    /// A module for a crate that depends on `reprise-client`.
+    Rust,
 }
 
 /// Who the bindings are for, and so how much of the schema they show.
@@ -40,9 +50,11 @@ pub struct File {
 }
 
 /// The files that a game in this language needs, to play in a world with this schema.
-pub fn generate(schema: &Schema, language: Language, audience: Audience) -> Vec<File> {
+pub fn generate(schema: &Schema, language: Language<'_>, audience: Audience) -> Vec<File> {
     let dialect: &dyn Dialect = match language {
         Language::TypeScript => &typescript::TypeScript,
+        Language::CSharp { namespace } => &csharp::CSharp { namespace },
+        Language::Rust => &rust::Rust,
     };
     dialect.files(&Model::new(schema, audience, dialect))
 }
@@ -55,7 +67,12 @@ trait Dialect {
     /// What something that the module calls `name` is called in this role.
     fn identifier(&self, name: &str, role: Role) -> String;
 
-    fn type_name(&self, ty: &Type, names: &TypeNames) -> String;
+    fn type_name(&self, ty: &Type, role: Role, names: &TypeNames) -> String;
+
+    /// The code that reads and that writes a value, unless the client finds that out for itself.
+    fn packing(&self, _ty: &Type, _names: &TypeNames) -> Option<[String; 2]> {
+        None
+    }
 
     fn files(&self, model: &Model) -> Vec<File>;
 }
@@ -76,7 +93,7 @@ impl File {
         Self { path, text }
     }
 
-    fn rendered(path: &str, template: &str, model: &Model) -> Self {
+    fn rendered(path: &str, template: &str, model: impl Serialize) -> Self {
         let mut environment = Environment::new();
         environment.set_trim_blocks(true);
         environment.set_lstrip_blocks(true);

@@ -21,6 +21,8 @@ pub(crate) struct Model {
 struct Shape {
     name: String,
     members: Vec<Member>,
+    /// The same, as a constructor takes them.
+    parameters: Vec<Member>,
     /// Whether none of the members holds anything.
     is_plain: bool,
 }
@@ -34,7 +36,10 @@ struct Member {
     ty: String,
     /// The type as the clients describe it, to see whether a world still has it.
     description: String,
+    packing: Option<[String; 2]>,
     is_unit: bool,
+    /// Whether a query can test it.
+    is_comparable: bool,
 }
 
 #[derive(Serialize)]
@@ -44,6 +49,8 @@ struct TableModel {
     row: String,
     /// The class that reads the table's rows from the cache.
     handle: String,
+    /// The class that a query's conditions start from.
+    columns_type: String,
     columns: Vec<Member>,
     /// The primary key first.
     lookups: Vec<Lookup>,
@@ -136,20 +143,22 @@ struct Speller<'a> {
 
 impl Speller<'_> {
     fn shape(&self, name: &str, ty: &Type) -> Shape {
-        let members = match ty {
-            Type::Enum(variants) => self.members(variants, Role::Variant, name),
-            Type::Struct(fields) => self.members(fields, Role::Field, name),
+        let (parts, role) = match ty {
+            Type::Enum(variants) => (variants, Role::Variant),
+            Type::Struct(fields) => (fields, Role::Field),
             _ => unreachable!("only structs and enums have names"),
         };
+        let members = self.members(parts, role, name);
         Shape {
             name: name.to_owned(),
             is_plain: members.iter().all(|member| member.is_unit),
             members,
+            parameters: self.members(parts, Role::Parameter, ""),
         }
     }
 
     fn table(&mut self, table: &Table, row: String) -> TableModel {
-        let handle = format!("{}Table", pascal_case(&table.name));
+        let title = pascal_case(&table.name);
         let columns = self.members(&table.columns, Role::Field, &row);
         let parameters = self.members(&table.columns, Role::Parameter, "");
         let lookup = |(place, index): (usize, &Index)| {
@@ -172,7 +181,8 @@ impl Speller<'_> {
             name: table.name.clone(),
             identifier: self.dialect.identifier(&table.name, Role::Method),
             lookups: table.indexes.iter().enumerate().map(lookup).collect(),
-            handle: self.names.scope.claim(handle),
+            handle: self.names.scope.claim(format!("{title}Table")),
+            columns_type: self.names.scope.claim(format!("{title}Columns")),
             row,
             columns,
         }
@@ -184,7 +194,7 @@ impl Speller<'_> {
             name: reducer.name.clone(),
             identifier: self.dialect.identifier(&reducer.name, Role::Method),
             parameters: self.members(&reducer.parameters, Role::Parameter, ""),
-            returns: self.member(&returns, returns.name.clone()),
+            returns: self.member(&returns, Role::Field, returns.name.clone()),
             signature: reducer.signature(),
         }
     }
@@ -195,17 +205,26 @@ impl Speller<'_> {
         let mut identifier = |name| scope.claim(self.dialect.identifier(name, role));
         (fields
             .iter()
-            .map(|it| self.member(it, identifier(&it.name))))
+            .map(|it| self.member(it, role, identifier(&it.name))))
         .collect()
     }
 
-    fn member(&self, field: &Field, identifier: String) -> Member {
+    fn member(&self, field: &Field, role: Role, identifier: String) -> Member {
         Member {
             name: field.name.clone(),
             identifier,
-            ty: self.dialect.type_name(&field.ty, &self.names),
+            ty: self.dialect.type_name(&field.ty, role, &self.names),
             description: field.ty.to_string(),
             is_unit: field.ty == Type::UNIT,
+            packing: self.dialect.packing(&field.ty, &self.names),
+            is_comparable: is_comparable(&field.ty),
         }
+    }
+}
+
+fn is_comparable(ty: &Type) -> bool {
+    match ty {
+        Type::Option(inner) => is_comparable(inner),
+        _ => !matches!(ty, Type::List(_) | Type::Struct(_)),
     }
 }

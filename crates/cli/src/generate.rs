@@ -11,8 +11,10 @@ use serde_json::json;
 use crate::output::Output;
 
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  reprise generate . --language typescript --out web/bindings")]
+#[command(after_help = "Examples:
+  reprise generate . --language typescript --out web/bindings
+  reprise generate . --language csharp --out ../unity/Assets/Bindings --namespace MyGame
+  reprise generate . --language rust --out ../bot/src")]
 pub(crate) struct Generate {
     /// The module's folder, or a built `.wasm` file
     path: PathBuf,
@@ -25,6 +27,9 @@ pub(crate) struct Generate {
     /// Include private tables and the owner's reducers, for a tool that has the admin token
     #[arg(long)]
     owner: bool,
+    /// For C#, where the bindings are declared
+    #[arg(long, default_value = "Bindings")]
+    namespace: String,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -32,12 +37,21 @@ enum LanguageName {
     /// Also for JavaScript: it needs no package and no build step
     #[value(alias = "ts", alias = "javascript", alias = "js")]
     Typescript,
+    /// For Unity, Godot and .NET: it needs no package
+    #[value(alias = "cs", alias = "c#")]
+    Csharp,
+    /// A module for a crate that depends on `reprise-client`
+    Rust,
 }
 
 impl Generate {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let language = match self.language {
             LanguageName::Typescript => Language::TypeScript,
+            LanguageName::Csharp => Language::CSharp {
+                namespace: &self.namespace,
+            },
+            LanguageName::Rust => Language::Rust,
         };
         let audience = match self.owner {
             true => Audience::Owner,
@@ -54,7 +68,7 @@ impl Generate {
 /// Returns the files. Those that are already right are left alone, so as to wake no file watcher.
 pub(crate) fn write_bindings(
     module: &[u8],
-    language: Language,
+    language: Language<'_>,
     audience: Audience,
     folder: &Path,
 ) -> Result<Vec<PathBuf>> {

@@ -60,7 +60,7 @@ export class Cache {
     this.#notes.forEach(settle);
   }
 
-  /** Moves every query's rows to a new schema. The game is told nothing: no column of its has changed. */
+  /** Moves every query's rows to a new schema. */
   carryOver(schema: Schema, kept: ColumnSource[][]): void {
     this.schema = schema;
     for (const [query, { table: old }] of this.#sources) {
@@ -71,7 +71,7 @@ export class Cache {
         this.#write(source, key, convert(row, old, source.table, kept[id]));
       }
     }
-    this.#notes.splice(0).forEach(settle);
+    this.#notes.forEach(settle);
   }
 
   /** Calls back for what the latest update did. */

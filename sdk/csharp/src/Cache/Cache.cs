@@ -15,6 +15,7 @@ namespace Reprise
     {
         public readonly Dictionary<Slice, Slice[]> Rows = new Dictionary<Slice, Slice[]>();
         public TableSchema Table;
+        /// <summary>Null if the bindings lack the table, so that the game could not read its rows.</summary>
         public Mirror Mirror;
         public Layout Layout;
     }
@@ -37,11 +38,8 @@ namespace Reprise
         {
             if (!sources.TryGetValue(query, out var source)) sources[query] = source = new Source();
             source.Table = Schema.Tables[table];
-            if (!mirrors.TryGetValue(source.Table.Name, out source.Mirror))
-            {
-                throw RepriseException.Outdated(source.Table.Name, "missing", "in the view");
-            }
-            source.Layout = source.Mirror.Shape.Within(source.Table.Columns);
+            mirrors.TryGetValue(source.Table.Name, out source.Mirror);
+            source.Layout = source.Mirror?.Shape.Within(source.Table.Columns);
         }
 
         public void Drop(int query)
@@ -56,7 +54,8 @@ namespace Reprise
             for (var reader = new Reader(delta); !reader.IsAtEnd;)
             {
                 var source = sources[reader.Int()];
-                for (var operations = new Reader(reader.Sized()); !operations.IsAtEnd;) Apply(source, operations);
+                var operations = new Reader(reader.Sized());
+                while (source.Mirror != null && !operations.IsAtEnd) Apply(source, operations);
             }
         }
 
@@ -84,7 +83,6 @@ namespace Reprise
                     Write(source, row.Key, columns.Select(column => column(row.Value)).ToArray());
                 }
             }
-            Show();
         }
 
         private void Apply(Source source, Reader operations)

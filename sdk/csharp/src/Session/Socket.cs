@@ -111,10 +111,12 @@ namespace Reprise
                 await sendable.WaitAsync(stop.Token);
                 var frame = NextFrame();
                 if (frame.Count > 0) await socket.SendAsync(frame, WebSocketMessageType.Binary, true, stop.Token);
-                if (outgoing.TryPeek(out var next) && next == null) break;
+                if (IsLastWord()) break;
             }
             await socket.CloseOutputAsync(WebSocketCloseStatus.NormalClosure, "", stop.Token);
         }
+
+        private bool IsLastWord() => outgoing.TryPeek(out var next) && next == null;
 
         /// <summary>As many of the waiting messages as fit.</summary>
         private ArraySegment<byte> NextFrame()

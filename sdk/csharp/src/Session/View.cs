@@ -87,7 +87,7 @@ namespace Reprise
             {
                 CheckRising(upgrade.Position);
                 cache.CarryOver(upgrade);
-                Position = upgrade.Position;
+                Arrive(upgrade.Position, false);
             }
         }
 

@@ -97,7 +97,7 @@ export class View {
     } else {
       this.#checkRising(position);
       this.#cache.carryOver(schema, kept);
-      this.position = position;
+      this.#arrive(position, false);
     }
   }
 
