@@ -93,6 +93,8 @@ error_codes! {
     UnknownNode = "unknown_node", 404;
     /// This node has no copy of the world. The `Location` header names one that has.
     Elsewhere = "elsewhere", 307;
+    /// The world no longer has a table or a reducer as the client's bindings know it.
+    OutdatedClient = "outdated_client", 409;
 }
 
 impl ErrorCode {

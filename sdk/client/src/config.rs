@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::Expected;
+
 /// Where a world is served, and who is asking.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -16,6 +18,8 @@ pub struct Config {
     pub authority: Option<PathBuf>,
     /// How long a node may be silent.
     pub patience: Patience,
+    /// What generated bindings need the world to have. They set it themselves.
+    pub expected: Expected,
 }
 
 impl Config {
@@ -27,6 +31,7 @@ impl Config {
             token: None,
             authority: None,
             patience: Patience::default(),
+            expected: Expected::default(),
         }
     }
 

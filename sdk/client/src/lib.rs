@@ -3,7 +3,8 @@
 //! It keeps a local copy of the rows that a player can see, runs each call at most once, and moves
 //! to another node when its own fails, without the game having to notice. All of that is decided by
 //! [`Core`], which does no I/O, so the simulator and the load generator run the code that ships.
-//! Most programs want `Client`, which runs a core over real sockets:
+//! `Client` runs a core over real sockets, and `reprise generate` writes typed bindings for it.
+//! Without them, it is used like this:
 //!
 //! ```no_run
 //! # #[cfg(feature = "driver")]
@@ -27,14 +28,18 @@ mod cache;
 mod config;
 #[cfg(feature = "driver")]
 mod driver;
+mod expected;
 mod limits;
 mod output;
 mod sans_io;
+#[cfg(feature = "driver")]
+pub mod typed;
 
 pub use cache::{Cache, CachedTable, RowChange};
 pub use config::{Config, Patience};
 #[cfg(feature = "driver")]
 pub use driver::Client;
+pub use expected::{Expected, Shape};
 pub use output::{Event, LinkId, Output, Verdict};
 pub use reprise_types as types;
 pub use sans_io::{Core, ViewChange};

@@ -7,8 +7,6 @@ namespace Reprise
     /// <summary>Numbered as in the protocol. docs/HTTP.md says what each means.</summary>
     public enum ErrorCode
     {
-        /// <summary>The world no longer has a table or reducer as the bindings know it.</summary>
-        OutdatedClient = -1,
         Malformed,
         UnsupportedVersion,
         TooLarge,
@@ -34,6 +32,7 @@ namespace Reprise
         Condemned,
         UnknownNode,
         Elsewhere,
+        OutdatedClient,
     }
 
     /// <summary>A code for programs, and a message that says what to fix.</summary>

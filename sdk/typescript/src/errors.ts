@@ -29,10 +29,11 @@ export const ERROR_CODES = [
   "condemned",
   "unknown_node",
   "elsewhere",
+  "outdated_client",
 ] as const;
 
 /** A code that is newer than this client is `unrecognised`. */
-export type ErrorCode = (typeof ERROR_CODES)[number] | "outdated_client" | "unrecognised";
+export type ErrorCode = (typeof ERROR_CODES)[number] | "unrecognised";
 
 const TRANSIENT: ErrorCode[] = [
   "throttled",

@@ -27,14 +27,21 @@ pub enum RowChange<Row> {
 impl RowChange<&[u8]> {
     /// The same change, with its rows unpacked.
     pub fn unpack<T: Data>(self) -> Result<RowChange<T>, Malformed> {
+        self.try_map(T::from_packed)
+    }
+
+    pub(crate) fn try_map<T, E>(
+        self,
+        unpack: impl Fn(&[u8]) -> Result<T, E>,
+    ) -> Result<RowChange<T>, E> {
         Ok(match self {
-            Self::Insert(row) => RowChange::Insert(T::from_packed(row)?),
+            Self::Insert(row) => RowChange::Insert(unpack(row)?),
             Self::Update { before, after } => RowChange::Update {
-                before: T::from_packed(before)?,
-                after: T::from_packed(after)?,
+                before: unpack(before)?,
+                after: unpack(after)?,
             },
-            Self::Delete(row) => RowChange::Delete(T::from_packed(row)?),
-            Self::Event(row) => RowChange::Event(T::from_packed(row)?),
+            Self::Delete(row) => RowChange::Delete(unpack(row)?),
+            Self::Event(row) => RowChange::Event(unpack(row)?),
         })
     }
 }

@@ -24,6 +24,8 @@ pub(super) struct Calls {
     deadlines: BTreeSet<(Moment, Sequence)>,
     /// When to send the current link each withdrawal that is not on its way.
     withdrawals: BTreeSet<(Moment, Sequence)>,
+    /// The reducers that are no longer what their arguments would be packed for.
+    barred: Vec<(&'static str, Error)>,
 }
 
 #[derive(Debug)]
@@ -71,7 +73,9 @@ impl Calls {
     }
 
     fn admit(&self, invocation: &Invocation) -> Result<(), Error> {
-        if invocation.reducer.len() > MAX_NAME_BYTES {
+        if let Some(misfit) = self.misfit(invocation) {
+            Err(misfit)
+        } else if invocation.reducer.len() > MAX_NAME_BYTES {
             Err(ErrorCode::UnknownReducer.because("no reducer has so long a name"))
         } else if invocation.arguments.len() > MAX_ARGUMENT_BYTES {
             let message = format!("a call's arguments may be {MAX_ARGUMENT_BYTES} bytes at most");
@@ -80,6 +84,30 @@ impl Calls {
             Err(ErrorCode::Overloaded.because("this client has too many calls unsettled"))
         } else {
             Ok(())
+        }
+    }
+
+    fn misfit(&self, invocation: &Invocation) -> Option<Error> {
+        let barred = self.barred.iter().find(|it| it.0 == invocation.reducer);
+        barred.map(|(_, misfit)| misfit.clone())
+    }
+
+    /// Makes no further attempt on these reducers. A call in doubt is withdrawn instead.
+    pub(super) fn bar(&mut self, reducers: Vec<(&'static str, Error)>, outbox: &mut Outbox) {
+        self.barred = reducers;
+        let misfit =
+            |(&sequence, call): (_, &Call)| Some((sequence, self.misfit(&call.invocation)?));
+        let misfits: Vec<_> = self.unsettled.iter().filter_map(misfit).collect();
+        for (sequence, misfit) in misfits {
+            match self
+                .unsettled
+                .get_mut(&sequence)
+                .map(|call| &mut call.stage)
+            {
+                Some(Stage::Unsent) => self.give_up(sequence, misfit, outbox),
+                Some(stage @ Stage::InDoubt) => *stage = Stage::Withdrawing(misfit),
+                _ => {}
+            }
         }
     }
 

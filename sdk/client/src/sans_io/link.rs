@@ -143,6 +143,10 @@ impl Core {
         let Some(message) = self.link.as_mut().and_then(Link::next_message) else {
             return false;
         };
+        if let Ok(Err(misfit)) = message.as_ref().map(|message| self.check_fit(message)) {
+            self.end(Some(misfit));
+            return true;
+        }
         // Trying another node would hide the fault, and the cache may already be wrong.
         if let Err(problem) = message.and_then(|message| self.handle_message(message, now)) {
             let message = format!("the node broke the protocol: {problem}");

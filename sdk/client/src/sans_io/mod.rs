@@ -1,6 +1,7 @@
 //! The client without its sockets or its clock.
 
 mod calls;
+mod fit;
 mod link;
 mod nodes;
 mod outbox;
@@ -8,6 +9,7 @@ mod queries;
 mod view;
 mod watch;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -15,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use reprise_types::input::{Claim, Invocation};
 use reprise_types::protocol::{ClientMessage, Freshness};
 use reprise_types::{
-    Bytes, Error, ErrorCode, Identity, Moment, Position, QueryId, RequestId, Sequence,
+    Bytes, Error, ErrorCode, Identity, Moment, Position, QueryId, RequestId, Schema, Sequence,
 };
 
 use crate::limits::REFUSAL_PAUSE;
@@ -46,6 +48,8 @@ pub struct Core {
     watch: Watch,
     claim: Claim,
     identity: Option<Identity>,
+    /// The newest that a node has sent. The cache's follows it once the view is restored.
+    schema: Arc<Schema>,
     /// Why the client has stopped for good, if it has.
     ended: Option<Error>,
 
@@ -67,6 +71,7 @@ impl Core {
             watch: Watch::new(config.patience, now),
             claim: new_claim(&mut random),
             identity: None,
+            schema: Arc::default(),
             ended: None,
             calls: Calls::default(),
             view: View::default(),

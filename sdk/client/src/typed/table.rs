@@ -173,7 +173,10 @@ impl Update<'_> {
     fn reconcile<R: Row>(&mut self, table: &mut Table<R>) {
         let cache = self.cache;
         let rows = self.layout::<R>().into_iter().flat_map(|(id, layout)| {
-            let packed = cache.table_by_id(*id).into_iter().flat_map(|it| it.packed());
+            let packed = cache
+                .table_by_id(*id)
+                .into_iter()
+                .flat_map(|it| it.packed());
             packed.filter_map(|row| layout.unpack::<R>(row).ok())
         });
         let rows: Vec<_> = rows.collect();

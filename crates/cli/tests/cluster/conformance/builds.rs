@@ -1,0 +1,67 @@
+//! Generating each language's bindings with the `reprise` binary, and building its player.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+use reprise_types::{ErrorCode, wire};
+
+use crate::rig::{repository, run};
+
+pub(super) fn typescript_player() -> Command {
+    static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
+        let folder = generate("typescript");
+        let script = repository("tests/conformance/typescript/build.js");
+        run(Command::new("node").arg(script).arg(&folder));
+        folder
+    });
+    let mut command = Command::new("node");
+    command.arg(FOLDER.join("player.mjs"));
+    command
+}
+
+pub(super) fn csharp_player() -> Command {
+    static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
+        let folder = generate("csharp");
+        run(Command::new(repository("tests/conformance/csharp/build.sh")).arg(&folder));
+        folder
+    });
+    let mut command = Command::new("mono");
+    command.arg(FOLDER.join("Player.exe"));
+    command
+}
+
+fn generate(language: &str) -> PathBuf {
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("bindings-{language}"));
+    _ = fs::remove_dir_all(&folder);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    command.arg("generate").arg(repository("tests/modules/gamut"));
+    run(command.args(["--language", language, "--out"]).arg(&folder));
+    folder
+}
+
+#[test]
+fn the_rust_players_bindings_are_those_that_generate_writes() {
+    let fresh = generate("rust").join("world.rs");
+    let is_current = fs::read_to_string(&fresh).unwrap() == include_str!("world.rs");
+    assert!(is_current, "copy {} beside this file", fresh.display());
+}
+
+/// A code is sent as its number, and a client that misreads one may give up on a healthy cluster.
+#[test]
+fn every_client_lists_every_error_code_in_order() {
+    let codes = (0..128).map_while(|number| wire::decode::<ErrorCode>(&[number]).ok());
+    let (mut typescript, mut csharp) = (String::new(), String::new());
+    for code in codes {
+        typescript += &format!("\"{}\",", code.name());
+        csharp += &format!("{code:?},");
+        let is_among_transient = (ErrorCode::Throttled as u8..=ErrorCode::Unknown as u8).contains(&(code as u8));
+        assert_eq!(code.is_transient(), is_among_transient, "tell the clients that {code:?} is transient");
+    }
+    for (path, list) in [("sdk/typescript/src/errors.ts", typescript), ("sdk/csharp/src/Errors.cs", csharp)] {
+        let source = fs::read_to_string(repository(path)).unwrap();
+        let source: String = source.split_whitespace().collect();
+        assert!(source.contains(&list), "{path} should list {list}");
+    }
+}

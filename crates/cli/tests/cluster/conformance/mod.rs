@@ -1,0 +1,14 @@
+//! The same stories, told to every client through its generated bindings.
+//!
+//! `tests/conformance/README.md` has the lines that pass between a story and a player.
+
+mod builds;
+mod failover;
+mod player;
+mod races;
+mod rust_player;
+mod scripted_node;
+mod upgrades;
+mod values;
+mod views;
+mod world;

@@ -1,0 +1,245 @@
+//! The Rust client's player, which runs on a thread of the test's own.
+
+use std::io::BufRead;
+use std::sync::mpsc::Sender;
+use std::time::Duration;
+
+use reprise_client::typed::CallError;
+use reprise_client::{Config, Event, Patience, RowChange, ViewChange};
+use reprise_types::{Blob, Data, Error, Identity, Timestamp};
+
+use super::world::*;
+
+/// What follows `error` in an answer.
+struct Trouble(String);
+
+type Answer = Result<Vec<String>, Trouble>;
+
+impl From<Error> for Trouble {
+    fn from(error: Error) -> Self {
+        Self(error.code.name().to_owned())
+    }
+}
+
+impl From<CallError> for Trouble {
+    fn from(error: CallError) -> Self {
+        Self(match error {
+            CallError::Failed(failure) => format!("failed {}", failure.message),
+            CallError::Refused(error) => format!("refused {}", error.code.name()),
+            CallError::Unknown(error) => format!("unknown {}", error.code.name()),
+        })
+    }
+}
+
+pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
+    // One worker, so that tasks run in the order in which they are woken.
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(1).enable_all().build().unwrap();
+    let mut player = None;
+    for line in commands.lines().map_while(Result::ok) {
+        let answer = runtime.block_on(async {
+            match (&line.split(' ').collect::<Vec<_>>()[..], &player) {
+                (&["connect", url, name, token, patience], _) => {
+                    let config = config(url, token, patience);
+                    let connected = Player::connect(config, name, say.clone()).await?;
+                    player.insert(connected).credentials().await
+                }
+                ([command, words @ ..], Some(player)) => player.obey(command, words).await,
+                _ => panic!("cannot `{line}`"),
+            }
+        });
+        _ = say.send(match answer {
+            Ok(result) => [vec!["ok".to_owned()], result].concat().join(" "),
+            Err(Trouble(trouble)) => format!("error {trouble}"),
+        });
+    }
+}
+
+fn config(url: &str, token: &str, patience: &str) -> Config {
+    let mut config = Config::new([url]);
+    config.token = (token != "-").then(|| token.to_owned());
+    if patience == "patient" {
+        let long = Duration::from_secs(600);
+        let [ping_after, leave_after, idle] = [long; 3];
+        config.patience = Patience { ping_after, leave_after, idle };
+    }
+    config
+}
+
+struct Player {
+    world: World,
+    say: Sender<String>,
+}
+
+impl Player {
+    async fn connect(config: Config, name: &str, say: Sender<String>) -> Result<Self, Error> {
+        let world = World::connect(config, name).await?;
+        let [pieces, ticks, events] = [say.clone(), say.clone(), say.clone()];
+        world.on::<Piece>(move |change, _| {
+            _ = pieces.send(match change {
+                RowChange::Insert(row) | RowChange::Event(row) => format!("insert {}", show(row)),
+                RowChange::Update { before, after } => format!("update {} {}", show(before), show(after)),
+                RowChange::Delete(row) => format!("delete {}", show(row)),
+            });
+        });
+        world.on::<Tick>(move |change, _| {
+            if let RowChange::Event(tick) = change {
+                _ = ticks.send(format!("tick {}", tick.count));
+            }
+        });
+        world.on_event(move |event, _| _ = report(event).map(|line| events.send(line)));
+        Ok(Self { world, say })
+    }
+
+    async fn credentials(&self) -> Answer {
+        let both = (self.world).read(|core| (core.identity(), core.token().map(str::to_owned)));
+        let (identity, token) = both.await?;
+        Ok(vec![identity.unwrap().to_string(), token.unwrap()])
+    }
+
+    async fn obey(&self, command: &str, words: &[&str]) -> Answer {
+        let (world, number) = (&self.world, |place: usize| words[place].parse::<u32>().unwrap());
+        let queries = || words.iter().map(|word| query(word));
+        match command {
+            "view" => _ = world.set_view(queries()).await?,
+            "subscribe" => _ = world.subscribe(queries()).await?,
+            "unsubscribe" => {
+                let (add, remove) = (Vec::new(), queries().collect());
+                world.change_view(ViewChange::Amend { add, remove }).await?;
+            }
+            "pieces" => return Ok(by_tag(world.tables().piece.iter())),
+            "labels" => return Ok(world.tables().label.iter().map(|it| it.text.clone()).collect()),
+            "look" => return Ok(self.look(number(0), number(1))),
+            "place" => (world.reducers.place(number(0), number(1), words[2].parse().unwrap())).await?,
+            "stumble" => world.reducers.stumble(words.join(" ")).await?,
+            "bump" => self.bump(number(0), (words.len() > 1).then(|| number(1))),
+            "invent" => _ = world.reducers.store(1, invention()).await?,
+            "copy" => {
+                let sample = world.reducers.store(number(1), self.sample(number(0))).await?;
+                world.reducers.store(number(1) + 1, sample).await?;
+            }
+            "match" => return self.alike(self.sample(number(0))).await,
+            "richest" => {
+                let richest = Piece::all().order_by_descending(Piece::WORTH).limit(2);
+                return Ok(world.fetch(richest).await?.iter().map(show).collect());
+            }
+            "count" => {
+                let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;
+                return Ok(vec![u64::from_packed(&found.rows[0]).unwrap().to_string()]);
+            }
+            _ => world.close().await,
+        }
+        Ok(Vec::new())
+    }
+
+    fn sample(&self, id: u32) -> Sample {
+        self.world.tables().sample.get(id).unwrap().clone()
+    }
+
+    fn look(&self, tag: u32, zone: u32) -> Vec<String> {
+        let pieces = &self.world.tables().piece;
+        let by_key = pieces.get(format!("é\0{tag}"), (tag % 2 == 1).then_some(-7));
+        let found = [by_key, pieces.by_tag(tag)].map(|it| it.map_or("-".to_owned(), show));
+        [found.to_vec(), by_tag(pieces.by_zone(zone))].concat()
+    }
+
+    fn bump(&self, count: u32, timeout_ms: Option<u32>) {
+        let within = |millis: u32| self.world.within(Duration::from_millis(millis.into()));
+        let reducers = timeout_ms.map_or(self.world.reducers.clone(), within);
+        let calls: Vec<_> = (0..count).map(|_| reducers.bump()).collect();
+        let (world, say) = (self.world.clone(), self.say.clone());
+        tokio::spawn(async move {
+            for call in calls {
+                let result = call.await.map_err(Trouble::from);
+                let tally = world.tables().tally.iter().next().map_or(0, |it| it.count);
+                _ = say.send(match result {
+                    Ok(value) => format!("settled committed {value} {tally}"),
+                    Err(Trouble(trouble)) => format!("settled {trouble}"),
+                });
+            }
+        });
+    }
+
+    async fn alike(&self, row: Sample) -> Answer {
+        let alike = Sample::all()
+            .filter(Sample::CLASS.eq(row.class).and(Sample::LONG.ge(row.long)))
+            .filter(Sample::LARGE.le(row.large).and(Sample::FLOAT.eq(row.float)))
+            .filter(Sample::DOUBLE.eq(row.double).and(Sample::TYPE.eq(row.r#type)))
+            .filter(Sample::BLOB.eq(row.blob).and(Sample::SAMPLE.eq(row.sample)))
+            .filter(Sample::TIME.eq(row.time).and(Sample::SPAN.eq(row.span)))
+            .filter(Sample::MAYBE.ne(Some(1)).and(Sample::NOTE.is_null()))
+            .filter(Sample::MOOD.eq(row.mood).and(Sample::FIGURE.eq(row.figure)));
+        let found = self.world.fetch(alike.order_by(Sample::ID)).await?;
+        Ok(found.iter().map(|sample| sample.id.to_string()).collect())
+    }
+}
+
+fn query(word: &str) -> String {
+    let (name, number) = word.split_once(':').unwrap_or((word, "0"));
+    let number: u32 = number.parse().unwrap();
+    let zone = Piece::all().filter(Piece::ZONE.eq(number));
+    let is_extreme = Piece::WORTH.gt(number.into()).or(Piece::WORTH.lt(-1000));
+    match name {
+        "zone" => zone.into(),
+        "rich" => (Piece::all().filter(is_extreme.and(!Piece::ZONE.among([8, 9])))).into(),
+        "labels" => Label::all().join(zone, Label::TAG, Piece::TAG).into(),
+        "tally" => Tally::all().filter(Tally::OWNER.is_caller()).into(),
+        "ticks" => Tick::all().into(),
+        "samples" => Sample::all().into(),
+        _ => "SELECT * FROM secret".to_owned(),
+    }
+}
+
+fn report(event: &Event) -> Option<String> {
+    Some(match event {
+        Event::Updated { missed_events, .. } if *missed_events => "reloaded".to_owned(),
+        Event::Updated { .. } => "moved".to_owned(),
+        Event::Connected { url, .. } => format!("connected {url}"),
+        Event::Disconnected(_) => "disconnected".to_owned(),
+        Event::ViewLost(error) => format!("lost {}", error.code.name()),
+        Event::Closed(Some(error)) => format!("closed {}", error.code.name()),
+        Event::Closed(None) => "closed asked".to_owned(),
+        _ => return None,
+    })
+}
+
+fn show(piece: &Piece) -> String {
+    format!("{}/{}/{}", piece.tag, piece.zone, piece.worth)
+}
+
+fn by_tag<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Vec<String> {
+    let mut pieces: Vec<_> = pieces.collect();
+    pieces.sort_by_key(|piece| piece.tag);
+    pieces.into_iter().map(show).collect()
+}
+
+fn invention() -> Sample {
+    let figures = vec![None, Some(SampleFigure::Nothing), Some(SampleFigure::Circle(3))];
+    Sample {
+        id: 1,
+        class: true,
+        byte: 200,
+        short: 60_000,
+        long: 18_000_000_000_000_000_001,
+        tiny: -100,
+        small: -30_000,
+        int: -2_000_000_000,
+        large: -9_000_000_000_000_000_001,
+        float: 0.1,
+        double: -1.5e300,
+        r#type: "\u{feff}it's 🏮".to_owned(),
+        blob: Blob(vec![0, 255, 7]),
+        sample: Identity(0x8000_0000_0000_0001_0000_0000_0000_0002),
+        time: Timestamp(-5),
+        span: Duration::from_millis(1500),
+        maybe: Some(0),
+        note: None,
+        mood: SampleMood::Wild,
+        figure: SampleFigure::Path(vec![SampleFigurePath { x: 1.5, y: -2.0 }]),
+        pair: SamplePair {
+            item_0: 9,
+            item_1: Some(SampleMood::Calm),
+        },
+        grid: vec![Vec::new(), figures],
+    }
+}

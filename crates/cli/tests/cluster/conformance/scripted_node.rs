@@ -1,0 +1,184 @@
+//! A node that says what a story tells it to, for one player.
+
+use std::collections::VecDeque;
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, LazyLock};
+
+use reprise_builder::bundled_module;
+use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
+use reprise_types::input::Claim;
+use reprise_types::protocol::delta::Operation;
+use reprise_types::protocol::{ClientMessage, ServerMessage, Subscribe, Swap, Welcome};
+use reprise_types::*;
+use tungstenite::WebSocket;
+
+use super::player::Player;
+use crate::rig::{PATIENCE, find};
+
+/// Wider than 64 bits, with a bit on each side of that border.
+pub(super) const PLAYER: Identity = Identity(0xf000_0000_0000_0001_8000_0000_0000_0003);
+pub(super) const SESSION: SessionId = SessionId(3);
+
+pub(super) static SCHEMA: LazyLock<Arc<Schema>> = LazyLock::new(|| {
+    let runtime = Runtime::new(Compilation::Serial).unwrap();
+    let module = runtime.load(&bundled_module("gamut").unwrap(), METERING_VERSION);
+    module.unwrap().schema().clone()
+});
+
+pub(super) struct ScriptedNode {
+    listener: TcpListener,
+    socket: Option<WebSocket<TcpStream>>,
+    unread: VecDeque<ClientMessage>,
+    attachment: u32,
+    /// What it welcomes the player with.
+    pub(super) schema: Arc<Schema>,
+    /// The player's queries, in the order that it first asked for them.
+    queries: Vec<QueryId>,
+    tables: Vec<&'static str>,
+}
+
+impl ScriptedNode {
+    /// Tells a story to each client in turn. It starts at position 10, with these queries of these
+    /// tables in its view, and no rows.
+    pub(super) fn tell(view: &[(&str, &'static str)], story: impl Fn(&mut Self, &mut Player)) {
+        for mut player in Player::all() {
+            let mut node = Self::listen();
+            let url = format!("http://{}", node.listener.local_addr().unwrap());
+            player.tell(&format!("connect {url} gamut - patient"));
+            assert!(matches!(node.welcome(10), Claim::Open { .. }));
+            assert_eq!(player.answer(), format!("ok {PLAYER} key"));
+
+            for &(query, table) in view {
+                player.tell(&format!("subscribe {query}"));
+                let asked = node.hear_subscribe();
+                node.queries.push(asked.add[0].0);
+                node.tables.push(table);
+                node.swap(&asked, 10, false, Vec::new());
+                assert_eq!(player.answer(), "ok");
+            }
+            player.reports.clear();
+            story(&mut node, &mut player);
+        }
+    }
+
+    fn listen() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        Self {
+            listener,
+            socket: None,
+            unread: VecDeque::new(),
+            attachment: 0,
+            schema: SCHEMA.clone(),
+            queries: Vec::new(),
+            tables: Vec::new(),
+        }
+    }
+
+    /// Hangs up, waits for the player to come back, and returns its claim.
+    pub(super) fn greet(&mut self) -> Claim {
+        self.socket = None;
+        self.unread.clear();
+        let (stream, _) = find("a connection", || self.listener.accept().ok());
+        stream.set_nonblocking(false).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        self.socket = Some(tungstenite::accept(stream).unwrap());
+
+        let ClientMessage::Hello { token, claim, attachment, .. } = self.hear() else {
+            panic!("a client starts with a hello");
+        };
+        assert_eq!(token.as_deref(), (self.attachment > 0).then_some("key"));
+        assert!(std::mem::replace(&mut self.attachment, attachment) < attachment);
+        claim
+    }
+
+    /// The same, and welcomes it.
+    pub(super) fn welcome(&mut self, position: u64) -> Claim {
+        let claim = self.greet();
+        self.say(&ServerMessage::Welcome(Box::new(Welcome {
+            identity: PLAYER,
+            token: Some("key".to_owned()),
+            session: SESSION,
+            position: Position(position),
+            schema: self.schema.clone(),
+            nodes: Vec::new(),
+        })));
+        claim
+    }
+
+    pub(super) fn say(&mut self, message: &ServerMessage) {
+        let socket = self.socket.as_mut().unwrap();
+        socket.send(wire::encode(message).into()).unwrap();
+    }
+
+    /// The next message that is not a ping.
+    pub(super) fn hear(&mut self) -> ClientMessage {
+        loop {
+            match self.unread.pop_front() {
+                Some(ClientMessage::Ping) => {}
+                Some(message) => return message,
+                None => {
+                    let frame = self.socket.as_mut().unwrap().read().unwrap();
+                    let is_binary = frame.is_binary();
+                    let mut rest = &frame.into_data()[..];
+                    while is_binary && !rest.is_empty() {
+                        self.unread.push_back(wire::take(&mut rest).unwrap());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns its sequence number and what it acknowledges.
+    #[track_caller]
+    pub(super) fn hear_call(&mut self) -> (u64, u64) {
+        match self.hear() {
+            ClientMessage::Call { sequence, acknowledged, .. } => (sequence.0, acknowledged.0),
+            other => panic!("{other:?} is not a call"),
+        }
+    }
+
+    #[track_caller]
+    pub(super) fn hear_subscribe(&mut self) -> Subscribe {
+        match self.hear() {
+            ClientMessage::Subscribe(subscribe) => subscribe,
+            other => panic!("{other:?} is not a change of view"),
+        }
+    }
+
+    pub(super) fn reply(&mut self, sequence: u64, answer: Answer) {
+        let sequence = Sequence(sequence);
+        self.say(&ServerMessage::Reply { sequence, answer });
+    }
+
+    pub(super) fn swap(&mut self, asked: &Subscribe, position: u64, resumed: bool, delta: Vec<u8>) {
+        let table = |(id, _): &(QueryId, String)| {
+            let place = self.queries.iter().position(|it| it == id).unwrap();
+            self.schema.table_id(self.tables[place]).unwrap()
+        };
+        let result = Ok(Swap {
+            position: Position(position),
+            tables: asked.add.iter().map(table).collect(),
+            resumed,
+            delta: delta.into(),
+        });
+        let request = asked.request;
+        self.say(&ServerMessage::Subscribed { request, result });
+    }
+
+    pub(super) fn update(&mut self, position: u64, delta: Vec<u8>) {
+        let (position, delta) = (Position(position), delta.into());
+        self.say(&ServerMessage::Update { position, delta });
+    }
+
+    /// A section for each operation, on the query with that place in the view.
+    pub(super) fn delta(&self, operations: &[(usize, Operation<'_>)]) -> Vec<u8> {
+        let mut delta = Vec::new();
+        for (place, operation) in operations {
+            let mut section = Vec::new();
+            operation.write(&mut section);
+            wire::write(&mut delta, &(self.queries[*place], section));
+        }
+        delta
+    }
+}

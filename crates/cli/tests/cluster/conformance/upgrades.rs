@@ -1,0 +1,53 @@
+//! Clients whose bindings are older than their world's module.
+
+use reprise_builder::bundled_module;
+use serde_json::json;
+
+use super::player::Player;
+use super::views::place;
+use crate::rig::Stage;
+
+#[test]
+fn a_client_goes_on_working_when_its_world_gains_tables_reducers_and_columns() {
+    let stage = Stage::with("gamut");
+    place(&stage, 1, 1, 10);
+    let mut players = Player::all_at(&stage, 0, "zone:1 labels:1 tally ticks");
+
+    let wider = bundled_module("gamut-wider").unwrap();
+    stage.publish(stage.world(), &wider).unwrap();
+    place(&stage, 1, 1, 11);
+    stage.run("label", json!({"tag": 1, "text": "first"}));
+
+    players.extend(Player::all_at(&stage, 1, "zone:1 labels:1"));
+    for player in &mut players {
+        player.ask("place 2 1 20");
+        player.comes_to_hold("1/1/11 2/1/20");
+        player.expect("labels", "ok first");
+        player.expect("richest", "ok 2/1/20 1/1/11");
+        assert_eq!(player.reported("delete"), [""; 0]);
+    }
+}
+
+#[test]
+fn a_client_is_told_that_it_is_outdated_when_it_uses_something_that_has_changed() {
+    let stage = Stage::with("gamut");
+    place(&stage, 1, 1, 10);
+    let mut watchers = Player::all_at(&stage, 0, "zone:1");
+    let mut bystanders = Player::all_at(&stage, 1, "tally");
+
+    let narrower = bundled_module("gamut-narrower").unwrap();
+    let published = stage.post(0, "publish?destroy=true", &stage.token, &narrower);
+    published.success().unwrap();
+
+    for watcher in &mut watchers {
+        assert_eq!(watcher.wait_for(1, "closed"), ["outdated_client"]);
+    }
+    for bystander in &mut bystanders {
+        bystander.expect("count", "ok 1");
+        bystander.expect("stumble still here", "error failed still here");
+        // The node would take its arguments, and misread them.
+        bystander.expect("place 7 1 70", "error refused outdated_client");
+        bystander.expect("subscribe zone:1", "error outdated_client");
+    }
+    assert_eq!(stage.rows("SELECT tag FROM piece"), json!([{"tag": 1}]));
+}

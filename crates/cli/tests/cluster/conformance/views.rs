@@ -1,0 +1,77 @@
+//! The cache, its indexes and its callbacks, as views and rows change.
+
+use serde_json::json;
+
+use super::player::Player;
+use crate::rig::{Stage, wait_until};
+
+pub(super) fn place(stage: &Stage, tag: u32, zone: u32, worth: i64) {
+    stage.run("place", json!({"tag": tag, "zone": zone, "worth": worth}));
+}
+
+#[test]
+fn the_cache_its_indexes_and_its_callbacks_follow_the_world() {
+    let stage = Stage::with("gamut");
+    place(&stage, 1, 1, 10);
+    place(&stage, 2, 1, 20);
+    place(&stage, 3, 7, 30);
+    let mut players = Player::all_at(&stage, 1, "zone:1 zone:2");
+    for player in &mut players {
+        player.expect("look 1 1", "ok 1/1/10 1/1/10 1/1/10 2/1/20");
+        player.expect("look 3 7", "ok - -");
+    }
+
+    place(&stage, 1, 2, -11);
+    place(&stage, 3, 2, 30);
+    stage.run("take_away", json!({"tag": 2}));
+
+    for player in &mut players {
+        player.comes_to_hold("1/2/-11 3/2/30");
+        player.expect("look 2 1", "ok - -");
+        player.expect("look 3 2", "ok 3/2/30 3/2/30 1/2/-11 3/2/30");
+        // It moved from one query to another, and never left the view.
+        assert_eq!(player.reported("update"), ["1/1/10 1/2/-11"]);
+        assert_eq!(player.reported("delete"), ["2/1/20"]);
+    }
+}
+
+#[test]
+fn a_view_changes_wholly_or_not_at_all() {
+    let stage = Stage::with("gamut");
+    for (tag, zone, worth) in [(1, 1, 500), (2, 1, 5), (3, 2, -2000), (4, 9, 500)] {
+        place(&stage, tag, zone, worth);
+        stage.run("label", json!({"tag": tag, "text": format!("no.{tag}")}));
+    }
+    for mut player in Player::all_at(&stage, 2, "zone:1 rich:100 labels:1") {
+        player.comes_to_hold("1/1/500 2/1/5 3/2/-2000");
+        player.expect("labels", "ok no.1 no.2");
+
+        player.expect("view zone:9 secret", "error forbidden");
+        player.ask("unsubscribe zone:1");
+        player.comes_to_hold("1/1/500 3/2/-2000");
+
+        player.ask("view zone:2 zone:9 labels:9");
+        player.comes_to_hold("3/2/-2000 4/9/500");
+        player.expect("labels", "ok no.4");
+        assert_eq!(player.reported("delete"), ["2/1/5", "1/1/500"]);
+    }
+}
+
+#[test]
+fn a_callers_own_write_is_in_its_cache_and_in_everyones_queries_once_it_is_answered() {
+    let stage = Stage::with("gamut");
+    place(&stage, 0, 1, 0);
+    let mut players = Player::all_at(&stage, 0, "zone:5");
+    for (tag, player) in (1..).zip(&mut players) {
+        player.ask(&format!("place {tag} 5 {tag}"));
+        assert!(player.ask("pieces").ends_with(&format!("{tag}/5/{tag}")));
+        player.expect("count", &format!("ok {}", tag + 1));
+    }
+
+    place(&stage, 100, 1, 100);
+    let last = players.len();
+    for player in &mut players {
+        player.expect("richest", &format!("ok 100/1/100 {last}/5/{last}"));
+        wait_until("the others' pieces", || player.ask("pieces").split(' ').count() == last);
+    }
+}

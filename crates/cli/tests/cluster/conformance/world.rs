@@ -1,0 +1,414 @@
+//! Written by `reprise generate`. Do not edit.
+
+#![allow(dead_code, missing_docs, non_camel_case_types, unreachable_pub, clippy::all, clippy::pedantic)]
+#![cfg_attr(rustfmt, rustfmt_skip)]
+
+use reprise_client::{typed, types};
+
+/// Start with `World::connect(config, name).await`.
+pub type World = typed::World<Tables>;
+
+#[derive(Default)]
+pub struct Tables {
+    pub label: LabelTable,
+    pub piece: PieceTable,
+    pub sample: SampleTable,
+    pub tally: TallyTable,
+}
+
+impl typed::Bindings for Tables {
+    type Reducers = Reducers;
+
+    const EXPECTED: reprise_client::Expected = reprise_client::Expected {
+        tables: &[
+            <Label as typed::Row>::SHAPE,
+            <Piece as typed::Row>::SHAPE,
+            <Sample as typed::Row>::SHAPE,
+            <Tally as typed::Row>::SHAPE,
+            <Tick as typed::Row>::SHAPE,
+        ],
+        reducers: &[
+            ("bump", "{} -> u64"),
+            ("place", "{tag: u32, zone: u32, worth: i64} -> {}"),
+            ("store", "{id: u32, sample: {id: u32, class: bool, byte: u8, short: u16, long: u64, tiny: i8, small: i16, int: i32, large: i64, float: f32, double: f64, type: string, blob: bytes, sample: identity, time: timestamp, span: duration, maybe: option<u32>, note: option<string>, mood: (Calm | Wild), figure: (Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>), pair: {0: u8, 1: option<(Calm | Wild)>}, grid: list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)>>>}} -> {id: u32, class: bool, byte: u8, short: u16, long: u64, tiny: i8, small: i16, int: i32, large: i64, float: f32, double: f64, type: string, blob: bytes, sample: identity, time: timestamp, span: duration, maybe: option<u32>, note: option<string>, mood: (Calm | Wild), figure: (Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>), pair: {0: u8, 1: option<(Calm | Wild)>}, grid: list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)>>>}"),
+            ("stumble", "{excuse: string} -> {}"),
+        ],
+    };
+
+    fn follow(&mut self, update: &mut typed::Update<'_>) {
+        update.write_to(&mut self.label.0);
+        update.write_to(&mut self.piece.0);
+        update.write_to(&mut self.sample.0);
+        update.write_to(&mut self.tally.0);
+        update.note_events::<Tick>();
+    }
+}
+
+#[derive(Clone)]
+pub struct Reducers(typed::Caller);
+
+impl From<typed::Caller> for Reducers {
+    fn from(caller: typed::Caller) -> Self {
+        Self(caller)
+    }
+}
+
+impl Reducers {
+    pub fn bump(&self) -> typed::Call<u64> {
+        self.0.call("bump", &[])
+    }
+
+    pub fn place(&self, tag: u32, zone: u32, worth: i64) -> typed::Call<()> {
+        self.0.call("place", &[&tag, &zone, &worth])
+    }
+
+    pub fn store(&self, id: u32, sample: Sample) -> typed::Call<Sample> {
+        self.0.call("store", &[&id, &sample])
+    }
+
+    pub fn stumble(&self, excuse: String) -> typed::Call<()> {
+        self.0.call("stumble", &[&excuse])
+    }
+}
+
+#[derive(Default)]
+pub struct LabelTable(typed::Table<Label>);
+
+impl std::ops::Deref for LabelTable {
+    type Target = typed::Table<Label>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl LabelTable {
+    pub fn get(&self, tag: u32) -> Option<&Label> {
+        self.0.matching(0, typed::key(&[&tag])).next()
+    }
+}
+
+#[derive(Default)]
+pub struct PieceTable(typed::Table<Piece>);
+
+impl std::ops::Deref for PieceTable {
+    type Target = typed::Table<Piece>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl PieceTable {
+    pub fn get(&self, name: String, slot: Option<i16>) -> Option<&Piece> {
+        self.0.matching(0, typed::key(&[&name, &slot])).next()
+    }
+
+    pub fn by_tag(&self, tag: u32) -> Option<&Piece> {
+        self.0.matching(1, typed::key(&[&tag])).next()
+    }
+
+    pub fn by_zone(&self, zone: u32) -> impl std::iter::Iterator<Item = &Piece> {
+        self.0.matching(2, typed::key(&[&zone]))
+    }
+}
+
+#[derive(Default)]
+pub struct SampleTable(typed::Table<Sample>);
+
+impl std::ops::Deref for SampleTable {
+    type Target = typed::Table<Sample>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl SampleTable {
+    pub fn get(&self, id: u32) -> Option<&Sample> {
+        self.0.matching(0, typed::key(&[&id])).next()
+    }
+}
+
+#[derive(Default)]
+pub struct TallyTable(typed::Table<Tally>);
+
+impl std::ops::Deref for TallyTable {
+    type Target = typed::Table<Tally>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl TallyTable {
+    pub fn get(&self, owner: types::Identity) -> Option<&Tally> {
+        self.0.matching(0, typed::key(&[&owner])).next()
+    }
+}
+
+impl typed::Row for Label {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "label",
+        columns: &[
+            ("tag", "u32"),
+            ("text", "string"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.tag]),
+    ];
+}
+
+impl Label {
+    pub const TAG: typed::Column<Self, u32> = typed::Column::new("tag");
+    pub const TEXT: typed::Column<Self, String> = typed::Column::new("text");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
+impl typed::Row for Piece {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "piece",
+        columns: &[
+            ("name", "string"),
+            ("slot", "option<i16>"),
+            ("tag", "u32"),
+            ("zone", "u32"),
+            ("worth", "i64"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.name, &row.slot]),
+        |row| typed::key(&[&row.tag]),
+        |row| typed::key(&[&row.zone]),
+    ];
+}
+
+impl Piece {
+    pub const NAME: typed::Column<Self, String> = typed::Column::new("name");
+    pub const SLOT: typed::Column<Self, Option<i16>> = typed::Column::new("slot");
+    pub const TAG: typed::Column<Self, u32> = typed::Column::new("tag");
+    pub const ZONE: typed::Column<Self, u32> = typed::Column::new("zone");
+    pub const WORTH: typed::Column<Self, i64> = typed::Column::new("worth");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
+impl typed::Row for Sample {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "sample",
+        columns: &[
+            ("id", "u32"),
+            ("class", "bool"),
+            ("byte", "u8"),
+            ("short", "u16"),
+            ("long", "u64"),
+            ("tiny", "i8"),
+            ("small", "i16"),
+            ("int", "i32"),
+            ("large", "i64"),
+            ("float", "f32"),
+            ("double", "f64"),
+            ("type", "string"),
+            ("blob", "bytes"),
+            ("sample", "identity"),
+            ("time", "timestamp"),
+            ("span", "duration"),
+            ("maybe", "option<u32>"),
+            ("note", "option<string>"),
+            ("mood", "(Calm | Wild)"),
+            ("figure", "(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)"),
+            ("pair", "{0: u8, 1: option<(Calm | Wild)>}"),
+            ("grid", "list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)>>>"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.id]),
+    ];
+}
+
+impl Sample {
+    pub const ID: typed::Column<Self, u32> = typed::Column::new("id");
+    pub const CLASS: typed::Column<Self, bool> = typed::Column::new("class");
+    pub const BYTE: typed::Column<Self, u8> = typed::Column::new("byte");
+    pub const SHORT: typed::Column<Self, u16> = typed::Column::new("short");
+    pub const LONG: typed::Column<Self, u64> = typed::Column::new("long");
+    pub const TINY: typed::Column<Self, i8> = typed::Column::new("tiny");
+    pub const SMALL: typed::Column<Self, i16> = typed::Column::new("small");
+    pub const INT: typed::Column<Self, i32> = typed::Column::new("int");
+    pub const LARGE: typed::Column<Self, i64> = typed::Column::new("large");
+    pub const FLOAT: typed::Column<Self, f32> = typed::Column::new("float");
+    pub const DOUBLE: typed::Column<Self, f64> = typed::Column::new("double");
+    pub const TYPE: typed::Column<Self, String> = typed::Column::new("type");
+    pub const BLOB: typed::Column<Self, types::Blob> = typed::Column::new("blob");
+    pub const SAMPLE: typed::Column<Self, types::Identity> = typed::Column::new("sample");
+    pub const TIME: typed::Column<Self, types::Timestamp> = typed::Column::new("time");
+    pub const SPAN: typed::Column<Self, std::time::Duration> = typed::Column::new("span");
+    pub const MAYBE: typed::Column<Self, Option<u32>> = typed::Column::new("maybe");
+    pub const NOTE: typed::Column<Self, Option<String>> = typed::Column::new("note");
+    pub const MOOD: typed::Column<Self, SampleMood> = typed::Column::new("mood");
+    pub const FIGURE: typed::Column<Self, SampleFigure> = typed::Column::new("figure");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
+impl typed::Row for Tally {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "tally",
+        columns: &[
+            ("owner", "identity"),
+            ("count", "u64"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.owner]),
+    ];
+}
+
+impl Tally {
+    pub const OWNER: typed::Column<Self, types::Identity> = typed::Column::new("owner");
+    pub const COUNT: typed::Column<Self, u64> = typed::Column::new("count");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
+impl typed::Row for Tick {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "tick",
+        columns: &[
+            ("owner", "identity"),
+            ("count", "u64"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+    ];
+}
+
+impl Tick {
+    pub const OWNER: typed::Column<Self, types::Identity> = typed::Column::new("owner");
+    pub const COUNT: typed::Column<Self, u64> = typed::Column::new("count");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Label {
+    pub tag: u32,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Piece {
+    pub name: String,
+    pub slot: Option<i16>,
+    pub tag: u32,
+    pub zone: u32,
+    pub worth: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Sample {
+    pub id: u32,
+    pub class: bool,
+    pub byte: u8,
+    pub short: u16,
+    pub long: u64,
+    pub tiny: i8,
+    pub small: i16,
+    pub int: i32,
+    pub large: i64,
+    pub float: f32,
+    pub double: f64,
+    pub r#type: String,
+    pub blob: types::Blob,
+    pub sample: types::Identity,
+    pub time: types::Timestamp,
+    pub span: std::time::Duration,
+    pub maybe: Option<u32>,
+    pub note: Option<String>,
+    pub mood: SampleMood,
+    pub figure: SampleFigure,
+    pub pair: SamplePair,
+    pub grid: Vec<Vec<Option<SampleFigure>>>,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Tally {
+    pub owner: types::Identity,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Tick {
+    pub owner: types::Identity,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct SampleFigurePath {
+    pub x: f32,
+    pub y: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct SamplePair {
+    pub item_0: u8,
+    pub item_1: Option<SampleMood>,
+}
+
+#[derive(Clone, Copy, Eq, Hash, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub enum SampleMood {
+    Calm,
+    Wild,
+}
+
+impl typed::Literal for SampleMood {
+    fn sql(&self) -> String {
+        typed::Literal::sql(match self {
+            Self::Calm => "Calm",
+            Self::Wild => "Wild",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub enum SampleFigure {
+    Nothing,
+    Circle(u32),
+    Path(Vec<SampleFigurePath>),
+}
+
+impl typed::Literal for SampleFigure {
+    fn sql(&self) -> String {
+        typed::Literal::sql(match self {
+            Self::Nothing => "Nothing",
+            Self::Circle(_) => "Circle",
+            Self::Path(_) => "Path",
+        })
+    }
+}

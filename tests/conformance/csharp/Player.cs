@@ -1,0 +1,181 @@
+// The C# client's player for the conformance suite. See ../README.md.
+//
+// It runs as a game does: one thread, which pumps and then sleeps for a frame.
+
+using System;
+using System.Collections.Concurrent;
+using System.Collections.Generic;
+using System.Linq;
+using System.Text.RegularExpressions;
+using System.Threading;
+using System.Threading.Tasks;
+using Bindings;
+using Reprise;
+
+internal static class Player
+{
+    private static readonly Sample Invention = new Sample(
+        1, true, 200, 60_000, 18_000_000_000_000_000_001, -100, -30_000, -2_000_000_000,
+        -9_000_000_000_000_000_001, 0.1f, -1.5e300, "\uFEFFit's 🏮", new byte[] { 0, 255, 7 },
+        new Identity(0x8000000000000001, 2), new Timestamp(-5), TimeSpan.FromSeconds(1.5), 0, null,
+        SampleMood.Wild, new SampleFigure.Path(new[] { new SampleFigurePath(1.5f, -2) }),
+        new SamplePair(9, SampleMood.Calm),
+        new[] { new SampleFigure[0], new SampleFigure[] { null, new SampleFigure.Nothing(), new SampleFigure.Circle(3) } });
+
+    private static readonly Thread GameThread = Thread.CurrentThread;
+    private static World world;
+
+    private static void Main()
+    {
+        var lines = new BlockingCollection<string>();
+        Task.Run(() =>
+        {
+            for (string line; (line = Console.ReadLine()) != null;) lines.Add(line);
+            lines.CompleteAdding();
+        });
+
+        var answer = Task.CompletedTask;
+        while (!lines.IsCompleted)
+        {
+            string line;
+            if (answer.IsCompleted && lines.TryTake(out line))
+            {
+                answer.Wait();
+                answer = Answer(line.Split(' '));
+            }
+            world?.Pump();
+            Thread.Sleep(4);
+        }
+    }
+
+    private static void Say(string line)
+    {
+        if (Thread.CurrentThread != GameThread) Environment.FailFast($"`{line}` is not on the game's thread");
+        Console.WriteLine(line);
+    }
+
+    private static async Task Answer(string[] words)
+    {
+        try { Say(string.Join(" ", new[] { "ok" }.Concat(await Obey(words[0], words.Skip(1).ToArray())))); }
+        catch (CallException error) { Say($"error {Describe(error.Outcome, error)}"); }
+        catch (RepriseException error) { Say($"error {Code(error)}"); }
+    }
+
+    private static async Task<IEnumerable<string>> Obey(string command, string[] words)
+    {
+        Func<int, uint> number = place => uint.Parse(words[place]);
+        switch (command)
+        {
+            case "connect": return await Connect(words[0], words[1], words[2], words[3] == "patient");
+            case "view": await world.SetView(words.Select(Query).ToArray()); break;
+            case "subscribe": await world.Subscribe(words.Select(Query).ToArray()); break;
+            case "unsubscribe": await world.Unsubscribe(words.Select(Query).ToArray()); break;
+            case "pieces": return world.Tables.Piece.Rows.OrderBy(piece => piece.Tag).Select(Show);
+            case "labels": return world.Tables.Label.Rows.OrderBy(label => label.Tag).Select(label => label.Text);
+            case "look": return Look(number(0), number(1));
+            case "place": await world.Reducers.Place(number(0), number(1), long.Parse(words[2])); break;
+            case "stumble": await world.Reducers.Stumble(string.Join(" ", words)); break;
+            case "bump": Bump(number(0), words.ElementAtOrDefault(1)); break;
+            case "invent": await world.Reducers.Store(1, Invention); break;
+            case "copy": await Copy(number(0), number(1)); break;
+            case "match": return await Match(world.Tables.Sample.Get(number(0)));
+            case "richest": return await Richest();
+            case "count": return new[] { (await world.Sql("SELECT COUNT(*) AS pieces FROM piece"))[0]["pieces"].ToString() };
+            default: world.Dispose(); break;
+        }
+        return new string[0];
+    }
+
+    private static async Task<string[]> Connect(string url, string name, string token, bool isPatient)
+    {
+        var options = new Options(name, url) { Token = token == "-" ? null : token };
+        if (isPatient) options.PingAfterMs = options.LeaveAfterMs = options.IdleMs = 600_000;
+        world = new World(options);
+        var welcome = new TaskCompletionSource<string>();
+        world.Connected += node => { if (!welcome.TrySetResult(node)) Say($"connected {node}"); };
+        world.Closed += reason =>
+        {
+            if (welcome.Task.IsCompleted) Say($"closed {Code(reason)}");
+            else welcome.SetException(reason);
+        };
+        await welcome.Task;
+
+        world.Tables.Piece.Inserted += row => Say($"insert {Show(row)}");
+        world.Tables.Piece.Updated += (row, before) => Say($"update {Show(before)} {Show(row)}");
+        world.Tables.Piece.Deleted += row => Say($"delete {Show(row)}");
+        world.Events.Tick.Happened += tick => Say($"tick {tick.Count}");
+        world.Updated += missedEvents => Say(missedEvents ? "reloaded" : "moved");
+        world.Disconnected += reason => Say("disconnected");
+        world.ViewLost += reason => Say($"lost {Code(reason)}");
+        return new[] { world.Identity.ToString(), world.Token };
+    }
+
+    private static Query Query(string word)
+    {
+        var tables = world.Tables;
+        var parts = word.Split(':');
+        var number = uint.Parse(parts.ElementAtOrDefault(1) ?? "0");
+        var zone = tables.Piece.Where(it => it.Zone.Eq(number));
+        switch (parts[0])
+        {
+            case "zone": return zone;
+            case "rich": return tables.Piece.Where(it => (it.Worth.Gt(number) | it.Worth.Lt(-1000)) & !it.Zone.In(8, 9));
+            case "labels": return tables.Label.Join(zone, label => label.Tag, piece => piece.Tag);
+            case "tally": return tables.Tally.Where(it => it.Owner.IsCaller());
+            case "ticks": return world.Events.Tick;
+            case "samples": return tables.Sample;
+            default: return "SELECT * FROM secret";
+        }
+    }
+
+    private static IEnumerable<string> Look(uint tag, uint zone)
+    {
+        var pieces = world.Tables.Piece;
+        var found = new[] { pieces.Get($"é\0{tag}", tag % 2 == 1 ? (short?)-7 : null), pieces.ByTag(tag) };
+        return found.Concat(pieces.ByZone(zone).OrderBy(piece => piece.Tag)).Select(Show);
+    }
+
+    private static void Bump(uint count, string timeoutMs)
+    {
+        if (timeoutMs != null) world.CallTimeout = TimeSpan.FromMilliseconds(int.Parse(timeoutMs));
+        for (var call = 0; call < count; call++)
+        {
+            world.Reducers.Bump().Then(verdict =>
+            {
+                var tally = world.Tables.Tally.Get(world.Identity.Value)?.Count ?? 0;
+                var committed = $"committed {verdict.Value} {tally}";
+                Say("settled " + (verdict.Error == null ? committed : Describe(verdict.Outcome, verdict.Error)));
+            });
+        }
+        world.CallTimeout = null;
+    }
+
+    private static async Task Copy(uint from, uint to)
+    {
+        var sample = await world.Reducers.Store(to, world.Tables.Sample.Get(from));
+        await world.Reducers.Store(to + 1, sample);
+    }
+
+    private static async Task<IEnumerable<string>> Match(Sample row)
+    {
+        var alike = world.Tables.Sample
+            .Where(it => it.Class.Eq(row.Class) & it.Long.Ge(row.Long) & it.Large.Le(row.Large))
+            .Where(it => it.Float.Eq(row.Float) & it.Double.Eq(row.Double) & it.Type.Eq(row.Type))
+            .Where(it => it.Blob.Eq(row.Blob) & it.Sample_.Eq(row.Sample_) & it.Time.Eq(row.Time))
+            .Where(it => it.Span.Eq(row.Span) & it.Maybe.Ne(1) & it.Note.IsNull())
+            .Where(it => it.Mood.Eq(row.Mood) & it.Figure.Eq(row.Figure));
+        return (await world.Query(alike.OrderBy(it => it.Id))).Select(sample => sample.Id.ToString());
+    }
+
+    private static async Task<IEnumerable<string>> Richest() =>
+        (await world.Query(world.Tables.Piece.OrderBy(it => it.Worth, descending: true).Limit(2))).Select(Show);
+
+    private static string Show(Piece piece) => piece == null ? "-" : $"{piece.Tag}/{piece.Zone}/{piece.Worth}";
+
+    private static string Describe(Outcome outcome, RepriseException error) =>
+        $"{SnakeCase(outcome)} {(outcome == Outcome.Failed ? error.Message : Code(error))}";
+
+    private static string Code(RepriseException error) => error == null ? "asked" : SnakeCase(error.Code);
+
+    private static string SnakeCase(Enum name) => Regex.Replace(name.ToString(), "(?<=.)[A-Z]", "_$0").ToLowerInvariant();
+}

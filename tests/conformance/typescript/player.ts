@@ -1,0 +1,177 @@
+// The TypeScript client's player for the conformance suite. See ../README.md.
+
+import { createInterface } from "node:readline";
+import WebSocket from "ws";
+import { CALLER, CallError, type Piece, RepriseError, type Sample, World } from "bindings/world.js";
+
+const PATIENT = { pingAfterMs: 600_000, leaveAfterMs: 600_000, idleMs: 600_000 };
+
+const INVENTION: Sample = {
+  id: 1,
+  class: true,
+  byte: 200,
+  short: 60_000,
+  long: 18_000_000_000_000_000_001n,
+  tiny: -100,
+  small: -30_000,
+  int: -2_000_000_000,
+  large: -9_000_000_000_000_000_001n,
+  float: 0.1,
+  double: -1.5e300,
+  type: "\uFEFFit's 🏮",
+  blob: Uint8Array.of(0, 255, 7),
+  sample: "80000000000000010000000000000002",
+  time: -5n,
+  span: 1_500_000n,
+  maybe: 0,
+  note: null,
+  mood: "Wild",
+  figure: { tag: "Path", value: [{ x: 1.5, y: -2 }] },
+  pair: { 0: 9, 1: "Calm" },
+  grid: [[], [null, { tag: "Nothing" }, { tag: "Circle", value: 3 }]],
+};
+
+let world: World;
+
+const show = (piece?: Piece) => (piece ? `${piece.tag}/${piece.zone}/${piece.worth}` : "-");
+const byTag = <Row extends { tag: number }>(rows: Iterable<Row>) =>
+  [...rows].sort((left, right) => left.tag - right.tag);
+
+async function connect(url: string, name: string, token: string, patience: string) {
+  world = await World.connect({
+    nodes: [url],
+    world: name,
+    token: token === "-" ? undefined : token,
+    patience: patience === "patient" ? PATIENT : {},
+    WebSocket,
+  });
+  world.tables.piece.onInsert((row) => console.log(`insert ${show(row)}`));
+  world.tables.piece.onUpdate((row, before) => console.log(`update ${show(before)} ${show(row)}`));
+  world.tables.piece.onDelete((row) => console.log(`delete ${show(row)}`));
+  world.events.tick.on(({ count }) => console.log(`tick ${count}`));
+  world.onUpdate(({ missedEvents }) => console.log(missedEvents ? "reloaded" : "moved"));
+  world.onConnected((url) => console.log(`connected ${url}`));
+  world.onDisconnected(() => console.log("disconnected"));
+  world.onViewLost(({ code }) => console.log(`lost ${code}`));
+  world.onClosed((reason) => console.log(`closed ${reason?.code ?? "asked"}`));
+  return [world.identity, world.token];
+}
+
+function query(word: string) {
+  const { piece, label, tally, sample } = world.tables;
+  const [name = "", digits] = word.split(":");
+  const number = Number(digits ?? 0);
+  const zone = piece.where((it) => it.zone.eq(number));
+  const extreme = piece.where((it) => it.worth.gt(number).or(it.worth.lt(-1000n)));
+  return {
+    zone,
+    rich: extreme.where((it) => it.zone.in([8, 9]).not()),
+    labels: label.join(zone, (label, piece) => [label.tag, piece.tag]),
+    tally: tally.where((it) => it.owner.eq(CALLER)),
+    ticks: world.events.tick,
+    samples: sample,
+    secret: "SELECT * FROM secret",
+  }[name]!;
+}
+
+function look(tag: number, zone: number) {
+  const { piece } = world.tables;
+  const found = [piece.get(`é\0${tag}`, tag % 2 === 1 ? -7 : null), piece.by_tag(tag)];
+  return [...found, ...byTag(piece.by_zone(zone))].map(show);
+}
+
+function bump(count: number, timeoutMs: number) {
+  for (let call = 0; call < count; call++) {
+    world.reducers.bump(undefined, { timeoutMs }).then(
+      (value) => {
+        const tally = world.tables.tally.get(world.identity)?.count ?? 0n;
+        console.log(`settled committed ${value} ${tally}`);
+      },
+      (error) => console.log(`settled ${describe(error)}`),
+    );
+  }
+}
+
+async function copy(from: number, to: number) {
+  const sample = await world.reducers.store({ id: to, sample: world.tables.sample.get(from)! });
+  await world.reducers.store({ id: to + 1, sample });
+}
+
+async function match(id: number) {
+  const row = world.tables.sample.get(id)!;
+  const alike = world.tables.sample
+    .where((it) => it.class.eq(row.class).and(it.long.ge(row.long)).and(it.large.le(row.large)))
+    .where((it) => it.float.eq(row.float).and(it.double.eq(row.double)).and(it.type.eq(row.type)))
+    .where((it) => it.blob.eq(row.blob).and(it.sample.eq(row.sample)).and(it.time.eq(row.time)))
+    .where((it) => it.span.eq(row.span).and(it.maybe.ne(1)).and(it.note.isNull()))
+    .where((it) => it.mood.eq(row.mood).and(it.figure.eq(row.figure.tag)));
+  return (await world.query(alike.orderBy("id"))).map((sample) => sample.id);
+}
+
+async function obey(command: string, words: string[]): Promise<unknown[] | void> {
+  const [first = 0, second = Infinity] = words.map(Number);
+  switch (command) {
+    case "connect":
+      return connect(...(words as [string, string, string, string]));
+    case "view":
+      return world.setView(words.map(query));
+    case "subscribe":
+      return world.subscribe(...words.map(query));
+    case "unsubscribe":
+      return world.unsubscribe(...words.map(query));
+    case "pieces":
+      return byTag(world.tables.piece).map(show);
+    case "labels":
+      return byTag(world.tables.label).map((label) => label.text);
+    case "look":
+      return look(first, second);
+    case "place":
+      return world.reducers.place({ tag: first, zone: second, worth: BigInt(words[2]!) });
+    case "stumble":
+      return world.reducers.stumble({ excuse: words.join(" ") });
+    case "bump":
+      return bump(first, second);
+    case "invent":
+      return void (await world.reducers.store({ id: 1, sample: INVENTION }));
+    case "copy":
+      return copy(first, second);
+    case "match":
+      return match(first);
+    case "richest":
+      return (await world.query(world.tables.piece.orderBy("worth", "desc").limit(2))).map(show);
+    case "count":
+      return [(await world.sql("SELECT COUNT(*) AS pieces FROM piece")).rows[0]?.["pieces"]];
+    default:
+      return world.close();
+  }
+}
+
+function describe(error: unknown): string {
+  if (!(error instanceof RepriseError)) throw error;
+  if (!(error instanceof CallError)) return error.code;
+  return `${error.outcome} ${error.outcome === "failed" ? error.message : error.code}`;
+}
+
+/** Never run: the bindings must keep these from compiling. */
+export function mistakes() {
+  // @ts-expect-error A zone is a number.
+  world.tables.piece.where((it) => it.zone.eq("north"));
+  // @ts-expect-error There is no such variant.
+  world.tables.sample.where((it) => it.mood.eq("Sleepy"));
+  // @ts-expect-error The columns of a join have one type.
+  world.tables.label.join(world.tables.piece, (label, piece) => [label.tag, piece.worth]);
+  // @ts-expect-error An argument is missing.
+  world.reducers.place({ tag: 1, zone: 1 });
+  // @ts-expect-error Players cannot read it.
+  world.tables.secret;
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const [command = "", ...words] = line.split(" ");
+  try {
+    console.log(["ok", ...((await obey(command, words)) ?? [])].join(" "));
+  } catch (error) {
+    console.log(`error ${describe(error)}`);
+  }
+}
+process.exit();
