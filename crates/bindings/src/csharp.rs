@@ -41,30 +41,13 @@ impl Dialect for CSharp<'_> {
         }
     }
 
+    fn type_name(&self, ty: &Type, names: &TypeNames) -> String {
+        type_name(ty, "", names)
+    }
+
     /// A variant's class is nested in its enum's, where it could hide the type of its own payload.
-    fn type_name(&self, ty: &Type, role: Role, names: &TypeNames) -> String {
-        let name = match ty {
-            Type::Bool => "bool",
-            Type::U8 => "byte",
-            Type::U16 => "ushort",
-            Type::U32 => "uint",
-            Type::U64 => "ulong",
-            Type::I8 => "sbyte",
-            Type::I16 => "short",
-            Type::I32 => "int",
-            Type::I64 => "long",
-            Type::F32 => "float",
-            Type::F64 => "double",
-            Type::String => "string",
-            Type::Bytes => "byte[]",
-            Type::Option(inner) if is_class(inner) => &self.type_name(inner, role, names),
-            Type::Option(inner) => &format!("{}?", self.type_name(inner, role, names)),
-            Type::List(item) => &format!("IReadOnlyList<{}>", self.type_name(item, role, names)),
-            _ if !is_named(ty) => &format!("Reprise.{}", method(ty)),
-            _ if role == Role::Variant => &format!("global::{}.{}", self.namespace, names.of(ty)),
-            _ => names.of(ty),
-        };
-        name.to_owned()
+    fn payload_name(&self, ty: &Type, names: &TypeNames) -> String {
+        type_name(ty, &format!("global::{}.", self.namespace), names)
     }
 
     fn packing(&self, ty: &Type, names: &TypeNames) -> Option<[String; 2]> {
@@ -87,6 +70,30 @@ fn copy_client(folder: &Dir<'_>, files: &mut Vec<File>) {
         files.push(File::fixed(&path, file.contents_utf8().unwrap_or_default()));
     }
     folder.dirs().for_each(|inner| copy_client(inner, files));
+}
+
+fn type_name(ty: &Type, prefix: &str, names: &TypeNames) -> String {
+    let name = match ty {
+        Type::Bool => "bool",
+        Type::U8 => "byte",
+        Type::U16 => "ushort",
+        Type::U32 => "uint",
+        Type::U64 => "ulong",
+        Type::I8 => "sbyte",
+        Type::I16 => "short",
+        Type::I32 => "int",
+        Type::I64 => "long",
+        Type::F32 => "float",
+        Type::F64 => "double",
+        Type::String => "string",
+        Type::Bytes => "byte[]",
+        Type::Option(inner) if is_class(inner) => &type_name(inner, prefix, names),
+        Type::Option(inner) => &format!("{}?", type_name(inner, prefix, names)),
+        Type::List(item) => &format!("IReadOnlyList<{}>", type_name(item, prefix, names)),
+        _ if !is_named(ty) => &format!("Reprise.{}", method(ty)),
+        _ => &format!("{prefix}{}", names.of(ty)),
+    };
+    name.to_owned()
 }
 
 fn is_named(ty: &Type) -> bool {

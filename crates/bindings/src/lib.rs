@@ -67,7 +67,12 @@ trait Dialect {
     /// What something that the module calls `name` is called in this role.
     fn identifier(&self, name: &str, role: Role) -> String;
 
-    fn type_name(&self, ty: &Type, role: Role, names: &TypeNames) -> String;
+    fn type_name(&self, ty: &Type, names: &TypeNames) -> String;
+
+    /// The same, as it is written inside an enum.
+    fn payload_name(&self, ty: &Type, names: &TypeNames) -> String {
+        self.type_name(ty, names)
+    }
 
     /// The code that reads and that writes a value, unless the client finds that out for itself.
     fn packing(&self, _ty: &Type, _names: &TypeNames) -> Option<[String; 2]> {

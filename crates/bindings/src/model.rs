@@ -213,7 +213,10 @@ impl Speller<'_> {
         Member {
             name: field.name.clone(),
             identifier,
-            ty: self.dialect.type_name(&field.ty, role, &self.names),
+            ty: match role {
+                Role::Variant => self.dialect.payload_name(&field.ty, &self.names),
+                _ => self.dialect.type_name(&field.ty, &self.names),
+            },
             description: field.ty.to_string(),
             is_unit: field.ty == Type::UNIT,
             packing: self.dialect.packing(&field.ty, &self.names),

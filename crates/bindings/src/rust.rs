@@ -36,15 +36,15 @@ impl Dialect for Rust {
         }
     }
 
-    fn type_name(&self, ty: &Type, role: Role, names: &TypeNames) -> String {
+    fn type_name(&self, ty: &Type, names: &TypeNames) -> String {
         match ty {
             Type::String => "String".to_owned(),
             Type::Bytes => "types::Blob".to_owned(),
             Type::Identity => "types::Identity".to_owned(),
             Type::Timestamp => "types::Timestamp".to_owned(),
             Type::Duration => "std::time::Duration".to_owned(),
-            Type::Option(inner) => format!("Option<{}>", self.type_name(inner, role, names)),
-            Type::List(item) => format!("Vec<{}>", self.type_name(item, role, names)),
+            Type::Option(inner) => format!("Option<{}>", self.type_name(inner, names)),
+            Type::List(item) => format!("Vec<{}>", self.type_name(item, names)),
             _ if *ty == Type::UNIT => "()".to_owned(),
             Type::Struct(_) | Type::Enum(_) => names.of(ty).to_owned(),
             number => number.to_string(),

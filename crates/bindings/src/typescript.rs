@@ -29,17 +29,17 @@ impl Dialect for TypeScript {
         }
     }
 
-    fn type_name(&self, ty: &Type, role: Role, names: &TypeNames) -> String {
+    fn type_name(&self, ty: &Type, names: &TypeNames) -> String {
         match ty {
             Type::Bool => "boolean".to_owned(),
             Type::U64 | Type::I64 | Type::Timestamp | Type::Duration => "bigint".to_owned(),
             Type::String | Type::Identity => "string".to_owned(),
             Type::Bytes => "Uint8Array".to_owned(),
-            Type::Option(inner) => format!("{} | null", self.type_name(inner, role, names)),
+            Type::Option(inner) => format!("{} | null", self.type_name(inner, names)),
             Type::List(item) if matches!(**item, Type::Option(_)) => {
-                format!("({})[]", self.type_name(item, role, names))
+                format!("({})[]", self.type_name(item, names))
             }
-            Type::List(item) => format!("{}[]", self.type_name(item, role, names)),
+            Type::List(item) => format!("{}[]", self.type_name(item, names)),
             _ if *ty == Type::UNIT => "Record<string, never>".to_owned(),
             Type::Struct(_) | Type::Enum(_) => names.of(ty).to_owned(),
             _ => "number".to_owned(),

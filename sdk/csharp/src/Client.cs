@@ -50,7 +50,7 @@ namespace Reprise
         /// <summary>The view could not be restored, as when a publish has dropped its table. It is now empty.</summary>
         public event Action<RepriseException> ViewLost;
 
-        /// <summary>The client has stopped for good: for this reason, or, if it is null, because it was asked to.</summary>
+        /// <summary>The client has stopped for good. The reason is null if it was asked to.</summary>
         public event Action<RepriseException> Closed;
 
         /// <summary>Who the client is, once it has been welcomed.</summary>

@@ -1,4 +1,5 @@
 // The protocol's bounds, which a node enforces, and the client's own. Times are in milliseconds.
+// They have no digit separators, which Mono 6.8 misreads: it takes 10_000 for 100000.
 
 namespace Reprise
 {
@@ -22,7 +23,7 @@ namespace Reprise
         public const int MaxReceivedFrameBytes = 256 << 20;
 
         /// <summary>For the first connection. After that, a client never stops looking for a node.</summary>
-        public const double ConnectTimeout = 10_000;
+        public const double ConnectTimeout = 10000;
         /// <summary>How long a closed socket may go on sending.</summary>
         public const int Linger = 1000;
         /// <summary>The wait after a node's first failure. It doubles with each further one.</summary>
@@ -33,7 +34,7 @@ namespace Reprise
         /// <summary>How long a node's failure counts toward every node seeming slow.</summary>
         public const double FailureRemembered = 6000;
         /// <summary>Clients move to a node that has begun to serve their world within this time.</summary>
-        public const double MovesSpreadOver = 10_000;
+        public const double MovesSpreadOver = 10000;
 
         /// <summary>The most that patience is multiplied by when every node seems slow.</summary>
         public const int MaxStretch = 32;

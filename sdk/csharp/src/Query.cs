@@ -49,12 +49,15 @@ namespace Reprise
         public Query<TRow, TColumns> Where(Func<TColumns, Condition> condition) =>
             With(it => it.Conditions = it.Conditions.Concat(new[] { condition(Columns) }));
 
-        /// <summary>Keeps the rows that have a partner among another query's. Both columns must lead an index.</summary>
+        /// <summary>
+        /// Keeps the rows that have a partner among another query's. Both columns must lead an index.
+        /// </summary>
         public Query<TRow, TColumns> Join<TOther, TOthers, T>(
             Query<TOther, TOthers> partners, Func<TColumns, Column<T>> own, Func<TOthers, Column<T>> theirs)
             where TOthers : new()
         {
-            if ((clauses.Join ?? partners.clauses.Join) != null) throw new ArgumentException("a query has one join at most");
+            var earlier = clauses.Join ?? partners.clauses.Join;
+            if (earlier != null) throw new ArgumentException("a query has one join at most");
             var on = $"a.\"{own(Columns).Name}\" = b.\"{theirs(Query<TOther, TOthers>.Columns).Name}\"";
             return With(it =>
             {
@@ -85,7 +88,8 @@ namespace Reprise
         internal IReadOnlyList<TRow> Unpack(PackedRows found)
         {
             var layout = shape.Within(found.Columns);
-            return found.Rows.Select(row => read(new Reader(layout.Project(Layout.Split(found.Columns, row))))).ToList();
+            var rows = found.Rows.Select(row => layout.Project(Layout.Split(found.Columns, row)));
+            return rows.Select(row => read(new Reader(row))).ToList();
         }
 
         private Query<TRow, TColumns> With(Action<Clauses> change)

@@ -24,10 +24,11 @@ declare const ERROR_CODES: readonly [
 	"unknown_path",
 	"condemned",
 	"unknown_node",
-	"elsewhere"
+	"elsewhere",
+	"outdated_client"
 ];
 /** A code that is newer than this client is `unrecognised`. */
-export type ErrorCode = (typeof ERROR_CODES)[number] | "outdated_client" | "unrecognised";
+export type ErrorCode = (typeof ERROR_CODES)[number] | "unrecognised";
 /** A code for programs, and a message that says what to fix. */
 export declare class RepriseError extends Error {
 	name: string;

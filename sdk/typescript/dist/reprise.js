@@ -45,7 +45,8 @@ var ERROR_CODES = [
   "unknown_path",
   "condemned",
   "unknown_node",
-  "elsewhere"
+  "elsewhere",
+  "outdated_client"
 ];
 var TRANSIENT = [
   "throttled",
@@ -689,7 +690,7 @@ var Cache = class {
     }
     this.#notes.forEach(settle);
   }
-  /** Moves every query's rows to a new schema. The game is told nothing: no column of its has changed. */
+  /** Moves every query's rows to a new schema. */
   carryOver(schema, kept) {
     this.schema = schema;
     for (const [query, { table: old }] of this.#sources) {
@@ -700,7 +701,7 @@ var Cache = class {
         this.#write(source, key, convert(row, old, source.table, kept[id]));
       }
     }
-    this.#notes.splice(0).forEach(settle);
+    this.#notes.forEach(settle);
   }
   /** Calls back for what the latest update did. */
   announce() {
@@ -1241,7 +1242,7 @@ var View = class {
     } else {
       this.#checkRising(position);
       this.#cache.carryOver(schema, kept);
-      this.position = position;
+      this.#arrive(position, false);
     }
   }
   linkLost() {
@@ -1359,7 +1360,8 @@ var View = class {
   }
   /** Answers everything that is waiting, since the view will never move again. */
   giveUpAll(error) {
-    for (const [call, verdict] of this.#held.splice(0)) call.settle(verdict);
+    if (this.#held.length > 0) this.#lose(this.position, error);
+    this.linkLost();
     for (const change of this.#changes.splice(0)) change.reject(error);
   }
 };

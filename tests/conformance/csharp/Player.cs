@@ -15,13 +15,18 @@ using Reprise;
 internal static class Player
 {
     private static readonly Sample Invention = new Sample(
-        1, true, 200, 60_000, 18_000_000_000_000_000_001, -100, -30_000, -2_000_000_000,
-        -9_000_000_000_000_000_001, 0.1f, -1.5e300, "\uFEFFit's 🏮", new byte[] { 0, 255, 7 },
+        1, true, 200, 60000, 18000000000000000001, -100, -30000, -2000000000,
+        -9000000000000000001, 0.1f, -1.5e300, "\uFEFFit's 🏮", new byte[] { 0, 255, 7 },
         new Identity(0x8000000000000001, 2), new Timestamp(-5), TimeSpan.FromSeconds(1.5), 0, null,
         SampleMood.Wild, new SampleFigure.Path(new[] { new SampleFigurePath(1.5f, -2) }),
         new SamplePair(9, SampleMood.Calm),
-        new[] { new SampleFigure[0], new SampleFigure[] { null, new SampleFigure.Nothing(), new SampleFigure.Circle(3) } });
+        new[]
+        {
+            new SampleFigure[0],
+            new SampleFigure[] { null, new SampleFigure.Nothing(), new SampleFigure.Circle(3) },
+        });
 
+    private const string Counting = "SELECT COUNT(*) AS pieces FROM piece";
     private static readonly Thread GameThread = Thread.CurrentThread;
     private static World world;
 
@@ -80,7 +85,7 @@ internal static class Player
             case "copy": await Copy(number(0), number(1)); break;
             case "match": return await Match(world.Tables.Sample.Get(number(0)));
             case "richest": return await Richest();
-            case "count": return new[] { (await world.Sql("SELECT COUNT(*) AS pieces FROM piece"))[0]["pieces"].ToString() };
+            case "count": return (await world.Sql(Counting)).Select(row => row["pieces"].ToString());
             default: world.Dispose(); break;
         }
         return new string[0];
@@ -89,7 +94,7 @@ internal static class Player
     private static async Task<string[]> Connect(string url, string name, string token, bool isPatient)
     {
         var options = new Options(name, url) { Token = token == "-" ? null : token };
-        if (isPatient) options.PingAfterMs = options.LeaveAfterMs = options.IdleMs = 600_000;
+        if (isPatient) options.PingAfterMs = options.LeaveAfterMs = options.IdleMs = 600000;
         world = new World(options);
         var welcome = new TaskCompletionSource<string>();
         world.Connected += node => { if (!welcome.TrySetResult(node)) Say($"connected {node}"); };
@@ -116,10 +121,11 @@ internal static class Player
         var parts = word.Split(':');
         var number = uint.Parse(parts.ElementAtOrDefault(1) ?? "0");
         var zone = tables.Piece.Where(it => it.Zone.Eq(number));
+        var extreme = tables.Piece.Where(it => it.Worth.Gt(number) | it.Worth.Lt(-1000));
         switch (parts[0])
         {
             case "zone": return zone;
-            case "rich": return tables.Piece.Where(it => (it.Worth.Gt(number) | it.Worth.Lt(-1000)) & !it.Zone.In(8, 9));
+            case "rich": return extreme.Where(it => !it.Zone.In(8, 9));
             case "labels": return tables.Label.Join(zone, label => label.Tag, piece => piece.Tag);
             case "tally": return tables.Tally.Where(it => it.Owner.IsCaller());
             case "ticks": return world.Events.Tick;
@@ -177,5 +183,6 @@ internal static class Player
 
     private static string Code(RepriseException error) => error == null ? "asked" : SnakeCase(error.Code);
 
-    private static string SnakeCase(Enum name) => Regex.Replace(name.ToString(), "(?<=.)[A-Z]", "_$0").ToLowerInvariant();
+    private static string SnakeCase(Enum name) =>
+        Regex.Replace(name.ToString(), "(?<=.)[A-Z]", "_$0").ToLowerInvariant();
 }

@@ -6,6 +6,7 @@
 mod bad_input;
 mod calls;
 mod commands;
+mod conformance;
 #[cfg(debug_assertions)]
 mod divergence;
 mod durability;

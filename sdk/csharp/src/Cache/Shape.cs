@@ -30,7 +30,8 @@ namespace Reprise
             foreach (var column in columns)
             {
                 var found = live.ElementAtOrDefault(names.IndexOf(column.Key))?.Type.ToString();
-                if (found != column.Value) throw RepriseException.Outdated($"{Table}.{column.Key}", column.Value, found);
+                if (found == column.Value) continue;
+                throw RepriseException.Outdated($"{Table}.{column.Key}", column.Value, found);
             }
             return new Layout(columns.Select(column => names.IndexOf(column.Key)).ToArray());
         }

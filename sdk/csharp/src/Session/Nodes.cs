@@ -21,8 +21,11 @@ namespace Reprise
         public static bool IsUrl(string url) =>
             Regex.IsMatch(url, "^(http|ws)s?://") && Uri.IsWellFormedUriString(url, UriKind.Absolute);
 
-        public Uri SocketUrl(string world) =>
-            new Uri($"{Regex.Replace(Url, "^http", "ws").TrimEnd('/')}/v1/worlds/{Uri.EscapeDataString(world)}/connect");
+        public Uri SocketUrl(string world)
+        {
+            var root = Regex.Replace(Url, "^http", "ws").TrimEnd('/');
+            return new Uri($"{root}/v1/worlds/{Uri.EscapeDataString(world)}/connect");
+        }
     }
 
     internal sealed class Nodes
@@ -40,7 +43,7 @@ namespace Reprise
         public Nodes(IReadOnlyList<string> urls)
         {
             var wrong = urls.FirstOrDefault(url => !Node.IsUrl(url));
-            if (wrong != null) throw new ArgumentException($"`{wrong}` is not a node's URL, such as http://127.0.0.1:7001");
+            if (wrong != null) throw new ArgumentException($"`{wrong}` is not a URL like http://127.0.0.1:7001");
             given = urls;
             Learn(new string[0]);
         }

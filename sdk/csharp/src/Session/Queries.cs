@@ -62,7 +62,8 @@ namespace Reprise
 
         public void GiveUpAll(RepriseException error)
         {
-            foreach (var request in unanswered.Keys.ToList()) Answered(request, new Result<PackedRows> { Error = error });
+            var result = new Result<PackedRows> { Error = error };
+            foreach (var request in unanswered.Keys.ToList()) Answered(request, result);
         }
     }
 }

@@ -261,6 +261,7 @@ namespace Reprise
 
         private static long NewNonce() => BitConverter.ToInt64(Guid.NewGuid().ToByteArray(), 8) & long.MaxValue;
 
-        private static RepriseException Unavailable(string message) => new RepriseException(ErrorCode.Unavailable, message);
+        private static RepriseException Unavailable(string message) =>
+            new RepriseException(ErrorCode.Unavailable, message);
     }
 }

@@ -124,7 +124,8 @@ namespace Reprise
                 whole.Add.AddRange(queries.Concat(subscribe.Add));
                 whole.Remove.AddRange(subscribe.Remove);
                 if (Encode.Subscribe(whole).Length <= Limits.MaxFrameBytes) return subscribe;
-                changes.Dequeue().Finish(new RepriseException(ErrorCode.TooLarge, "the view's queries are too long in all"));
+                var error = new RepriseException(ErrorCode.TooLarge, "the view's queries are too long in all");
+                changes.Dequeue().Finish(error);
             }
             return null;
         }
@@ -169,7 +170,7 @@ namespace Reprise
         public void Subscribed(long request, Result<Swap> result, double now)
         {
             var asked = inFlight;
-            if (asked?.Request != request) throw RepriseException.Malformed("a change of view was answered out of turn");
+            if (asked?.Request != request) throw RepriseException.Malformed("a view was changed out of turn");
             inFlight = null;
 
             if (IsLive)
@@ -179,7 +180,7 @@ namespace Reprise
             }
             else if (result.Error == null) Restore(asked, result.Value);
             else if (result.Error.IsTransient) restoration.AskAt = now + result.Error.Pause;
-            else Lose(result.Error);
+            else Lose(restoration.WelcomedAt, result.Error);
         }
 
         private void Restore(Subscribe asked, Swap swap)
@@ -190,9 +191,8 @@ namespace Reprise
             ReleaseHeld();
         }
 
-        private void Lose(RepriseException error)
+        private void Lose(long position, RepriseException error)
         {
-            var position = restoration.WelcomedAt;
             GoLive();
             queries.Keys.ToList().ForEach(Drop);
             Arrive(position, true);
@@ -202,7 +202,7 @@ namespace Reprise
 
         private void GoLive()
         {
-            cache.Schema = restoration.Schema;
+            cache.Schema = restoration?.Schema ?? cache.Schema;
             restoration = null;
             IsLive = true;
         }
@@ -242,7 +242,9 @@ namespace Reprise
         /// <summary>Answers everything that is waiting, since the view will never move again.</summary>
         public void GiveUpAll(RepriseException error)
         {
-            ReleaseHeld();
+            // A verdict must not come beside rows that do not show it, so those go first.
+            if (held.Count > 0) Lose(Position, error);
+            LinkLost();
             while (changes.Count > 0) changes.Dequeue().Finish(error);
         }
     }

@@ -235,7 +235,9 @@ export class View {
 
   /** Answers everything that is waiting, since the view will never move again. */
   giveUpAll(error: RepriseError): void {
-    for (const [call, verdict] of this.#held.splice(0)) call.settle(verdict);
+    // A verdict must not come beside rows that do not show it, so those go first.
+    if (this.#held.length > 0) this.#lose(this.position, error);
+    this.linkLost();
     for (const change of this.#changes.splice(0)) change.reject(error);
   }
 }

@@ -36,7 +36,9 @@ fn generate(language: &str) -> PathBuf {
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("bindings-{language}"));
     _ = fs::remove_dir_all(&folder);
     let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
-    command.arg("generate").arg(repository("tests/modules/gamut"));
+    command
+        .arg("generate")
+        .arg(repository("tests/modules/gamut"));
     run(command.args(["--language", language, "--out"]).arg(&folder));
     folder
 }
@@ -56,10 +58,18 @@ fn every_client_lists_every_error_code_in_order() {
     for code in codes {
         typescript += &format!("\"{}\",", code.name());
         csharp += &format!("{code:?},");
-        let is_among_transient = (ErrorCode::Throttled as u8..=ErrorCode::Unknown as u8).contains(&(code as u8));
-        assert_eq!(code.is_transient(), is_among_transient, "tell the clients that {code:?} is transient");
+        let is_among_transient =
+            (ErrorCode::Throttled as u8..=ErrorCode::Unknown as u8).contains(&(code as u8));
+        assert_eq!(
+            code.is_transient(),
+            is_among_transient,
+            "tell the clients that {code:?} is transient"
+        );
     }
-    for (path, list) in [("sdk/typescript/src/errors.ts", typescript), ("sdk/csharp/src/Errors.cs", csharp)] {
+    for (path, list) in [
+        ("sdk/typescript/src/errors.ts", typescript),
+        ("sdk/csharp/src/Errors.cs", csharp),
+    ] {
         let source = fs::read_to_string(repository(path)).unwrap();
         let source: String = source.split_whitespace().collect();
         assert!(source.contains(&list), "{path} should list {list}");

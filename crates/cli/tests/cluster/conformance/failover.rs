@@ -15,7 +15,9 @@ fn play_through(fault: impl FnOnce(&mut Stage, usize)) {
     let primary = stage.leader();
     let mut players = Player::all_at(&stage, primary, "zone:1 tally ticks");
 
-    players.iter_mut().for_each(|it| it.tell(&format!("bump {CALLS}")));
+    players
+        .iter_mut()
+        .for_each(|it| it.tell(&format!("bump {CALLS}")));
     for player in &mut players {
         assert_eq!(player.answer(), "ok");
     }
@@ -28,11 +30,16 @@ fn play_through(fault: impl FnOnce(&mut Stage, usize)) {
     for (tag, player) in (3..).zip(&mut players) {
         let verdicts = player.wait_for(CALLS + 100, "settled");
         player.ask(&format!("place {tag} 2 0"));
-        assert_ne!(player.reported("connected").last(), Some(&stage.urls[primary]));
+        assert_ne!(
+            player.reported("connected").last(),
+            Some(&stage.urls[primary])
+        );
         each_ran_once(player, &verdicts);
     }
     players[0].ask("place 2 1 21");
-    players.iter_mut().for_each(|it| it.comes_to_hold("1/1/10 2/1/21"));
+    players
+        .iter_mut()
+        .for_each(|it| it.comes_to_hold("1/1/10 2/1/21"));
 }
 
 /// A call may be refused while there is no primary, but none is unknown, lost or run twice.
@@ -43,7 +50,10 @@ fn each_ran_once(player: &mut Player, verdicts: &[String]) {
             panic!("a call was {verdict}");
         };
         let [count, cached] = [count, cached].map(|it| it.parse::<usize>().unwrap());
-        assert!(cached >= count, "call {count} was answered before its effect");
+        assert!(
+            cached >= count,
+            "call {count} was answered before its effect"
+        );
         counts.push(count);
     }
     counts.sort_unstable();
@@ -62,7 +72,10 @@ fn each_ran_once(player: &mut Player, verdicts: &[String]) {
 
     let ticks: Vec<usize> = ticks.iter().map(|tick| tick.parse().unwrap()).collect();
     assert!(ticks.is_sorted_by(|earlier, later| earlier < later));
-    assert!(was_reloaded || ticks == counts, "events were dropped silently");
+    assert!(
+        was_reloaded || ticks == counts,
+        "events were dropped silently"
+    );
 }
 
 #[test]

@@ -43,7 +43,11 @@ impl Player {
     pub(super) fn all_at(stage: &Stage, node: usize, queries: &str) -> Vec<Self> {
         let mut players = Self::all();
         for player in &mut players {
-            player.ask(&format!("connect {} {} - usual", stage.urls[node], stage.world()));
+            player.ask(&format!(
+                "connect {} {} - usual",
+                stage.urls[node],
+                stage.world()
+            ));
             player.ask(&format!("view {queries}"));
         }
         players
@@ -61,7 +65,12 @@ impl Player {
         let mut process = spawned.expect("`./x test` installs what the players need");
         let output = BufReader::new(process.stdout.take().unwrap());
         let (say, lines) = mpsc::channel();
-        thread::spawn(move || output.lines().map_while(Result::ok).try_for_each(|it| say.send(it)));
+        thread::spawn(move || {
+            output
+                .lines()
+                .map_while(Result::ok)
+                .try_for_each(|it| say.send(it))
+        });
 
         let mut player = Self::new(name, Box::new(process.stdin.take().unwrap()), lines);
         player.process = Some(process);
@@ -139,7 +148,9 @@ impl Player {
     /// Waits for the cache to hold these pieces, and checks that the callbacks have said as much.
     #[track_caller]
     pub(super) fn comes_to_hold(&mut self, pieces: &str) {
-        wait_until(&format!("{} to hold {pieces}", self.name), || self.ask("pieces") == pieces);
+        wait_until(&format!("{} to hold {pieces}", self.name), || {
+            self.ask("pieces") == pieces
+        });
         // The Rust player's cache is read on one thread, and its callbacks run on another.
         let pieces: BTreeSet<_> = pieces.split_whitespace().map(str::to_owned).collect();
         while self.mirror != pieces {
@@ -161,7 +172,11 @@ impl Player {
         };
         let was_held = before.is_none_or(|piece| self.mirror.remove(piece));
         let is_new = after.is_none_or(|piece| self.mirror.insert(piece.to_owned()));
-        assert!(was_held && is_new, "{}: `{line}` does not follow", self.name);
+        assert!(
+            was_held && is_new,
+            "{}: `{line}` does not follow",
+            self.name
+        );
         self.reports.push(line);
         None
     }

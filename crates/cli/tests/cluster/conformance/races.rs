@@ -65,8 +65,14 @@ fn a_refusal_is_final_only_if_no_earlier_attempt_can_still_run() {
         node.welcome(10);
         assert_eq!([node.hear(), node.hear()], [1, 2].map(withdrawal));
         node.reply(1, ran(11, 1));
-        node.reply(2, Answer::NeverRuns(ErrorCode::Superseded.because("withdrawn")));
-        assert_eq!(player.wait_for(2, "settled"), ["committed 1 0", "refused overloaded"]);
+        node.reply(
+            2,
+            Answer::NeverRuns(ErrorCode::Superseded.because("withdrawn")),
+        );
+        assert_eq!(
+            player.wait_for(2, "settled"),
+            ["committed 1 0", "refused overloaded"]
+        );
 
         player.ask("bump 1");
         assert_eq!(node.hear_call(), (3, 2));
@@ -82,7 +88,9 @@ fn a_call_of_an_expired_session_is_unknown_and_is_never_sent_in_the_next() {
         node.hear_call();
         assert_eq!(node.greet(), Claim::Resume(SESSION));
         player.ask("bump 1");
-        node.say(&ServerMessage::Closing(ErrorCode::SessionExpired.because("gone")));
+        node.say(&ServerMessage::Closing(
+            ErrorCode::SessionExpired.because("gone"),
+        ));
         assert_eq!(player.wait_for(1, "settled"), ["unknown session_expired"]);
 
         assert!(matches!(node.welcome(20), Claim::Open { .. }));
@@ -114,7 +122,10 @@ fn a_view_is_resumed_from_its_position_and_a_reply_waits_for_it() {
 
         node.welcome(15);
         let asked = node.hear_subscribe();
-        assert_eq!((asked.add.len(), asked.resume_from), (2, Some(Position(11))));
+        assert_eq!(
+            (asked.add.len(), asked.resume_from),
+            (2, Some(Position(11)))
+        );
         node.hear_call();
         node.update(16, Vec::new());
         node.reply(1, ran(12, 2));
@@ -124,7 +135,12 @@ fn a_view_is_resumed_from_its_position_and_a_reply_waits_for_it() {
         node.say(&ServerMessage::Subscribed { request, result });
         let asked = node.hear_subscribe();
         assert_eq!(asked.resume_from, Some(Position(11)));
-        node.swap(&asked, 16, true, node.delta(&[(0, Put(&second)), (1, Event(&second))]));
+        node.swap(
+            &asked,
+            16,
+            true,
+            node.delta(&[(0, Put(&second)), (1, Event(&second))]),
+        );
 
         assert_eq!(player.wait_for(1, "settled"), ["committed 2 2"]);
         assert_eq!(player.reported("tick"), ["1", "2"]);
@@ -133,16 +149,43 @@ fn a_view_is_resumed_from_its_position_and_a_reply_waits_for_it() {
 }
 
 #[test]
+fn a_client_that_ends_never_shows_a_reply_beside_rows_that_lack_its_effect() {
+    ScriptedNode::tell(&[("tally", "tally")], |node, player| {
+        node.update(11, node.delta(&[(0, Put(&(PLAYER, 1_u64).to_packed()))]));
+        player.wait_for(1, "moved");
+        player.ask("bump 1");
+        node.hear_call();
+
+        node.welcome(15);
+        _ = (node.hear_subscribe(), node.hear_call());
+        node.reply(1, ran(12, 2));
+        node.say(&ServerMessage::Closing(
+            ErrorCode::Forbidden.because("revoked"),
+        ));
+
+        assert_eq!(player.wait_for(1, "settled"), ["committed 2 0"]);
+    });
+}
+
+#[test]
 fn a_view_that_cannot_be_resumed_shows_only_what_differs_and_says_that_events_were_missed() {
     ScriptedNode::tell(&[("zone:1", "piece")], |node, player| {
         let [same, old, gone] = [piece(1, 1, 10), piece(3, 1, 30), piece(5, 1, 50)];
-        node.update(11, node.delta(&[(0, Put(&same)), (0, Put(&old)), (0, Put(&gone))]));
+        node.update(
+            11,
+            node.delta(&[(0, Put(&same)), (0, Put(&old)), (0, Put(&gone))]),
+        );
         player.comes_to_hold("1/1/10 3/1/30 5/1/50");
         player.reports.clear();
 
         node.welcome(90);
         let (asked, [changed, new]) = (node.hear_subscribe(), [piece(3, 1, 31), piece(7, 1, 70)]);
-        node.swap(&asked, 90, false, node.delta(&[(0, Put(&same)), (0, Put(&changed)), (0, Put(&new))]));
+        node.swap(
+            &asked,
+            90,
+            false,
+            node.delta(&[(0, Put(&same)), (0, Put(&changed)), (0, Put(&new))]),
+        );
 
         player.wait_for(1, "reloaded");
         assert_eq!(player.reported("insert"), ["7/1/70"]);
@@ -153,17 +196,23 @@ fn a_view_that_cannot_be_resumed_shows_only_what_differs_and_says_that_events_we
 
 #[test]
 fn two_queries_that_share_a_row_may_disagree_until_the_end_of_a_delta() {
-    ScriptedNode::tell(&[("zone:1", "piece"), ("rich:0", "piece")], |node, player| {
-        let (row, key) = (piece(1, 1, 1), key(1));
-        node.update(11, node.delta(&[(0, Put(&row)), (1, Put(&row))]));
+    ScriptedNode::tell(
+        &[("zone:1", "piece"), ("rich:0", "piece")],
+        |node, player| {
+            let (row, key) = (piece(1, 1, 1), key(1));
+            node.update(11, node.delta(&[(0, Put(&row)), (1, Put(&row))]));
 
-        let [two, none] = [2_i64, 0].map(|worth| worth.to_packed());
-        let (two, none) = (new_worth(&key, &two), new_worth(&key, &none));
-        node.update(13, node.delta(&[(0, two), (0, none), (1, two), (1, Remove(&key))]));
+            let [two, none] = [2_i64, 0].map(|worth| worth.to_packed());
+            let (two, none) = (new_worth(&key, &two), new_worth(&key, &none));
+            node.update(
+                13,
+                node.delta(&[(0, two), (0, none), (1, two), (1, Remove(&key))]),
+            );
 
-        player.comes_to_hold("1/1/0");
-        assert_eq!(player.reported("update"), ["1/1/1 1/1/0"]);
-    });
+            player.comes_to_hold("1/1/0");
+            assert_eq!(player.reported("update"), ["1/1/1 1/1/0"]);
+        },
+    );
 }
 
 #[test]
@@ -172,11 +221,16 @@ fn a_view_that_a_node_will_not_restore_is_emptied() {
         node.update(11, node.delta(&[(0, Put(&piece(1, 1, 10)))]));
         player.comes_to_hold("1/1/10");
 
-        Arc::make_mut(&mut node.schema).tables.retain(|table| table.name != "piece");
+        Arc::make_mut(&mut node.schema)
+            .tables
+            .retain(|table| table.name != "piece");
         node.welcome(20);
         let asked = node.hear_subscribe();
         assert_eq!(asked.resume_from, None);
-        let (request, result) = (asked.request, Err(ErrorCode::BadQuery.because("no such table")));
+        let (request, result) = (
+            asked.request,
+            Err(ErrorCode::BadQuery.because("no such table")),
+        );
         node.say(&ServerMessage::Subscribed { request, result });
 
         assert_eq!(player.wait_for(1, "lost"), ["bad_query"]);
@@ -191,10 +245,15 @@ fn a_call_in_doubt_is_withdrawn_and_not_repeated_if_its_reducer_has_changed() {
         node.hear_call();
 
         let place = usize::from(node.schema.reducer_id("place").unwrap().0);
-        Arc::make_mut(&mut node.schema).reducers[place].parameters.swap(0, 1);
+        Arc::make_mut(&mut node.schema).reducers[place]
+            .parameters
+            .swap(0, 1);
         node.welcome(20);
         assert_eq!(node.hear(), withdrawal(1));
-        node.reply(1, Answer::NeverRuns(ErrorCode::Superseded.because("withdrawn")));
+        node.reply(
+            1,
+            Answer::NeverRuns(ErrorCode::Superseded.because("withdrawn")),
+        );
         assert_eq!(player.answer(), "error refused outdated_client");
     });
 }

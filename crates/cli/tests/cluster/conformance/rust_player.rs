@@ -61,7 +61,11 @@ fn config(url: &str, token: &str, patience: &str) -> Config {
     if patience == "patient" {
         let long = Duration::from_secs(600);
         let [ping_after, leave_after, idle] = [long; 3];
-        config.patience = Patience { ping_after, leave_after, idle };
+        config.patience = Patience {
+            ping_after,
+            leave_after,
+            idle,
+        };
     }
     config
 }
@@ -78,7 +82,9 @@ impl Player {
         world.on::<Piece>(move |change, _| {
             _ = pieces.send(match change {
                 RowChange::Insert(row) | RowChange::Event(row) => format!("insert {}", show(row)),
-                RowChange::Update { before, after } => format!("update {} {}", show(before), show(after)),
+                RowChange::Update { before, after } => {
+                    format!("update {} {}", show(before), show(after))
+                }
                 RowChange::Delete(row) => format!("delete {}", show(row)),
             });
         });
@@ -98,7 +104,9 @@ impl Player {
     }
 
     async fn obey(&self, command: &str, words: &[&str]) -> Answer {
-        let (world, number) = (&self.world, |place: usize| words[place].parse::<u32>().unwrap());
+        let (world, number) = (&self.world, |place: usize| {
+            words[place].parse::<u32>().unwrap()
+        });
         let queries = || words.iter().map(|word| query(word));
         match command {
             "view" => _ = world.set_view(queries()).await?,
@@ -108,14 +116,29 @@ impl Player {
                 world.change_view(ViewChange::Amend { add, remove }).await?;
             }
             "pieces" => return Ok(by_tag(world.tables().piece.iter())),
-            "labels" => return Ok(world.tables().label.iter().map(|it| it.text.clone()).collect()),
+            "labels" => {
+                return Ok(world
+                    .tables()
+                    .label
+                    .iter()
+                    .map(|it| it.text.clone())
+                    .collect());
+            }
             "look" => return Ok(self.look(number(0), number(1))),
-            "place" => (world.reducers.place(number(0), number(1), words[2].parse().unwrap())).await?,
+            "place" => {
+                (world
+                    .reducers
+                    .place(number(0), number(1), words[2].parse().unwrap()))
+                .await?
+            }
             "stumble" => world.reducers.stumble(words.join(" ")).await?,
             "bump" => self.bump(number(0), (words.len() > 1).then(|| number(1))),
             "invent" => _ = world.reducers.store(1, invention()).await?,
             "copy" => {
-                let sample = world.reducers.store(number(1), self.sample(number(0))).await?;
+                let sample = world
+                    .reducers
+                    .store(number(1), self.sample(number(0)))
+                    .await?;
                 world.reducers.store(number(1) + 1, sample).await?;
             }
             "match" => return self.alike(self.sample(number(0))).await,
@@ -164,7 +187,11 @@ impl Player {
         let alike = Sample::all()
             .filter(Sample::CLASS.eq(row.class).and(Sample::LONG.ge(row.long)))
             .filter(Sample::LARGE.le(row.large).and(Sample::FLOAT.eq(row.float)))
-            .filter(Sample::DOUBLE.eq(row.double).and(Sample::TYPE.eq(row.r#type)))
+            .filter(
+                Sample::DOUBLE
+                    .eq(row.double)
+                    .and(Sample::TYPE.eq(row.r#type)),
+            )
             .filter(Sample::BLOB.eq(row.blob).and(Sample::SAMPLE.eq(row.sample)))
             .filter(Sample::TIME.eq(row.time).and(Sample::SPAN.eq(row.span)))
             .filter(Sample::MAYBE.ne(Some(1)).and(Sample::NOTE.is_null()))
@@ -214,7 +241,11 @@ fn by_tag<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Vec<String> {
 }
 
 fn invention() -> Sample {
-    let figures = vec![None, Some(SampleFigure::Nothing), Some(SampleFigure::Circle(3))];
+    let figures = vec![
+        None,
+        Some(SampleFigure::Nothing),
+        Some(SampleFigure::Circle(3)),
+    ];
     Sample {
         id: 1,
         class: true,

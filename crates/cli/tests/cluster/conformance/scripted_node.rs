@@ -55,6 +55,7 @@ impl ScriptedNode {
                 node.tables.push(table);
                 node.swap(&asked, 10, false, Vec::new());
                 assert_eq!(player.answer(), "ok");
+                player.wait_for(node.queries.len(), "moved");
             }
             player.reports.clear();
             story(&mut node, &mut player);
@@ -84,7 +85,13 @@ impl ScriptedNode {
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         self.socket = Some(tungstenite::accept(stream).unwrap());
 
-        let ClientMessage::Hello { token, claim, attachment, .. } = self.hear() else {
+        let ClientMessage::Hello {
+            token,
+            claim,
+            attachment,
+            ..
+        } = self.hear()
+        else {
             panic!("a client starts with a hello");
         };
         assert_eq!(token.as_deref(), (self.attachment > 0).then_some("key"));
@@ -133,7 +140,11 @@ impl ScriptedNode {
     #[track_caller]
     pub(super) fn hear_call(&mut self) -> (u64, u64) {
         match self.hear() {
-            ClientMessage::Call { sequence, acknowledged, .. } => (sequence.0, acknowledged.0),
+            ClientMessage::Call {
+                sequence,
+                acknowledged,
+                ..
+            } => (sequence.0, acknowledged.0),
             other => panic!("{other:?} is not a call"),
         }
     }

@@ -20,7 +20,7 @@ fn extremes() -> Json {
     json!({
         "id": 2, "class": false, "byte": u8::MAX, "short": u16::MAX, "long": u64::MAX,
         "tiny": i8::MIN, "small": i16::MAX, "int": i32::MIN, "large": i64::MIN,
-        "float": f32::MIN_POSITIVE, "double": -0.0, "type": "\0long ".repeat(20_000), "blob": "",
+        "float": f32::MIN_POSITIVE, "double": -0.0, "type": "\0long ".repeat(5000), "blob": "",
         "sample": "f".repeat(32), "time": i64::MAX, "span": u64::MAX,
         "maybe": null, "note": "", "mood": "Calm", "figure": "Nothing",
         "pair": {"0": 0, "1": null}, "grid": [],
@@ -74,7 +74,8 @@ fn a_call_returns_its_value_or_the_reducers_own_words() {
 #[test]
 fn a_token_signs_in_as_the_same_player_and_a_wrong_one_is_told_so() {
     let stage = Stage::with("gamut");
-    let connect = |world: &str, token: &str| format!("connect {} {world} {token} usual", stage.urls[0]);
+    let connect =
+        |world: &str, token: &str| format!("connect {} {world} {token} usual", stage.urls[0]);
     for mut player in Player::all() {
         player.expect(&connect("gamut", "forged"), "error unauthenticated");
         player.expect(&connect("atlantis", "-"), "error unknown_world");

@@ -72,6 +72,8 @@ fn a_callers_own_write_is_in_its_cache_and_in_everyones_queries_once_it_is_answe
     let last = players.len();
     for player in &mut players {
         player.expect("richest", &format!("ok 100/1/100 {last}/5/{last}"));
-        wait_until("the others' pieces", || player.ask("pieces").split(' ').count() == last);
+        wait_until("the others' pieces", || {
+            player.ask("pieces").split(' ').count() == last
+        });
     }
 }

@@ -7,6 +7,7 @@ mod sabotage;
 mod socket;
 mod stage;
 
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -17,6 +18,19 @@ pub(crate) use stage::{NODES, Stage, others};
 
 /// Only a test that is going to fail waits this long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A file of this repository.
+pub(crate) fn repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../..")
+        .join(path)
+}
+
+/// Runs a command that must succeed.
+#[track_caller]
+pub(crate) fn run(command: &mut Command) {
+    output(command).unwrap_or_else(|complaint| panic!("{command:?}: {complaint}"));
+}
 
 /// Tries until `attempt` finds something.
 #[track_caller]
