@@ -18,9 +18,24 @@ impl Core {
                 let mut tables = tables.filter_map(|place| self.schema.tables.get(place));
                 return tables.try_for_each(|table| expected.check_table(table));
             }
+            ServerMessage::Upgraded(upgraded) => {
+                self.schema = upgraded.schema.clone();
+                if upgraded.kept.is_some() && self.view.is_live() {
+                    self.check_view()?;
+                }
+            }
             _ => return Ok(()),
         }
         (self.calls).bar(expected.misfits(&self.schema), &mut self.outbox);
         Ok(())
+    }
+
+    /// Checks the newest form of each table whose rows are in the cache.
+    fn check_view(&self) -> Result<(), Error> {
+        let cache = self.cache();
+        let held = self.view().filter_map(|(query, _)| cache.source(query));
+        let renewed = held.filter_map(|id| self.schema.table_id(&cache.schema().table(id).name));
+        (renewed.map(|id| self.schema.table(id)))
+            .try_for_each(|it| self.config.expected.check_table(it))
     }
 }

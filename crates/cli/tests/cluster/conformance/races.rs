@@ -9,7 +9,7 @@ use reprise_types::{Answer, Data, ErrorCode, KeyPart, Outcome, Position, Sequenc
 
 use super::scripted_node::{PLAYER, SESSION, ScriptedNode};
 
-fn piece(tag: u32, zone: u32, worth: i64) -> Vec<u8> {
+pub(super) fn piece(tag: u32, zone: u32, worth: i64) -> Vec<u8> {
     (format!("é\0{tag}"), Some(-7_i16), tag, zone, worth).to_packed()
 }
 

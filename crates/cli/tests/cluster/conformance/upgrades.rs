@@ -1,9 +1,14 @@
 //! Clients whose bindings are older than their world's module.
 
 use reprise_builder::bundled_module;
+use reprise_types::Position;
+use reprise_types::protocol::delta::Operation::Put;
+use reprise_types::protocol::{ClientMessage, ServerMessage, Upgraded};
 use serde_json::json;
 
 use super::player::Player;
+use super::races::piece;
+use super::scripted_node::ScriptedNode;
 use super::views::place;
 use crate::rig::Stage;
 
@@ -36,7 +41,7 @@ fn a_client_is_told_that_it_is_outdated_when_it_uses_something_that_has_changed(
     let mut bystanders = Player::all_at(&stage, 1, "tally");
 
     let narrower = bundled_module("gamut-narrower").unwrap();
-    let published = stage.post(0, "publish?destroy=true", &stage.token, &narrower);
+    let published = stage.post(0, "publish?destroy=piece.worth", &stage.token, &narrower);
     published.success().unwrap();
 
     for watcher in &mut watchers {
@@ -50,4 +55,30 @@ fn a_client_is_told_that_it_is_outdated_when_it_uses_something_that_has_changed(
         bystander.expect("subscribe zone:1", "error outdated_client");
     }
     assert_eq!(stage.rows("SELECT tag FROM piece"), json!([{"tag": 1}]));
+}
+
+#[test]
+fn a_view_that_an_upgrade_drops_is_loaded_again_and_a_change_on_its_way_is_repeated() {
+    ScriptedNode::tell(&[("zone:1", "piece")], |node, player| {
+        node.update(11, node.delta(&[(0, Put(&piece(1, 1, 10)))]));
+        player.comes_to_hold("1/1/10");
+        player.tell("unsubscribe zone:1");
+        let change = node.hear_subscribe();
+
+        node.say(&ServerMessage::Upgraded(Box::new(Upgraded {
+            position: Position(12),
+            schema: node.schema.clone(),
+            kept: None,
+        })));
+        assert_eq!(node.hear(), ClientMessage::Noted);
+        let asked = node.hear_subscribe();
+        node.swap(&asked, 12, false, node.delta(&[(0, Put(&piece(1, 1, 11)))]));
+        player.wait_for(1, "reloaded");
+        assert_eq!(player.reported("update"), ["1/1/10 1/1/11"]);
+
+        let repeated = node.hear_subscribe();
+        assert_eq!(repeated.remove, change.remove);
+        node.swap(&repeated, 12, false, Vec::new());
+        assert_eq!(player.answer(), "ok");
+    });
 }
