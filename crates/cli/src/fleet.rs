@@ -1,40 +1,161 @@
-//! `reprise nodes` and `reprise copy`: which nodes there are, and which of them hold a world.
+//! `reprise node list` and its kin, `reprise world` and `reprise copy`: what there is, and where.
 
-use anyhow::Result;
+use std::io::{self, IsTerminal};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 use crate::api::{Cluster, Request, Target, path_step};
 use crate::output::{Output, list, table};
 
+const NODE_COLUMNS: &[&str] = &[
+    "id",
+    "name",
+    "url",
+    "zone",
+    "duty",
+    "up",
+    "draining",
+    "directory",
+    "copies",
+    "used_bytes",
+    "work_us_per_s",
+];
+const WORLD_COLUMNS: &[&str] = &[
+    "name",
+    "voters",
+    "joining",
+    "read_copies",
+    "bytes",
+    "work_us_per_s",
+];
+const COPY_COLUMNS: &[&str] = &["node", "url", "votes", "ready"];
+/// How often `drain` looks at how far it has come.
+const DRAIN_POLL: Duration = Duration::from_millis(250);
+
 #[derive(clap::Subcommand)]
 pub(crate) enum Nodes {
-    /// Show the founders and the nodes that have joined
+    /// Show the cluster's nodes, and what each carries
     List(Cluster),
-    /// Remove a node that has joined. It sends its clients elsewhere, drops its copies and exits
-    Retire {
-        /// Its name
-        #[arg(value_parser = path_step)]
-        node: String,
+    /// Move every world off a node, and wait until that is done. The node need not be running
+    Drain {
         #[command(flatten)]
-        cluster: Cluster,
+        named: Named,
+        /// Return as soon as the order is given
+        #[arg(long)]
+        no_wait: bool,
     },
+    /// Let a node that was drained be given worlds again
+    Resume(Named),
+    /// Remove a node that has no votes. It sends its clients elsewhere, drops its copies and exits
+    Retire(Named),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Named {
+    #[arg(value_parser = path_step)]
+    name: String,
+    #[command(flatten)]
+    cluster: Cluster,
 }
 
 impl Nodes {
     pub(crate) fn run(self, output: Output) -> Result<()> {
+        let drain = |node: &Named| format!("nodes/{}/drain", node.name);
         let answer = match self {
-            Self::List(cluster) => cluster.send(&Request::get("nodes")),
-            Self::Retire { node, cluster } => {
-                cluster.send(&Request::delete(format!("nodes/{node}")))
+            Self::List(cluster) => cluster.send(&Request::get("nodes"))?,
+            Self::Drain { named, no_wait } => {
+                let answer = named.cluster.send(&Request::put(drain(&named), ""))?;
+                if no_wait {
+                    answer
+                } else {
+                    await_empty(&named)?
+                }
             }
-        }?;
-        show(
-            output,
-            &answer,
-            "nodes",
-            &["id", "name", "url", "peer", "votes"],
-        )
+            Self::Resume(node) => node.cluster.send(&Request::delete(drain(&node)))?,
+            Self::Retire(Named { name, cluster }) => {
+                cluster.send(&Request::delete(format!("nodes/{name}")))?
+            }
+        };
+        show(output, &answer, "nodes", NODE_COLUMNS)
     }
+}
+
+fn await_empty(Named { name, cluster }: &Named) -> Result<Value> {
+    let mut reported = None;
+    loop {
+        let answer = cluster.send(&Request::get("nodes"))?;
+        let node = list(&answer["nodes"])
+            .iter()
+            .find(|it| it["name"] == **name);
+        let node = node.with_context(|| format!("node `{name}` has been retired"))?;
+        ensure!(node["draining"] == true, "node `{name}` has been resumed");
+        let votes = node["votes"].as_u64().unwrap_or_default();
+        if votes == 0 {
+            return Ok(answer);
+        }
+        if reported.replace(votes) != Some(votes) {
+            eprintln!("{name}: {votes} to go");
+        }
+        thread::sleep(DRAIN_POLL);
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Worlds {
+    /// Create a world, unless it exists, and show where it was placed
+    Create(Named),
+    /// Show every world, and the nodes that hold it
+    List(Cluster),
+    /// Destroy a world, on every node
+    Delete {
+        #[command(flatten)]
+        named: Named,
+        /// Do not ask first
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+impl Worlds {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        match self {
+            Self::Create(Named { name, cluster }) => {
+                let world = cluster.send(&Request::put(format!("worlds/{name}"), ""))?;
+                output.show(&world, || {
+                    table(WORLD_COLUMNS, std::slice::from_ref(&world))
+                })
+            }
+            Self::List(cluster) => {
+                let answer = cluster.send(&Request::get("worlds"))?;
+                show(output, &answer, "worlds", WORLD_COLUMNS)
+            }
+            Self::Delete { named, yes } => {
+                let Named { name, cluster } = named;
+                if !yes {
+                    cluster.send(&Request::get(format!("worlds/{name}/copies")))?;
+                    confirm_deletion(&name)?;
+                }
+                let answer = cluster.send(&Request::delete(format!("worlds/{name}")))?;
+                output.show(&answer, || format!("deleted {name}"))
+            }
+        }
+    }
+}
+
+fn confirm_deletion(name: &str) -> Result<()> {
+    if io::stdin().is_terminal() {
+        eprint!("This destroys `{name}` and all that is in it. Type its name to go on: ");
+    }
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(
+        answer.trim() == name,
+        "nothing was deleted; type the world's name when asked, or pass --yes"
+    );
+    Ok(())
 }
 
 #[derive(clap::Subcommand)]
@@ -49,7 +170,7 @@ pub(crate) enum Copies {
 
 #[derive(clap::Args)]
 pub(crate) struct Placed {
-    /// The name of a node that has joined
+    /// The name of a node
     #[arg(value_parser = path_step)]
     node: String,
     #[command(flatten)]
@@ -64,12 +185,7 @@ impl Copies {
             Self::Add(it) => it.target.send(Request::put(path(&it), "")),
             Self::Remove(it) => it.target.send(Request::delete(path(&it))),
         }?;
-        show(
-            output,
-            &answer,
-            "copies",
-            &["node", "url", "votes", "ready"],
-        )
+        show(output, &answer, "copies", COPY_COLUMNS)
     }
 }
 

@@ -34,8 +34,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run one node in the foreground
-    Node(Box<node::Node>),
+    /// Run one node in the foreground, or list, drain or retire nodes
+    Node(Box<node::Command>),
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -59,9 +59,9 @@ enum Command {
     FailInput(requests::FailInput),
     /// Replay a stopped node's data folder, and check it against the hashes in its log
     Verify(verify::Verify),
-    /// List the cluster's nodes, or retire one
+    /// Create, list or delete worlds
     #[command(subcommand)]
-    Nodes(fleet::Nodes),
+    World(fleet::Worlds),
     /// Add, remove or list a world's read copies
     #[command(subcommand)]
     Copy(fleet::Copies),
@@ -75,7 +75,7 @@ enum Command {
 impl Command {
     fn run(self, output: Output) -> Result<()> {
         match self {
-            Self::Node(node) => node.run(),
+            Self::Node(node) => node.run(output),
             Self::Cluster(command) => command.run(output),
             Self::Publish(publish) => publish.run(output),
             Self::Generate(generate) => generate.run(output),
@@ -87,7 +87,7 @@ impl Command {
             Self::Failover(failover) => failover.run(output),
             Self::FailInput(fail) => fail.run(output),
             Self::Verify(verify) => verify.run(output),
-            Self::Nodes(command) => command.run(output),
+            Self::World(command) => command.run(output),
             Self::Copy(command) => command.run(output),
             Self::Token(command) => command.run(output),
             Self::Sim(sim) => sim.run(output.json),

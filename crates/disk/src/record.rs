@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::Bytes;
+use reprise_types::roster::Roster;
 use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +81,8 @@ pub enum RecordBody {
         /// In order.
         entries: Vec<Entry>,
     },
+    /// The latest roster that is known to be committed. It outlives the entries.
+    Roster(Roster),
 }
 
 /// What the log held when it was opened. All of it is durable.
@@ -103,6 +106,8 @@ pub struct WorldLog {
     pub entries: Vec<Entry>,
     /// No lower than the base, and no higher than the last entry.
     pub commit: LogIndex,
+    /// No earlier than the one in force at the base. The entries may hold later ones.
+    pub roster: Roster,
 }
 
 /// Why a log cannot prove that it has forgotten nothing.

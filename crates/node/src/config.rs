@@ -5,6 +5,7 @@ use std::time::Duration;
 use reprise_disk::snapshot::SnapshotOptions;
 use reprise_types::ration::Ration;
 use reprise_types::{ClusterId, NodeId};
+use reprise_world::directory::Machine;
 use serde::{Deserialize, Serialize};
 
 use crate::{GatewayId, SignIn};
@@ -18,8 +19,11 @@ pub struct Config {
     pub node: NodeId,
     /// For people.
     pub name: String,
-    /// The nodes that vote in every world: the same on every node, and three at most.
+    /// The directory's first voters, three at most, as this node reaches them. A node that has
+    /// joined need know none, since whoever votes in the directory now will call it.
     pub founders: Vec<Member>,
+    /// What the steward is told.
+    pub machine: Machine,
     /// Signs players' tokens. The same on every node.
     pub secret: [u8; 32],
     /// Whoever presents this is the owner of every world.
@@ -113,6 +117,12 @@ pub struct Tuning {
     pub snapshots: SnapshotOptions,
     /// How many jobs load one snapshot at once.
     pub load_jobs: usize,
+    /// How often each node tells the steward of its worlds, and the steward makes a plan.
+    pub survey_interval: Duration,
+    /// How long a node may be out of reach before its copies are made again elsewhere.
+    pub repair_grace: Duration,
+    /// How many copies a node may be fetching at once, to repair, drain or balance.
+    pub moves_per_node: usize,
 }
 
 impl Default for Tuning {
@@ -149,32 +159,19 @@ impl Default for Tuning {
             snapshot_log_bytes: 16 << 20,
             snapshots: SnapshotOptions::default(),
             load_jobs: 8,
+            survey_interval: Duration::from_secs(1),
+            repair_grace: Duration::from_secs(30),
+            moves_per_node: 4,
         }
     }
 }
 
 impl Config {
-    pub(crate) fn voters(&self) -> impl Iterator<Item = NodeId> {
-        self.founders.iter().map(|founder| founder.id)
-    }
-
-    /// Whether this node's copies vote. If not, they are read copies.
-    pub(crate) fn votes(&self) -> bool {
-        self.is_voter(self.node)
-    }
-
-    pub(crate) fn other_voters(&self) -> impl Iterator<Item = NodeId> {
-        self.voters().filter(|&voter| voter != self.node)
-    }
-
-    pub(crate) fn is_voter(&self, node: NodeId) -> bool {
-        self.voters().any(|voter| voter == node)
-    }
-
-    /// The name of a voter, or of this node.
-    pub(crate) fn name(&self, node: NodeId) -> &str {
-        let founder = self.founders.iter().find(|founder| founder.id == node);
-        founder.map_or(&self.name, |founder| &founder.name)
+    /// The other founders, if this node is one.
+    pub(crate) fn fellow_founders(&self) -> impl Iterator<Item = NodeId> {
+        let founders = self.founders.iter().map(|founder| founder.id);
+        let is_founder = founders.clone().any(|founder| founder == self.node);
+        founders.filter(move |&founder| is_founder && founder != self.node)
     }
 
     pub(crate) fn gateway_ids(&self) -> impl Iterator<Item = GatewayId> + use<> {

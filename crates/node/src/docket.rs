@@ -38,6 +38,8 @@ pub(crate) struct Case {
     pub place: Place,
     /// The entry that holds the motion.
     pub motion: LogIndex,
+    /// The nodes whose consent it asks for.
+    pub copies: BTreeSet<NodeId>,
     pub verdict: Verdict,
 }
 
@@ -74,7 +76,7 @@ impl Docket {
         self.read.0 += 1;
         for check in Batch::peek_checks(&entry.data) {
             match check {
-                Check::Round => {}
+                Check::Round | Check::Roster(_) => {}
                 Check::Attest(it) => self.attested = self.attested.max(it.round),
                 Check::Ruling(ruling) => self.hear(ruling),
             }
@@ -107,10 +109,12 @@ impl Docket {
     fn open(&mut self, place: Place, copies: Vec<NodeId>) {
         // Answers name a motion by its entry, so an entry can open only one.
         if self.cases.last().is_none_or(|it| it.motion < self.read) {
-            let (motion, verdict) = (self.read, Verdict::Open(BTreeSet::from_iter(copies)));
+            let copies = BTreeSet::from_iter(copies);
+            let (motion, verdict) = (self.read, Verdict::Open(copies.clone()));
             self.cases.push(Case {
                 place,
                 motion,
+                copies,
                 verdict,
             });
             self.latest = self.cases.last().cloned();

@@ -49,6 +49,9 @@ pub enum Effect {
     StartExecutor(WorldId, Box<Executor>),
     /// Sends a message, which may be lost, to a peer's replicator. Only the replicator does this.
     SendPeer(NodeId, Vec<u8>),
+    /// From now on, keeps a connection to each of these peers, at its address. Any other may still
+    /// call. Only the replicator does this.
+    Dial(Vec<(NodeId, String)>),
     /// Appends to the log and flushes it, then reports [`ReplicatorEvent::Flushed`]. Several writes
     /// may share one flush and one report. Only the replicator does this.
     WriteLog {

@@ -47,7 +47,7 @@ pub use gateway::{
 };
 pub use replicator::{Replicator, ReplicatorEvent, leadership_claimed};
 pub use report::{Report, Severity};
-pub use reprise_world::directory::{Grant, MAX_FOUNDERS, Newcomer};
+pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use status::Role;
 pub use verify::{Verified, Verifier};
 

@@ -123,3 +123,12 @@ pub(crate) const MAX_REBUILDS: u32 = 16;
 pub(crate) const ABORTS_BEFORE_QUARANTINE: usize = 2;
 /// A gateway with more connections than this writes to each less often, down to half as often.
 pub(crate) const CONNECTIONS_AT_FULL_PACE: u32 = 900;
+
+/// For how many of `Tuning::survey_interval` the steward believes what a primary has said.
+pub(crate) const CENSUS_LIFE_ROUNDS: u32 = 3;
+/// For how many a node must have been within its reach before it is asked to lead more worlds.
+pub(crate) const STEADY_ROUNDS: u32 = 10;
+/// How many plans it may draw in one, while the directory keeps changing.
+pub(crate) const PLANS_PER_ROUND: u32 = 4;
+/// Over about how many a world's work is averaged.
+pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;

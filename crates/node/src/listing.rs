@@ -9,7 +9,7 @@ use reprise_world::{World, directory};
 
 use crate::{Config, Member};
 
-/// The worlds, the nodes that have joined, and their read copies.
+/// The worlds, the nodes, and which holds what.
 #[derive(Clone)]
 pub struct Listing {
     position: Position,
@@ -40,24 +40,13 @@ impl Listing {
 
     /// Whether this node is meant to have a copy of a listed world.
     pub(crate) fn is_here(&self, world: WorldId, config: &Config) -> bool {
-        config.votes() || directory::copy(&self.tables, world, config.node).is_some()
+        world == WorldId::DIRECTORY || directory::copy(&self.tables, world, config.node).is_some()
     }
 
-    /// The founders, and then the nodes that have joined.
-    pub(crate) fn members(&self, config: &Config) -> impl Iterator<Item = Member> {
-        let joined = directory::nodes(&self.tables).map(Member::from);
-        config.founders.iter().cloned().chain(joined)
-    }
-
+    /// A founder's addresses are as this node was given them.
     pub(crate) fn member(&self, node: NodeId, config: &Config) -> Option<Member> {
         let founder = config.founders.iter().find(|it| it.id == node).cloned();
         founder.or_else(|| directory::node(&self.tables, node).map(Member::from))
-    }
-
-    /// The nodes that have a copy of a world, or are getting one.
-    pub(crate) fn holders(&self, world: WorldId, config: &Config) -> Vec<NodeId> {
-        let copies = directory::copies_of(&self.tables, world).into_iter();
-        config.voters().chain(copies.map(|it| it.node)).collect()
     }
 
     /// A node's name, or its id if it is not listed.
@@ -66,23 +55,33 @@ impl Listing {
         member.map_or_else(|| node.to_string(), |member| member.name)
     }
 
-    /// Where clients can be served a world: the founders, and the read copies that have caught up.
-    pub(crate) fn urls(&self, world: WorldId, config: &Config) -> Vec<String> {
+    /// The nodes whose copies of a world have caught up.
+    pub(crate) fn servers(&self, world: WorldId) -> impl Iterator<Item = NodeId> + use<> {
         let copies = directory::copies_of(&self.tables, world).into_iter();
-        let ready = copies.filter(|copy| copy.is_ready).map(|copy| copy.node);
-        let nodes = config.voters().chain(ready);
-        let members = nodes.filter_map(|node| self.member(node, config));
+        copies.filter(|copy| copy.is_ready).map(|copy| copy.node)
+    }
+
+    /// Where clients can be served a world.
+    pub(crate) fn urls(&self, world: WorldId, config: &Config) -> Vec<String> {
+        let members = self
+            .servers(world)
+            .filter_map(|node| self.member(node, config));
         members.map(|member| member.url).collect()
+    }
+
+    /// Whether the steward can reach a node.
+    pub(crate) fn is_up(&self, node: NodeId) -> bool {
+        directory::node(&self.tables, node).is_some_and(|row| row.sighting.is_up)
     }
 }
 
 impl From<directory::NodeRow> for Member {
-    fn from(directory::NodeRow { id, about }: directory::NodeRow) -> Self {
+    fn from(row: directory::NodeRow) -> Self {
         Self {
-            id,
-            name: about.name,
-            url: about.url,
-            peer: about.peer,
+            id: row.id,
+            name: row.name,
+            url: row.url,
+            peer: row.peer,
         }
     }
 }

@@ -54,7 +54,9 @@ pub enum Report {
     Throttled { world: WorldId, offence: String },
     /// A gateway began or ceased to refuse the calls that its world has no time for.
     Overloaded { world: WorldId, is_refusing: bool },
-    /// A read copy's state, snapshots and log are gone.
+    /// The steward wants a world to have these voters.
+    Ordered { world: WorldId, voters: Vec<String> },
+    /// A copy's state, snapshots and log are gone.
     Dropped { world: WorldId },
     /// The directory no longer lists this node, which has dropped its copies and can exit.
     Retired,
@@ -155,6 +157,9 @@ impl fmt::Display for Report {
                 ),
                 false => write!(out, "world {world}: a gateway admits every call again"),
             },
+            Self::Ordered { world, voters } => {
+                write!(out, "world {world}: moving to {}", voters.join(", "))
+            }
             Self::Dropped { world } => write!(out, "world {world}: no copy is kept here"),
             Self::Retired => write!(
                 out,

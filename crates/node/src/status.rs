@@ -34,6 +34,7 @@ impl Role {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     pub(crate) role: Role,
+    pub(crate) votes: bool,
     pub(crate) epoch: Epoch,
     pub(crate) primary: Option<NodeId>,
     /// Why clients should go elsewhere, if they should.

@@ -1,13 +1,12 @@
 //! Replaying one world from a data folder, offline, and judging it as a node would.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use reprise_disk::snapshot::{self, Load, Snapshot};
 use reprise_disk::{Entry, Folder, WorldLog};
 use reprise_sandbox::Runtime;
 use reprise_store::Audit;
-use reprise_types::input::{Batch, Check};
+use reprise_types::input::Batch;
 use reprise_types::whereabouts::{self, Place};
 use reprise_types::{LogIndex, NodeId, Position, WorldId, wire};
 use reprise_world::{Output, World};
@@ -75,10 +74,15 @@ impl Verifier {
         let quarantine = ahead.min_by_key(|place| place.entry);
         let mut entries = (committed(log).filter(|(index, _)| *index > origin))
             .take_while(|(index, _)| quarantine.is_none_or(|place| *index < place.entry));
+        let first = snapshots.last().filter(|it| it.label().index == origin);
+        let jury = Jury {
+            node: self.node,
+            roster: first.map_or(log.roster, |snapshot| snapshot.label().roster),
+        };
         let mut replay = Replay {
             id,
             world,
-            checks: Checks::new(self.jury(log), None),
+            checks: Checks::new(jury, None),
             snapshots,
         };
         let replayed = entries.try_for_each(|(index, entry)| replay.run(index, entry));
@@ -131,21 +135,6 @@ impl Verifier {
         let world = World::restore(self.runtime.clone(), frozen)?;
         Audit::new(world.tables().clone()).finish()?;
         Ok((world, snapshot))
-    }
-
-    /// A folder does not list the cluster's members, so the jury is the voters that have testified.
-    fn jury(&self, log: &WorldLog) -> Jury {
-        let checks = committed(log).flat_map(|(_, entry)| Batch::peek_checks(&entry.data));
-        let witnesses = checks.filter_map(|check| match check {
-            Check::Attest(attestation) => Some(attestation.node),
-            _ => None,
-        });
-        let voters = witnesses.filter(|node| node.0 <= crate::MAX_FOUNDERS);
-        Jury {
-            node: self.node,
-            voters: Vec::from_iter(voters.collect::<BTreeSet<_>>()),
-            others: Vec::new(),
-        }
     }
 
     /// The places at which a replay would take this process down too.

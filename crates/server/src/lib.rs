@@ -33,7 +33,7 @@ mod visitors;
 
 pub use disk::{default_mark_folder, holder, mark_path, reach_path};
 pub use issuer::{JwtIssuer, KeySource};
-pub use settings::{Defences, Peer, Secrets, Settings};
+pub use settings::{Defences, Secrets, Settings};
 pub use start::run;
 pub use verify::{Verification, WorldVerification, verify};
 pub use visitors::AddressLimits;

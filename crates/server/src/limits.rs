@@ -34,6 +34,10 @@ pub(crate) const PEER_READS_PER_TURN: usize = 16;
 pub(crate) const MAX_STRANGERS: usize = 64;
 /// How often missing peers are dialled and quiet links are checked.
 pub(crate) const LINK_UPKEEP: Duration = Duration::from_millis(25);
+/// How long a node leaves the dialling to a peer with a higher id.
+pub(crate) const DIAL_DEFERENCE: Duration = Duration::from_millis(100);
+/// How often the name of a peer that cannot be reached is looked up again.
+pub(crate) const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
 /// A link with nothing to say sends an empty message this often.
 pub(crate) const LINK_KEEPALIVE: Duration = Duration::from_millis(250);
 /// The silence, or the length of a handshake, after which a link is replaced.

@@ -66,6 +66,7 @@ impl Router {
             Effect::Run(job) => self.jobs.push(job),
             Effect::Report(report) => self.addresses.supervisor.report(report),
             Effect::SendPeer(..)
+            | Effect::Dial(_)
             | Effect::WriteLog { .. }
             | Effect::SendClient(..)
             | Effect::CloseClient(_)

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use reprise_node::Config;
 use reprise_tls::PeerTls;
-use reprise_types::{ClusterId, NodeId};
+use reprise_types::ClusterId;
 use rustls::ServerConfig;
 use serde::{Deserialize, Serialize};
 
@@ -30,17 +30,6 @@ pub struct Settings {
     pub peer_listen: SocketAddr,
     /// What guards those two.
     pub defences: Defences,
-    /// The voters, other than this node.
-    pub peers: Vec<Peer>,
-}
-
-/// Another node, as this one reaches it.
-#[derive(Clone, Copy, Debug)]
-pub struct Peer {
-    /// Which member it is.
-    pub node: NodeId,
-    /// Its peer port, or something that leads there.
-    pub address: SocketAddr,
 }
 
 /// What guards a node's ports.

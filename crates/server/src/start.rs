@@ -118,7 +118,7 @@ fn start_threads(
         secret: settings.config.secret,
         tls: settings.defences.peer_tls.clone(),
     };
-    let network = Network::new(reactor, listener, credentials, settings.peers.clone())?;
+    let network = Network::new(reactor, listener, credentials)?;
     let router = Router::new(addresses.clone());
     supervisor.spawn("replicator", move || {
         peers::run_replicator(node.replicator, network, &writer, router)

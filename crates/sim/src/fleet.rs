@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use reprise_disk::snapshot;
-use reprise_node::{FleetRequest, GatewayEvent, GatewayId, Newcomer, Request, RequestKind};
+use reprise_node::{Duty, FleetRequest, GatewayEvent, GatewayId, Newcomer, Request, RequestKind};
 use reprise_store::Tables;
 use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId};
 use reprise_world::directory;
@@ -75,7 +75,7 @@ impl Simulation {
         let machines = self.settings.nodes;
         // A request to join that was held up lists a retired node again, under a new id.
         if let Some(ghost) = directory::nodes(self.directory()).find(|it| it.id.0 > machines) {
-            return Some(FleetRequest::Retire(ghost.about.name));
+            return Some(FleetRequest::Retire(ghost.name));
         }
         (!self.is_calm()).then_some(())?;
 
@@ -87,7 +87,7 @@ impl Simulation {
                     name: absent.to_string(),
                     url: url(absent),
                     peer: absent.to_string(),
-                    holds_every_world: self.dice.one_in(2),
+                    duty: *self.dice.pick(&[Duty::Reads, Duty::ReadsEveryWorld]),
                 })
             }
             (None, 0) => FleetRequest::Retire(node.to_string()),

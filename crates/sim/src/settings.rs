@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use reprise_disk::snapshot::SnapshotOptions;
-use reprise_node::{Config, Member, Tuning};
+use reprise_node::{Config, Machine, Member, Tuning};
 use reprise_types::ration::{Allowance, Allowances, Ration};
 use reprise_types::{ClusterId, NodeId};
 
@@ -95,6 +95,10 @@ impl Settings {
             node,
             name: node.to_string(),
             founders: VOTERS.map(member).into(),
+            machine: Machine {
+                zone: String::new(),
+                memory_bytes: 1 << 30,
+            },
             secret: [7; 32],
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
@@ -151,6 +155,9 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         queue_delay: Duration::from_micros(dice.magnitude(10..=50_000)),
         least_window: dice.magnitude(1..=16) as usize,
         lost_entries: dice.magnitude(1..=256),
+        survey_interval: dice.millis(100..=1000),
+        repair_grace: dice.millis(500..=5000),
+        moves_per_node: dice.within(1..=4),
     }
 }
 

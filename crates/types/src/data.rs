@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use crate::{Field, Identity, Malformed, Reader, Timestamp, Type, write_escaped, write_length};
+use crate::{
+    BootId, Field, Identity, Malformed, NodeId, Reader, Timestamp, Type, WorldId, write_escaped,
+    write_length,
+};
 
 /// A Rust type that can be a column, an argument or a result.
 #[diagnostic::on_unimplemented(
@@ -82,6 +85,9 @@ numbers! {
     f32: F32 as u32, f32::to_bits, f32::from_bits;
     f64: F64 as u64, f64::to_bits, f64::from_bits;
     Identity: Identity as u128, |it| it.0, Identity;
+    NodeId: U64 as u64, |it| it.0, NodeId;
+    WorldId: U64 as u64, |it| it.0, WorldId;
+    BootId: U64 as u64, |it| it.0, BootId;
     Timestamp: Timestamp as u64, |it| (it.0 ^ i64::MIN) as u64, |bits| Timestamp(bits as i64 ^ i64::MIN);
     Duration: Duration as u64, saturating_micros, Duration::from_micros;
 }

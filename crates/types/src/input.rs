@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ration::Ration;
+use crate::roster::Roster;
 use crate::whereabouts::Place;
 use crate::{
     BootId, Digest, Field, Identity, LogIndex, NodeId, Position, Sequence, SessionId, TableId,
@@ -46,7 +47,7 @@ impl Batch {
     }
 }
 
-/// A step in comparing the copies' hashes, or in agreeing to fail an input.
+/// A step in comparing the copies' hashes, in agreeing to fail an input, or in changing the voters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Check {
     /// Each copy notes its hashes here.
@@ -55,6 +56,8 @@ pub enum Check {
     Attest(Attestation),
     /// One copy speaks about an input that none may be able to run.
     Ruling(Ruling),
+    /// These are the voters from here on.
+    Roster(Roster),
 }
 
 /// A step in an operator's decision to fail an input without running it.

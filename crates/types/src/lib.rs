@@ -16,6 +16,7 @@ mod packing;
 pub mod probe;
 pub mod protocol;
 pub mod ration;
+pub mod roster;
 pub mod row;
 mod schema;
 mod time;

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use crate::directory::Weight;
+
 /// The highest that the owner may set the ceiling on budgets, in nominal microseconds.
 pub const MAX_CEILING_US: u32 = 10_000_000;
 /// A transaction that does more work than this has its [`Cost`](crate::Cost) reported, and the
@@ -54,3 +56,22 @@ pub const MAX_ADDRESS_BYTES: usize = 256;
 /// The administrators' tokens of one cluster, and the worlds that each may name.
 pub(crate) const MAX_TOKENS: usize = 4096;
 pub(crate) const MAX_TOKEN_WORLDS: usize = 256;
+
+/// A new world is placed so that no node shares votes with more than this many others...
+pub(crate) const USUAL_PARTNERS: usize = 12;
+/// ...and no move that only evens the load gives a node more than this many.
+pub(crate) const MOST_PARTNERS: usize = 24;
+/// A node whose worlds would take more of its memory than this is given no more, if another will do.
+pub(crate) const FULL_PERCENT: i128 = 70;
+/// What a world is expected to weigh when it is created.
+pub(crate) const NEW_WORLD: Weight = Weight {
+    bytes: 64 << 20,
+    work_us_per_s: 2_000,
+};
+/// A change in a world's weight that is less than this is not worth logging.
+pub(crate) const LEAST_NEWS: Weight = Weight {
+    bytes: 16 << 20,
+    work_us_per_s: 5_000,
+};
+/// The weights that the steward logs at once.
+pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;

@@ -155,6 +155,7 @@ impl Cluster {
                 let earlier = self.responses.insert(id, response);
                 assert!(earlier.is_none(), "a request was answered twice");
             }
+            Effect::Dial(_) => {}
             Effect::Redirect(..) => unreachable!("every node has a copy of every world"),
             Effect::Report(report) => assert!(report.severity() != Severity::Error, "{report}"),
         }
@@ -175,6 +176,8 @@ impl Process {
             node,
             name: member(node.0).name,
             founders: (1..=count).map(member).collect(),
+            machine: Machine {
+ zone: String::new(), memory_bytes: 1 << 30 },
             secret: [1; 32],
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),

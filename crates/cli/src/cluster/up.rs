@@ -29,10 +29,16 @@ const SECRETS: &str = "secrets.json";
 
 #[derive(clap::Args)]
 pub(crate) struct Up {
-    /// How many. The first three vote, and the others hold a read copy of every world
+    /// How many. They share out the worlds, and a cluster of three or more can be given more
     /// [default: 3, or as many as DIR already has]
-    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=26))]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     nodes: Option<u8>,
+    /// How many of them, counted from the last, never vote and hold a read copy of every world
+    #[arg(long, default_value_t = 0)]
+    readers: usize,
+    /// Deal the nodes out among this many zones
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    zones: Option<u8>,
     /// The folder for their data, their logs and `cluster.json`
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
@@ -81,28 +87,30 @@ impl Up {
             true => Secrets::read(&path)?,
             false => Secrets::create(&path)?,
         };
-        let mut nodes = match Manifest::read(&self.data)? {
-            Some(manifest) => manifest.nodes,
-            None => self.new_nodes(&secrets)?,
-        };
+        let mut nodes = Manifest::read(&self.data)?.map_or_else(Vec::new, |it| it.nodes);
         let (folder, count) = (self.data.display(), nodes.len());
-        let is_as_asked = self.nodes.is_none_or(|asked| usize::from(asked) == count);
-        ensure!(is_as_asked, "{folder} already holds a cluster of {count}");
+        let usual = if count == 0 { FOUNDERS } else { count };
+        let asked = self.nodes.map_or(usual, usize::from);
+        let can_grow = count == 0 || (FOUNDERS..asked).contains(&count);
+        ensure!(
+            asked == count || can_grow,
+            "{folder} already holds a cluster of {count}"
+        );
+        ensure!(
+            self.readers <= asked.saturating_sub(FOUNDERS),
+            "the first {FOUNDERS} nodes vote"
+        );
+        let has_tls = nodes
+            .first()
+            .map_or(self.tls, |it| it.url.starts_with("https"));
+        nodes.extend(new_nodes(count..asked, has_tls, &secrets)?);
 
-        let member = |node: &Node| format!("--member={},{},{}", node.name, node.url, node.peer);
-        let members: Vec<_> = nodes.iter().take(FOUNDERS).map(member).collect();
-        let urls: Vec<_> = nodes.iter().take(FOUNDERS).map(|it| &*it.url).collect();
-        let join = format!("--join={}", urls.join(","));
-        for (place, node) in nodes.iter_mut().enumerate() {
+        for place in 0..asked {
+            let flags = self.flags(place, &nodes);
+            let node = &mut nodes[place];
             node.data = self.data.join(&node.name);
             node.log = node.data.with_extension("log");
-            let (url, peer) = (
-                format!("--url={}", node.url),
-                format!("--peer={}", node.peer),
-            );
-            let joining = [join.clone(), url, peer, "--every-world".to_owned()];
-            node.command =
-                self.command(node, if place < FOUNDERS { &members } else { &joining })?;
+            node.command = self.command(node, &flags)?;
         }
         let token = secrets.token;
         let authority = self.certify(&mut nodes)?;
@@ -126,23 +134,21 @@ impl Up {
         Ok(authority)
     }
 
-    fn new_nodes(&self, secrets: &Secrets) -> Result<Vec<Node>> {
-        let count = usize::from(self.nodes.unwrap_or(3));
-        let ports = free_ports(2 * count)?;
-        let mark = |id| Some(mark_path(&default_mark_folder()?, secrets.cluster(), id));
-        let scheme = if self.tls { "https" } else { "http" };
-        let nodes = ports.chunks(2).zip('a'..).zip(1..);
-        let nodes = nodes.map(|((ports, name), id)| Node {
-            name: name.to_string(),
-            url: format!("{scheme}://127.0.0.1:{}", ports[0]),
-            peer: format!("127.0.0.1:{}", ports[1]),
-            pid: 0,
-            data: PathBuf::new(),
-            log: PathBuf::new(),
-            mark: mark(NodeId(id)),
-            command: Vec::new(),
-        });
-        Ok(nodes.collect())
+    /// What tells a node of its part in the cluster.
+    fn flags(&self, place: usize, nodes: &[Node]) -> Vec<String> {
+        let member = |node: &Node| format!("--member={},{},{}", node.name, node.url, node.peer);
+        let urls: Vec<_> = nodes[..place].iter().map(|it| &*it.url).collect();
+        let mut flags = match place < FOUNDERS {
+            true => nodes.iter().take(FOUNDERS).map(member).collect(),
+            false => vec![
+                format!("--join={}", urls.join(",")),
+                format!("--url={}", nodes[place].url),
+                format!("--peer={}", nodes[place].peer),
+            ],
+        };
+        flags.extend((place + self.readers >= nodes.len()).then(|| "--every-world".to_owned()));
+        flags.extend((self.zones).map(|zones| format!("--zone=z{}", place % usize::from(zones))));
+        flags
     }
 
     fn command(&self, node: &Node, membership: &[String]) -> Result<Vec<String>> {
@@ -159,11 +165,14 @@ impl Up {
         Ok(words)
     }
 
-    /// The founders start together. The others join one at a time, so that their ids are in order.
+    /// Nodes that have run before start together with the founders, since the directory may have
+    /// moved to them. New ones join one at a time, so that their ids are in order.
     fn start(&self, manifest: &mut Manifest, started: &mut Vec<(usize, Child)>) -> Result<()> {
         let count = manifest.nodes.len();
-        let joiners = (FOUNDERS..count).map(|place| place..place + 1);
-        for wave in iter::once(0..count.min(FOUNDERS)).chain(joiners) {
+        let last_veteran = manifest.nodes.iter().rposition(|node| node.pid != 0);
+        let together = last_veteran.map_or(FOUNDERS, |last| last + 1).min(count);
+        let joiners = (together..count).map(|place| place..place + 1);
+        for wave in iter::once(0..together).chain(joiners) {
             for place in wave.clone() {
                 let node = &mut manifest.nodes[place];
                 if let Some(pid) = holder(&node.data)? {
@@ -181,6 +190,30 @@ impl Up {
         }
         Ok(())
     }
+}
+
+fn new_nodes(places: Range<usize>, has_tls: bool, secrets: &Secrets) -> Result<Vec<Node>> {
+    let ports = free_ports(2 * places.len())?;
+    let mark = |id| Some(mark_path(&default_mark_folder()?, secrets.cluster(), id));
+    let scheme = if has_tls { "https" } else { "http" };
+    let nodes = places.zip(ports.chunks(2)).map(|(place, ports)| Node {
+        name: name(place),
+        url: format!("{scheme}://127.0.0.1:{}", ports[0]),
+        peer: format!("127.0.0.1:{}", ports[1]),
+        pid: 0,
+        data: PathBuf::new(),
+        log: PathBuf::new(),
+        mark: mark(NodeId(place as u64 + 1)),
+        command: Vec::new(),
+    });
+    Ok(nodes.collect())
+}
+
+/// `a` to `z`, then `aa`, `ab` and so on.
+fn name(place: usize) -> String {
+    let last = char::from(b'a' + (place % 26) as u8);
+    let rest = (place / 26).checked_sub(1).map_or_else(String::new, name);
+    format!("{rest}{last}")
 }
 
 fn await_health(node: &Node, manifest: &Manifest, started: &mut [(usize, Child)]) -> Result<()> {

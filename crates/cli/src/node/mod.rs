@@ -1,29 +1,51 @@
 //! `reprise node`: turns flags into a server's settings, and runs it.
 
 mod join;
+mod machine;
 mod security;
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
-use reprise_node::{Config, MAX_FOUNDERS, Member, Newcomer, Tuning};
-use reprise_server::{Peer, Secrets, Settings, default_mark_folder, mark_path};
+use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
+use reprise_server::{Secrets, Settings, default_mark_folder, mark_path};
 use reprise_types::NodeId;
 
-use self::join::Membership;
+use self::machine::MachineFlags;
 use self::security::Security;
 use crate::api::{Cluster, path_step};
+use crate::fleet::Nodes;
+use crate::output::Output;
 
 /// A gateway for every so many cores, unless the operator chooses.
 const CORES_PER_GATEWAY: usize = 8;
 
 #[derive(clap::Args)]
-pub(crate) struct Node {
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub(crate) struct Command {
+    #[command(subcommand)]
+    order: Option<Nodes>,
+    #[command(flatten)]
+    node: Option<Node>,
+}
+
+impl Command {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        match self.order {
+            Some(order) => order.run(output),
+            None => self.node.context("say which node to run")?.run(),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+#[group(args = ["name"])]
+struct Node {
     /// This node's name
     #[arg(long, value_parser = path_step)]
     name: String,
@@ -33,12 +55,12 @@ pub(crate) struct Node {
     /// The cluster's secrets, from `reprise cluster secrets`
     #[arg(long, value_name = "FILE")]
     secrets: PathBuf,
-    /// A node that founds the cluster, and votes in every world: its name, the URL that clients are
-    /// given, and where this node reaches its peer port. Name all three, in the same order on each
+    /// A node that founds the cluster: its name, the URL that clients are given, and
+    /// where this node reaches its peer port. Name all three, in the same order on each
     #[arg(long = "member", value_name = "NAME,URL,HOST:PORT")]
     #[arg(required_unless_present = "join", conflicts_with = "join")]
     members: Vec<Listed>,
-    /// Join the cluster that has a node at this URL, to hold read copies. Later starts ask no one
+    /// Join the cluster that has a node at this URL, and take a share of its worlds. Later starts ask no one
     #[arg(long, value_name = "URL", requires = "url", requires = "peer")]
     join: Option<String>,
     /// With --join: the URL that clients are given for this node
@@ -47,9 +69,18 @@ pub(crate) struct Node {
     /// With --join: where this node's peer port is
     #[arg(long, value_name = "HOST:PORT", requires = "join")]
     peer: Option<String>,
-    /// With --join: be given a read copy of every world, now and as they are created
+    /// With --join: never vote, and hold only the read copies that `reprise copy add` gives
+    #[arg(long, requires = "join")]
+    reader: bool,
+    /// With --join: never vote, and hold a read copy of every world
     #[arg(long, requires = "join")]
     every_world: bool,
+    #[command(flatten)]
+    machine: MachineFlags,
+    /// How long a node may be out of reach before its copies are made again elsewhere. Give every
+    /// node the same [default: 30000]
+    #[arg(long, value_name = "MS", env = "REPRISE_REPAIR_GRACE_MS")]
+    repair_grace_ms: Option<u64>,
     /// Where to accept clients [default: loopback, on the port of this node's URL]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -106,7 +137,7 @@ impl FromStr for Listed {
 }
 
 impl Node {
-    pub(crate) fn run(self) -> Result<()> {
+    fn run(self) -> Result<()> {
         let logger = tracing_subscriber::fmt().with_target(false);
         logger
             .with_writer(io::stderr)
@@ -117,19 +148,10 @@ impl Node {
 
     fn settings(self) -> Result<Settings> {
         let secrets = Secrets::read(&self.secrets)?;
-        let Membership { own, founders } = match &self.join {
+        let (own, founders) = match &self.join {
             Some(url) => self.as_newcomer(url, &secrets)?,
             None => self.as_founder()?,
         };
-        let others = founders.iter().filter(|founder| founder.id != own.id);
-        let peers = others.map(|it| {
-            resolve(&it.peer).map(|address| Peer {
-                node: it.id,
-                address,
-            })
-        });
-        let peers = peers.collect::<Result<_>>()?;
-
         let config = self.config(own.id, founders, secrets)?;
         let listen = self.listen.map_or_else(|| on_loopback(&own.url), Ok)?;
         let peer_listen = (self.peer_listen).map_or_else(|| on_loopback(&own.peer), Ok)?;
@@ -138,14 +160,13 @@ impl Node {
             listen,
             peer_listen,
             defences: self.security.defences(&self.name)?,
-            peers,
             mark_folder: self.mark_folder(&config),
             data: self.data.clone(),
             config,
         })
     }
 
-    fn as_founder(&self) -> Result<Membership> {
+    fn as_founder(&self) -> Result<(Member, Vec<Member>)> {
         let names: BTreeSet<_> = self.members.iter().map(|member| &member.name).collect();
         ensure!(
             names.len() == self.members.len(),
@@ -164,24 +185,31 @@ impl Node {
         let founders: Vec<_> = founders.collect();
         let own = founders.iter().find(|it| it.name == self.name).cloned();
         let own = own.with_context(|| format!("no --member is named `{}`", self.name))?;
-        Ok(Membership { own, founders })
+        Ok((own, founders))
     }
 
-    fn as_newcomer(&self, join: &str, secrets: &Secrets) -> Result<Membership> {
+    fn as_newcomer(&self, join: &str, secrets: &Secrets) -> Result<(Member, Vec<Member>)> {
         let given = self.url.as_ref().zip(self.peer.as_ref());
         let (url, peer) = given.expect("--join requires --url and --peer");
         let own = Newcomer {
             name: self.name.clone(),
             url: url.trim_end_matches('/').to_owned(),
             peer: peer.clone(),
-            holds_every_world: self.every_world,
+            duty: match (self.every_world, self.reader) {
+                (true, _) => Duty::ReadsEveryWorld,
+                (_, true) => Duty::Reads,
+                _ => Duty::Votes,
+            },
         };
         let cluster = Cluster {
             urls: join.split(',').map(str::to_owned).collect(),
             token: Some(secrets.token.clone()),
             authority: self.security.public_authority(),
         };
-        Membership::recall_or_join(&self.data, &cluster, &own)
+        Ok((
+            join::recall_or_join(&self.data, &cluster, &own)?,
+            Vec::new(),
+        ))
     }
 
     fn config(&self, node: NodeId, founders: Vec<Member>, secrets: Secrets) -> Result<Config> {
@@ -192,6 +220,7 @@ impl Node {
             node,
             name: self.name.clone(),
             founders,
+            machine: self.machine.describe(),
             secret: secrets.secret,
             admin_token: secrets.token,
             sign_in: self.security.sign_in()?,
@@ -209,6 +238,7 @@ impl Node {
             snapshot_log_bytes: self.snapshot_log_bytes.unwrap_or(usual.snapshot_log_bytes),
             write_interval: (self.write_interval_ms)
                 .map_or(usual.write_interval, Duration::from_millis),
+            repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
             ..usual
         }
     }
@@ -222,12 +252,6 @@ impl Node {
         }
         Some(folder)
     }
-}
-
-fn resolve(address: &str) -> Result<SocketAddr> {
-    let context = || format!("cannot find the peer at `{address}`");
-    let mut found = address.to_socket_addrs().with_context(context)?;
-    found.next().with_context(context)
 }
 
 fn on_loopback(address: &str) -> Result<SocketAddr> {

@@ -34,6 +34,7 @@ impl Newcomer {
         command.args([
             "node",
             "--no-mark",
+            "--reader",
             "--name",
             name,
             "--join",
@@ -232,7 +233,7 @@ fn a_node_that_has_joined_keeps_its_id_through_a_restart_and_a_lost_disk() {
     let mut node = Newcomer::join(&stage, "d");
     add_copy(&stage);
     stage.run("bump", json!({"name": "own"}));
-    let nodes = reprise(&stage, "nodes list");
+    let nodes = reprise(&stage, "node list");
 
     node.kill();
     fs::remove_dir_all(node.folder.path().join("data")).unwrap();
@@ -244,7 +245,7 @@ fn a_node_that_has_joined_keeps_its_id_through_a_restart_and_a_lost_disk() {
     stage.kill(1).unwrap();
     node.restart();
     node.assert_level_with(&stage);
-    assert_eq!(reprise(&stage, "nodes list"), nodes);
+    assert_eq!(reprise(&stage, "node list"), nodes);
 }
 
 #[test]
@@ -254,7 +255,7 @@ fn a_retired_node_lets_its_players_go_and_exits_and_its_id_is_not_given_again() 
     add_copy(&stage);
     let player = Player::connect(&Config::new([node.url()]), WORLD);
 
-    reprise(&stage, "nodes retire d");
+    reprise(&stage, "node retire d");
 
     let exit = find("the node to exit", || node.process.try_wait().unwrap());
     assert!(exit.success());
@@ -262,13 +263,13 @@ fn a_retired_node_lets_its_players_go_and_exits_and_its_id_is_not_given_again() 
     assert_eq!(player.run::<u64>("bump", &("own".to_owned(),)), 1);
 
     let _successor = Newcomer::join(&stage, "d");
-    assert_eq!(reprise(&stage, "nodes list")["nodes"][3]["id"], 5);
+    assert_eq!(reprise(&stage, "node list")["nodes"][3]["id"], 5);
     let copies = reprise(&stage, "copy list --world mischief");
     assert_eq!(copies["copies"].as_array().unwrap().len(), 3);
 }
 
 #[test]
-fn founders_strangers_and_players_cannot_be_given_or_give_such_orders() {
+fn voters_strangers_and_players_cannot_be_given_or_give_such_orders() {
     let stage = Stage::with(WORLD);
     let order = |method, path, token: &str| {
         let response = stage.insist([0], |node| stage.http(node, method, path, token, &[]));
@@ -276,10 +277,10 @@ fn founders_strangers_and_players_cannot_be_given_or_give_such_orders() {
     };
     let (owner, guest) = (&stage.token, Player::starting_at(&stage, 0).token);
 
-    assert_says(order("DELETE", "nodes/a", owner), "founded the cluster");
+    assert_says(order("DELETE", "nodes/a", owner), "votes in 2 worlds");
     assert_says(
         order("DELETE", "worlds/mischief/copies/a", owner),
-        "founded the cluster",
+        "votes in that world",
     );
     assert_says(
         order("PUT", "worlds/mischief/copies/d", owner),

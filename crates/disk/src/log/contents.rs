@@ -104,6 +104,7 @@ impl Contents {
             base: summary.base,
             entries: entries.values().map(|held| held.entry.clone()).collect(),
             commit: summary.commit,
+            roster: summary.roster,
         };
         let worlds = self.worlds.iter();
         worlds.map(|(&id, world)| (id, log(world))).collect()
@@ -132,6 +133,7 @@ impl World {
             }
             RecordBody::Commit(index) => summary.commit = summary.commit.max(index),
             RecordBody::Standing(standing) => summary.standing = standing,
+            RecordBody::Roster(roster) => summary.roster = roster,
             RecordBody::Trim { index, epoch } if index > summary.base.0 => {
                 summary.base = (index, epoch);
             }

@@ -12,8 +12,8 @@ pub enum OpenError {
     #[error("the data folder belongs to node {} of cluster {}", .0.node, .0.cluster)]
     Foreign(Owner),
     /// A later release wrote it.
-    #[error("the log is in format {0}, and this build reads none past {VERSION}; use a newer one")]
-    NewerFormat(u64),
+    #[error("the log is in format {0}, and this build reads only format {VERSION}")]
+    OtherFormat(u64),
     /// A file passes its checksums and still makes no sense.
     #[error("{0} holds records that this build does not understand")]
     Unreadable(String),

@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 
+use reprise_types::roster::Roster;
 use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Entry, Owner, Record, Standing};
 
-/// The format that this build writes, and the newest that it reads.
-pub(super) const VERSION: u64 = 1;
+/// The format that this build writes and reads.
+pub(super) const VERSION: u64 = 2;
 pub(super) const SEGMENT_HEADER_BYTES: usize = 56;
 pub(super) const FRAME_HEADER_BYTES: usize = 56;
 /// No segment or frame is really numbered so high, and counting on from one might overflow.
@@ -45,6 +46,7 @@ pub(super) struct Summary {
     pub(super) base: (LogIndex, Epoch),
     pub(super) commit: LogIndex,
     pub(super) last: LogIndex,
+    pub(super) roster: Roster,
 }
 
 /// The same in every version of the format, so that any build can tell whose folder it has.

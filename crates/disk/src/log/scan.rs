@@ -28,8 +28,8 @@ impl Scanned {
         let Some(header) = SegmentHeader::read(&scanned.bytes) else {
             return Ok(scanned);
         };
-        if header.version > VERSION {
-            return Err(OpenError::NewerFormat(header.version));
+        if header.version != VERSION {
+            return Err(OpenError::OtherFormat(header.version));
         }
         if header.owner != owner {
             return Err(OpenError::Foreign(header.owner));

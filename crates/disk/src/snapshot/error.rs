@@ -14,8 +14,8 @@ pub enum SnapshotError {
         problem: String,
     },
     /// A manifest was written by a later release.
-    #[error("{file} is in format {version}, which is newer than this program")]
-    Newer {
+    #[error("{file} is in format {version}, which this program does not read")]
+    OtherFormat {
         /// Its name.
         file: String,
         /// Its format.

@@ -12,7 +12,7 @@ use super::limits::{MAX_BLOCK_BYTES, MAX_EXPANSION, MAX_LAYERS, MAX_STORED_BYTES
 use super::{Label, Result, SnapshotError};
 
 const MAGIC: &[u8; 8] = b"RPRSSNAP";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -68,9 +68,9 @@ impl Manifest {
     pub(super) fn decode(name: &str, bytes: &[u8]) -> Result<Self> {
         let damaged = |problem| SnapshotError::damaged(name, problem);
         let (version, body) = unwrap(bytes).map_err(damaged)?;
-        if version > VERSION {
+        if version != VERSION {
             let file = name.into();
-            return Err(SnapshotError::Newer { file, version });
+            return Err(SnapshotError::OtherFormat { file, version });
         }
         let manifest: Self = wire::decode(body).map_err(damaged)?;
         match manifest.is_sound() {

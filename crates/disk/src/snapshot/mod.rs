@@ -32,6 +32,7 @@ mod writer;
 use std::sync::Arc;
 
 use reprise_store::Checkpoint;
+use reprise_types::roster::Roster;
 use reprise_types::{Bytes, Epoch, LogIndex, Position, WorldId};
 use reprise_world::Hashes;
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,8 @@ pub struct Label {
     pub index: LogIndex,
     /// The entry's epoch.
     pub epoch: Epoch,
+    /// The world's voters as of that entry, or of a later one that is committed.
+    pub roster: Roster,
 }
 
 /// Whether a snapshot is known to be of the right state. The name of its manifest records this.

@@ -7,7 +7,8 @@ use proptest::prelude::*;
 use reprise_disk::{
     Doubt, Entry, Log, LogError, Record, RecordBody, Recovered, Standing, WorldLog,
 };
-use reprise_types::{Epoch, LogIndex, WorldId};
+use reprise_types::roster::Roster;
+use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
 
 use crate::disk::Disk;
 use crate::{OWNER, open_as};
@@ -65,6 +66,10 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
             let epoch = dropped.map_or(log.base.1, |entry| entry.epoch);
             log.base = (index, epoch);
             RecordBody::Trim { index, epoch }
+        }
+        4 if amount.is_multiple_of(2) => {
+            log.roster = Roster::stable(serial, some, [NodeId(some + 1)]);
+            RecordBody::Roster(log.roster)
         }
         3 | 4 => {
             log.standing = Standing {

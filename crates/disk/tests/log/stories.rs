@@ -180,13 +180,13 @@ fn a_newer_format_is_refused() {
     let file = disk.open("log-0000000001").unwrap();
     let mut header = [0; 48];
     file.read_at(0, &mut header).unwrap();
-    header[8] = 2;
+    header[8] = 99;
     let checksum = xxh3_64(&header).to_le_bytes();
     file.write_at(0, &[&header[..], &checksum].concat())
         .unwrap();
 
     let opened = open_as(&disk, OWNER, 1000);
-    assert!(matches!(opened, Err(OpenError::NewerFormat(2))));
+    assert!(matches!(opened, Err(OpenError::OtherFormat(99))));
 }
 
 /// Changes a segment's only frame, and puts its checksums right.

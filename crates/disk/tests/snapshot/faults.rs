@@ -247,13 +247,13 @@ fn a_full_disk_costs_only_the_snapshot_that_met_it() {
 
 #[test]
 fn a_manifest_from_a_later_release_is_not_called_damaged() {
-    let mut bytes = [&b"RPRSSNAP"[..], &2u32.to_be_bytes(), b"who knows"].concat();
+    let mut bytes = [&b"RPRSSNAP"[..], &99u32.to_be_bytes(), b"who knows"].concat();
     bytes.extend(xxhash_rust::xxh3::xxh3_128(&bytes).to_be_bytes());
 
     let error = Receiver::new(folder(&Disk::default()), bytes.into(), Proof::Unproven).err();
     assert!(matches!(
         error,
-        Some(SnapshotError::Newer { version: 2, .. })
+        Some(SnapshotError::OtherFormat { version: 99, .. })
     ));
 }
 

@@ -39,6 +39,11 @@ fn measure(rig: &mut Rig) -> (usize, usize) {
 #[test]
 fn a_world_comes_back_with_its_receipts_and_carries_on() {
     let create = |world: &mut World, name: &str| {
+        let grant = directory::Grant {
+            name: name.into(),
+            worlds: vec!["*".into()],
+            may_write: false,
+        };
         let keyed = Keyed {
             origin: Origin {
                 node: NodeId(1),
@@ -47,7 +52,7 @@ fn a_world_comes_back_with_its_receipts_and_carries_on() {
             },
             caller: Identity::OWNER,
             key: name.len() as u128,
-            action: Action::Invoke(directory::create_world(name, &[BootId(1)])),
+            action: Action::Invoke(directory::issue_token(name.len() as u64, &grant)),
         };
         let inputs = vec![Input::Keyed(Box::new(keyed))];
         let batch = Batch::new(Timestamp(1), [0; 16], inputs);

@@ -15,7 +15,7 @@ pub(crate) enum Need {
     Act,
     /// To see what only its administrators do.
     Inspect,
-    /// To change its module or its copies.
+    /// To create or delete it, or change its module or its copies.
     Manage,
     /// To inspect every world.
     Oversee,
@@ -26,7 +26,7 @@ pub(crate) enum Need {
 impl RequestKind {
     /// `None` if anyone may ask.
     pub(crate) fn need(&self) -> Option<Need> {
-        use FleetRequest::{AddCopy, Copies, Nodes, RemoveCopy};
+        use FleetRequest::{AddCopy, Copies, CreateWorld, DeleteWorld, Nodes, RemoveCopy, Worlds};
 
         Some(match self {
             Self::Guest | Self::Health => return None,
@@ -36,8 +36,8 @@ impl RequestKind {
             Self::Publish { .. }
             | Self::Failover
             | Self::FailInput { .. }
-            | Self::Fleet(AddCopy(_) | RemoveCopy(_)) => Need::Manage,
-            Self::Fleet(Nodes) => Need::Oversee,
+            | Self::Fleet(CreateWorld | DeleteWorld | AddCopy(_) | RemoveCopy(_)) => Need::Manage,
+            Self::Fleet(Nodes | Worlds) => Need::Oversee,
             // Whoever can list a node can have clients sent to it, with their tokens.
             Self::Fleet(_) | Self::Tokens(_) => Need::Own,
         })

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use reprise_types::input::{Attestation, Check, Ruling};
 use reprise_types::probe::{planted, reached};
+use reprise_types::roster::Roster;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
 use reprise_world::{Footprint, World};
 
-use crate::Config;
 use crate::limits::{MAX_OPEN_ROUNDS, MAX_TRAIL};
 
 pub(crate) struct Checks {
@@ -33,9 +33,8 @@ pub(crate) struct Checks {
 pub(crate) struct Jury {
     /// The node whose copy is being judged.
     pub node: NodeId,
-    pub voters: Vec<NodeId>,
-    /// The voters that may want entries from this copy. None does from a read copy.
-    pub others: Vec<NodeId>,
+    /// Those who have a seat in it are the jurors.
+    pub roster: Roster,
 }
 
 struct Round {
@@ -67,16 +66,6 @@ pub(crate) struct Divergence {
     pub(crate) trail: Vec<Footprint>,
 }
 
-impl From<&Config> for Jury {
-    fn from(config: &Config) -> Self {
-        Self {
-            node: config.node,
-            voters: config.voters().collect(),
-            others: config.other_voters().filter(|_| config.votes()).collect(),
-        }
-    }
-}
-
 impl Checks {
     pub(crate) fn new(jury: Jury, suspicion: Option<Divergence>) -> Self {
         Self {
@@ -87,6 +76,10 @@ impl Checks {
             attested: BTreeMap::new(),
             suspicion,
         }
+    }
+
+    pub(super) fn roster(&self) -> Roster {
+        self.jury.roster
     }
 
     pub(super) fn follow(&mut self, footprints: &mut Vec<Footprint>) {
@@ -106,6 +99,7 @@ impl Checks {
             Check::Attest(attestation) => self.hear(attestation, world)?,
             Check::Ruling(Ruling::Motion { place, .. }) => self.void_rounds(place, world),
             Check::Ruling(_) => {}
+            Check::Roster(roster) => self.jury.roster = self.jury.roster.or_later(roster),
         }
         Ok(())
     }
@@ -202,8 +196,12 @@ impl Checks {
             .iter()
             .filter(|it| Some(it.position) > self.agreed);
 
-        let others = self.jury.others.iter();
-        let held = others.map(|node| self.attested.get(node).copied().unwrap_or_default());
+        // No voter wants entries from a read copy.
+        let Jury { node, roster } = self.jury;
+        let others = roster
+            .voters()
+            .filter(|&it| it != node && roster.is_voter(node));
+        let held = others.map(|node| self.attested.get(&node).copied().unwrap_or_default());
         CheckProgress {
             checked: latest.map(|round| round.position),
             agreed: self.agreed,
@@ -218,13 +216,13 @@ impl Round {
     fn voters<'a>(&'a self, jury: &'a Jury) -> impl Iterator<Item = &'a Attestation> {
         self.testimony
             .values()
-            .filter(|it| jury.voters.contains(&it.node))
+            .filter(|it| jury.roster.seated().any(|node| node == it.node))
     }
 
     fn majority<'a>(&'a self, jury: &'a Jury) -> Option<&'a Attestation> {
         let backers = |claim: &Attestation| self.voters(jury).filter(|it| agree(it, claim)).count();
         self.voters(jury)
-            .find(|claim| backers(claim) > jury.voters.len() / 2)
+            .find(|claim| backers(claim) > jury.roster.seated().count() / 2)
     }
 
     fn has_dissent(&self, jury: &Jury) -> bool {
@@ -300,8 +298,7 @@ mod tests {
         let copies = [&[node], &others[..]].concat();
         let jury = Jury {
             node,
-            voters: copies.clone(),
-            others: others.into(),
+            roster: Roster::founding(copies.clone()),
         };
         let place = Place {
             entry: LogIndex(1),

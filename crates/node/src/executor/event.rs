@@ -6,6 +6,7 @@ use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_query::{FeedId, LiveQuery, Query};
 use reprise_store::Tables;
+use reprise_types::roster::Roster;
 use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Moment, Position};
 use reprise_world::{Frozen, World};
 
@@ -97,6 +98,7 @@ pub struct State {
     /// The last entry that it has run.
     pub index: LogIndex,
     pub(crate) epoch: Epoch,
+    pub(crate) roster: Roster,
     /// How the state that it replaces went astray.
     pub(crate) suspicion: Option<Divergence>,
 }

@@ -63,15 +63,23 @@ impl Running {
             world,
             index,
             epoch,
+            roster,
             suspicion,
         } = state;
-        let checks = Checks::new(Jury::from(&process.config), suspicion);
+        let checks = Checks::new(
+            Jury {
+                node: process.config.node,
+                roster,
+            },
+            suspicion,
+        );
         Self {
             world: *world,
             applied: Label {
                 world: id,
                 index,
                 epoch,
+                roster,
             },
             process,
             seed,
@@ -163,6 +171,7 @@ impl Running {
         for check in batch.checks {
             let checked = self.checks.apply(check, self.applied.index, &self.world);
             checked.map_err(|divergence| self.diverged(divergence))?;
+            self.applied.roster = self.checks.roster();
             self.settle_checks(effects);
         }
         Ok(())
@@ -241,6 +250,7 @@ impl Running {
             upgrade: (self.world.candidate())
                 .and_then(|it| Some((self.upgrade.clone()?, it.clone()))),
             effort: self.effort,
+            bytes: self.world.tables().logical_bytes(),
             checks: self.checks.progress(),
         }));
         effects.push(Effect::Replicator(ReplicatorEvent::Local(world, progress)));

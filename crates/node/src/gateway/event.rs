@@ -95,7 +95,7 @@ pub enum RequestKind {
     Guest,
     /// `{"node"}` if this node serves the directory. Needs no token.
     Health,
-    /// About nodes and read copies.
+    /// About nodes, worlds and copies.
     Fleet(FleetRequest),
     /// About administrators' tokens. It ignores the request's world.
     Tokens(TokenRequest),
@@ -115,12 +115,22 @@ pub enum TokenRequest {
 /// What the owner can ask of the directory. Nodes are given by name.
 #[derive(Clone, Debug)]
 pub enum FleetRequest {
-    /// `{"nodes": [{"id", "name", "url", "peer", "votes"}]}`. It ignores the request's world.
+    /// `{"nodes": [{"id", "name", "url", "peer", "duty", "zone", "up", "draining", "directory",
+    /// "copies", "votes", "memory_bytes", "used_bytes", "work_us_per_s"}]}`.
     Nodes,
     /// Lists a node, and answers as `Nodes` does.
     Join(Newcomer),
-    /// Removes a node that has joined, and answers as `Nodes` does.
+    /// Has a node emptied, or calls that off, and answers as `Nodes` does.
+    Drain(String, bool),
+    /// Removes a node that has no votes, and answers as `Nodes` does.
     Retire(String),
+    /// `{"worlds": [{"id", "name", "voters", "joining", "read_copies", "bytes", "work_us_per_s"}]}`.
+    /// This and those above ignore the request's world.
+    Worlds,
+    /// Creates the world if it is new, and answers with its part of `Worlds`.
+    CreateWorld,
+    /// `{"deleted"}`.
+    DeleteWorld,
     /// `{"copies": [{"node", "url", "votes", "ready"}]}`.
     Copies,
     /// Gives a node a read copy, and answers as `Copies` does.

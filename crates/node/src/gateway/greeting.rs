@@ -119,7 +119,11 @@ impl Gateway {
         }
         let venue = self.venues.get(world);
         if let Some(refusal) = venue.refusal() {
-            return self.close(slot, refusal);
+            let node = self.process.config.node;
+            return match self.listing.servers(world).any(|server| server == node) {
+                true => self.close(slot, refusal),
+                false => self.send_elsewhere(slot, world),
+            };
         }
         (greeting.world, greeting.proposed_at) = (Some(world), self.now);
         venue.proposals.extend(greeting.input());

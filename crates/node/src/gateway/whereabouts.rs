@@ -21,7 +21,7 @@ impl Gateway {
         let process = self.process.clone();
         for world in self.venues.by_world.keys().copied().collect::<Vec<_>>() {
             let urls = self.listing.urls(world, &process.config);
-            if urls != old.urls(world, &process.config) {
+            if !urls.is_empty() && urls != old.urls(world, &process.config) {
                 self.tell_players(world, &ServerMessage::Nodes(urls));
             }
         }
@@ -46,21 +46,22 @@ impl Gateway {
     }
 
     /// Where to send a request about a world of which this node has no copy.
-    pub(super) fn any_holder(&mut self, world: WorldId) -> String {
-        let urls = self.listing.urls(world, &self.process.config);
-        let url = urls.choose(&mut self.random);
-        url.expect("a cluster has a founder").clone()
+    pub(super) fn any_holder(&mut self, world: WorldId) -> Option<String> {
+        let servers = self.listing.servers(world);
+        let (up, down): (Vec<_>, Vec<_>) = servers.partition(|&node| self.listing.is_up(node));
+        let node = *(up.choose(&mut self.random)).or(down.first())?;
+        Some(self.listing.member(node, &self.process.config)?.url)
     }
 
     /// One gateway speaks for the node. Returns whether any of its read copies is not yet listed
     /// as ready.
     pub(super) fn sweep_readiness(&mut self) -> bool {
-        let config = &self.process.config;
-        if config.votes() || self.id != GatewayId(0) {
+        if self.id != GatewayId(0) {
             return false;
         }
-        let (node, copies) = (config.node, directory::copies(self.listing.tables()));
-        let unready = copies.filter(|copy| copy.node == node && !copy.is_ready);
+        let node = self.process.config.node;
+        let copies = directory::copies_on(self.listing.tables(), node).into_iter();
+        let unready = copies.filter(|copy| copy.is_read_copy && !copy.is_ready);
         let worlds: Vec<_> = unready.map(|copy| copy.world).collect();
 
         for &world in &worlds {
@@ -70,7 +71,7 @@ impl Gateway {
                     origin: self.origin(ticket),
                     caller: Identity::OWNER,
                     key: self.random.random(),
-                    action: Action::Invoke(directory::mark_ready(world, node)),
+                    action: Action::Invoke(directory::calls::mark_ready(world, node)),
                 }));
                 self.venues.get(WorldId::DIRECTORY).proposals.push(input);
             }

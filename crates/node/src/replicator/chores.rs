@@ -21,6 +21,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 pub(super) struct Chores {
     /// The primary's last chores. Until they have run, what the executor says is stale.
     logged: (Epoch, LogIndex),
+    reign_began: Moment,
     next_round_at: Moment,
     /// The round that was last attested, and when to do so again if that is not seen in the log.
     attested: (LogIndex, Moment),
@@ -66,7 +67,9 @@ impl Chores {
     }
 
     fn attestation(&mut self, progress: &Progress, turn: &mut Turn<'_>) -> Option<Check> {
-        let owed = progress.checks.owed.as_ref()?;
+        // Every node replays the directory, and its log must not grow with each of them.
+        let is_heard = turn.world != WorldId::DIRECTORY || turn.votes();
+        let owed = progress.checks.owed.as_ref().filter(|_| is_heard)?;
         // A copy that is replaying passes many rounds, and only its latest matters.
         let is_new = owed.round != self.attested.0;
         let wait = if is_new {
@@ -85,6 +88,7 @@ impl Chores {
     fn lead(&mut self, group: &mut Group, progress: &Progress, turn: &mut Turn<'_>) {
         if self.logged.0 != group.epoch() {
             self.logged = (group.epoch(), group.last_index());
+            self.reign_began = turn.now();
         }
         if progress.index < self.logged.1 {
             return;
@@ -96,7 +100,7 @@ impl Chores {
             inputs.push(Input::Ration(Box::new(ration)));
         }
         for &(node, boot) in &progress.processes {
-            if is_lost(node, boot, turn) {
+            if is_lost(node, boot, self.reign_began, turn) {
                 reached("node: a lost node's players are detached");
                 inputs.push(Input::NodeLost { node, boot });
             }
@@ -112,8 +116,12 @@ impl Chores {
     }
 }
 
-fn is_lost(node: NodeId, boot: BootId, turn: &mut Turn<'_>) -> bool {
+fn is_lost(node: NodeId, boot: BootId, reign_began: Moment, turn: &mut Turn<'_>) -> bool {
     match turn.host.peers.down_since(node) {
+        // A read copy may not have called a new voter yet.
+        Some(_) if !turn.host.peers.has_link(node) => {
+            turn.has_come(reign_began + turn.tuning().node_lost)
+        }
         Some(since) => turn.has_come(since + turn.tuning().node_lost),
         None => turn.host.peers.boot(node) != Some(boot),
     }

@@ -3,8 +3,10 @@
 use rand::Rng;
 use reprise_disk::WorldLog;
 use reprise_types::probe::{planted, reached};
+use reprise_types::roster::Roster;
 use reprise_types::whereabouts::Place;
-use reprise_types::{NodeId, WorldId};
+use reprise_types::{LogIndex, Moment, NodeId, Position, WorldId};
+use reprise_world::directory::{Placement, Weight};
 
 use super::chores::Chores;
 use super::delivery::Delivery;
@@ -13,12 +15,15 @@ use super::event::{Fault, ToReplicator};
 use super::intake::Intake;
 use super::keeper::{Keeper, Sources};
 use super::message::{FollowMessage, Message};
+use super::moves::Moves;
 use super::pace::Pace;
+use super::peers::Peers;
 use super::poison::Poison;
 use super::read_copies::{Followers, Following, Lead, Tenancy};
 use super::reads::Reads;
 use super::service::{Parts, Service};
 use super::stage::{Ledger, Stage};
+use super::steward::Scale;
 use super::turn::Turn;
 use crate::{Effect, Executor};
 
@@ -35,10 +40,12 @@ pub(super) struct WorldCopy {
     /// Whoever last sent it entries. Even a suspect hears from the primary.
     last_primary: Option<NodeId>,
     tenancy: Tenancy,
-    /// Only a voter has any.
     followers: Followers,
-    /// Only a read copy does.
-    following: Option<Following>,
+    following: Following,
+    moves: Moves,
+    scale: Scale,
+    /// The steward has asked it to lead.
+    is_nominated: bool,
 }
 
 impl WorldCopy {
@@ -46,7 +53,7 @@ impl WorldCopy {
         start_executor(turn);
 
         let (index, epoch) = log.base;
-        let entries = Entries::new(Tip { epoch, index }, log.entries);
+        let entries = Entries::new(Tip { epoch, index }, log.entries, log.roster);
         let ledger = Ledger {
             standing: log.standing,
             entries,
@@ -65,7 +72,10 @@ impl WorldCopy {
             last_primary: None,
             tenancy: Tenancy::new(is_held, turn.now()),
             followers: Followers::default(),
-            following: (!turn.config().votes()).then(|| Following::new(turn)),
+            following: Following::new(turn),
+            moves: Moves::default(),
+            scale: Scale::default(),
+            is_nominated: false,
         }
     }
 
@@ -76,18 +86,69 @@ impl WorldCopy {
         self.reads.abandon();
         self.poison = Poison::new(turn);
         (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
-        self.following = Some(Following::new(turn));
+        (self.following, self.followers) = (Following::new(turn), Followers::default());
 
-        let stage = self.stage.emptied(turn);
+        let mut stage = self.stage.emptied(turn);
+        if self.moves.listed_roster().is_none() {
+            reached("node: a world has been deleted");
+            stage.learn(Roster::DISBANDED, turn);
+        }
         let stage = std::mem::replace(&mut self.stage, stage);
         let keeper = std::mem::replace(&mut self.keeper, Keeper::new());
         turn.discard((stage, keeper));
     }
 
-    /// The directory has changed, and says whether it wants a copy here. Returns whether the copy
+    /// The directory has changed, and may say whether it wants a copy here. Returns whether the copy
     /// needs a turn.
-    pub(super) fn on_listed(&mut self, is_wanted: bool) -> bool {
-        self.tenancy.want(is_wanted)
+    pub(super) fn on_listed(
+        &mut self,
+        placement: Option<Placement>,
+        is_wanted: Option<bool>,
+    ) -> bool {
+        self.moves.on_listed(placement)
+            | is_wanted.is_some_and(|is_wanted| self.tenancy.want(is_wanted))
+    }
+
+    pub(super) fn roster(&self) -> Roster {
+        self.stage.roster()
+    }
+
+    pub(super) fn committed_roster(&self) -> Roster {
+        self.stage.entries().committed_roster()
+    }
+
+    /// Takes a roster that is committed.
+    pub(super) fn learn(&mut self, roster: Roster, turn: &mut Turn<'_>) {
+        self.stage.learn(roster, turn);
+    }
+
+    /// Those that it needs links to.
+    pub(super) fn company(&self) -> Roster {
+        match self.tenancy.is_following() {
+            true => self.roster(),
+            false => Roster::default(),
+        }
+    }
+
+    pub(super) fn primary(&self) -> Option<NodeId> {
+        self.stage.primary()
+    }
+
+    pub(super) fn executed(&self) -> LogIndex {
+        self.delivery.progress().index
+    }
+
+    /// What it costs, if it serves.
+    pub(super) fn weigh(&mut self, now: Moment) -> Option<Weight> {
+        if !self.is_serving() {
+            self.scale.pause();
+            return None;
+        }
+        Some(self.scale.read(self.delivery.progress(), now))
+    }
+
+    pub(super) fn nominate(&mut self) {
+        self.is_nominated = true;
     }
 
     pub(super) fn is_vacant(&self) -> bool {
@@ -107,7 +168,7 @@ impl WorldCopy {
                 .stage
                 .group()
                 .into_iter()
-                .for_each(|it| it.request_failover(turn)),
+                .for_each(|it| it.request_failover(None, turn)),
             ToReplicator::Condemn(position) => self.poison.request(position),
             ToReplicator::Executed(progress) => self.delivery.on_executed(*progress),
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
@@ -133,23 +194,26 @@ impl WorldCopy {
     }
 
     pub(super) fn on_message(&mut self, from: NodeId, message: Message, turn: &mut Turn<'_>) {
-        if !self.tenancy.is_following() {
-            return turn.send(from, Message::Follow(FollowMessage::Quit));
-        }
-        if let Message::Follow(message) = message {
-            return self.on_follow(from, message, turn);
-        }
-        if self.following.as_ref().is_some_and(|it| !it.heeds(from)) {
+        let is_heeded = match message {
+            Message::Inquire { .. } | Message::Fetch { .. } => true,
+            Message::Follow(FollowMessage::Quit) => self.tenancy.is_following(),
+            _ if !self.tenancy.is_following() => {
+                return turn.send(from, Message::Follow(FollowMessage::Quit));
+            }
+            Message::Raft(_) | Message::Behind { .. } => turn.votes() || self.following.heeds(from),
+            _ => true,
+        };
+        if !is_heeded {
             return;
         }
         if message.is_from_primary() {
             self.last_primary = Some(from);
         }
         match (message, &mut self.stage) {
-            (Message::Inquire { nonce }, stage) => {
-                let (epoch, tip) = (stage.epoch(), stage.entries().tip());
-                turn.send(from, Message::Testify { nonce, epoch, tip });
-            }
+            (Message::Follow(message), _) => self.on_follow(from, message, turn),
+            (Message::Volunteer { order }, _) => self.moves.on_offer(from, order, turn),
+            (Message::Nominate, _) => self.nominate(),
+            (Message::Inquire { nonce }, stage) => turn.send(from, stage.testify(nonce)),
             (Message::Fetch { nonce, after }, stage) => {
                 let fetched = stage.fetch(nonce, after, turn.tuning().message_bytes);
                 turn.send(from, fetched);
@@ -175,7 +239,7 @@ impl WorldCopy {
             (Message::Forward { inputs, checks }, Stage::Member(group)) if group.is_primary() => {
                 self.intake.add(inputs, checks);
             }
-            (Message::Forward { .. }, _) if !turn.config().is_voter(from) => {
+            (Message::Forward { .. }, _) if !turn.roster.is_voter(from) => {
                 turn.send(from, Message::Leaderless);
             }
             // The sender cannot hear the new primary, or it would know.
@@ -191,27 +255,29 @@ impl WorldCopy {
     }
 
     fn on_follow(&mut self, from: NodeId, message: FollowMessage, turn: &mut Turn<'_>) {
-        let (lead, group) = (self.lead(), self.stage.group());
-        match (message, &mut self.following) {
-            (FollowMessage::HowFar, None) => {
-                if let Some(lead) = lead {
+        match message {
+            FollowMessage::HowFar => {
+                if let Some(lead) = self.lead(turn) {
                     turn.send(from, Message::Follow(FollowMessage::Lead(lead)));
                 }
             }
-            (FollowMessage::Lead(lead), Some(following)) => following.leash.on_lead(lead),
-            (FollowMessage::Ask(nonce), None) => self.followers.on_asked(from, nonce, group, turn),
-            (FollowMessage::Quit, None) if !planted("trust-dropped-copy") => {
-                self.followers.forget(from, group)
+            FollowMessage::Lead(lead) => self.following.leash.on_lead(lead),
+            FollowMessage::Ask(nonce) => {
+                self.followers.on_asked(from, nonce, &mut self.stage, turn)
             }
-            (FollowMessage::Admit(nonce), Some(following)) => following.on_admitted(from, nonce),
-            _ => {}
+            FollowMessage::Admit(nonce, roster) => {
+                self.following.on_admitted(from, nonce);
+                self.stage.learn(roster, turn);
+            }
+            FollowMessage::Quit if planted("trust-dropped-copy") => {}
+            FollowMessage::Quit => self.followers.forget(from, self.stage.group()),
         }
     }
 
     /// How far read copies may follow. A copy that does not serve may have run an input that it has
     /// consented to fail.
-    fn lead(&self) -> Option<Lead> {
-        self.is_serving().then(|| Lead {
+    fn lead(&self, turn: &Turn<'_>) -> Option<Lead> {
+        (self.is_serving() && turn.votes()).then(|| Lead {
             run: self.delivery.progress().index,
             motions: self.poison.docket.last_motion(),
         })
@@ -227,14 +293,17 @@ impl WorldCopy {
     }
 
     pub(super) fn on_link_down(&mut self, peer: NodeId) {
-        self.following.iter_mut().for_each(|it| it.doubt(peer));
+        self.following.doubt(peer);
     }
 
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
+        if let Some(listed) = self.moves.listed_roster() {
+            self.stage.learn(listed, turn);
+        }
         if self.tenancy.advance(turn) {
             self.vacate(turn);
         }
-        if self.tenancy.is_following() {
+        if self.tenancy.is_following() && self.committed_roster().is_known() {
             self.take_part(turn);
         }
         let parts = Parts {
@@ -246,15 +315,31 @@ impl WorldCopy {
             tenancy: &self.tenancy,
         };
         self.service.review(parts, &mut self.reads, turn);
-        if let Some(lead) = self.lead() {
+        if let Some(lead) = self.lead(turn) {
             self.followers.lead(lead, turn);
+        }
+        self.offer_services(turn);
+    }
+
+    /// Only a copy that serves asks for a seat, or to lead.
+    fn offer_services(&mut self, turn: &mut Turn<'_>) {
+        let (is_nominated, node) = (std::mem::take(&mut self.is_nominated), turn.config().node);
+        let Some(primary) = self.primary().filter(|&it| it != node && self.is_serving()) else {
+            return;
+        };
+        let progress = self.delivery.progress();
+        if progress.checks.agreed.is_some() || progress.position == Position(0) {
+            self.moves.volunteer(primary, turn);
+        }
+        if is_nominated {
+            turn.send(primary, Message::Failover(Some(node)));
         }
     }
 
     fn take_part(&mut self, turn: &mut Turn<'_>) {
-        self.following.iter_mut().for_each(|it| it.advance(turn));
         self.stage.advance(turn);
         self.replicate(turn);
+        self.following.advance(turn);
         self.keep_pace(turn);
 
         let sources = Sources {
@@ -286,12 +371,9 @@ impl WorldCopy {
         let mut through =
             (self.poison).advance(log, commit, &mut self.keeper, &mut self.delivery, turn);
         // The directory has no input failed, and must run while its voters are away.
-        if let Some(following) = &mut self.following
-            && turn.world != WorldId::DIRECTORY
-            && !planted("serve-ahead-of-voters")
-        {
+        if !turn.votes() && turn.world != WorldId::DIRECTORY && !planted("serve-ahead-of-voters") {
             let unchallenged = self.poison.docket.last_unchallenged();
-            through = (through.min(unchallenged)).min(following.leash.allow(commit, turn));
+            through = (through.min(unchallenged)).min(self.following.leash.allow(commit, turn));
         }
         self.delivery.deliver(log, through, turn);
 
@@ -315,16 +397,19 @@ impl WorldCopy {
         // A copy without a state still logs and votes, since the others may need it to.
         let is_willing = turn.host.is_willing_to_lead() && self.delivery.is_running();
         // A dispute needs the third voter's word, which only a primary that reaches it can log.
-        let is_deaf = (turn.config().other_voters()).any(|it| !turn.host.peers.is_up(it));
+        let is_deaf = turn.other_voters().any(|it| !turn.host.peers.is_up(it));
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
         group.keep_a_primary(is_willing && !is_in_the_way, turn);
-        self.followers.advance(group, turn);
 
         self.chores
             .propose(group, &self.delivery, &mut self.intake, turn);
         self.intake.submit(group, turn);
         self.reads.ask(group, turn);
         group.advance(turn);
+        let has_moved = self.moves.lead(group, self.delivery.progress().index, turn);
+        if self.followers.advance(group, turn) || has_moved {
+            group.advance(turn);
+        }
         self.reads.on_answers(group, turn);
     }
 
@@ -348,9 +433,10 @@ impl WorldCopy {
         }
     }
 
-    /// Whether the world would carry on as it is without this copy.
-    pub(super) fn follows_another(&self) -> bool {
+    /// Whether the world would do as well without this copy.
+    pub(super) fn is_dispensable(&self, peers: &Peers) -> bool {
         match &self.stage {
+            _ if peers.best_flush_time(self.company()).is_none() => true,
             Stage::Member(group) => group.primary().is_some() && !group.is_primary(),
             _ => true,
         }

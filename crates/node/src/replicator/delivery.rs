@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use reprise_disk::snapshot::Label;
+use reprise_types::roster::Roster;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, Moment};
 use reprise_world::World;
@@ -86,6 +87,7 @@ impl Delivery {
         &mut self,
         world: Box<World>,
         at: Option<Label>,
+        committed: Roster,
         suspicion: Option<Divergence>,
         turn: &mut Turn<'_>,
     ) {
@@ -108,6 +110,7 @@ impl Delivery {
             world,
             index,
             epoch,
+            roster: at.map_or(committed, |at| at.roster),
             suspicion,
         });
         turn.effects

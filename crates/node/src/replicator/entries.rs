@@ -1,11 +1,14 @@
 //! A copy's log as it is in memory: every entry since the last snapshot, flushed or not.
 
-use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
+use reprise_disk::{Entry, RecordBody};
+use reprise_types::roster::Roster;
 use reprise_types::{Epoch, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use super::reel::Reel;
+use super::rosters::Rosters;
+use super::turn::Turn;
 use crate::limits::ENTRIES_PER_BLOCK;
 
 /// Names an entry. Of two logs, the one whose last entry is greater is the better.
@@ -26,12 +29,16 @@ pub(super) struct Entries {
     base: Tip,
     entries: Reel<Entry, ENTRIES_PER_BLOCK>,
     bytes: u64,
+    rosters: Rosters,
 }
 
 impl Entries {
-    pub(super) fn new(base: Tip, entries: Vec<Entry>) -> Self {
+    pub(super) fn new(base: Tip, entries: Vec<Entry>, committed: Roster) -> Self {
+        let mut rosters = Rosters::new(committed);
+        rosters.read(LogIndex(base.index.0 + 1), &entries);
         Self {
             base,
+            rosters,
             bytes: bytes_of(entries.iter()),
             entries: entries.into_iter().collect(),
         }
@@ -114,6 +121,7 @@ impl Entries {
         let kept = kept.expect("a log has no gaps");
         let replaced = self.entries.range(kept..self.entries.len());
         self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(replaced);
+        self.rosters.read(first, entries);
         self.entries.truncate(kept);
         self.entries.extend(entries.iter().cloned());
     }
@@ -131,6 +139,29 @@ impl Entries {
 
     pub(super) fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// The one in force.
+    pub(super) fn roster(&self) -> Roster {
+        self.rosters.in_force()
+    }
+
+    pub(super) fn committed_roster(&self) -> Roster {
+        self.rosters.committed()
+    }
+
+    /// See [`Rosters::take_through`]. The result must be learned before its entry is trimmed.
+    pub(super) fn take_rosters_through(&mut self, commit: LogIndex) -> Option<Roster> {
+        self.rosters.take_through(commit)
+    }
+
+    /// Takes a roster that is committed, and returns whether it is news.
+    pub(super) fn learn(&mut self, roster: Roster, turn: &mut Turn<'_>) -> bool {
+        let is_news = self.rosters.learn(roster);
+        if is_news {
+            turn.write(RecordBody::Roster(roster));
+        }
+        is_news
     }
 
     fn count_through(&self, index: LogIndex) -> Option<usize> {

@@ -75,6 +75,8 @@ pub struct Progress {
     /// The upgrade that is under way.
     pub(crate) upgrade: Option<(Arc<Standing>, Candidate)>,
     pub(crate) effort: Effort,
+    /// The tables' logical size.
+    pub(crate) bytes: u64,
     pub(crate) checks: CheckProgress,
 }
 

@@ -5,12 +5,14 @@ use std::time::Duration;
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Proof;
 use reprise_types::input::{Check, Input};
+use reprise_types::roster::Roster;
 use reprise_types::{BootId, Bytes, Epoch, LogIndex, NodeId, Timestamp, WorldId, wire};
 use serde::{Deserialize, Serialize};
 
 use super::entries::Tip;
 use super::group::is_from_primary;
 use super::read_copies::Lead;
+use super::steward::Census;
 
 /// Every message, with what the receiver needs to tell whether it is current.
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,6 +42,7 @@ pub fn leadership_claimed(message: &[u8]) -> Option<(WorldId, Epoch)> {
 pub(super) enum Body {
     Ping(Ping),
     World(WorldId, Message),
+    Census(Census),
 }
 
 /// The one sign of life that all of a node's worlds share.
@@ -50,6 +53,10 @@ pub(super) struct Ping {
     pub echo: u64,
     pub clock: Timestamp,
     pub health: Health,
+    /// Whether the sender needs this link. One that neither end needs is dropped.
+    pub is_wanted: bool,
+    /// The directory's committed roster, so that any node can lead another to it.
+    pub directory: Roster,
 }
 
 /// Whether a node is fit to take on more.
@@ -84,8 +91,14 @@ pub(super) enum Message {
         /// Whether that is from a great deal of new work.
         is_swamped: bool,
     },
-    /// Asks the primary to hand over.
-    Failover,
+    /// Asks the primary to hand over, to this voter or to any.
+    Failover(Option<NodeId>),
+    /// The steward would like the receiver to be the primary.
+    Nominate,
+    /// The sender has seen this order give it a seat, and is fit to take it.
+    Volunteer {
+        order: u64,
+    },
     /// A suspect asks how far the receiver has come.
     Inquire {
         nonce: u64,
@@ -93,8 +106,7 @@ pub(super) enum Message {
     /// The answer.
     Testify {
         nonce: u64,
-        epoch: Epoch,
-        tip: Tip,
+        testimony: Box<Testimony>,
     },
     /// A suspect asks for the entries after one that it has.
     Fetch {
@@ -124,14 +136,23 @@ pub(super) enum Message {
     },
 }
 
-/// Between a read copy and a voter. The nonce names one life of the read copy.
+/// How far a copy has come.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Testimony {
+    pub epoch: Epoch,
+    pub tip: Tip,
+    pub in_force: Roster,
+    pub committed: Roster,
+}
+
+/// Between a copy and a member of its world. The nonce names one life of the copy.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum FollowMessage {
     /// Asks to be sent the log.
     Ask(u64),
-    /// The answer.
-    Admit(u64),
-    /// The read copy has been dropped.
+    /// The answer, with the committed roster, in case the copy has missed it.
+    Admit(u64, Roster),
+    /// The sender's copy has been dropped.
     Quit,
     /// Asks for a [`Lead`].
     HowFar,

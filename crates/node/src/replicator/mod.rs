@@ -10,9 +10,11 @@ mod delivery;
 mod entries;
 mod event;
 mod group;
+mod inquiry;
 mod intake;
 mod keeper;
 mod message;
+mod moves;
 mod pace;
 mod peers;
 mod placement;
@@ -20,8 +22,10 @@ mod poison;
 mod read_copies;
 mod reads;
 mod reel;
+mod rosters;
 mod service;
 mod stage;
+mod steward;
 mod suspect;
 mod turn;
 mod upgrades;
@@ -32,15 +36,18 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_disk::{RecordBody, Recovered, WorldLog};
+use reprise_types::roster::Roster;
 use reprise_types::{Moment, NodeId, WorldId};
+use reprise_world::directory;
 
 use self::copy::WorldCopy;
 pub use self::event::ReplicatorEvent;
 pub(crate) use self::event::{Effort, Fault, Progress, ToReplicator};
 pub use self::message::leadership_claimed;
-use self::message::{Body, Health};
+use self::message::{Body, Health, Message};
 use self::peers::Peers;
-use self::placement::{Placement, unborn};
+use self::placement::Placement;
+use self::steward::Steward;
 use self::turn::{Host, Turn};
 use self::writes::Writes;
 use crate::alarms::Alarms;
@@ -54,6 +61,7 @@ pub struct Replicator {
     recovered: Option<Recovered>,
     copies: BTreeMap<WorldId, WorldCopy>,
     placement: Placement,
+    steward: Steward,
     /// Copies that get a turn at the next poll.
     stirred: BTreeSet<WorldId>,
     /// Copies that get a turn at the next flush.
@@ -71,10 +79,16 @@ impl Actor for Replicator {
             ReplicatorEvent::Peer(bytes) => self.receive(&bytes, now, effects),
             ReplicatorEvent::PeerClosed(peer) => self.host.peers.on_closed(peer),
             ReplicatorEvent::Flushed { write } => {
+                if self.host.writes.is_full() {
+                    self.stir_all();
+                }
                 self.host.writes.on_flushed(write, now.steady);
                 self.stirred.append(&mut self.writing);
             }
-            ReplicatorEvent::DiskFull => self.host.writes.on_full(),
+            ReplicatorEvent::DiskFull => {
+                self.host.writes.on_full();
+                self.stir_all();
+            }
             ReplicatorEvent::HandOver => {
                 self.host.is_leaving = true;
                 self.stir_all();
@@ -105,15 +119,16 @@ impl Actor for Replicator {
         self.review_disk(now);
         for peer in self.host.peers.prune(now.steady) {
             self.forget_peer(peer);
+            self.host.are_links_stale = true;
         }
 
         while let Some(world) = self.alarms.take_due(now.steady) {
             self.stirred.insert(world);
         }
-        while let Some(world) = self.stirred.pop_first() {
-            self.advance(world, now, effects);
-            self.obey_listing(now, effects);
-        }
+        self.take_turns(now, effects);
+        self.keep_fleet(now, effects);
+        self.take_turns(now, effects);
+        self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
 
         let health = Health {
@@ -121,35 +136,36 @@ impl Actor for Replicator {
             willing_to_lead: self.host.is_willing_to_lead(),
             is_disk_full: self.host.writes.is_full(),
         };
-        self.host.peers.ping(health, now, effects);
+        let directory = self.directory().committed_roster();
+        self.host.peers.ping(health, directory, now, effects);
         self.review_leaving(effects);
         self.review_retirement(effects);
     }
 
     fn deadline(&self) -> Option<Moment> {
-        [self.alarms.next(), self.host.peers.deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.alarms.next(),
+            self.host.peers.deadline(),
+            self.steward.deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }
 
 impl Replicator {
     pub(crate) fn new(
         process: Arc<Process>,
-        mut recovered: Recovered,
-        mut random: ChaCha12Rng,
+        recovered: Recovered,
+        random: ChaCha12Rng,
         now: Now,
     ) -> Self {
-        // An empty folder cannot tell a new cluster from a wiped disk.
-        recovered
-            .worlds
-            .entry(WorldId::DIRECTORY)
-            .or_insert_with(|| unborn(true));
-
-        let peers = Peers::new(process.clone(), &mut random, now.steady);
+        let directory = recovered.worlds.get(&WorldId::DIRECTORY);
+        let peers = Peers::new(process.clone(), now.steady);
         Self {
-            placement: Placement::default(),
+            placement: Placement::new(directory.map(|log| log.commit).unwrap_or_default()),
+            steward: Steward::default(),
             host: Host {
                 listing: process.empty_listing(),
                 process,
@@ -157,7 +173,8 @@ impl Replicator {
                 writes: Writes::default(),
                 random,
                 is_leaving: false,
-                is_out_of_room: false,
+                are_links_stale: true,
+                directory_calls: Vec::new(),
                 next_trim_at: now.steady,
                 jobs: BTreeMap::new(),
             },
@@ -177,21 +194,40 @@ impl Replicator {
         if let Some(doubt) = recovered.doubt {
             effects.push(Effect::Report(Report::Doubt(doubt.to_string())));
         }
+        let process = self.host.process.clone();
+        let config = &process.config;
         for (world, mut log) in recovered.worlds {
-            if self.host.process.config.vouched {
+            if config.vouched {
                 log.standing.suspect = false;
                 self.host
                     .writes
                     .push(world, RecordBody::Standing(log.standing));
             }
-            // A read copy with an empty log has been dropped, or might as well have been.
+            // A copy with an empty log and no seat has been dropped, or might as well have been.
             let is_empty = log.entries.is_empty() && log.base == Default::default();
-            let is_held =
-                !is_empty || world == WorldId::DIRECTORY || self.host.process.config.votes();
+            let is_unseated = log.roster.version > 0 && !log.roster.names(config.node);
+            let is_held = !(is_empty && is_unseated) || world == WorldId::DIRECTORY;
             self.add_copy(world, log, is_held, now, effects);
+        }
+        if !self.copies.contains_key(&WorldId::DIRECTORY) {
+            // An empty folder cannot tell a new cluster from a wiped disk.
+            let log = self.begin_log(WorldId::DIRECTORY, !config.vouched);
+            self.add_copy(WorldId::DIRECTORY, log, true, now, effects);
+        }
+        if !config.founders.is_empty() {
+            let founders = Roster::founding(config.founders.iter().map(|it| it.id));
+            self.learn_directory_roster(founders, now, effects);
         }
         self.seek_leftovers(effects);
         self.announce_boots(effects);
+    }
+
+    /// The standing must be a world's first record, since a log that has none is read as trusted.
+    fn begin_log(&mut self, world: WorldId, suspect: bool) -> WorldLog {
+        let mut log = WorldLog::default();
+        log.standing.suspect = suspect;
+        (self.host.writes).push(world, RecordBody::Standing(log.standing));
+        log
     }
 
     fn add_copy(
@@ -204,6 +240,7 @@ impl Replicator {
     ) {
         let mut turn = Turn {
             world,
+            roster: log.roster,
             host: &mut self.host,
             effects,
             clocks: now,
@@ -212,29 +249,69 @@ impl Replicator {
         self.copies
             .insert(world, WorldCopy::new(log, is_held, &mut turn));
         self.stirred.insert(world);
+        self.host.are_links_stale = true;
+    }
+
+    fn directory(&self) -> &WorldCopy {
+        &self.copies[&WorldId::DIRECTORY]
+    }
+
+    fn learn_directory_roster(&mut self, roster: Roster, now: Now, effects: &mut Vec<Effect>) {
+        if roster.version > self.directory().committed_roster().version {
+            self.with_copy(WorldId::DIRECTORY, now, effects, |copy, turn| {
+                copy.learn(roster, turn)
+            });
+        }
     }
 
     fn receive(&mut self, bytes: &[u8], now: Now, effects: &mut Vec<Effect>) {
         let Host { peers, random, .. } = &mut self.host;
-        let Some(arrival) = peers.receive(bytes, random, now.steady) else {
+        let links = peers.linked().len();
+        let arrival = peers.receive(bytes, random, now.steady);
+        self.host.are_links_stale |= self.host.peers.linked().len() != links;
+        let Some(arrival) = arrival else {
             return;
         };
         if arrival.is_new_process {
             self.forget_peer(arrival.from);
             self.announce_boots(effects);
         }
-        self.review_links(now, effects);
+        if arrival.is_news {
+            self.review_links(now, effects);
+            self.stir_all();
+        }
 
-        let Some((world, message)) = arrival.message else {
-            return;
-        };
-        if self.copies.contains_key(&world) {
-            self.with_copy(world, now, effects, |copy, turn| {
-                copy.on_message(arrival.from, message, turn);
-            });
-        } else if let Some(answer) = suspect::answer_without_copy(&message) {
-            let body = Body::World(world, answer);
-            self.host.peers.send(arrival.from, body, effects);
+        let from = arrival.from;
+        match arrival.body {
+            Some(Body::World(world, message)) if self.copies.contains_key(&world) => {
+                self.with_copy(world, now, effects, |copy, turn| {
+                    copy.on_message(from, message, turn);
+                });
+            }
+            Some(Body::World(world, message)) => {
+                self.answer_without_copy(from, world, &message, effects)
+            }
+            Some(Body::Ping(ping)) => self.learn_directory_roster(ping.directory, now, effects),
+            Some(Body::Census(census)) => self.steward.on_census(from, census, now.steady),
+            None => {}
+        }
+    }
+
+    fn answer_without_copy(
+        &mut self,
+        from: NodeId,
+        world: WorldId,
+        question: &Message,
+        effects: &mut Vec<Effect>,
+    ) {
+        let listed = directory::placement(self.host.listing.tables(), world);
+        let listed = listed.map(|it| it.roster()).unwrap_or_default();
+        if self.has_replayed_directory()
+            && let Some(answer) = suspect::answer_without_copy(question, listed)
+        {
+            self.host
+                .peers
+                .send(from, Body::World(world, answer), effects);
         }
     }
 
@@ -248,8 +325,11 @@ impl Replicator {
             if !up {
                 (self.copies.values_mut()).for_each(|copy| copy.on_link_down(peer));
             }
-            let peer = self.host.listing.name(peer, &self.host.process.config);
-            effects.push(Effect::Report(Report::Link { peer, up }));
+            if up || self.host.peers.is_wanted(peer) {
+                let peer = self.host.listing.name(peer, &self.host.process.config);
+                effects.push(Effect::Report(Report::Link { peer, up }));
+            }
+            self.steward.on_link_changed(now.steady);
             self.stir_all();
         }
     }
@@ -259,32 +339,28 @@ impl Replicator {
             process,
             peers,
             writes,
-            is_out_of_room,
             ..
         } = &mut self.host;
-        let before = (writes.is_stalled(), *is_out_of_room);
-        *is_out_of_room = peers.is_out_of_room(writes.is_full());
-        writes.compare(
-            peers.best_flush_time(),
-            process.config.tuning.disk_stall,
-            now.steady,
-        );
-        if (writes.is_stalled(), *is_out_of_room) != before {
+        let was_stalled = writes.is_stalled();
+        let yardstick = writes.yardstick().and_then(|world| self.copies.get(&world));
+        let best_peer = yardstick.and_then(|copy| peers.best_flush_time(copy.roster()));
+        writes.compare(best_peer, process.config.tuning.disk_stall, now.steady);
+        if writes.is_stalled() != was_stalled {
             self.stir_all();
         }
     }
 
     fn review_leaving(&mut self, effects: &mut Vec<Effect>) {
         if self.host.is_leaving && !self.is_drained {
-            let is_alone = self.host.peers.best_flush_time().is_none();
-            self.is_drained = is_alone || self.copies.values().all(WorldCopy::follows_another);
+            self.is_drained = (self.copies.values()).all(|it| it.is_dispensable(&self.host.peers));
             effects.extend(self.is_drained.then_some(Effect::Report(Report::Drained)));
         }
     }
 
+    /// The steward lists every node's boot, but a world may be created before it has.
     fn announce_boots(&self, effects: &mut Vec<Effect>) {
         let Host { process, peers, .. } = &self.host;
-        let voters = process.config.voters();
+        let voters = self.directory().roster().voters();
         let boots: Vec<_> = voters.filter_map(|voter| peers.boot(voter)).collect();
         process.tell_gateways(WorldId::DIRECTORY, effects, || {
             ToGateway::Boots(boots.clone())
@@ -303,38 +379,58 @@ impl Replicator {
         effects: &mut Vec<Effect>,
         tell: impl FnOnce(&mut WorldCopy, &mut Turn<'_>),
     ) {
-        if let Some(copy) = self.copies.get_mut(&world) {
-            tell(
-                copy,
-                &mut Turn {
-                    world,
-                    host: &mut self.host,
-                    effects,
-                    clocks: now,
-                    alarm: None,
-                },
-            );
+        if self.lend_turn(world, now, effects, tell).is_some() {
             self.stirred.insert(world);
         }
     }
 
+    fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        loop {
+            if !self.host.directory_calls.is_empty() {
+                let calls = ToReplicator::Propose(std::mem::take(&mut self.host.directory_calls));
+                self.with_copy(WorldId::DIRECTORY, now, effects, |copy, turn| {
+                    copy.on_local(calls, turn)
+                });
+            }
+            let Some(world) = self.stirred.pop_first() else {
+                return;
+            };
+            self.advance(world, now, effects);
+            self.obey_listing(now, effects);
+        }
+    }
+
     fn advance(&mut self, world: WorldId, now: Now, effects: &mut Vec<Effect>) {
-        let copy = self
-            .copies
-            .get_mut(&world)
-            .expect("only copies are stirred");
+        let advanced = self.lend_turn(world, now, effects, |copy, turn| {
+            copy.advance(turn);
+            (turn.alarm, copy.awaits_flush())
+        });
+        let (alarm, awaits_flush) = advanced.expect("only copies are stirred");
+        self.alarms.set(world, alarm);
+        if awaits_flush {
+            self.writing.insert(world);
+        }
+    }
+
+    fn lend_turn<T>(
+        &mut self,
+        world: WorldId,
+        now: Now,
+        effects: &mut Vec<Effect>,
+        act: impl FnOnce(&mut WorldCopy, &mut Turn<'_>) -> T,
+    ) -> Option<T> {
+        let copy = self.copies.get_mut(&world)?;
+        let company = copy.company();
         let mut turn = Turn {
             world,
+            roster: copy.roster(),
             host: &mut self.host,
             effects,
             clocks: now,
             alarm: None,
         };
-        copy.advance(&mut turn);
-
-        self.alarms.set(world, turn.alarm);
-        if copy.awaits_flush() {
-            self.writing.insert(world);
-        }
+        let result = act(copy, &mut turn);
+        self.host.are_links_stale |= copy.company() != company;
+        Some(result)
     }
 }

@@ -55,12 +55,12 @@ impl Pace {
         if !is_behind(delivery, TELL_TIMEOUTS, turn) {
             self.behind.remove(&node);
             self.least_backlog = None;
-        } else if turn.config().is_voter(node) && turn.has_come(self.tell_at) {
+        } else if turn.votes() && turn.has_come(self.tell_at) {
             self.tell_at = turn.wake_after(turn.tuning().ping_interval);
             let is_swamped = delivery.fresh_backlog() >= LEAST_SWAMPING_ENTRIES;
             self.on_lagging(node, is_swamped, turn);
 
-            for peer in turn.host.listing.holders(turn.world, turn.config()) {
+            for peer in turn.holders() {
                 turn.send(peer, Message::Lagging { is_swamped });
             }
         }
@@ -69,11 +69,11 @@ impl Pace {
     /// Whether the world takes in more than most of its voters can run.
     pub(super) fn is_outrun(&self, turn: &Turn<'_>) -> bool {
         let swamped = self.behind.values().filter(|lag| lag.is_swamped);
-        swamped.count() * 2 > turn.config().voters().count()
+        swamped.count() * 2 > turn.roster.voters().count()
     }
 
     fn are_most_behind(&self, turn: &Turn<'_>) -> bool {
-        let are_most = self.behind.len() * 2 > turn.config().voters().count();
+        let are_most = self.behind.len() * 2 > turn.roster.voters().count();
         if are_most {
             reached("node: a majority of copies is behind");
         }

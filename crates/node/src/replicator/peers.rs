@@ -5,18 +5,19 @@
 //! hands. That matters for safety: once a peer has met a restarted node, nothing that the node said
 //! before it lost its memory can reach that peer.
 //!
-//! A node starts with a link to each voter. A voter makes one for any other node that calls, and
-//! forgets it after a long silence. Nodes without a vote have no links to each other.
+//! A link lasts for as long as either end wants it, and a little longer. So a node pings the
+//! members of its worlds and whoever follows those worlds, however large the fleet is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use reprise_types::probe::reached;
-use reprise_types::{BootId, Moment, NodeId, Timestamp, WorldId, wire};
+use reprise_types::roster::Roster;
+use reprise_types::{BootId, Moment, NodeId, Timestamp, wire};
 
-use super::message::{Body, Envelope, Health, Message, Ping};
+use super::message::{Body, Envelope, Health, Ping};
 use crate::{Effect, Now, Process};
 
 pub(super) struct Peers {
@@ -39,6 +40,10 @@ struct Link {
     hears_us: bool,
     /// `None` while it is up.
     down_since: Option<Moment>,
+    up_since: Moment,
+    is_wanted: bool,
+    /// When either end was last known to want it.
+    wanted_at: Moment,
     owes_ping: bool,
     clock: Option<(Timestamp, Moment)>,
     health: Health,
@@ -49,23 +54,45 @@ pub(super) struct Arrival {
     pub from: NodeId,
     /// It is from a process that has taken the place of the one we knew, if any.
     pub is_new_process: bool,
-    pub message: Option<(WorldId, Message)>,
+    /// The link has come up or gone down, or the peer's disk has filled or found room.
+    pub is_news: bool,
+    pub body: Option<Body>,
 }
 
 impl Peers {
-    pub(super) fn new(process: Arc<Process>, random: &mut impl Rng, now: Moment) -> Self {
-        let voters = process.config.other_voters();
-        let links = voters
-            .map(|voter| (voter, Link::new(random, now)))
-            .collect();
+    pub(super) fn new(process: Arc<Process>, now: Moment) -> Self {
         Self {
             process,
-            links,
+            links: BTreeMap::new(),
             sent: 0,
             next_ping: now,
             started_at: now,
             last_awake: now,
         }
+    }
+
+    /// These are the peers that this node needs.
+    pub(super) fn want(&mut self, wanted: &BTreeSet<NodeId>, random: &mut impl Rng, now: Moment) {
+        for &peer in wanted {
+            (self.links.entry(peer)).or_insert_with(|| Link::new(random, now));
+        }
+        for (peer, link) in &mut self.links {
+            if std::mem::replace(&mut link.is_wanted, wanted.contains(peer)) {
+                link.wanted_at = now;
+            }
+        }
+    }
+
+    pub(super) fn linked(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.links.keys().copied()
+    }
+
+    pub(super) fn has_link(&self, peer: NodeId) -> bool {
+        self.links.contains_key(&peer)
+    }
+
+    pub(super) fn is_wanted(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_wanted)
     }
 
     pub(super) fn receive(
@@ -75,8 +102,11 @@ impl Peers {
         now: Moment,
     ) -> Option<Arrival> {
         let envelope: Envelope = wire::decode(bytes).ok()?;
-        let link = self.links.entry(envelope.from);
-        let link = link.or_insert_with(|| Link::new(random, now));
+        if matches!(&envelope.body, Body::Ping(ping) if ping.is_wanted) {
+            let link = self.links.entry(envelope.from);
+            link.or_insert_with(|| Link::new(random, now)).wanted_at = now;
+        }
+        let link = self.links.get_mut(&envelope.from)?;
 
         let is_new_process = link.boot != Some(envelope.boot);
         if is_new_process && !link.meet(&envelope, now) {
@@ -91,19 +121,22 @@ impl Peers {
         link.heard_at = Some(now);
         link.hears_us = envelope.hears_you && envelope.to_boot == Some(self.process.boot);
 
-        let message = match envelope.body {
-            Body::World(world, message) => link.hears_us.then_some((world, message)),
-            Body::Ping(ping) => {
+        let mut is_news = link.hears_us != link.down_since.is_none();
+        let body = match envelope.body {
+            Body::Ping(ref ping) => {
+                is_news |= link.health.is_disk_full != ping.health.is_disk_full;
                 link.echo = ping.challenge;
                 link.clock = Some((ping.clock, now));
                 link.health = ping.health;
-                None
+                Some(envelope.body)
             }
+            body => link.hears_us.then_some(body),
         };
         Some(Arrival {
             from: envelope.from,
             is_new_process,
-            message,
+            is_news,
+            body,
         })
     }
 
@@ -128,25 +161,29 @@ impl Peers {
             let is_up = link.heard_at.is_some() && link.hears_us;
             if is_up != link.down_since.is_none() {
                 link.down_since = (!is_up).then_some(now);
-                link.owes_ping = true;
+                (link.up_since, link.owes_ping) = (now, true);
                 changed.push((peer, is_up));
             }
         }
         changed
     }
 
-    /// Drops the links to nodes without a vote that have long been out of reach, and returns those.
+    /// Drops the links that neither end has wanted for a while, and returns those.
     pub(super) fn prune(&mut self, now: Moment) -> Vec<NodeId> {
-        let config = &self.process.config;
-        let is_lost = |&peer: &NodeId, link: &mut Link| {
-            let lost_at = link.down_since.map(|since| since + config.tuning.node_lost);
-            lost_at.is_some_and(|lost_at| now >= lost_at) && !config.is_voter(peer)
-        };
-        let lost = self.links.extract_if(.., is_lost);
-        lost.map(|(peer, _)| peer).collect()
+        let linger = self.process.config.tuning.node_lost;
+        let is_idle =
+            |_: &NodeId, link: &mut Link| !link.is_wanted && now >= link.wanted_at + linger;
+        let idle = self.links.extract_if(.., is_idle);
+        idle.map(|(peer, _)| peer).collect()
     }
 
-    pub(super) fn ping(&mut self, health: Health, now: Now, effects: &mut Vec<Effect>) {
+    pub(super) fn ping(
+        &mut self,
+        health: Health,
+        directory: Roster,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
         let is_due = now.steady >= self.next_ping;
         if is_due {
             self.next_ping = now.steady + self.process.config.tuning.ping_interval;
@@ -161,6 +198,8 @@ impl Peers {
                     echo,
                     clock: now.wall,
                     health,
+                    is_wanted: link.is_wanted,
+                    directory,
                 });
                 self.sent += 1;
                 effects.push(Effect::SendPeer(
@@ -208,46 +247,30 @@ impl Peers {
         }
     }
 
-    /// Whether a majority of the voters is within reach, this node included.
-    pub(super) fn reaches_majority(&self) -> bool {
-        let config = &self.process.config;
-        config.voters().filter(|&voter| self.is_up(voter)).count() > config.voters().count() / 2
+    /// For a node that is within reach.
+    pub(super) fn up_since(&self, node: NodeId) -> Moment {
+        (self.links.get(&node)).map_or(self.started_at, |link| link.up_since)
     }
 
-    /// Whether full disks are what keeps a majority of the voters from logging.
-    pub(super) fn is_out_of_room(&self, is_own_disk_full: bool) -> bool {
-        let config = &self.process.config;
-        let has_room = |voter: &NodeId| match self.links.get(voter) {
-            Some(link) => !link.health.is_disk_full,
-            None => !is_own_disk_full,
-        };
-        let able = config
-            .voters()
-            .filter(|&it| self.is_up(it))
-            .filter(has_room);
-        self.reaches_majority() && able.count() <= config.voters().count() / 2
+    pub(super) fn is_disk_full(&self, peer: NodeId) -> bool {
+        (self.links.get(&peer)).is_some_and(|link| link.health.is_disk_full)
     }
 
     pub(super) fn is_willing_to_lead(&self, peer: NodeId) -> bool {
         self.is_up(peer) && self.links[&peer].health.willing_to_lead
     }
 
-    pub(super) fn best_flush_time(&self) -> Option<Duration> {
-        let voters = self
-            .process
-            .config
-            .other_voters()
-            .filter(|&voter| self.is_up(voter));
-        voters
-            .map(|voter| self.links[&voter].health.flush_time)
-            .min()
+    /// Among the other voters that are within reach.
+    pub(super) fn best_flush_time(&self, roster: Roster) -> Option<Duration> {
+        let links = roster.voters().filter_map(|voter| self.links.get(&voter));
+        let up = links.filter(|link| link.down_since.is_none());
+        up.map(|link| link.health.flush_time).min()
     }
 
     /// The middle of the voters' clocks, or the earlier of two, so that one wrong clock cannot throw
     /// a world's time ahead.
-    pub(super) fn agreed_time(&self, now: Now) -> Timestamp {
-        let voters = self.process.config.other_voters();
-        let readings = voters.filter_map(|voter| self.links[&voter].clock);
+    pub(super) fn agreed_time(&self, roster: Roster, now: Now) -> Timestamp {
+        let readings = (roster.voters()).filter_map(|voter| self.links.get(&voter)?.clock);
         let mut clocks: Vec<_> = readings
             .map(|(clock, at)| clock + now.steady.since(at))
             .collect();
@@ -262,6 +285,8 @@ impl Link {
         Self {
             challenge: random.random(),
             down_since: Some(now),
+            wanted_at: now,
+            owes_ping: true,
             ..Self::default()
         }
     }
@@ -280,6 +305,8 @@ impl Link {
             boot: Some(envelope.boot),
             challenge: self.challenge.wrapping_add(1),
             down_since: self.down_since.or(Some(now)),
+            is_wanted: self.is_wanted,
+            wanted_at: self.wanted_at,
             ..Self::default()
         };
         true

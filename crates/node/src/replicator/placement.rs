@@ -1,8 +1,11 @@
-//! Making the node's copies match the directory.
+//! Making the node's copies and links match the directory.
 
-use reprise_disk::{RecordBody, WorldLog, snapshot};
-use reprise_types::probe::reached;
-use reprise_types::{BootId, WorldId};
+use std::collections::BTreeSet;
+
+use reprise_disk::snapshot;
+use reprise_types::probe::{planted, reached};
+use reprise_types::roster::Roster;
+use reprise_types::{LogIndex, NodeId, WorldId};
 use reprise_world::directory;
 
 use super::Replicator;
@@ -14,22 +17,45 @@ use crate::{Effect, Now, Report};
 #[derive(Default)]
 pub(super) struct Placement {
     has_news: bool,
+    /// The listing was obeyed when it may have been old, and so no copy was given up.
+    owes_removals: bool,
+    /// How much of the directory's log was committed when the process started.
+    recovered: LogIndex,
     has_retired: bool,
     /// The worlds that had snapshots here when the process started.
     leftovers: Option<Pending<Vec<WorldId>>>,
+    /// What the shell was last told to dial.
+    dialled: Vec<(NodeId, String)>,
+}
+
+impl Placement {
+    pub(super) fn new(recovered: LogIndex) -> Self {
+        Self {
+            recovered,
+            ..Self::default()
+        }
+    }
 }
 
 impl Replicator {
     pub(super) fn on_listed(&mut self, listing: Listing, now: Now, effects: &mut Vec<Effect>) {
-        self.placement.has_news |= self.host.listing.update(listing).is_some();
+        if self.host.listing.update(listing).is_some() {
+            (self.placement.has_news, self.host.are_links_stale) = (true, true);
+            self.steward.on_listed(now.steady, &self.host);
+        }
         self.obey_listing(now, effects);
     }
 
-    /// A read copy may have been removed while its log was lost, and then only its files tell of it.
-    pub(super) fn seek_leftovers(&mut self, effects: &mut Vec<Effect>) {
-        if self.host.process.config.votes() {
-            return;
+    /// Whether the listing has all that it had before the process last ended.
+    pub(super) fn has_replayed_directory(&mut self) -> bool {
+        if self.directory().executed() >= self.placement.recovered {
+            self.placement.recovered = LogIndex(0);
         }
+        self.placement.recovered == LogIndex(0)
+    }
+
+    /// A copy may have been removed while its log was lost, and then only its files tell of it.
+    pub(super) fn seek_leftovers(&mut self, effects: &mut Vec<Effect>) {
         let (leftovers, promise) = Pending::new(WorldId::DIRECTORY);
         let folder = self.host.process.folder.clone();
         let list = move || {
@@ -54,46 +80,87 @@ impl Replicator {
         for world in worlds {
             if !self.copies.contains_key(&world) {
                 reached("node: snapshots have outlived their log");
-                self.add_copy(world, unborn(true), false, now, effects);
+                let log = self.begin_log(world, true);
+                self.add_copy(world, log, false, now, effects);
+                self.placement.has_news = true;
             }
         }
     }
 
+    /// An old listing can be trusted to add a copy, which at worst is dropped again. Only one that
+    /// has been up to date since the process started can take one away.
     pub(super) fn obey_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        self.adopt_leftovers(now, effects);
-        // A directory that is replaying its log adds and removes read copies all over again.
-        let is_current = || self.copies[&WorldId::DIRECTORY].is_serving();
-        if !self.placement.has_news || !(self.host.process.config.votes() || is_current()) {
+        let Placement {
+            has_news,
+            owes_removals,
+            ..
+        } = self.placement;
+        if !(has_news || owes_removals || self.placement.leftovers.is_some())
+            || !self.has_replayed_directory()
+        {
             return;
         }
-        self.placement.has_news = false;
+        let is_current = self.directory().is_serving() || planted("drop-by-old-listing");
+        if has_news || owes_removals && is_current {
+            (self.placement.has_news, self.placement.owes_removals) = (false, !is_current);
+            self.begin_copies(now, effects);
+            self.tell_copies(is_current);
+        }
+        if is_current {
+            self.adopt_leftovers(now, effects);
+        }
+    }
 
+    fn begin_copies(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let listing = self.host.listing.clone();
-        for world in directory::worlds(listing.tables()) {
-            let is_here = listing.is_here(world.id, &self.host.process.config);
-            match self.copies.get_mut(&world.id) {
-                Some(copy) => self
-                    .stirred
-                    .extend(copy.on_listed(is_here).then_some(world.id)),
-                None if is_here => self.begin_copy(world.id, &world.boots, now, effects),
-                None => {}
+        for copy in directory::copies_on(listing.tables(), self.host.process.config.node) {
+            if !self.copies.contains_key(&copy.world)
+                && let Some(world) = directory::world(listing.tables(), copy.world)
+            {
+                // A process that is older than the world cannot have forgotten anything about it.
+                let is_older = world.boots.contains(&self.host.process.boot);
+                let log = self.begin_log(world.id, !is_older);
+                self.add_copy(world.id, log, true, now, effects);
             }
         }
     }
 
-    fn begin_copy(
-        &mut self,
-        world: WorldId,
-        boots: &[BootId],
-        now: Now,
-        effects: &mut Vec<Effect>,
-    ) {
-        // A process that is older than the world cannot have forgotten anything about it.
-        let log = unborn(!boots.contains(&self.host.process.boot));
-        self.host
-            .writes
-            .push(world, RecordBody::Standing(log.standing));
-        self.add_copy(world, log, true, now, effects);
+    fn tell_copies(&mut self, is_current: bool) {
+        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        for (&world, copy) in &mut self.copies {
+            let placement = directory::placement(listing.tables(), world);
+            let is_wanted = listing.is_here(world, config);
+            if copy.on_listed(placement, (is_wanted || is_current).then_some(is_wanted)) {
+                self.stirred.insert(world);
+            }
+        }
+    }
+
+    /// A node keeps links to the members of its worlds. The directory's voters keep one to every
+    /// node, since any of them may have to be the steward.
+    pub(super) fn review_wanted_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if !std::mem::take(&mut self.host.are_links_stale) {
+            return;
+        }
+        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let rosters = self.copies.values().map(WorldCopy::company);
+        let mut wanted: BTreeSet<_> = rosters.flat_map(Roster::members).collect();
+        if self.directory().company().names(config.node) {
+            wanted.extend(directory::nodes(listing.tables()).map(|node| node.id));
+        }
+        wanted.extend(config.fellow_founders());
+        wanted.retain(|&it| it != config.node && !directory::is_retired(listing.tables(), it));
+        (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
+
+        // Founders always want each other, so it is enough that the later dials the earlier.
+        let is_left = |node| node > config.node && config.fellow_founders().any(|it| it == node);
+        let linked = self.host.peers.linked().filter(|&node| !is_left(node));
+        let members = linked.filter_map(|node| listing.member(node, config));
+        let addresses: Vec<_> = members.map(|member| (member.id, member.peer)).collect();
+        if addresses != self.placement.dialled {
+            self.placement.dialled.clone_from(&addresses);
+            effects.push(Effect::Dial(addresses));
+        }
     }
 
     /// A retired node has nothing left to do once it has dropped its copies.
@@ -102,18 +169,12 @@ impl Replicator {
         let mut worlds = self.copies.range(WorldId(1)..).map(|(_, copy)| copy);
         if !placement.has_retired
             && placement.leftovers.is_none()
-            && directory::is_retired(host.listing.tables(), host.process.config.node)
             && worlds.all(WorldCopy::is_vacant)
+            && directory::is_retired(host.listing.tables(), host.process.config.node)
         {
             reached("node: a node has retired");
             placement.has_retired = true;
             effects.push(Effect::Report(Report::Retired));
         }
     }
-}
-
-pub(super) fn unborn(suspect: bool) -> WorldLog {
-    let mut log = WorldLog::default();
-    log.standing.suspect = suspect;
-    log
 }

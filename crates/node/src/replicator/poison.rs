@@ -7,8 +7,9 @@ use std::sync::atomic::Ordering;
 
 use reprise_types::input::{Check, Ruling};
 use reprise_types::probe::{planted, reached};
+use reprise_types::roster::{Phase, Roster};
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, Moment, Position};
+use reprise_types::{LogIndex, Moment, NodeId, Position};
 
 use super::delivery::Delivery;
 use super::entries::Entries;
@@ -111,7 +112,7 @@ impl Poison {
     fn motion(&mut self, stopped_at: Option<Place>, turn: &Turn<'_>) -> Option<Ruling> {
         let position = self.requested.take()?;
         let place = stopped_at.filter(|place| place.position == Some(position))?;
-        let copies = turn.config().voters().collect();
+        let copies = runners(turn.roster).collect();
         let is_new = self.docket.open_cases().all(|case| case.place != place);
         is_new.then_some(Ruling::Motion { place, copies })
     }
@@ -127,7 +128,17 @@ impl Poison {
         let Verdict::Open(awaited) = &case.verdict else {
             return None;
         };
+        // A node that has been given a vote since was never asked. The operator can move again.
+        if let Some(node) = runners(turn.roster).find(|node| !case.copies.contains(node)) {
+            return Some(Ruling::Objection { motion, node });
+        }
         let is_awaited = awaited.contains(&node);
         (is_awaited && stopped_at == Some(case.place)).then_some(Ruling::Consent { motion, node })
     }
+}
+
+/// Those who may have run an input that no other has: the voters, and one that has only just left.
+fn runners(roster: Roster) -> impl Iterator<Item = NodeId> {
+    let leaver = roster.change_in(Phase::Farewell).map(|it| it.leaver);
+    roster.voters().chain(leaver)
 }

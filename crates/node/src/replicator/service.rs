@@ -53,7 +53,7 @@ impl Service {
                 Role::Stopped,
                 Some(format!("this copy has stopped: {reason}")),
             ),
-            (Stage::Suspect(suspect), _) => (Role::Suspect, Some(suspect.explain(turn.config()))),
+            (Stage::Suspect(suspect), _) => (Role::Suspect, Some(suspect.explain(turn))),
             (Stage::Joining { was_suspect, .. }, _) => {
                 let role = if *was_suspect {
                     Role::Suspect
@@ -94,7 +94,8 @@ impl Service {
             is_leaving,
             is_cut_off,
             has_state: delivery.is_running(),
-            is_out_of_room: turn.host.is_out_of_room,
+            is_out_of_room: turn.is_out_of_room(),
+            votes: turn.votes(),
             stopped_at: keeper.stopped_at(),
             case: docket.latest().cloned(),
             is_outrun: pace.is_outrun(turn),
@@ -141,7 +142,7 @@ impl Service {
     /// Why nothing that this node is asked can get to the world and back, if it cannot.
     fn cut_off(&self, turn: &mut Turn<'_>) -> Option<&'static str> {
         let timeout = turn.tuning().peer_timeout;
-        if !turn.host.peers.reaches_majority() {
+        if !turn.reaches_quorum() {
             Some("this node cannot reach its peers")
         } else if turn.host.writes.is_stalled() {
             Some("this node's disk is stalled or full")

@@ -3,11 +3,12 @@
 use reprise_disk::snapshot::Label;
 use reprise_disk::{Entry, RecordBody, Standing};
 use reprise_types::probe::reached;
+use reprise_types::roster::Roster;
 use reprise_types::{Epoch, LogIndex, NodeId};
 
 use super::entries::{Entries, Tip};
 use super::group::Group;
-use super::message::Message;
+use super::message::{Message, Testimony};
 use super::suspect::Suspect;
 use super::turn::Turn;
 use crate::Report;
@@ -34,8 +35,7 @@ pub(super) struct Ledger {
 
 impl Stage {
     pub(super) fn new(ledger: Ledger, write: u64, turn: &mut Turn<'_>) -> Self {
-        // No one relies on what a copy without a vote remembers.
-        match ledger.standing.suspect && turn.config().votes() {
+        match ledger.standing.suspect {
             true => Self::Suspect(Box::new(Suspect::new(ledger, turn))),
             false => Self::Joining {
                 ledger,
@@ -45,11 +45,16 @@ impl Stage {
         }
     }
 
-    /// A read copy's stage once its log has been dropped.
+    /// A copy's stage once its log has been dropped. What it keeps is its tombstone.
     pub(super) fn emptied(&self, turn: &mut Turn<'_>) -> Self {
         let ledger = Ledger {
             standing: self.standing(),
-            ..Ledger::default()
+            entries: Entries::new(
+                Tip::default(),
+                Vec::new(),
+                self.entries().committed_roster(),
+            ),
+            commit: LogIndex(0),
         };
         Self::new(ledger, 0, turn)
     }
@@ -73,6 +78,7 @@ impl Stage {
             was_suspect,
         } = self
             && turn.is_flushed(*write)
+            && ledger.entries.roster().is_known()
         {
             if *was_suspect {
                 turn.report(Report::Cleared {
@@ -82,12 +88,32 @@ impl Stage {
             }
             *self = Self::Member(Box::new(Group::new(std::mem::take(ledger), turn)));
         }
+        turn.roster = self.roster();
+    }
+
+    /// Takes a roster that is committed.
+    pub(super) fn learn(&mut self, roster: Roster, turn: &mut Turn<'_>) {
+        match self {
+            Self::Suspect(suspect) => suspect.learn(roster, turn),
+            Self::Joining { ledger, .. } => _ = ledger.entries.learn(roster, turn),
+            Self::Member(group) => group.learn(roster, turn),
+        }
+        turn.roster = self.roster();
+    }
+
+    /// Who the copy takes the voters to be.
+    pub(super) fn roster(&self) -> Roster {
+        match self {
+            Self::Suspect(suspect) => suspect.roster(),
+            _ => self.entries().roster(),
+        }
     }
 
     /// Makes sure that the log goes on from a snapshot. If it does not hold the snapshot's last
     /// entry, which is committed, then it holds nothing of value beyond that.
     pub(super) fn go_on_from(&mut self, snapshot: Label, turn: &mut Turn<'_>) {
         let base @ Tip { epoch, index } = snapshot.into();
+        self.learn(snapshot.roster, turn);
         if self.entries().contains(base) {
             return;
         }
@@ -105,7 +131,7 @@ impl Stage {
 
         let ledger = Ledger {
             standing,
-            entries: Entries::new(base, Vec::new()),
+            entries: Entries::new(base, Vec::new(), self.entries().committed_roster()),
             commit: index,
         };
         let mut stage = Self::new(ledger, write, turn);
@@ -154,6 +180,18 @@ impl Stage {
             turn.write(RecordBody::Earlier { base, entries });
         }
         fits
+    }
+
+    /// Answers a suspect.
+    pub(super) fn testify(&self, nonce: u64) -> Message {
+        let log = self.entries();
+        let testimony = Box::new(Testimony {
+            epoch: self.epoch(),
+            tip: log.tip(),
+            in_force: log.roster(),
+            committed: log.committed_roster(),
+        });
+        Message::Testify { nonce, testimony }
     }
 
     /// Answers a suspect.

@@ -1,24 +1,24 @@
 //! How a copy that may have forgotten something earns its vote back (promise 10).
 //!
 //! An old disk passes every checksum, so a copy without proof asks *both* other voters how far they
-//! have come. Whatever it once acknowledged is in the log of the primary that counted it, and any
+//! have come ([`Inquiry`] finds out who those are). Whatever it once acknowledged is in the log of the primary that counted it, and any
 //! vote that it cast is in a candidate's epoch. So it takes the highest epoch, with its vote there
 //! spent, fetches the best of the three logs, and only then joins Raft. Suspects answer each other,
 //! which is how three of them recover from a power cut.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
 use reprise_disk::{Entry, RecordBody, Standing};
 use reprise_types::probe::{planted, reached};
+use reprise_types::roster::Roster;
 use reprise_types::{Epoch, LogIndex, Moment, NodeId};
 
 use super::entries::{Entries, Tip};
-use super::message::Message;
+use super::inquiry::{Finding, Inquiry};
+use super::message::{Message, Testimony};
 use super::stage::Ledger;
 use super::turn::Turn;
-use crate::Config;
 use crate::limits::{MAX_RETRY_WAIT, MAX_UNFLUSHED_BYTES};
 
 pub(super) struct Suspect {
@@ -31,10 +31,11 @@ pub(super) struct Suspect {
 }
 
 enum Step {
-    /// The last entry of each voter that has answered.
-    Inquiring(BTreeMap<NodeId, Tip>),
+    Inquiring(Inquiry),
     /// Our log is the source's as far as `matched`, and must become as good as `goal`.
     Fetching {
+        /// What the inquiry found.
+        roster: Roster,
         source: NodeId,
         spare: Option<Spare>,
         matched: Tip,
@@ -54,7 +55,7 @@ impl Suspect {
         Self {
             ledger,
             nonce: turn.host.random.random(),
-            step: Step::Inquiring(BTreeMap::new()),
+            step: Step::Inquiring(Inquiry::default()),
             ask_at: turn.now(),
             patience: turn.tuning().peer_retry,
         }
@@ -68,15 +69,34 @@ impl Suspect {
         &mut self.ledger.entries
     }
 
+    pub(super) fn roster(&self) -> Roster {
+        match &self.step {
+            Step::Inquiring(inquiry) => inquiry.roster(&self.ledger.entries),
+            Step::Fetching { roster, .. } => *roster,
+        }
+    }
+
+    /// Takes a roster that is committed. If the world has moved, the source may be gone for good.
+    pub(super) fn learn(&mut self, committed: Roster, turn: &mut Turn<'_>) {
+        if self.ledger.entries.learn(committed, turn)
+            && matches!(self.step, Step::Fetching { roster, .. } if roster.version < committed.version)
+        {
+            reached("node: a world moves while a suspect fetches its log");
+            *self = Self::new(std::mem::take(&mut self.ledger), turn);
+        }
+    }
+
     /// What it is waiting for, in words for an operator.
-    pub(super) fn explain(&self, config: &Config) -> String {
-        let Step::Inquiring(tips) = &self.step else {
+    pub(super) fn explain(&self, turn: &Turn<'_>) -> String {
+        let Step::Inquiring(inquiry) = &self.step else {
             return "this copy is catching up with its peers".to_owned();
         };
-        let silent = config
-            .other_voters()
-            .filter(|voter| !tips.contains_key(voter));
-        let names: Vec<_> = silent.map(|voter| config.name(voter)).collect();
+        let silent = turn.other_members().filter(|&it| !inquiry.has_heard(it));
+        let names = silent.map(|member| turn.host.listing.name(member, turn.config()));
+        let names: Vec<_> = names.collect();
+        if names.is_empty() {
+            return "this copy is finding out who its world's voters are".to_owned();
+        }
         format!(
             "this copy cannot prove that its disk is up to date, and waits to hear from node {}; \
              if that node is gone for good and this disk is intact, restart with --vouch",
@@ -86,11 +106,12 @@ impl Suspect {
 
     pub(super) fn on_message(&mut self, from: NodeId, message: Message, turn: &mut Turn<'_>) {
         match (message, &mut self.step) {
-            (Message::Testify { nonce, epoch, tip }, Step::Inquiring(tips))
+            (Message::Testify { nonce, testimony }, Step::Inquiring(inquiry))
                 if nonce == self.nonce =>
             {
-                tips.insert(from, tip);
-                self.adopt(epoch, turn);
+                inquiry.hear(from, testimony.tip, testimony.in_force);
+                self.learn(testimony.committed, turn);
+                self.adopt(testimony.epoch, turn);
             }
             (
                 Message::Fetched {
@@ -143,38 +164,50 @@ impl Suspect {
 
     /// Returns the ledger once it can be trusted.
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Ledger> {
-        if let Step::Inquiring(tips) = &self.step
-            && (tips.len() == turn.config().other_voters().count()
-                || planted("suspect-asks-one-peer") && !tips.is_empty())
-        {
-            let best = tips.iter().max_by_key(|(_, tip)| **tip);
-            let (&source, &goal) = best.unwrap_or((&turn.config().node, &Tip::default()));
-            let matched = self.ledger.entries.at(self.ledger.commit);
-            let matched = matched.expect("what is committed is in the log");
-            let spare = tips.iter().find(|&(&node, _)| node != source);
-            let spare = spare.map(|(&node, &tip)| Spare {
-                node,
-                tip,
-                has_the_turn: false,
-            });
-            self.step = Step::Fetching {
-                source,
-                spare,
-                matched,
-                goal,
-            };
-            self.ask_now(turn);
+        if let Step::Inquiring(inquiry) = &self.step {
+            match inquiry.finding(turn.config().node, &self.ledger.entries) {
+                Some(Finding::Bystander) => return Some(self.clear(turn)),
+                Some(Finding::Voter) => {
+                    self.step = self.begin_fetching(inquiry, turn);
+                    self.ask_now(turn);
+                }
+                None => {}
+            }
         }
-
         if let Step::Fetching { goal, .. } = self.step
             && (self.ledger.entries.tip() >= goal || planted("suspect-skips-fetch"))
         {
-            self.ledger.standing.vote = Some(turn.config().node);
-            self.ledger.standing.suspect = false;
-            return Some(std::mem::take(&mut self.ledger));
+            return Some(self.clear(turn));
         }
+        turn.roster = self.roster();
         self.ask(turn);
         None
+    }
+
+    fn begin_fetching(&self, inquiry: &Inquiry, turn: &Turn<'_>) -> Step {
+        let roster = inquiry.roster(&self.ledger.entries);
+        let tips = || inquiry.tips().filter(|&(node, _)| roster.names(node));
+        let best = tips().max_by_key(|&(node, tip)| (tip, roster.is_voter(node)));
+        let (source, goal) = best.unwrap_or((turn.config().node, Tip::default()));
+        let matched = self.ledger.entries.at(self.ledger.commit);
+        let spare = tips().find(|&(node, _)| node != source);
+        Step::Fetching {
+            roster,
+            source,
+            spare: spare.map(|(node, tip)| Spare {
+                node,
+                tip,
+                has_the_turn: false,
+            }),
+            matched: matched.expect("what is committed is in the log"),
+            goal,
+        }
+    }
+
+    fn clear(&mut self, turn: &Turn<'_>) -> Ledger {
+        self.ledger.standing.vote = Some(turn.config().node);
+        self.ledger.standing.suspect = false;
+        std::mem::take(&mut self.ledger)
     }
 
     fn ask_now(&mut self, turn: &Turn<'_>) {
@@ -188,14 +221,9 @@ impl Suspect {
         }
         let nonce = self.nonce;
         match &mut self.step {
-            Step::Inquiring(tips) => {
-                let voters = turn.config().other_voters();
-                for voter in voters
-                    .filter(|it| !tips.contains_key(it))
-                    .collect::<Vec<_>>()
-                {
-                    turn.send(voter, Message::Inquire { nonce });
-                }
+            // Those who have answered may since have moved on to a roster without those who have not.
+            Step::Inquiring(_) => {
+                (turn.other_members()).for_each(|it| turn.send(it, Message::Inquire { nonce }))
             }
             Step::Fetching {
                 source,
@@ -252,12 +280,20 @@ impl Suspect {
     }
 }
 
-/// What a node tells a suspect about a world that its directory has yet to list. It is what the empty
-/// copy would say, but on a disk that is full or stalled that copy may never come to be.
-pub(super) fn answer_without_copy(question: &Message) -> Option<Message> {
-    let (epoch, tip, commit) = Default::default();
+/// What a node tells a suspect about a world of which it has no copy. If it should have one, this is
+/// what the empty copy would say, but on a disk that is full or stalled that may never come to be. If
+/// it once had one, the directory's roster stands in for the tombstone that was lost.
+pub(super) fn answer_without_copy(question: &Message, listed: Roster) -> Option<Message> {
+    let (epoch, commit) = Default::default();
     let answer = match *question {
-        Message::Inquire { nonce } => Message::Testify { nonce, epoch, tip },
+        Message::Inquire { nonce } => Message::Testify {
+            nonce,
+            testimony: Box::new(Testimony {
+                in_force: listed,
+                committed: listed,
+                ..Testimony::default()
+            }),
+        },
         Message::Fetch { nonce, after } => Message::Fetched {
             nonce,
             epoch,

@@ -7,7 +7,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand_chacha::ChaCha12Rng;
 use reprise_disk::{Folder, RecordBody};
-use reprise_types::{Moment, NodeId, Timestamp, WorldId};
+use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
+use reprise_types::roster::Roster;
+use reprise_types::{BootId, Identity, Moment, NodeId, Timestamp, WorldId};
+use reprise_world::directory;
 
 use super::message::{Body, Message};
 use super::peers::Peers;
@@ -26,8 +29,10 @@ pub(super) struct Host {
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
-    /// Too many voters' disks are full for anything to be committed.
-    pub is_out_of_room: bool,
+    /// Something that decides which links the node needs has changed.
+    pub are_links_stale: bool,
+    /// For the directory's log. Whoever wants one repeats it until the listing shows its effect.
+    pub directory_calls: Vec<Input>,
     pub next_trim_at: Moment,
     /// Held by each of a world's jobs while it works, so that they can be counted.
     pub jobs: BTreeMap<WorldId, Arc<()>>,
@@ -37,10 +42,27 @@ impl Host {
     pub(super) fn is_willing_to_lead(&self) -> bool {
         !self.is_leaving && !self.writes.is_stalled()
     }
+
+    pub(super) fn call_directory(&mut self, invocation: Invocation) {
+        // No process has this boot, so no one is sent the answer.
+        let origin = Origin {
+            node: self.process.config.node,
+            boot: BootId(0),
+            ticket: 0,
+        };
+        self.directory_calls.push(Input::Keyed(Box::new(Keyed {
+            origin,
+            caller: Identity::OWNER,
+            key: self.random.random(),
+            action: Action::Invoke(invocation),
+        })));
+    }
 }
 
 pub(super) struct Turn<'a> {
     pub world: WorldId,
+    /// The one that the copy obeys.
+    pub roster: Roster,
     pub host: &'a mut Host,
     pub effects: &'a mut Vec<Effect>,
     pub clocks: Now,
@@ -54,7 +76,47 @@ impl Turn<'_> {
     }
 
     pub(super) fn agreed_time(&self) -> Timestamp {
-        self.host.peers.agreed_time(self.clocks)
+        self.host.peers.agreed_time(self.roster, self.clocks)
+    }
+
+    /// Whether this copy does.
+    pub(super) fn votes(&self) -> bool {
+        self.roster.is_voter(self.config().node)
+    }
+
+    pub(super) fn other_voters(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let node = self.config().node;
+        self.roster.voters().filter(move |&voter| voter != node)
+    }
+
+    pub(super) fn other_members(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let node = self.config().node;
+        self.roster.members().filter(move |&member| member != node)
+    }
+
+    /// The nodes that have a copy of the world, or are getting one.
+    pub(super) fn holders(&self) -> Vec<NodeId> {
+        let copies = directory::copies_of(self.host.listing.tables(), self.world);
+        let listed = copies.into_iter().map(|copy| copy.node);
+        let unnamed = listed.filter(|&node| !self.roster.names(node));
+        self.roster.members().chain(unnamed).collect()
+    }
+
+    /// Whether a quorum is within reach, this node included.
+    pub(super) fn reaches_quorum(&self) -> bool {
+        self.roster.is_quorum(|voter| self.host.peers.is_up(voter))
+    }
+
+    /// Whether full disks are what keeps a quorum from logging.
+    pub(super) fn is_out_of_room(&self) -> bool {
+        let Host { peers, writes, .. } = &*self.host;
+        let is_full = |node| match node == self.config().node {
+            true => writes.is_full(),
+            false => peers.is_disk_full(node),
+        };
+        self.roster.voters().any(is_full)
+            && self.reaches_quorum()
+            && !self.roster.is_quorum(|it| peers.is_up(it) && !is_full(it))
     }
 
     pub(super) fn config(&self) -> &Config {

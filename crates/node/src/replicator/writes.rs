@@ -17,8 +17,8 @@ pub(super) struct Writes {
     records: Vec<Record>,
     record_bytes: usize,
     issued: u64,
-    /// When each unflushed write was issued, and its size.
-    unflushed: VecDeque<(Moment, usize)>,
+    /// When each unflushed write was issued, its size, and one of the worlds that it is for.
+    unflushed: VecDeque<(Moment, usize, WorldId)>,
     unflushed_bytes: usize,
     last_flush_time: Duration,
     last_flush_at: Moment,
@@ -43,7 +43,10 @@ impl Writes {
         }
         let bytes = std::mem::take(&mut self.record_bytes);
         self.issued += 1;
-        self.unflushed.push_back((now, bytes));
+        let has_entries = |it: &&Record| matches!(it.body, RecordBody::Entries { .. });
+        let record = self.records.iter().find(has_entries);
+        let world = record.unwrap_or(&self.records[0]).world;
+        self.unflushed.push_back((now, bytes, world));
         self.unflushed_bytes += bytes;
 
         let records = std::mem::take(&mut self.records);
@@ -57,7 +60,7 @@ impl Writes {
         (self.last_flush_time, self.last_flush_at) = (self.wait(now), now);
         self.is_full = false;
         while self.flushed() < write {
-            let (_, bytes) = self
+            let (_, bytes, _) = self
                 .unflushed
                 .pop_front()
                 .expect("only issued writes are flushed");
@@ -84,6 +87,12 @@ impl Writes {
         last.max(self.wait(now))
     }
 
+    /// A world whose voters were given the same work as this disk is doing. Other nodes may be idle,
+    /// and so look fast in a stall that they share.
+    pub(super) fn yardstick(&self) -> Option<WorldId> {
+        self.unflushed.front().map(|&(.., world)| world)
+    }
+
     /// Decides whether this disk has stalled: whether it has been far behind a peer's for `limit`.
     /// Slowness alone is not enough, or a stall that every node shares would cause elections.
     pub(super) fn compare(&mut self, best_peer: Option<Duration>, limit: Duration, now: Moment) {
@@ -106,6 +115,6 @@ impl Writes {
 
     fn wait(&self, now: Moment) -> Duration {
         let oldest = self.unflushed.front();
-        oldest.map_or(Duration::ZERO, |&(issued, _)| now.since(issued))
+        oldest.map_or(Duration::ZERO, |&(issued, ..)| now.since(issued))
     }
 }

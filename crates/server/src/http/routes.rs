@@ -3,7 +3,9 @@
 use std::str::FromStr;
 
 use http_body_util::BodyExt;
-use reprise_node::{FleetRequest, Grant, Newcomer, Publication, RequestKind, TokenRequest, Until};
+use reprise_node::{
+    Duty, FleetRequest, Grant, Newcomer, Publication, RequestKind, TokenRequest, Until,
+};
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Identity, Position};
@@ -54,6 +56,10 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
             RequestKind::Fleet(FleetRequest::Join(newcomer))
         }
         ("DELETE", &["nodes", node]) => RequestKind::Fleet(FleetRequest::Retire(node.to_owned())),
+        (method @ ("PUT" | "DELETE"), &["nodes", node, "drain"]) => {
+            RequestKind::Fleet(FleetRequest::Drain(node.to_owned(), method == "PUT"))
+        }
+        ("GET", ["worlds"]) => RequestKind::Fleet(FleetRequest::Worlds),
         ("GET", ["tokens"]) => RequestKind::Tokens(TokenRequest::List),
         ("POST", &["tokens", name]) => {
             let grant = grant(name, &body(http, MAX_JSON_BYTES).await?)?;
@@ -70,6 +76,8 @@ async fn of_world(
     caller: Identity,
 ) -> Result<RequestKind, Error> {
     Ok(match (http.method().clone().as_str(), steps) {
+        ("PUT", []) => RequestKind::Fleet(FleetRequest::CreateWorld),
+        ("DELETE", []) => RequestKind::Fleet(FleetRequest::DeleteWorld),
         ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
         ("PUT", &["copies", node]) => RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned())),
         ("DELETE", &["copies", node]) => {
@@ -177,7 +185,7 @@ fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {
         url: String,
         peer: String,
         #[serde(default)]
-        holds_every_world: bool,
+        duty: Duty,
     }
     let body: Body = serde_json::from_slice(body)
         .map_err(|error| malformed(format!("that does not describe a node: {error}")))?;
@@ -185,7 +193,7 @@ fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {
         name: name.to_owned(),
         url: body.url,
         peer: body.peer,
-        holds_every_world: body.holds_every_world,
+        duty: body.duty,
     })
 }
 

@@ -1,5 +1,6 @@
 //! The replicator's thread. It owns the peers' sockets, so that a message costs no hand-over.
 
+mod contacts;
 mod handshake;
 mod link;
 mod network;
@@ -35,6 +36,7 @@ pub(crate) fn run_replicator(
         for effect in effects.drain(..) {
             match effect {
                 Effect::SendPeer(node, message) => network.queue(node, &message),
+                Effect::Dial(peers) => network.dial(peers),
                 Effect::WriteLog { write, records } => {
                     // If the log's thread has failed, it has said why and the process is exiting.
                     _ = log.send(Write {

@@ -1,6 +1,6 @@
-//! Keeps one link to each peer. Of any two nodes, the one with the higher id dials.
+//! Keeps one link to each peer. Either end may dial, and if both do, the higher id's link is kept.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::mem;
 
@@ -8,10 +8,10 @@ use mio::net::{TcpListener, TcpStream};
 use reprise_node::ReplicatorEvent;
 use reprise_types::{Moment, NodeId};
 
+use super::contacts::Contacts;
 use super::handshake::Credentials;
 use super::link::Link;
 use crate::reactor::{Reactor, Ready};
-use crate::settings::Peer;
 use crate::socket::Socket;
 use crate::{clock, limits};
 
@@ -21,7 +21,7 @@ pub(crate) struct Network {
     reactor: Reactor<ReplicatorEvent>,
     listener: TcpListener,
     credentials: Credentials,
-    to_dial: Vec<Peer>,
+    contacts: Contacts,
     links: BTreeMap<u64, Link>,
     /// The link that each peer proved itself on last.
     routes: BTreeMap<NodeId, u64>,
@@ -40,16 +40,14 @@ impl Network {
         reactor: Reactor<ReplicatorEvent>,
         listener: std::net::TcpListener,
         credentials: Credentials,
-        mut peers: Vec<Peer>,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         reactor.watch(&mut listener, LISTENER)?;
-        peers.retain(|peer| peer.node < credentials.node);
         Ok(Self {
             reactor,
             listener,
             credentials,
-            to_dial: peers,
+            contacts: Contacts::default(),
             links: BTreeMap::new(),
             routes: BTreeMap::new(),
             last_link: LISTENER,
@@ -59,6 +57,17 @@ impl Network {
             ready: Vec::new(),
             buffer: vec![0; limits::READ_BYTES],
         })
+    }
+
+    /// These are the peers to keep links to. Any other link that this side dialled is closed.
+    pub(super) fn dial(&mut self, peers: Vec<(NodeId, String)>) {
+        self.upkeep_at = clock::steady();
+        self.contacts.replace(peers, self.upkeep_at);
+        let is_unwanted = |link: &Link| link.dialled.is_some_and(|it| !self.contacts.contains(it));
+        let unwanted = self.links.iter().filter(|(_, link)| is_unwanted(link));
+        for id in unwanted.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.close(id, &ErrorKind::NotConnected.into());
+        }
     }
 
     /// Holds a message for the next exchange, or drops it if the peer cannot take it.
@@ -118,12 +127,22 @@ impl Network {
             Ok(())
         });
 
-        // A peer that dials again has given up on its old link, even if we have not noticed.
-        for (&id, link) in &self.links {
-            if let Some(node) = link.peer() {
-                self.routes.insert(node, id);
-            }
+        if self.links.len() > self.routes.len() {
+            self.choose_routes();
         }
+    }
+
+    /// A peer that dials again has given up on its old link, even if we have not noticed. If each
+    /// end has dialled the other, both keep the same link.
+    fn choose_routes(&mut self) {
+        let own = self.credentials.node;
+        let proven = self.links.iter().filter_map(|(&id, link)| {
+            let node = link.peer()?;
+            Some((link.dialled.is_some() == (own > node), id, node))
+        });
+        let ranked: BTreeSet<_> = proven.collect();
+        self.routes = ranked.into_iter().map(|(_, id, node)| (node, id)).collect();
+
         let routes = &self.routes;
         (self.links).retain(|id, link| link.peer().is_none_or(|node| routes[&node] == *id));
     }
@@ -133,11 +152,15 @@ impl Network {
         self.for_each_link(|link, _, _| link.keep_alive(now));
         self.accept();
 
-        for Peer { node, address } in self.to_dial.clone() {
-            if !self.links.values().any(|link| link.dialled == Some(node)) {
-                // Whatever goes wrong, the next upkeep tries again.
-                _ = TcpStream::connect(address).and_then(|stream| self.add(stream, Some(node)));
-            }
+        let linked = self
+            .links
+            .values()
+            .filter_map(|link| link.peer().or(link.dialled));
+        let linked: BTreeSet<_> = linked.collect();
+        let is_linked = |node| linked.contains(&node);
+        for (node, address) in self.contacts.due(self.credentials.node, is_linked, now) {
+            // Whatever goes wrong, the next upkeep tries again.
+            _ = TcpStream::connect(address).and_then(|stream| self.add(stream, Some(node)));
         }
     }
 

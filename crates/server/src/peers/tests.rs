@@ -8,8 +8,7 @@ use reprise_types::{ClusterId, NodeId};
 
 use super::{Credentials, Network};
 use crate::reactor::Reactor;
-use crate::settings::Peer;
-use crate::{clock, socket};
+use crate::{clock, limits, socket};
 
 const FIRST: NodeId = NodeId(1);
 const SECOND: NodeId = NodeId(2);
@@ -30,13 +29,14 @@ impl End {
             secret: [secret; 32],
             tls: None,
         };
-        let peers = Vec::from_iter(first.map(|&End { address, .. }| Peer {
-            node: FIRST,
-            address,
-        }));
+        let address = listener.local_addr().unwrap();
+        let mut network = Network::new(Reactor::new().unwrap(), listener, credentials).unwrap();
+        network.dial(Vec::from_iter(
+            first.map(|it| (FIRST, it.address.to_string())),
+        ));
         Self {
-            address: listener.local_addr().unwrap(),
-            network: Network::new(Reactor::new().unwrap(), listener, credentials, peers).unwrap(),
+            address,
+            network,
             messages: Vec::new(),
             closed: Vec::new(),
         }
@@ -93,6 +93,27 @@ fn a_peer_that_exits_is_reported_and_may_return() {
 
     let mut second = End::new(SECOND, 0, Some(&first));
     until_heard(&mut first, &mut second, b"welcome back");
+}
+
+#[test]
+fn the_lower_id_dials_a_peer_that_does_not_know_it_is_wanted_even_by_name() {
+    let (mut first, mut second) = (End::new(FIRST, 0, None), End::new(SECOND, 0, None));
+    let name = format!("127.1:{}", second.address.port());
+    first.network.dial(vec![(SECOND, name)]);
+    until_heard(&mut first, &mut second, b"hello");
+}
+
+#[test]
+fn two_nodes_that_dial_each_other_at_once_keep_the_same_link() {
+    let mut first = End::new(FIRST, 0, None);
+    let mut second = End::new(SECOND, 0, Some(&first));
+    (first.network).dial(vec![(SECOND, second.address.to_string())]);
+    let deferred_until = clock::steady() + limits::DIAL_DEFERENCE * 2;
+    while clock::steady() < deferred_until {
+        first.turn();
+    }
+    until_heard(&mut first, &mut second, b"hello");
+    until_heard(&mut first, &mut second, b"still here");
 }
 
 #[test]

@@ -149,7 +149,7 @@ impl Ledger {
                     copy.is_being_dropped &= index > LogIndex(0);
                 }
                 RecordBody::Earlier { base, ref entries } => copy.prepend(base.0, entries),
-                RecordBody::Commit(_) | RecordBody::Trim { .. } => {}
+                RecordBody::Commit(_) | RecordBody::Trim { .. } | RecordBody::Roster(_) => {}
             }
         }
         self.catches_up_before_voting(node)

@@ -41,6 +41,7 @@ impl Simulation {
                 }
                 self.send_packet(node, peer, Some(message));
             }
+            Effect::Dial(_) => {}
             Effect::WriteLog { write, records } => self.append_to_log(node, write, records)?,
             Effect::Run(job) => {
                 let time = now + self.dice.micros(10..=self.settings.longest_job_us);

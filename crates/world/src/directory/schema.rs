@@ -4,23 +4,36 @@ use std::sync::{Arc, LazyLock};
 
 use reprise_types::input::Invocation;
 use reprise_types::{
-    Data, Field, Index, IndexId, Reducer, ReducerId, Schema, Table, TableId, TableKind, Trigger,
-    Type, Visibility,
+    BootId, Data, Field, Index, IndexId, NodeId, Reducer, ReducerId, Schema, Table, TableId,
+    TableKind, Trigger, Type, Visibility,
 };
+
+use super::{Burden, CopyRow, Newcomer, NodeRow, Placement, Seating, Sighting, Weight, WorldRow};
 
 pub(super) const WORLDS: TableId = TableId(0);
 pub(super) const NODES: TableId = TableId(1);
 pub(super) const COPIES: TableId = TableId(2);
-pub(super) const TOKENS: TableId = TableId(3);
+pub(super) const PLACEMENTS: TableId = TableId(3);
+pub(super) const BURDENS: TableId = TableId(4);
+pub(super) const TOKENS: TableId = TableId(5);
 /// Of worlds, nodes and tokens.
 pub(super) const BY_NAME: IndexId = IndexId(1);
+/// Of copies.
+pub(super) const BY_NODE: IndexId = IndexId(1);
 
 /// The reducers, in the schema's order.
 #[derive(Clone, Copy)]
 pub(super) enum Rule {
-    CreateWorld,
+    Found,
     Join,
+    Sight,
+    Drain,
     Retire,
+    CreateWorld,
+    DeleteWorld,
+    Order,
+    Seat,
+    Weigh,
     AddCopy,
     MarkReady,
     RemoveCopy,
@@ -29,10 +42,17 @@ pub(super) enum Rule {
 }
 
 impl Rule {
-    const ALL: [Self; 8] = [
-        Self::CreateWorld,
+    const ALL: [Self; 15] = [
+        Self::Found,
         Self::Join,
+        Self::Sight,
+        Self::Drain,
         Self::Retire,
+        Self::CreateWorld,
+        Self::DeleteWorld,
+        Self::Order,
+        Self::Seat,
+        Self::Weigh,
         Self::AddCopy,
         Self::MarkReady,
         Self::RemoveCopy,
@@ -52,22 +72,38 @@ impl Rule {
     }
 
     fn describe(self) -> Reducer {
-        let copy = || vec![number("world"), number("node")];
-        let (name, parameters, returns) = match self {
-            Self::CreateWorld => ("create_world", about_world(), Type::U64),
-            Self::Join => ("join", about_node(), Type::UNIT),
-            Self::Retire => ("retire", vec![number("node")], Type::UNIT),
-            Self::AddCopy => ("add_copy", copy(), Type::UNIT),
-            Self::MarkReady => ("mark_ready", copy(), Type::UNIT),
-            Self::RemoveCopy => ("remove_copy", copy(), Type::UNIT),
-            Self::IssueToken => ("issue_token", tokens().columns, Type::UNIT),
-            Self::RevokeToken => ("revoke_token", vec![number("id")], Type::UNIT),
+        let (world, node) = (field::<u64>("world"), field::<u64>("node"));
+        let (name, parameters) = match self {
+            Self::Found => ("found", vec![field::<Vec<Newcomer>>("founders")]),
+            Self::Join => ("join", fields::<Newcomer>()),
+            Self::Sight => ("sight", vec![node, field::<Sighting>("sighting")]),
+            Self::Drain => ("drain", vec![node, field::<bool>("is_draining")]),
+            Self::Retire => ("retire", vec![node]),
+            Self::CreateWorld => {
+                let boots = field::<Vec<BootId>>("boots");
+                ("create_world", vec![field::<String>("name"), boots])
+            }
+            Self::DeleteWorld => ("delete_world", vec![world]),
+            Self::Order => {
+                let goal = field::<Vec<NodeId>>("goal");
+                ("order", vec![world, field::<u64>("order"), goal])
+            }
+            Self::Seat => ("seat", vec![world, field::<Seating>("seating")]),
+            Self::Weigh => ("weigh", vec![world, field::<Weight>("weight")]),
+            Self::AddCopy => ("add_copy", vec![world, node]),
+            Self::MarkReady => ("mark_ready", vec![world, node]),
+            Self::RemoveCopy => ("remove_copy", vec![world, node]),
+            Self::IssueToken => ("issue_token", tokens().columns),
+            Self::RevokeToken => ("revoke_token", vec![field::<u64>("id")]),
         };
         Reducer {
             name: name.into(),
             trigger: Trigger::Owner,
             parameters,
-            returns,
+            returns: match self {
+                Self::CreateWorld => Type::U64,
+                _ => Type::UNIT,
+            },
             budget_us: None,
         }
     }
@@ -75,11 +111,17 @@ impl Rule {
 
 pub(crate) fn schema() -> Arc<Schema> {
     static SCHEMA: LazyLock<Arc<Schema>> = LazyLock::new(|| {
+        let both_ways = vec![
+            unique("world_and_node", &[0, 1]),
+            unique("node_and_world", &[1, 0]),
+        ];
         Arc::new(Schema {
             tables: vec![
-                named("world", about_world()),
-                named("node", about_node()),
-                copies(),
+                named::<WorldRow>("world"),
+                named::<NodeRow>("node"),
+                table::<CopyRow>("copy", both_ways),
+                table::<Placement>("placement", vec![unique("world", &[0])]),
+                table::<Burden>("burden", vec![unique("node", &[0])]),
                 tokens(),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
@@ -88,45 +130,35 @@ pub(crate) fn schema() -> Arc<Schema> {
     Arc::clone(&SCHEMA)
 }
 
-fn about_world() -> Vec<Field> {
-    vec![text("name"), Field::new("boots", <Vec<u64>>::ty())]
-}
-
-fn about_node() -> Vec<Field> {
-    let holds_every_world = Field::new("holds_every_world", Type::Bool);
-    vec![text("name"), text("url"), text("peer"), holds_every_world]
-}
-
 /// A table of things with an id, and then a name.
-fn named(name: &str, about: Vec<Field>) -> Table {
+fn named<Row: Data>(name: &str) -> Table {
     Table {
-        name: name.into(),
-        kind: TableKind::Rows,
-        visibility: Visibility::Private,
-        columns: [vec![number("id")], about].concat(),
-        indexes: vec![unique("id", &[0]), unique("name", &[1])],
         auto_increment: Some(0),
-    }
-}
-
-fn copies() -> Table {
-    let is_ready = Field::new("is_ready", Type::Bool);
-    Table {
-        name: "copy".into(),
-        kind: TableKind::Rows,
-        visibility: Visibility::Private,
-        columns: vec![number("world"), number("node"), is_ready],
-        indexes: vec![unique("world_and_node", &[0, 1])],
-        auto_increment: None,
+        ..table::<Row>(name, vec![unique("id", &[0]), unique("name", &[1])])
     }
 }
 
 fn tokens() -> Table {
-    let worlds = Field::new("worlds", <Vec<String>>::ty());
-    let may_write = Field::new("may_write", Type::Bool);
     Table {
+        columns: vec![
+            field::<u64>("id"),
+            field::<String>("name"),
+            field::<Vec<String>>("worlds"),
+            field::<bool>("may_write"),
+        ],
         auto_increment: None,
-        ..named("token", vec![text("name"), worlds, may_write])
+        ..named::<()>("token")
+    }
+}
+
+fn table<Row: Data>(name: &str, indexes: Vec<Index>) -> Table {
+    Table {
+        name: name.into(),
+        kind: TableKind::Rows,
+        visibility: Visibility::Private,
+        columns: fields::<Row>(),
+        indexes,
+        auto_increment: None,
     }
 }
 
@@ -138,10 +170,13 @@ fn unique(name: &str, columns: &[u16]) -> Index {
     }
 }
 
-fn number(name: &str) -> Field {
-    Field::new(name, Type::U64)
+fn field<T: Data>(name: &str) -> Field {
+    Field::new(name, T::ty())
 }
 
-fn text(name: &str) -> Field {
-    Field::new(name, Type::String)
+fn fields<Row: Data>() -> Vec<Field> {
+    match Row::ty() {
+        Type::Struct(fields) => fields,
+        _ => unreachable!("a row is a struct"),
+    }
 }

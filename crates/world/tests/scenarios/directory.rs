@@ -3,18 +3,18 @@
 use reprise_types::input::Action;
 use reprise_types::{BootId, Data, ErrorCode, Identity, NodeId, WorldId};
 use reprise_world::World;
-use reprise_world::directory::{self, Newcomer};
+use reprise_world::directory::{self, Duty, Newcomer, calls};
 
 use crate::recorder;
 use crate::stage::*;
 
 fn create(name: &str, boot: u64) -> Action {
-    Action::Invoke(directory::create_world(name, &[BootId(boot)]))
+    Action::Invoke(calls::create_world(name, &[BootId(boot)]))
 }
 
 #[test]
 fn a_name_is_given_one_id_however_often_it_is_asked_for() {
-    let mut stage = Stage::over(World::directory(runtime()));
+    let mut stage = founded();
 
     let ids = [("vale", 1), ("val", 2), ("vale", 3)]
         .map(|(name, boot)| u64::from_packed(&value(stage.ask(create(name, boot)))).unwrap());
@@ -23,61 +23,71 @@ fn a_name_is_given_one_id_however_often_it_is_asked_for() {
     let restored = World::restore(runtime(), stage.world.freeze()).unwrap();
     let worlds: Vec<_> = directory::worlds(restored.tables()).collect();
     assert_eq!(worlds.len(), 2);
-    assert_eq!(
-        (worlds[0].id, &worlds[0].boots[..]),
-        (WorldId(1), &[BootId(1)][..])
-    );
+    assert_eq!(worlds[0].id, WorldId(1));
+    assert!(worlds[0].boots.contains(&BootId(1)) && !worlds[0].boots.contains(&BootId(3)));
     assert_eq!(
         directory::find(restored.tables(), "val").as_ref(),
         worlds.get(1)
     );
 }
 
-fn join(name: &str, holds_every_world: bool) -> Action {
-    Action::Invoke(directory::join(&Newcomer {
+fn newcomer(name: &str, duty: Duty) -> Newcomer {
+    Newcomer {
         name: name.into(),
         url: format!("http://{name}:7001"),
         peer: format!("{name}:7101"),
-        holds_every_world,
-    }))
+        duty,
+    }
+}
+
+pub(crate) fn join(name: &str, duty: Duty) -> Action {
+    Action::Invoke(calls::join(&newcomer(name, duty)))
+}
+
+pub(crate) fn founded() -> Stage {
+    let mut stage = Stage::over(World::directory(runtime()));
+    let founders = ["a", "b", "c"].map(|name| newcomer(name, Duty::Votes));
+    value(stage.ask(Action::Invoke(calls::found(founders.into()))));
+    stage
 }
 
 fn copies(stage: &Stage) -> Vec<(u64, u64, bool)> {
     let copies = directory::copies(stage.world.tables());
     copies
+        .filter(|it| it.is_read_copy)
         .map(|it| (it.world.0, it.node.0, it.is_ready))
         .collect()
 }
 
 #[test]
 fn a_node_keeps_its_id_until_it_retires_and_no_other_is_given_it() {
-    let mut stage = Stage::over(World::directory(runtime()));
-    let retire = Action::Invoke(directory::retire(NodeId(5)));
+    let mut stage = founded();
+    let retire = Action::Invoke(calls::retire(NodeId(5)));
 
     for action in [
-        join("d", false),
-        join("e", false),
-        join("d", false),
+        join("d", Duty::Reads),
+        join("e", Duty::Reads),
+        join("d", Duty::Reads),
         retire,
-        join("e", false),
+        join("e", Duty::Reads),
     ] {
         value(stage.ask(action));
     }
 
     let tables = stage.world.tables();
     let ids: Vec<_> = directory::nodes(tables).map(|node| node.id.0).collect();
-    assert_eq!(ids, [4, 6]);
+    assert_eq!(ids, [1, 2, 3, 4, 6]);
     let retired = (1..=7).filter(|&id| directory::is_retired(tables, NodeId(id)));
     assert_eq!(retired.collect::<Vec<_>>(), [5]);
 }
 
 #[test]
 fn a_node_that_holds_every_world_gets_old_and_new_ones_and_loses_them_when_it_retires() {
-    let mut stage = Stage::over(World::directory(runtime()));
+    let mut stage = founded();
     for action in [
         create("old", 1),
-        join("d", true),
-        join("e", false),
+        join("d", Duty::ReadsEveryWorld),
+        join("e", Duty::Reads),
         create("new", 1),
     ] {
         value(stage.ask(action));
@@ -85,11 +95,11 @@ fn a_node_that_holds_every_world_gets_old_and_new_ones_and_loses_them_when_it_re
     assert_eq!(copies(&stage), [(1, 4, false), (2, 4, false)]);
 
     for invocation in [
-        directory::add_copy(WorldId(2), NodeId(5)),
-        directory::mark_ready(WorldId(2), NodeId(5)),
-        directory::add_copy(WorldId(2), NodeId(5)),
-        directory::retire(NodeId(4)),
-        directory::mark_ready(WorldId(1), NodeId(4)),
+        calls::add_copy(WorldId(2), NodeId(5)),
+        calls::mark_ready(WorldId(2), NodeId(5)),
+        calls::add_copy(WorldId(2), NodeId(5)),
+        calls::retire(NodeId(4)),
+        calls::mark_ready(WorldId(1), NodeId(4)),
     ] {
         value(stage.ask(Action::Invoke(invocation)));
     }
@@ -98,7 +108,7 @@ fn a_node_that_holds_every_world_gets_old_and_new_ones_and_loses_them_when_it_re
 
 #[test]
 fn bad_names_players_and_modules_are_turned_away() {
-    let mut stage = Stage::over(World::directory(runtime()));
+    let mut stage = founded();
     let before = stage.world.hashes().state;
 
     for name in ["", "a/b", &"x".repeat(65)] {

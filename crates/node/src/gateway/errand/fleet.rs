@@ -1,16 +1,15 @@
-//! The owner's requests about nodes and read copies, which are the directory's business.
+//! The owner's requests about nodes, worlds and copies, which are the directory's business.
 //!
 //! Each brings this node's directory up to date, has its change logged if it has one, and answers
 //! with the list as it then stands.
 
 use reprise_types::input::{Action, Invocation};
 use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId};
-use reprise_world::directory;
+use reprise_world::directory::{self, CopyRow, NodeRow, Placement, WorldRow, calls};
 use serde_json::{Value as Json, json};
 
 use super::steps::Stepped;
 use super::{Errand, Step, Wait};
-use crate::Member;
 use crate::gateway::{FleetRequest, Gateway, Ticket, unknown_world};
 
 impl Gateway {
@@ -20,7 +19,7 @@ impl Gateway {
         errand: &Errand,
         request: &FleetRequest,
     ) -> Stepped {
-        if errand.synced.is_none() {
+        if !self.knows_the_fleet(errand) {
             return Ok(self.sync(WorldId::DIRECTORY, ticket));
         }
         let is_logged = matches!(errand.wait, Wait::Answer { .. });
@@ -29,71 +28,124 @@ impl Gateway {
             return self.propose(WorldId::DIRECTORY, ticket, errand, change, Type::UNIT);
         }
         Ok(Step::Respond(match request {
-            FleetRequest::Nodes | FleetRequest::Join(_) | FleetRequest::Retire(_) => {
-                self.list_nodes()
+            FleetRequest::Nodes
+            | FleetRequest::Join(_)
+            | FleetRequest::Drain(..)
+            | FleetRequest::Retire(_) => self.list_nodes(),
+            FleetRequest::Worlds => self.list_worlds(),
+            FleetRequest::CreateWorld => self.describe_world(&self.listed_world(&errand.name)?),
+            FleetRequest::DeleteWorld => json!({"deleted": errand.name}),
+            FleetRequest::Copies | FleetRequest::AddCopy(_) | FleetRequest::RemoveCopy(_) => {
+                self.list_copies(self.listed_world(&errand.name)?.id)
             }
-            _ => self.list_copies(self.listed_world(&errand.name)?),
         }))
     }
 
+    /// A new cluster's steward lists the founders a moment after it is elected.
+    pub(super) fn knows_the_fleet(&self, errand: &Errand) -> bool {
+        errand.synced.is_some() && directory::is_founded(self.listing.tables())
+    }
+
     fn change_for(&self, request: &FleetRequest, world: &str) -> Result<Option<Invocation>, Error> {
-        let listed = |name: &str| {
-            let message = format!("no node named `{name:.64}` has joined");
-            (self.joined_node(name)?).ok_or(ErrorCode::UnknownNode.because(message))
-        };
-        Ok(match request {
-            FleetRequest::Nodes | FleetRequest::Copies => None,
-            FleetRequest::Join(newcomer) => {
-                self.joined_node(&newcomer.name)?;
-                Some(directory::join(newcomer))
+        let id = || self.listed_world(world).map(|row| row.id);
+        Ok(Some(match request {
+            FleetRequest::Nodes | FleetRequest::Worlds | FleetRequest::Copies => return Ok(None),
+            FleetRequest::Join(newcomer) => calls::join(newcomer),
+            FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
+            FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
+            FleetRequest::CreateWorld => calls::create_world(world, &self.boots),
+            FleetRequest::DeleteWorld => calls::delete_world(id()?),
+            FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
+            FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,
+        }))
+    }
+
+    fn removal(&self, world: WorldId, name: &str) -> Result<Invocation, Error> {
+        let node = self.listed_node(name)?;
+        match directory::copy(self.listing.tables(), world, node) {
+            Some(copy) if !copy.is_read_copy && self.placement(world).involves(node) => {
+                let problem = format!("node `{name}` votes in that world; drain the node instead");
+                Err(ErrorCode::Malformed.because(problem))
             }
-            FleetRequest::Retire(node) => Some(directory::retire(listed(node)?)),
-            FleetRequest::AddCopy(node) => Some(directory::add_copy(
-                self.listed_world(world)?,
-                listed(node)?,
-            )),
-            FleetRequest::RemoveCopy(node) => Some(directory::remove_copy(
-                self.listed_world(world)?,
-                listed(node)?,
-            )),
-        })
-    }
-
-    fn listed_world(&self, name: &str) -> Result<WorldId, Error> {
-        self.listing.world(name).ok_or_else(|| unknown_world(name))
-    }
-
-    /// Fails for a founder, about which nothing can be changed.
-    fn joined_node(&self, name: &str) -> Result<Option<NodeId>, Error> {
-        let config = &self.process.config;
-        match self.listing.members(config).find(|it| it.name == name) {
-            Some(member) if config.is_voter(member.id) => Err(ErrorCode::Malformed.because(
-                format!("node `{name}` founded the cluster, and votes in every world"),
-            )),
-            member => Ok(member.map(|member| member.id)),
+            _ => Ok(calls::remove_copy(world, node)),
         }
     }
 
+    fn listed_world(&self, name: &str) -> Result<WorldRow, Error> {
+        directory::find(self.listing.tables(), name).ok_or_else(|| unknown_world(name))
+    }
+
+    fn listed_node(&self, name: &str) -> Result<NodeId, Error> {
+        let row = directory::find_node(self.listing.tables(), name);
+        let unknown = || format!("no node named `{name:.64}` has joined");
+        Ok(row
+            .ok_or_else(|| ErrorCode::UnknownNode.because(unknown()))?
+            .id)
+    }
+
+    fn placement(&self, world: WorldId) -> Placement {
+        directory::placement(self.listing.tables(), world).unwrap_or_default()
+    }
+
+    fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> Json {
+        let name = |node| self.listing.name(node, &self.process.config);
+        nodes.into_iter().map(name).collect()
+    }
+
     fn list_nodes(&self) -> Json {
-        let config = &self.process.config;
-        let describe = |it: Member| {
-            let votes = config.is_voter(it.id);
-            json!({"id": it.id, "name": it.name, "url": it.url, "peer": it.peer, "votes": votes})
+        let tables = self.listing.tables();
+        let stewards = self.placement(WorldId::DIRECTORY).seating.voters;
+        let describe = |row: NodeRow| {
+            let weight = directory::burden(tables, row.id).weight;
+            let member = self.listing.member(row.id, &self.process.config)?;
+            Some(json!({
+                "id": row.id,
+                "name": row.name,
+                "url": member.url,
+                "peer": member.peer,
+                "duty": row.duty,
+                "zone": row.sighting.machine.zone,
+                "up": row.sighting.is_up,
+                "draining": row.is_draining,
+                "directory": stewards.contains(&row.id),
+                "copies": directory::copies_on(tables, row.id).len(),
+                "votes": directory::votes_of(tables, row.id).len(),
+                "memory_bytes": row.sighting.machine.memory_bytes,
+                "used_bytes": weight.bytes,
+                "work_us_per_s": weight.work_us_per_s,
+            }))
         };
-        json!({"nodes": self.listing.members(config).map(describe).collect::<Json>()})
+        json!({"nodes": directory::nodes(tables).filter_map(describe).collect::<Json>()})
+    }
+
+    fn list_worlds(&self) -> Json {
+        let worlds = directory::worlds(self.listing.tables());
+        json!({"worlds": worlds.map(|row| self.describe_world(&row)).collect::<Json>()})
+    }
+
+    fn describe_world(&self, row: &WorldRow) -> Json {
+        let placement = self.placement(row.id);
+        let copies = directory::copies_of(self.listing.tables(), row.id);
+        let read_copies = copies.iter().filter(|copy| copy.is_read_copy);
+        json!({
+            "id": row.id,
+            "name": row.name,
+            "voters": self.names(placement.seating.voters.iter().copied()),
+            "joining": self.names(placement.joiners()),
+            "read_copies": self.names(read_copies.map(|copy| copy.node)),
+            "bytes": placement.weight.bytes,
+            "work_us_per_s": placement.weight.work_us_per_s,
+        })
     }
 
     fn list_copies(&self, world: WorldId) -> Json {
-        let config = &self.process.config;
-        let read_copies = directory::copies_of(self.listing.tables(), world);
-        let read_copies = read_copies.iter().map(|copy| (copy.node, copy.is_ready));
-        let copies = config.voters().map(|node| (node, true)).chain(read_copies);
-
-        let describe = |(node, is_ready)| {
-            let (Member { name, url, .. }, votes) =
-                (self.listing.member(node, config)?, config.is_voter(node));
-            Some(json!({"node": name, "url": url, "votes": votes, "ready": is_ready}))
+        let voters = self.placement(world).seating.voters;
+        let describe = |copy: CopyRow| {
+            let member = self.listing.member(copy.node, &self.process.config)?;
+            let (votes, ready) = (voters.contains(&copy.node), copy.is_ready);
+            Some(json!({"node": member.name, "url": member.url, "votes": votes, "ready": ready}))
         };
+        let copies = directory::copies_of(self.listing.tables(), world).into_iter();
         json!({"copies": copies.filter_map(describe).collect::<Json>()})
     }
 }

@@ -9,7 +9,7 @@ use rand::Rng;
 use reprise_query::Catalog;
 use reprise_types::input::{Action, Input, Invocation, Keyed};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, Type, WorldId, json};
+use reprise_types::{Error, ErrorCode, Type, WorldId, json};
 use reprise_world::directory;
 use serde_json::{Value as Json, json};
 
@@ -32,15 +32,7 @@ impl Gateway {
                     json!({"identity": guest.identity.to_string(), "token": guest.new_token}),
                 ));
             }
-            RequestKind::Health => {
-                let config = &self.process.config;
-                let health = Step::Respond(json!({"node": config.name(config.node)}));
-                return self
-                    .venues
-                    .get(WorldId::DIRECTORY)
-                    .refusal()
-                    .map_or(Ok(health), Err);
-            }
+            RequestKind::Health => return self.health(),
             RequestKind::Publish(publication) => match (&errand.wait, errand.world) {
                 _ if errand.compiled.is_none() => {
                     return Ok(self.compile(ticket, publication.module.clone()));
@@ -61,20 +53,51 @@ impl Gateway {
 
         errand.world = errand.world.or_else(|| self.listing.world(&errand.name));
         match (errand.world, &errand.kind) {
-            (Some(world), _) if !self.listing.is_here(world, &self.process.config) => {
-                Ok(Step::Redirect(self.any_holder(world)))
+            (Some(world), kind) if self.is_better_served_elsewhere(world, kind) => {
+                let url = self.any_holder(world);
+                url.map(Step::Redirect)
+                    .ok_or_else(|| unknown_world(&errand.name))
             }
             (Some(world), _) => self.step_in(world, ticket, errand),
-            (None, _) if errand.synced.is_none() => Ok(self.sync(WorldId::DIRECTORY, ticket)),
+            (None, _) if !self.knows_the_fleet(errand) => Ok(self.sync(WorldId::DIRECTORY, ticket)),
             (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
                 errand.show_plan(None)
             }
             (None, RequestKind::Publish(_)) => {
-                let create = Action::Invoke(directory::create_world(&errand.name, &self.boots));
+                let create =
+                    Action::Invoke(directory::calls::create_world(&errand.name, &self.boots));
                 self.propose(WorldId::DIRECTORY, ticket, errand, create, Type::U64)
             }
             (None, _) => Err(unknown_world(&errand.name)),
         }
+    }
+
+    /// A node is healthy once it serves the directory, and the steward has seen this run of it.
+    fn health(&mut self) -> Stepped {
+        if let Some(refusal) = self.venues.get(WorldId::DIRECTORY).refusal() {
+            return Err(refusal);
+        }
+        let (config, boot) = (&self.process.config, self.process.boot);
+        match directory::node(self.listing.tables(), config.node).map(|row| row.sighting) {
+            Some(sighting) if sighting.is_up && sighting.boot == boot => {
+                Ok(Step::Respond(json!({"node": config.name})))
+            }
+            _ => {
+                Err(ErrorCode::Unavailable.because("the directory has yet to list this node as up"))
+            }
+        }
+    }
+
+    /// A copy that has only just been added may take minutes to catch up.
+    fn is_better_served_elsewhere(&self, world: WorldId, kind: &RequestKind) -> bool {
+        let Some(copy) = directory::copy(self.listing.tables(), world, self.process.config.node)
+        else {
+            return true;
+        };
+        let is_about_copy = matches!(kind, RequestKind::Status | RequestKind::FailInput { .. });
+        let is_serving =
+            || (self.venues.by_world.get(&world)).is_some_and(|it| it.refusal().is_none());
+        !(copy.is_ready || is_about_copy || is_serving())
     }
 
     fn step_in(&mut self, world: WorldId, ticket: Ticket, errand: &Errand) -> Stepped {
@@ -181,7 +204,7 @@ impl Gateway {
         };
         match status.primary {
             Some(primary) if status.epoch > from => {
-                let primary = self.process.config.name(primary);
+                let primary = self.listing.name(primary, &self.process.config);
                 Step::Respond(json!({"epoch": status.epoch, "primary": primary}))
             }
             _ => {

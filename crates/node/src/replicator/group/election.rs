@@ -45,7 +45,7 @@ impl Group {
 
         let peers = &turn.host.peers;
         let is_lost = match self.primary() {
-            Some(_) if self.is_primary() => !peers.reaches_majority(),
+            Some(_) if self.is_primary() => !turn.reaches_quorum(),
             primary => primary.is_some_and(|primary| !peers.is_up(primary)),
         };
         if is_lost {
@@ -62,7 +62,7 @@ impl Group {
             self.election.failures = 0;
         }
         if self.is_primary() && !is_willing {
-            self.request_failover(turn);
+            self.request_failover(None, turn);
         }
         self.election.epoch = self.epoch();
     }
@@ -85,7 +85,7 @@ impl Group {
         }
 
         say_leaderless(turn);
-        if self.node.raft.promotable() && turn.host.peers.reaches_majority() {
+        if self.node.raft.promotable() && turn.reaches_quorum() {
             self.node.campaign().expect("any voter may campaign");
         }
         let patience = self.patience(turn);
@@ -109,8 +109,7 @@ impl Group {
     /// primaries and avoids most split votes.
     fn head_start(&self, turn: &Turn<'_>) -> Duration {
         let config = turn.config();
-        let voters: Vec<_> = config
-            .voters()
+        let voters: Vec<_> = (turn.roster.voters())
             .filter(|&it| turn.host.peers.is_up(it))
             .collect();
         let place = voters.iter().position(|&voter| voter == config.node);
@@ -155,7 +154,7 @@ impl Group {
 }
 
 fn say_leaderless(turn: &mut Turn<'_>) {
-    for voter in turn.config().other_voters().collect::<Vec<_>>() {
+    for voter in turn.other_voters() {
         turn.send(voter, Message::Leaderless);
     }
 }

@@ -3,7 +3,7 @@
 //! No quorum changes when one comes or goes, so each voter changes its own configuration, and the
 //! change is never logged.
 
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use raft::eraftpb::ConfChangeType;
 use reprise_types::{LogIndex, NodeId};
 
 use super::Group;
@@ -11,31 +11,22 @@ use crate::limits::CATCH_UP_MESSAGES;
 use crate::replicator::turn::Turn;
 
 impl Group {
-    pub(in crate::replicator) fn admit(&mut self, node: NodeId) {
-        if self.node.raft.prs().get(node.0).is_none() {
-            self.change(ConfChangeType::AddLearnerNode, node);
+    /// Returns whether the node is new to the group.
+    pub(in crate::replicator) fn admit(&mut self, node: NodeId) -> bool {
+        let is_new = self.node.raft.prs().get(node.0).is_none() && self.shunned() != Some(node);
+        if is_new {
+            self.forget_acknowledgements(node);
+            self.reconfigure(Some((ConfChangeType::AddLearnerNode, node)));
         }
+        is_new
     }
 
     pub(in crate::replicator) fn dismiss(&mut self, node: NodeId) {
-        if self.node.raft.prs().conf().learners().contains(&node.0) {
-            self.change(ConfChangeType::RemoveNode, node);
+        let is_learner = self.node.raft.prs().conf().learners().contains(&node.0);
+        if is_learner && node.0 != self.node.raft.id {
+            self.reconfigure(Some((ConfChangeType::RemoveNode, node)));
             self.forget_acknowledgements(node);
         }
-    }
-
-    fn change(&mut self, change_type: ConfChangeType, node: NodeId) {
-        let change = ConfChangeSingle {
-            change_type,
-            node_id: node.0,
-            ..Default::default()
-        };
-        let change = ConfChangeV2 {
-            changes: vec![change].into(),
-            ..Default::default()
-        };
-        let changed = self.node.raft.apply_conf_change(&change);
-        changed.expect("a learner can always come or go");
     }
 
     /// Raft sends a copy that is far behind a whole window of full messages in one turn. A narrow
@@ -43,15 +34,12 @@ impl Group {
     pub(super) fn pace_learners(&mut self, turn: &Turn<'_>) {
         let (last, usual) = (self.last_index().0, turn.tuning().messages_in_flight);
         for (&id, progress) in self.node.raft.mut_prs().iter_mut() {
-            if !turn.config().is_voter(NodeId(id)) {
-                let is_far_behind = progress.matched + (usual as u64) < last;
-                let window = if is_far_behind {
-                    CATCH_UP_MESSAGES.min(usual)
-                } else {
-                    usual
-                };
-                progress.ins.set_cap(window);
-            }
+            let is_far_behind = progress.matched + (usual as u64) < last;
+            let window = match is_far_behind && !self.roster.is_voter(NodeId(id)) {
+                true => CATCH_UP_MESSAGES.min(usual),
+                false => usual,
+            };
+            progress.ins.set_cap(window);
         }
     }
 
@@ -64,7 +52,7 @@ impl Group {
     pub(in crate::replicator) fn held_by_learners(&self, turn: &Turn<'_>) -> LogIndex {
         let progress = self.node.raft.prs().iter().filter(|&(&id, _)| {
             let node = NodeId(id);
-            self.is_primary() && !turn.config().is_voter(node) && turn.host.peers.is_up(node)
+            self.is_primary() && !self.roster.is_voter(node) && turn.host.peers.is_up(node)
         });
         LogIndex(progress.map(|(_, it)| it.matched).min().unwrap_or(u64::MAX))
     }

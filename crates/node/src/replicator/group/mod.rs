@@ -5,6 +5,7 @@
 
 mod election;
 mod learners;
+mod membership;
 mod primary;
 mod translate;
 
@@ -14,6 +15,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, StateRole};
 use reprise_disk::{RecordBody, Standing};
 use reprise_types::probe::{planted, reached};
+use reprise_types::roster::Roster;
 use reprise_types::{Epoch, LogIndex, NodeId};
 
 use self::election::Election;
@@ -30,6 +32,8 @@ pub(super) struct Group {
     node: RawNode<Storage>,
     /// As last written.
     standing: Standing,
+    /// What Raft has been configured with.
+    roster: Roster,
     unflushed: VecDeque<Unflushed>,
     read_answers: Vec<(Vec<u8>, LogIndex)>,
     election: Election,
@@ -59,15 +63,22 @@ impl Group {
         };
         let standing = ledger.standing;
         let silence = slog::Logger::root(slog::Discard, slog::o!());
-        let node = RawNode::new(&settings, Storage::new(ledger, turn.config()), &silence);
-        Self {
+        let node = RawNode::new(
+            &settings,
+            Storage::new(ledger, turn.config().node),
+            &silence,
+        );
+        let mut group = Self {
             node: node.expect("the settings are valid"),
             standing,
+            roster: Roster::default(),
             unflushed: VecDeque::new(),
             read_answers: Vec::new(),
             election: Election::default(),
             reign: Reign::default(),
-        }
+        };
+        group.obey_roster();
+        group
     }
 
     pub(super) fn epoch(&self) -> Epoch {
@@ -149,7 +160,7 @@ impl Group {
         match message {
             Message::Leaderless => self.on_leaderless(from),
             Message::Behind { epoch, base } => self.go_on_after(from, epoch, base),
-            Message::Failover if self.is_primary() => self.request_failover(turn),
+            Message::Failover(heir) if self.is_primary() => self.request_failover(heir, turn),
             Message::Raft(message) => {
                 if let Some(message) = translate::from_wire(message, from, turn.config().node) {
                     self.on_raft_message(message, turn);
@@ -182,6 +193,7 @@ impl Group {
     /// Does what follows from everything since the last turn.
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
         loop {
+            self.review_roster(turn);
             self.on_flushed(turn);
             self.lead(turn);
             if !self.node.has_ready() {
@@ -195,11 +207,13 @@ impl Group {
         let mut ready = self.node.ready();
         let write = self.write(ready.entries(), turn);
 
+        let shunned = self.shunned().filter(|_| self.is_primary());
         let mut promises = Vec::new();
         for message in ready
             .take_messages()
             .into_iter()
             .chain(ready.take_persisted_messages())
+            .filter(|message| Some(NodeId(message.to)) != shunned)
         {
             match is_promise(&message) {
                 true => promises.push(message),

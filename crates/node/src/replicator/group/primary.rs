@@ -157,18 +157,22 @@ impl Group {
         }
     }
 
-    /// Starts to hand over, or asks the primary to.
-    pub(in crate::replicator) fn request_failover(&mut self, turn: &mut Turn<'_>) {
+    /// Starts to hand over, to `heir` or to any voter, or asks the primary to.
+    pub(in crate::replicator) fn request_failover(
+        &mut self,
+        heir: Option<NodeId>,
+        turn: &mut Turn<'_>,
+    ) {
         if !self.is_primary() {
             return self
                 .primary()
                 .into_iter()
-                .for_each(|it| turn.send(it, Message::Failover));
+                .for_each(|it| turn.send(it, Message::Failover(heir)));
         }
         if self.reign().succession.is_some() || !turn.has_come(self.reign.next_succession_at) {
             return;
         }
-        match self.choose_heir(turn) {
+        match self.choose_heir(heir, turn) {
             Some(heir) => {
                 let give_up_at = turn.wake_after(turn.tuning().peer_timeout);
                 self.reign.succession = Some(Succession {
@@ -183,7 +187,7 @@ impl Group {
 
     /// One of the willing voters that have everything committed. It is drawn at random so that one
     /// which keeps declining is not asked for ever.
-    fn choose_heir(&self, turn: &mut Turn<'_>) -> Option<NodeId> {
+    fn choose_heir(&self, wanted: Option<NodeId>, turn: &mut Turn<'_>) -> Option<NodeId> {
         let commit = self.node.raft.raft_log.committed;
         let is_fit = |voter: &NodeId| {
             let has_caught_up = self
@@ -191,17 +195,20 @@ impl Group {
                 .acknowledged
                 .get(voter)
                 .is_some_and(|&it| it >= commit);
-            has_caught_up && turn.host.peers.is_willing_to_lead(*voter)
+            has_caught_up
+                && wanted.is_none_or(|it| it == *voter)
+                && turn.host.peers.is_willing_to_lead(*voter)
         };
-        let heirs: Vec<_> = turn.config().other_voters().filter(is_fit).collect();
+        let heirs: Vec<_> = turn.other_voters().filter(is_fit).collect();
         heirs.choose(&mut turn.host.random).copied()
     }
 
     /// While acknowledgements are held back, Raft sends only a message for each heartbeat, so an heir
     /// may never catch up. Two sound voters need nothing of ours: what is committed is with one of them.
     fn resign_if_stalled(&mut self, turn: &mut Turn<'_>) {
-        let are_sound =
-            (turn.config().other_voters()).all(|it| turn.host.peers.is_willing_to_lead(it));
+        let are_sound = turn
+            .other_voters()
+            .all(|it| turn.host.peers.is_willing_to_lead(it));
         if turn.host.writes.is_stalled() && are_sound {
             reached("node: a stalled primary resigns");
             self.disbelieve();

@@ -5,7 +5,6 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use reprise_disk::Entry;
 use reprise_types::{Epoch, LogIndex, NodeId};
 
-use crate::Config;
 use crate::replicator::entries::Entries;
 use crate::replicator::message::{Message, RaftMessage};
 use crate::replicator::stage::Ledger;
@@ -95,7 +94,7 @@ pub(super) struct Storage {
 }
 
 impl Storage {
-    pub(super) fn new(ledger: Ledger, config: &Config) -> Self {
+    pub(super) fn new(ledger: Ledger, node: NodeId) -> Self {
         let Ledger {
             standing,
             entries,
@@ -107,10 +106,9 @@ impl Storage {
             commit: commit.0,
             ..Default::default()
         };
-        let members = (
-            config.voters().map(|it| it.0),
-            (!config.votes()).then_some(config.node.0),
-        );
+        let seated = entries.roster().seated();
+        let is_seated = seated.clone().any(|voter| voter == node);
+        let members = (seated.map(|it| it.0), (!is_seated).then_some(node.0));
         Self {
             entries,
             commit,

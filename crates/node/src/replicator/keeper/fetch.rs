@@ -231,10 +231,7 @@ impl Fetch {
             ..
         } = self.terms;
         let spared = (self.shunned.or(primary)).filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
-        let peers = turn
-            .config()
-            .other_voters()
-            .filter(|&peer| Some(peer) != spared);
+        let peers = turn.other_voters().filter(|&peer| Some(peer) != spared);
         for peer in peers.collect::<Vec<_>>() {
             turn.send(
                 peer,

@@ -278,7 +278,13 @@ impl Keeper {
             Restored::Found(snapshot) => return Some(snapshot),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
-                delivery.restore(world, at, self.suspicion.take(), turn);
+                delivery.restore(
+                    world,
+                    at,
+                    sources.log.committed_roster(),
+                    self.suspicion.take(),
+                    turn,
+                );
                 self.saver = Saver::from(snapshot.clone());
                 self.shelf.start_from(snapshot);
                 (self.restore, self.stopped, self.stopped_at) = (None, None, None);

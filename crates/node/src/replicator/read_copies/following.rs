@@ -1,4 +1,5 @@
-//! A read copy's side of getting the log: it asks every voter to send it, should that one lead.
+//! A copy's side of getting the log: it asks every member to send it, should that one lead. Voters
+//! ask too, so that one which loses its seat goes on as a read copy without a pause.
 //!
 //! A primary remembers how far each copy has come, and a read copy that was dropped and added again
 //! has come nowhere. So each life of a copy has a nonce, and the copy heeds a voter only once that
@@ -46,7 +47,7 @@ impl Following {
 
     pub(in crate::replicator) fn advance(&mut self, turn: &mut Turn<'_>) {
         let is_owed = |voter: &NodeId| !self.heeds(*voter) && turn.host.peers.is_up(*voter);
-        let voters: Vec<_> = turn.config().voters().filter(is_owed).collect();
+        let voters: Vec<_> = turn.other_members().filter(is_owed).collect();
         if voters.is_empty() || !turn.has_come(self.ask_at) {
             return;
         }

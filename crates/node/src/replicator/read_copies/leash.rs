@@ -55,7 +55,7 @@ impl Leash {
         let wait = turn.tuning().peer_retry;
         if turn.has_come(*self.ask_at.get_or_insert(turn.now() + wait)) {
             reached("node: a read copy asks how far the voters have come");
-            for voter in turn.config().voters().collect::<Vec<_>>() {
+            for voter in turn.other_voters() {
                 turn.send(voter, Message::Follow(FollowMessage::HowFar));
             }
             self.ask_at = Some(turn.wake_after(wait));

@@ -60,7 +60,7 @@ impl Tenancy {
     /// Why clients should go elsewhere, if this is the reason.
     pub(in crate::replicator) fn explain(&self) -> Option<&'static str> {
         let is_held = matches!(self.step, Step::Held);
-        (!is_held).then_some("this node's read copy has been removed")
+        (!is_held).then_some("this node's copy has been removed")
     }
 
     /// Returns whether the copy must now drop what it has in memory.

@@ -1,0 +1,42 @@
+//! What a node tells the cluster about its machine, so that it is given a fair share.
+
+use std::fs;
+
+use reprise_node::Machine;
+
+/// What a machine is taken to have if it does not say.
+const USUAL_MEMORY_BYTES: u64 = 16 << 30;
+
+#[derive(clap::Args)]
+pub(super) struct MachineFlags {
+    /// A name that this node shares with those that can fail with it, such as a rack's. A world's
+    /// voters are put in different zones
+    #[arg(long, env = "REPRISE_ZONE", value_parser = crate::api::path_step)]
+    zone: Option<String>,
+    /// The memory that worlds may be placed in [default: the machine's, or its container's]
+    #[arg(long, value_name = "MB", env = "REPRISE_MEMORY_MB", value_parser = clap::value_parser!(u32).range(1..))]
+    memory_mb: Option<u32>,
+}
+
+impl MachineFlags {
+    pub(super) fn describe(&self) -> Machine {
+        let given = self.memory_mb.map(|megabytes| u64::from(megabytes) << 20);
+        let found = || installed_bytes().into_iter().chain(container_bytes()).min();
+        Machine {
+            zone: self.zone.clone().unwrap_or_default(),
+            memory_bytes: given.or_else(found).unwrap_or(USUAL_MEMORY_BYTES),
+        }
+    }
+}
+
+fn installed_bytes() -> Option<u64> {
+    let text = fs::read_to_string("/proc/meminfo").ok()?;
+    let total = text.lines().find_map(|it| it.strip_prefix("MemTotal:"))?;
+    let kilobytes: u64 = total.split_whitespace().next()?.parse().ok()?;
+    Some(kilobytes << 10)
+}
+
+fn container_bytes() -> Option<u64> {
+    let text = fs::read_to_string("/sys/fs/cgroup/memory.max").ok()?;
+    text.trim().parse().ok()
+}

@@ -1,0 +1,77 @@
+//! What each node tells the steward: one message a round, however many worlds it has.
+
+use reprise_types::{Moment, NodeId, WorldId};
+use reprise_world::directory::{Machine, Weight};
+use serde::{Deserialize, Serialize};
+
+use crate::Effect;
+use crate::limits::WEIGHT_SMOOTHING_ROUNDS;
+use crate::replicator::message::Body;
+use crate::replicator::{Progress, Replicator};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::replicator) struct Census {
+    pub(super) machine: Machine,
+    /// The worlds that it leads and serves.
+    pub(super) reigns: Vec<(WorldId, Weight)>,
+}
+
+/// Measures what one copy costs.
+#[derive(Default)]
+pub(in crate::replicator) struct Scale {
+    /// When it was last read, and the work that had been done by then.
+    last: Option<(Moment, u64)>,
+    work_us_per_s: u64,
+}
+
+impl Scale {
+    /// For a copy that serves. One that is replaying its log works harder than its world does.
+    pub(in crate::replicator) fn read(&mut self, progress: &Progress, now: Moment) -> Weight {
+        let work_us = progress.effort.replay_us;
+        if let Some((at, before)) = self.last.replace((now, work_us)) {
+            let elapsed_ms = (now.since(at).as_millis() as u64).max(1);
+            let rate = work_us.saturating_sub(before).saturating_mul(1000) / elapsed_ms;
+            let past = self.work_us_per_s * (WEIGHT_SMOOTHING_ROUNDS - 1);
+            self.work_us_per_s = (past + rate) / WEIGHT_SMOOTHING_ROUNDS;
+        }
+        Weight {
+            bytes: progress.bytes,
+            work_us_per_s: self.work_us_per_s,
+        }
+    }
+
+    pub(in crate::replicator) fn pause(&mut self) {
+        self.last = None;
+    }
+}
+
+impl Replicator {
+    pub(super) fn send_census(
+        &mut self,
+        steward: Option<NodeId>,
+        now: Moment,
+        effects: &mut Vec<Effect>,
+    ) {
+        let (told, due) = &mut self.steward.census;
+        let is_due = std::mem::replace(told, steward) != steward || now >= *due;
+        let Some(steward) = steward.filter(|_| is_due) else {
+            return;
+        };
+        let config = &self.host.process.config;
+        *due = now + config.tuning.survey_interval;
+
+        let copies = self.copies.iter_mut();
+        let reigns = copies.filter_map(|(&world, copy)| {
+            let weight = copy.weigh(now)?;
+            (copy.primary() == Some(config.node)).then_some((world, weight))
+        });
+        let census = Census {
+            reigns: reigns.collect(),
+            machine: config.machine.clone(),
+        };
+        match steward == config.node {
+            true => self.steward.on_census(steward, census, now),
+            false => self.host.peers.send(steward, Body::Census(census), effects),
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Looking after the fleet, which is the work of the directory's primary.
+//!
+//! Every node sends it a [`census`]. It lists what it sees of the nodes, and has a job draw a
+//! [`Plan`] of repairs and moves. All that it knows is in memory and is sent again each round, so
+//! whoever is elected next can carry on.
+
+mod census;
+
+use std::collections::BTreeMap;
+
+use reprise_types::probe::reached;
+use reprise_types::{Moment, NodeId, WorldId};
+use reprise_world::directory::{
+    self, Machine, Newcomer, NodeRow, Observed, Plan, Sighting, Survey, calls,
+};
+
+pub(super) use self::census::{Census, Scale};
+use super::Replicator;
+use super::message::{Body, Message};
+use super::turn::Host;
+use crate::limits::{CENSUS_LIFE_ROUNDS, PLANS_PER_ROUND, STEADY_ROUNDS};
+use crate::pending::Pending;
+use crate::{Effect, Member, Now, Report};
+
+#[derive(Default)]
+pub(super) struct Steward {
+    /// Whom this node last sent its census, and when the next is due.
+    census: (Option<NodeId>, Moment),
+    /// `None` on every node but one.
+    office: Option<Office>,
+}
+
+#[derive(Default)]
+struct Office {
+    since: Moment,
+    machines: BTreeMap<NodeId, Machine>,
+    /// What each world's primary last said, and when.
+    worlds: BTreeMap<WorldId, (Observed, Moment)>,
+    /// When to compare the nodes with their rows.
+    look_at: Moment,
+    plan_at: Moment,
+    plan: Option<Pending<Plan>>,
+}
+
+impl Steward {
+    pub(super) fn deadline(&self) -> Option<Moment> {
+        let census = self.census.0.map(|_| self.census.1);
+        let office = self.office.as_ref().map(|it| it.look_at.min(it.plan_at));
+        census.into_iter().chain(office).min()
+    }
+
+    /// A move may have ended, and so made room for the next.
+    pub(super) fn on_listed(&mut self, now: Moment, host: &Host) {
+        if let Some(office) = &mut self.office {
+            let soon = now + host.process.config.tuning.survey_interval / PLANS_PER_ROUND;
+            (office.look_at, office.plan_at) = (now, office.plan_at.min(soon));
+        }
+    }
+
+    pub(super) fn on_link_changed(&mut self, now: Moment) {
+        self.office.iter_mut().for_each(|it| it.look_at = now);
+    }
+
+    pub(super) fn on_census(&mut self, from: NodeId, census: Census, now: Moment) {
+        let Some(office) = &mut self.office else {
+            return;
+        };
+        if office.machines.insert(from, census.machine.clone()) != Some(census.machine) {
+            office.look_at = now;
+        }
+        for (world, weight) in census.reigns {
+            let primary = from;
+            (office.worlds).insert(world, (Observed { primary, weight }, now));
+        }
+    }
+}
+
+impl Replicator {
+    pub(super) fn keep_fleet(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let (primary, now) = (self.directory().primary(), now.steady);
+        if primary != Some(self.host.process.config.node) {
+            self.steward.office = None;
+        } else if self.steward.office.is_none() {
+            self.steward.office = Some(Office {
+                since: now,
+                ..Office::default()
+            });
+        }
+        self.send_census(primary, now, effects);
+
+        let is_current = self.directory().is_serving();
+        let Some(office) = &mut self.steward.office else {
+            return;
+        };
+        if !is_current {
+            let soon = now + self.host.process.config.tuning.peer_retry;
+            return (office.look_at, office.plan_at) = (soon, soon);
+        }
+        if now >= office.look_at {
+            office.look(&mut self.host, now);
+        }
+        let plan = office.take_plan();
+        if now >= office.plan_at {
+            office.begin_plan(plan.is_some(), &self.host, now, effects);
+        }
+        plan.into_iter().for_each(|it| self.carry_out(&it, effects));
+    }
+
+    fn carry_out(&mut self, plan: &Plan, effects: &mut Vec<Effect>) {
+        plan.calls().for_each(|call| self.host.call_directory(call));
+        let Host {
+            listing, process, ..
+        } = &self.host;
+        effects.extend(plan.orders.iter().map(|placement| {
+            reached("node: the steward orders a move");
+            let names = placement
+                .goal
+                .iter()
+                .map(|&it| listing.name(it, &process.config));
+            Effect::Report(Report::Ordered {
+                world: placement.world,
+                voters: names.collect(),
+            })
+        }));
+
+        for &(world, _, heir) in &plan.hand_overs {
+            reached("node: the steward moves a primary");
+            if heir != self.host.process.config.node {
+                (self.host.peers).send(heir, Body::World(world, Message::Nominate), effects);
+            } else if let Some(copy) = self.copies.get_mut(&world) {
+                copy.nominate();
+                self.stirred.insert(world);
+            }
+        }
+    }
+}
+
+impl Office {
+    /// Has the founders listed, or else corrects each row that is no longer true.
+    fn look(&mut self, host: &mut Host, now: Moment) {
+        let (listing, process) = (host.listing.clone(), host.process.clone());
+        let mut news = Vec::new();
+        if !directory::is_founded(listing.tables()) {
+            let founders = process.config.founders.iter().cloned().map(founder);
+            news.push(calls::found(founders.collect()));
+        }
+        for row in directory::nodes(listing.tables()) {
+            let sighting = self.sight(&row, host, now);
+            news.extend((sighting != row.sighting).then(|| calls::sight(row.id, sighting)));
+        }
+
+        let tuning = &process.config.tuning;
+        self.look_at = match news.is_empty() {
+            true => now + tuning.survey_interval,
+            false => now + tuning.input_retry,
+        };
+        news.into_iter().for_each(|call| host.call_directory(call));
+    }
+
+    fn sight(&self, row: &NodeRow, host: &Host, now: Moment) -> Sighting {
+        let old = &row.sighting;
+        let machine = self.machines.get(&row.id).unwrap_or(&old.machine).clone();
+        let is_up = match host.peers.down_since(row.id) {
+            Some(since) => old.is_up && now < since + host.process.config.tuning.node_lost,
+            None => machine.memory_bytes > 0,
+        };
+        let boot = host.peers.boot(row.id).filter(|_| host.peers.is_up(row.id));
+        Sighting {
+            is_up,
+            boot: boot.unwrap_or(old.boot),
+            machine,
+        }
+    }
+
+    /// Until the nodes say otherwise, the plan's hand-overs are taken to have happened.
+    fn take_plan(&mut self) -> Option<Plan> {
+        let plan = self.plan.as_ref()?.take()?;
+        self.plan = None;
+        for (world, _, heir) in &plan.hand_overs {
+            (self.worlds.entry(*world)).and_modify(|(observed, _)| observed.primary = *heir);
+        }
+        Some(plan)
+    }
+
+    /// A plan that has only just been drawn is not in the listing yet, so the next one waits.
+    fn begin_plan(&mut self, has_plan: bool, host: &Host, now: Moment, effects: &mut Vec<Effect>) {
+        let interval = host.process.config.tuning.survey_interval;
+        self.plan_at = now + interval;
+        if has_plan || self.plan.as_ref().is_some_and(|plan| !plan.has_ended()) {
+            return;
+        }
+        (self.worlds).retain(|_, (_, at)| now < *at + interval * CENSUS_LIFE_ROUNDS);
+
+        let (listing, survey) = (host.listing.clone(), self.survey(host, now));
+        let (plan, promise) = Pending::new(WorldId::DIRECTORY);
+        let draw = move || promise.keep(Plan::draw(listing.tables(), &survey));
+        effects.push(Effect::job("plan repairs and moves", draw));
+        self.plan = Some(plan);
+    }
+
+    fn survey(&self, host: &Host, now: Moment) -> Survey {
+        let tuning = &host.process.config.tuning;
+        let mut survey = Survey {
+            worlds: self.worlds.iter().map(|(&id, it)| (id, it.0)).collect(),
+            moves_per_node: tuning.moves_per_node,
+            ..Survey::default()
+        };
+        for NodeRow { id, .. } in directory::nodes(host.listing.tables()) {
+            if let Some(since) = host.peers.down_since(id) {
+                survey.absent.insert(id);
+                (survey.lost).extend((now >= since + tuning.repair_grace).then_some(id));
+            } else {
+                let since = host.peers.up_since(id).max(self.since);
+                let is_steady = now >= since + tuning.survey_interval * STEADY_ROUNDS;
+                survey.steady.extend(is_steady.then_some(id));
+            }
+        }
+        survey
+    }
+}
+
+fn founder(
+    Member {
+        name, url, peer, ..
+    }: Member,
+) -> Newcomer {
+    Newcomer {
+        name,
+        url,
+        peer,
+        ..Newcomer::default()
+    }
+}

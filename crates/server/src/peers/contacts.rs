@@ -1,0 +1,78 @@
+//! The peers that this node should be connected to, and when and where to dial each.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::thread::{self, JoinHandle};
+
+use reprise_types::{Moment, NodeId};
+
+use crate::limits;
+
+#[derive(Default)]
+pub(super) struct Contacts(BTreeMap<NodeId, Contact>);
+
+struct Contact {
+    host: String,
+    address: Option<SocketAddr>,
+    /// A name may take seconds to look up, which the replicator's thread cannot spare.
+    lookup: Option<JoinHandle<Option<SocketAddr>>>,
+    look_up_at: Moment,
+    /// When it last had a link, or was first wanted.
+    linked_at: Moment,
+}
+
+impl Contacts {
+    pub(super) fn replace(&mut self, peers: Vec<(NodeId, String)>, now: Moment) {
+        let mut old = std::mem::take(&mut self.0);
+        for (node, host) in peers {
+            let known = old.remove(&node).filter(|contact| contact.host == host);
+            let contact = known.unwrap_or_else(|| Contact {
+                address: host.parse().ok(),
+                host,
+                lookup: None,
+                look_up_at: now,
+                linked_at: now,
+            });
+            self.0.insert(node, contact);
+        }
+    }
+
+    pub(super) fn contains(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
+    /// Those to dial now. Both ends may want a link, so the one with the lower id waits a little.
+    pub(super) fn due(
+        &mut self,
+        own: NodeId,
+        is_linked: impl Fn(NodeId) -> bool,
+        now: Moment,
+    ) -> Vec<(NodeId, SocketAddr)> {
+        let mut due = Vec::new();
+        for (&node, contact) in &mut self.0 {
+            if is_linked(node) {
+                contact.linked_at = now;
+            } else if node < own || now >= contact.linked_at + limits::DIAL_DEFERENCE {
+                due.extend(contact.find(now).map(|address| (node, address)));
+            }
+        }
+        due
+    }
+}
+
+impl Contact {
+    /// A name is looked up again for as long as it leads nowhere, since its machine may have moved.
+    fn find(&mut self, now: Moment) -> Option<SocketAddr> {
+        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
+            self.address = lookup.join().ok().flatten().or(self.address);
+        }
+        let is_name = self.host.parse::<SocketAddr>().is_err();
+        if is_name && self.lookup.is_none() && now >= self.look_up_at {
+            self.look_up_at = now + limits::LOOKUP_INTERVAL;
+            let host = self.host.clone();
+            let look_up = move || host.to_socket_addrs().ok()?.next();
+            self.lookup = thread::Builder::new().spawn(look_up).ok();
+        }
+        self.address
+    }
+}

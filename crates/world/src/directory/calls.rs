@@ -1,0 +1,73 @@
+//! What can be asked of the directory.
+
+use reprise_types::input::Invocation;
+use reprise_types::roster::Roster;
+use reprise_types::{BootId, NodeId, WorldId};
+
+use super::schema::Rule;
+use super::{Newcomer, Placement, Seating, Sighting, Weight};
+
+/// Lists the founders, with ids from 1, unless that has been done.
+pub fn found(founders: Vec<Newcomer>) -> Invocation {
+    Rule::Found.call(&founders)
+}
+
+/// Lists a node. One that has lost its disk finds itself listed already, and keeps its id.
+pub fn join(newcomer: &Newcomer) -> Invocation {
+    Rule::Join.call(newcomer)
+}
+
+/// Notes what the steward sees of a node.
+pub fn sight(node: NodeId, sighting: Sighting) -> Invocation {
+    Rule::Sight.call(&(node, sighting))
+}
+
+/// Has a node emptied, or lets it be given worlds again.
+pub fn drain(node: NodeId, is_draining: bool) -> Invocation {
+    Rule::Drain.call(&(node, is_draining))
+}
+
+/// Removes a node that has no votes, and its read copies.
+pub fn retire(node: NodeId) -> Invocation {
+    Rule::Retire.call(&node)
+}
+
+/// Adds and places a world, unless one has that name. Either way its value is the world's id.
+pub fn create_world(name: &str, boots: &[BootId]) -> Invocation {
+    Rule::CreateWorld.call(&(name.to_owned(), boots.to_vec()))
+}
+
+/// Removes a world, and so has every node drop its copy.
+pub fn delete_world(world: WorldId) -> Invocation {
+    Rule::DeleteWorld.call(&world)
+}
+
+/// Gives a world the goal that a placement has, unless that order has been given already.
+pub fn order(placement: &Placement) -> Invocation {
+    Rule::Order.call(&(placement.world, placement.order, placement.goal.clone()))
+}
+
+/// Notes a world's roster, which must be committed and have no move under way.
+pub fn seat(world: WorldId, roster: Roster) -> Invocation {
+    Rule::Seat.call(&(world, Seating::from(roster)))
+}
+
+/// Notes what a copy of a world costs.
+pub fn weigh(world: WorldId, weight: Weight) -> Invocation {
+    Rule::Weigh.call(&(world, weight))
+}
+
+/// Gives a node a read copy of a world.
+pub fn add_copy(world: WorldId, node: NodeId) -> Invocation {
+    Rule::AddCopy.call(&(world, node))
+}
+
+/// Notes that a read copy has caught up, unless it has been removed.
+pub fn mark_ready(world: WorldId, node: NodeId) -> Invocation {
+    Rule::MarkReady.call(&(world, node))
+}
+
+/// Takes a read copy away.
+pub fn remove_copy(world: WorldId, node: NodeId) -> Invocation {
+    Rule::RemoveCopy.call(&(world, node))
+}

@@ -1,0 +1,156 @@
+//! Which node suits a copy best.
+//!
+//! In order of importance: one that is up, in a zone of its own, with room, among the world's other
+//! voters' usual partners, and lightly loaded. Load is a sum of squares, one for each of copies,
+//! memory and work. So each is evened out by itself, and no number of idle worlds makes up for two
+//! hot ones on one node.
+
+use std::collections::BTreeMap;
+
+use reprise_store::Tables;
+use reprise_types::NodeId;
+
+use super::{Burden, Duty, NodeRow, Placement, Weight};
+use crate::limits::{FULL_PERCENT, NEW_WORLD, USUAL_PARTNERS};
+
+/// One copy counts as much as a hundredth of a machine's memory, or of a core.
+const UNIT: i128 = 10_000;
+
+/// The nodes that can vote, and what they carry.
+pub(super) struct Chart {
+    pub(super) nodes: BTreeMap<NodeId, Site>,
+}
+
+pub(super) struct Site {
+    pub(super) row: NodeRow,
+    pub(super) burden: Burden,
+}
+
+/// Less is better, field by field.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Drawbacks {
+    pub(super) is_draining: bool,
+    pub(super) is_down: bool,
+    /// How many of the world's other voters are in its zone.
+    pub(super) neighbours: usize,
+    pub(super) is_full: bool,
+    /// How many new partnerships it would take that give a node more than the usual number.
+    strains: usize,
+    cost: i128,
+}
+
+impl Chart {
+    pub(super) fn of(tables: &Tables) -> Self {
+        let rows = super::nodes(tables).filter(|row| row.duty == Duty::Votes);
+        let site = |row: NodeRow| {
+            let burden = super::burden(tables, row.id);
+            (row.id, Site { row, burden })
+        };
+        Self {
+            nodes: rows.map(site).collect(),
+        }
+    }
+
+    pub(super) fn voters_for_new_world(&self, seats: usize) -> Vec<NodeId> {
+        let mut voters = Vec::new();
+        for _ in 0..seats {
+            let best = self.candidates(&voters, NEW_WORLD).min();
+            voters.extend(best.map(|(_, node)| node));
+        }
+        voters
+    }
+
+    /// Every node that could vote beside `others`.
+    pub(super) fn candidates<'a>(
+        &'a self,
+        others: &'a [NodeId],
+        weight: Weight,
+    ) -> impl Iterator<Item = (Drawbacks, NodeId)> + 'a {
+        let sites = self.nodes.iter().filter(|(node, _)| !others.contains(node));
+        sites.map(move |(&node, site)| (self.drawbacks(site, others, weight), node))
+    }
+
+    fn drawbacks(&self, site: &Site, others: &[NodeId], weight: Weight) -> Drawbacks {
+        let (load, extra) = (site.load(), site.load_of(1, weight));
+        Drawbacks {
+            is_draining: site.row.is_draining,
+            is_down: !site.row.sighting.is_up,
+            neighbours: self.neighbours(site, others),
+            is_full: load[1] + extra[1] > FULL_PERCENT * UNIT,
+            strains: self.strains(site, others, USUAL_PARTNERS),
+            cost: squares(load, extra, 1) - squares(load, extra, 0),
+        }
+    }
+
+    pub(super) fn neighbours(&self, site: &Site, others: &[NodeId]) -> usize {
+        let is_beside = |other: &&Site| !site.zone().is_empty() && other.zone() == site.zone();
+        self.sites(others).filter(is_beside).count()
+    }
+
+    /// Partners ping each other, so a node with a few dozen costs the same in a fleet of any size.
+    pub(super) fn strains(&self, site: &Site, others: &[NodeId], most_partners: usize) -> usize {
+        let is_crowded = |site: &Site| site.burden.partners.len() >= most_partners;
+        let strangers = (self.sites(others)).filter(|it| !site.burden.has_partner(it.row.id));
+        (strangers.filter(|other| is_crowded(site) || is_crowded(other))).count()
+    }
+
+    fn sites(&self, nodes: &[NodeId]) -> impl Iterator<Item = &Site> {
+        nodes.iter().filter_map(|node| self.nodes.get(node))
+    }
+
+    /// Gives a placement its next order, and counts that as carried out.
+    pub(super) fn reassign(&mut self, placement: &mut Placement, from: NodeId, to: NodeId) {
+        self.account(placement, Burden::put_down);
+        let seat = placement.goal.iter_mut().find(|node| **node == from);
+        *seat.expect("only a node in the goal is replaced") = to;
+        placement.order += 1;
+        self.account(placement, Burden::take_on);
+    }
+
+    fn account(&mut self, placement: &Placement, change: fn(&mut Burden, &Placement)) {
+        for node in &placement.goal {
+            if let Some(site) = self.nodes.get_mut(node) {
+                change(&mut site.burden, placement);
+            }
+        }
+    }
+}
+
+impl Site {
+    fn zone(&self) -> &str {
+        &self.row.sighting.machine.zone
+    }
+
+    fn load(&self) -> [i128; 3] {
+        self.load_of(self.burden.copies, self.burden.weight)
+    }
+
+    /// Copies, memory and work, in the same unit. The bounds keep squares from overflowing.
+    fn load_of(&self, copies: u64, weight: Weight) -> [i128; 3] {
+        let memory = i128::from(self.row.sighting.machine.memory_bytes.max(1));
+        let load = [
+            i128::from(copies) * UNIT,
+            i128::from(weight.bytes) * 100 * UNIT / memory,
+            i128::from(weight.work_us_per_s) * UNIT / 10_000,
+        ];
+        load.map(|part| part.min(1 << 48))
+    }
+
+    /// How much more even the fleet would be if a copy moved from here to `to`, less a margin that
+    /// keeps worlds from going to and fro as their weights waver.
+    pub(super) fn gain(&self, to: &Self, weight: Weight) -> i128 {
+        let (here, leaving) = (self.load(), self.load_of(1, weight));
+        let (there, arriving) = (to.load(), to.load_of(1, weight));
+        let relief = squares(here, leaving, 0) - squares(here, leaving, -1);
+        let cost = squares(there, arriving, 1) - squares(there, arriving, 0);
+        relief - cost - squares([0; 3], arriving, 1)
+    }
+}
+
+/// The sum of the squares of `load` with so many `extra`s.
+fn squares(load: [i128; 3], extra: [i128; 3], times: i128) -> i128 {
+    let parts = load.into_iter().zip(extra);
+    parts
+        .map(|(load, extra)| (load + extra * times).pow(2))
+        .sum()
+}

@@ -1,0 +1,270 @@
+//! What the steward should do next: a function of the directory and of what the nodes have said.
+//!
+//! Nothing is remembered from one plan to the next, so a new steward carries on where the last
+//! left off. No plan can do harm, since each world takes its own steps safely or not at all.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use reprise_store::Tables;
+use reprise_types::input::Invocation;
+use reprise_types::{NodeId, WorldId};
+
+use super::chart::{Chart, Drawbacks};
+use super::{Placement, Weight, calls};
+use crate::limits::{LEAST_NEWS, MOST_PARTNERS, WEIGHINGS_PER_PLAN};
+
+/// What the steward knows, and the directory does not.
+#[derive(Clone, Debug, Default)]
+pub struct Survey {
+    /// The nodes that are out of reach.
+    pub absent: BTreeSet<NodeId>,
+    /// Those of them whose grace is over.
+    pub lost: BTreeSet<NodeId>,
+    /// The nodes that have been within reach for long enough to be made primary.
+    pub steady: BTreeSet<NodeId>,
+    /// The worlds that have a primary which serves.
+    pub worlds: BTreeMap<WorldId, Observed>,
+    /// How many copies a node may be fetching at once.
+    pub moves_per_node: usize,
+}
+
+/// What a world's primary has said.
+#[derive(Clone, Copy, Debug)]
+pub struct Observed {
+    /// Who that is.
+    pub primary: NodeId,
+    /// What its copy costs.
+    pub weight: Weight,
+}
+
+/// The steps to take now.
+#[derive(Debug, Default)]
+pub struct Plan {
+    /// Placements with new goals, the most urgent first.
+    pub orders: Vec<Placement>,
+    /// Worlds whose listed weight is well off.
+    pub weights: Vec<(WorldId, Weight)>,
+    /// A world, its primary, and the voter that it should hand over to.
+    pub hand_overs: Vec<(WorldId, NodeId, NodeId)>,
+}
+
+struct Planner<'a> {
+    survey: &'a Survey,
+    chart: Chart,
+    /// The copies that each node is fetching.
+    arrivals: BTreeMap<NodeId, usize>,
+    plan: Plan,
+}
+
+impl Plan {
+    /// It reads every placement, so it is work for a job.
+    pub fn draw(tables: &Tables, survey: &Survey) -> Self {
+        let mut planner = Planner {
+            survey,
+            chart: Chart::of(tables),
+            arrivals: BTreeMap::new(),
+            plan: Self::default(),
+        };
+        // A world without a primary cannot move, so it must not hold up those that can.
+        let placements = super::placements(tables);
+        let placements = placements.filter(|it| survey.worlds.contains_key(&it.world));
+        let placements: Vec<_> = placements.collect();
+        for joiner in placements.iter().flat_map(Placement::joiners) {
+            *planner.arrivals.entry(joiner).or_default() += 1;
+        }
+
+        planner.weigh(&placements);
+        let is_waiting = planner.evacuate(&placements);
+        if !is_waiting && survey.absent == survey.lost {
+            planner.balance(&placements);
+        }
+        planner.spread_primaries(&placements);
+        planner.plan
+    }
+
+    /// What to ask of the directory.
+    pub fn calls(&self) -> impl Iterator<Item = Invocation> {
+        let weights = (self.weights.iter()).map(|&(world, weight)| calls::weigh(world, weight));
+        self.orders.iter().map(calls::order).chain(weights)
+    }
+}
+
+impl Planner<'_> {
+    /// Every node replays each of these, so only the greatest changes are logged.
+    fn weigh(&mut self, placements: &[Placement]) {
+        let news = placements.iter().filter_map(|placement| {
+            let (old, new) = (
+                placement.weight,
+                self.survey.worlds[&placement.world].weight,
+            );
+            let bytes = surprise(old.bytes, new.bytes, LEAST_NEWS.bytes);
+            let work = surprise(
+                old.work_us_per_s,
+                new.work_us_per_s,
+                LEAST_NEWS.work_us_per_s,
+            );
+            let surprise = bytes.max(work);
+            (surprise > 0).then_some((surprise, placement.world, new))
+        });
+        let mut news: Vec<_> = news.filter(|it| it.1 != WorldId::DIRECTORY).collect();
+        news.sort_by_key(|&(surprise, ..)| Reverse(surprise));
+        let greatest = news.into_iter().take(WEIGHINGS_PER_PLAN);
+        self.plan.weights = greatest.map(|(_, world, new)| (world, new)).collect();
+    }
+
+    /// Moves copies off the nodes that are lost or draining. Returns whether any has to go.
+    fn evacuate(&mut self, placements: &[Placement]) -> bool {
+        let cases = placements.iter().filter_map(|placement| {
+            let must_go = placement.goal.iter().filter(|&&it| self.must_empty(it));
+            let from = must_go.max_by_key(|node| self.survey.lost.contains(node))?;
+            Some((placement, *from))
+        });
+        let mut cases: Vec<_> = cases.collect();
+        cases.sort_by_key(|(placement, _)| self.safety(placement));
+
+        let mut is_waiting = false;
+        for (placement, from) in cases {
+            if let Some(to) = self.refuge(placement, from) {
+                is_waiting = true;
+                if self.has_room(to) {
+                    self.order(placement, from, to);
+                }
+            }
+        }
+        is_waiting
+    }
+
+    fn must_empty(&self, node: NodeId) -> bool {
+        let site = self.chart.nodes.get(&node);
+        self.survey.lost.contains(&node) || site.is_none_or(|site| site.row.is_draining)
+    }
+
+    /// Least for the world with the fewest voters within reach. Then the directory, which repair
+    /// itself needs, and then the world that is soonest copied.
+    fn safety(&self, placement: &Placement) -> impl Ord + use<> {
+        let voters = placement.seating.voters.iter();
+        let present = voters.filter(|node| !self.survey.absent.contains(node));
+        let is_ordinary = placement.world != WorldId::DIRECTORY;
+        (present.count(), is_ordinary, placement.weight.bytes)
+    }
+
+    /// A node that was to leave and still has its seat is best, since it has the world already.
+    /// Otherwise a busy node is waited for, unless an idle one is as safe.
+    fn refuge(&self, placement: &Placement, from: NodeId) -> Option<NodeId> {
+        let others = without(&placement.goal, from);
+        let candidates = self.chart.candidates(&others, placement.weight);
+        let candidates = candidates.filter(|&(_, node)| node != from && self.is_open(node));
+        let best = candidates.min_by_key(|&(drawbacks, node)| {
+            let is_stranger = !placement.seating.voters.contains(&node);
+            let risk = (drawbacks.neighbours, drawbacks.is_full);
+            (is_stranger, risk, !self.has_room(node), drawbacks)
+        });
+        best.map(|(_, node)| node)
+    }
+
+    /// Makes each move that separates zones or evens the load, the heaviest worlds first.
+    fn balance(&mut self, placements: &[Placement]) {
+        let mut movable: Vec<_> = placements.iter().filter(|it| self.is_at_rest(it)).collect();
+        movable.sort_by_key(|it| Reverse((it.weight.work_us_per_s, it.weight.bytes)));
+        for placement in movable {
+            let moves = placement.goal.iter().filter_map(|&from| {
+                let (gain, to) = self.best_move(placement, from)?;
+                Some((gain, from, to))
+            });
+            if let Some((_, from, to)) = moves.max() {
+                self.order(placement, from, to);
+            }
+        }
+    }
+
+    fn best_move(&self, placement: &Placement, from: NodeId) -> Option<((bool, i128), NodeId)> {
+        let (chart, others) = (&self.chart, without(&placement.goal, from));
+        let here = chart.nodes.get(&from)?;
+        let neighbours = chart.neighbours(here, &others);
+
+        let judge = |(drawbacks, to): (Drawbacks, NodeId)| {
+            let there = &chart.nodes[&to];
+            let (is_safer, gain) = (
+                drawbacks.neighbours < neighbours,
+                here.gain(there, placement.weight),
+            );
+            let is_lighter = gain > 0
+                && placement.world != WorldId::DIRECTORY
+                && drawbacks.neighbours == neighbours
+                && chart.strains(there, &others, MOST_PARTNERS) == 0;
+            let can_take =
+                to != from && !drawbacks.is_full && self.is_open(to) && self.has_room(to);
+            (can_take && (is_safer || is_lighter)).then_some(((is_safer, gain), to))
+        };
+        (chart
+            .candidates(&others, placement.weight)
+            .filter_map(judge))
+        .max()
+    }
+
+    fn spread_primaries(&mut self, placements: &[Placement]) {
+        let games = || {
+            placements
+                .iter()
+                .filter(|it| it.world != WorldId::DIRECTORY)
+        };
+        let mut reigns = BTreeMap::<NodeId, usize>::new();
+        for placement in games() {
+            *(reigns.entry(self.survey.worlds[&placement.world].primary)).or_default() += 1;
+        }
+        let mut received = BTreeMap::<NodeId, usize>::new();
+
+        for placement in games() {
+            let primary = self.survey.worlds[&placement.world].primary;
+            let count = |counts: &BTreeMap<_, _>, node| counts.get(&node).copied().unwrap_or(0);
+            let heirs = placement.goal.iter().copied().filter(|&node| {
+                self.survey.steady.contains(&node)
+                    && !self.must_empty(node)
+                    && count(&received, node) < self.survey.moves_per_node
+            });
+            if let Some(heir) = heirs.min_by_key(|&node| count(&reigns, node))
+                && count(&reigns, heir) + 1 < count(&reigns, primary)
+                && self.is_at_rest(placement)
+            {
+                *reigns.entry(primary).or_default() -= 1;
+                *reigns.entry(heir).or_default() += 1;
+                *received.entry(heir).or_default() += 1;
+                self.plan.hand_overs.push((placement.world, primary, heir));
+            }
+        }
+    }
+
+    fn is_at_rest(&self, placement: &Placement) -> bool {
+        let is_whole = (placement.goal.iter()).all(|node| !self.survey.absent.contains(node));
+        let is_ordered = (self.plan.orders.iter()).any(|it| it.world == placement.world);
+        placement.is_settled() && is_whole && !is_ordered
+    }
+
+    /// Whether a node may be given a copy, now or when it is less busy.
+    fn is_open(&self, node: NodeId) -> bool {
+        let is_known = self.chart.nodes[&node].row.sighting.is_up;
+        is_known && !self.survey.absent.contains(&node) && !self.must_empty(node)
+    }
+
+    fn has_room(&self, node: NodeId) -> bool {
+        self.arrivals.get(&node).copied().unwrap_or(0) < self.survey.moves_per_node
+    }
+
+    fn order(&mut self, placement: &Placement, from: NodeId, to: NodeId) {
+        let mut placement = placement.clone();
+        self.chart.reassign(&mut placement, from, to);
+        *self.arrivals.entry(to).or_default() += 1;
+        self.plan.orders.push(placement);
+    }
+}
+
+fn without(nodes: &[NodeId], left_out: NodeId) -> Vec<NodeId> {
+    nodes.iter().copied().filter(|&it| it != left_out).collect()
+}
+
+/// How many times `least` a measure has changed by, or 0 if that is under a quarter of it.
+fn surprise(old: u64, new: u64, least: u64) -> u64 {
+    let change = old.abs_diff(new);
+    if change < old / 4 { 0 } else { change / least }
+}

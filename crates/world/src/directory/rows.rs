@@ -1,0 +1,240 @@
+//! The directory's rows, as Rust types. A type's fields are its table's columns.
+
+use reprise_types::roster::Roster;
+use reprise_types::{BootId, Data, Field, Malformed, NodeId, Reader, Type, WorldId};
+use serde::{Deserialize, Serialize};
+
+macro_rules! records {
+    ($($(#[$about:meta])* $name:ident { $($(#[$doc:meta])* $field:ident: $ty:ty,)* })*) => {$(
+        $(#[$about])*
+        #[derive(Clone, Debug, Default, PartialEq, Eq)]
+        pub struct $name { $($(#[$doc])* pub $field: $ty,)* }
+
+        impl Data for $name {
+            fn ty() -> Type {
+                Type::Struct(vec![$(Field::new(stringify!($field), <$ty>::ty())),*])
+            }
+
+            fn pack(&self, out: &mut Vec<u8>) {
+                $(self.$field.pack(out);)*
+            }
+
+            fn unpack(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+                Ok(Self { $($field: Data::unpack(reader)?,)* })
+            }
+        }
+    )*};
+}
+
+records! {
+    /// One world of the cluster.
+    WorldRow {
+        /// From 1, in order of creation.
+        id: WorldId,
+        /// As clients spell it.
+        name: String,
+        /// Runs of processes that began before it was created, and so can have forgotten nothing.
+        boots: Vec<BootId>,
+    }
+
+    /// What a node says of itself when it joins.
+    Newcomer {
+        /// For people.
+        name: String,
+        /// Where clients reach it.
+        url: String,
+        /// Where its peer port is.
+        peer: String,
+        /// What it may be given.
+        duty: Duty,
+    }
+
+    /// What a node says of its machine, each time that it starts.
+    #[derive(Serialize, Deserialize)]
+    Machine {
+        /// Nodes that can fail together have the same. An empty one is shared with no other node.
+        zone: String,
+        /// What its worlds may take.
+        memory_bytes: u64,
+    }
+
+    /// A node that founded the cluster or has joined it.
+    NodeRow {
+        /// Never given to another.
+        id: NodeId,
+        /// For people.
+        name: String,
+        /// Where clients reach it.
+        url: String,
+        /// Where its peer port is.
+        peer: String,
+        /// What it may be given.
+        duty: Duty,
+        /// What the steward last saw of it.
+        sighting: Sighting,
+        /// Whether an operator wants it empty.
+        is_draining: bool,
+    }
+
+    /// What the steward sees of a node.
+    Sighting {
+        /// Whether it is within reach, or was a moment ago.
+        is_up: bool,
+        /// The latest run of its process, or 0 if none has been seen.
+        boot: BootId,
+        /// What that run said.
+        machine: Machine,
+    }
+
+    /// A copy that a node should hold. Every node holds the directory, which has no such rows.
+    CopyRow {
+        /// Of what.
+        world: WorldId,
+        /// Where.
+        node: NodeId,
+        /// Whether it was asked for as a read copy, and so stays with or without a vote.
+        is_read_copy: bool,
+        /// Whether it has caught up since it was added, so that clients may be told of it.
+        is_ready: bool,
+    }
+
+    /// Who should vote in a world, and who does as far as the directory has heard.
+    Placement {
+        /// Which world.
+        world: WorldId,
+        /// Counts the changes of goal.
+        order: u64,
+        /// Who should vote.
+        goal: Vec<NodeId>,
+        /// Who does.
+        seating: Seating,
+        /// What a copy costs, roughly and as of a while ago.
+        weight: Weight,
+    }
+
+    /// A committed [`Roster`] with no move under way.
+    Seating {
+        /// As in the roster.
+        version: u64,
+        /// As in the roster.
+        order: u64,
+        /// In the order of their seats.
+        voters: Vec<NodeId>,
+    }
+
+    /// What copies take of their machine.
+    #[derive(Copy, Serialize, Deserialize)]
+    Weight {
+        /// Their rows and indexes, in logical bytes.
+        bytes: u64,
+        /// Their reducers' nominal time.
+        work_us_per_s: u64,
+    }
+
+    /// The sum of the goals that name a node, so that placing a world need not read the others.
+    Burden {
+        /// Whose.
+        node: NodeId,
+        /// How many there are.
+        copies: u64,
+        /// What they weigh.
+        weight: Weight,
+        /// Each other node that they name, in order, and how often.
+        partners: Vec<(NodeId, u64)>,
+    }
+}
+
+/// What a node is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Duty {
+    /// It takes its share of the worlds' votes.
+    #[default]
+    Votes,
+    /// It holds only the read copies that an operator gives it.
+    Reads,
+    /// It holds a read copy of every world, and never votes.
+    ReadsEveryWorld,
+}
+
+impl Data for Duty {
+    fn ty() -> Type {
+        Type::U8
+    }
+
+    fn pack(&self, out: &mut Vec<u8>) {
+        (*self as u8).pack(out);
+    }
+
+    fn unpack(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        Ok(match u8::unpack(reader)? {
+            0 => Self::Votes,
+            1 => Self::Reads,
+            _ => Self::ReadsEveryWorld,
+        })
+    }
+}
+
+impl Placement {
+    /// The latest roster that the directory has heard of.
+    pub fn roster(&self) -> Roster {
+        let Seating { version, order, .. } = self.seating;
+        Roster::stable(version, order, self.seating.voters.iter().copied())
+    }
+
+    /// Whether the world has carried out its last order, and so will make no move of its own accord.
+    pub fn is_settled(&self) -> bool {
+        self.seating.order == self.order
+    }
+
+    /// The nodes that should vote, and do not yet.
+    pub fn joiners(&self) -> impl Iterator<Item = NodeId> {
+        let goal = self.goal.iter().copied();
+        goal.filter(|node| !self.seating.voters.contains(node))
+    }
+
+    /// Whether a node votes, or should.
+    pub fn involves(&self, node: NodeId) -> bool {
+        self.goal.contains(&node) || self.seating.voters.contains(&node)
+    }
+}
+
+impl From<Roster> for Seating {
+    fn from(roster: Roster) -> Self {
+        Self {
+            version: roster.version,
+            order: roster.order,
+            voters: roster.seated().collect(),
+        }
+    }
+}
+
+impl Burden {
+    /// Counts a world whose goal names this node.
+    pub(super) fn take_on(&mut self, placement: &Placement) {
+        self.adjust(placement, u64::saturating_add);
+    }
+
+    /// The opposite.
+    pub(super) fn put_down(&mut self, placement: &Placement) {
+        self.adjust(placement, u64::saturating_sub);
+    }
+
+    fn adjust(&mut self, Placement { goal, weight, .. }: &Placement, by: fn(u64, u64) -> u64) {
+        self.copies = by(self.copies, 1);
+        self.weight.bytes = by(self.weight.bytes, weight.bytes);
+        self.weight.work_us_per_s = by(self.weight.work_us_per_s, weight.work_us_per_s);
+
+        for &partner in goal.iter().filter(|&&node| node != self.node) {
+            match self.partners.binary_search_by_key(&partner, |it| it.0) {
+                Ok(place) => self.partners[place].1 = by(self.partners[place].1, 1),
+                Err(place) => self.partners.insert(place, (partner, by(0, 1))),
+            }
+        }
+        self.partners.retain(|&(_, count)| count > 0);
+    }
+
+    pub(super) fn has_partner(&self, node: NodeId) -> bool {
+        (self.partners.binary_search_by_key(&node, |it| it.0)).is_ok()
+    }
+}

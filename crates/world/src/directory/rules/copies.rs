@@ -1,0 +1,50 @@
+//! The rules for read copies.
+
+use reprise_store::Store;
+use reprise_types::{Data, NodeId, WorldId};
+
+use super::{Refusal, Ruled, worlds};
+use crate::directory::schema::COPIES;
+use crate::directory::{self, CopyRow};
+
+type Place = (WorldId, NodeId);
+
+pub(super) fn add(store: &mut Store, (world, node): Place) -> Ruled {
+    let tables = store.tables();
+    let (Some(_), Some(holder)) = (
+        directory::world(tables, world),
+        directory::node(tables, node),
+    ) else {
+        return Err(Refusal("the world or the node is not listed".into()));
+    };
+    if holder.is_draining {
+        return Err(Refusal(format!("node `{}` is being drained", holder.name)));
+    }
+    let copy = CopyRow {
+        world,
+        node,
+        is_read_copy: true,
+        is_ready: directory::copy(tables, world, node).is_some_and(|copy| copy.is_ready),
+    };
+    store.upsert(COPIES, &copy.to_packed())?;
+    Ok(())
+}
+
+pub(super) fn mark_ready(store: &mut Store, place: Place) -> Ruled {
+    amend(store, place, |copy| copy.is_ready = true)
+}
+
+/// A copy that has a vote stays until it loses that.
+pub(super) fn remove(store: &mut Store, (world, node): Place) -> Ruled {
+    amend(store, (world, node), |copy| copy.is_read_copy = false)?;
+    worlds::release_copies(store, world);
+    Ok(())
+}
+
+fn amend(store: &mut Store, (world, node): Place, change: impl FnOnce(&mut CopyRow)) -> Ruled {
+    if let Some(mut copy) = directory::copy(store.tables(), world, node) {
+        change(&mut copy);
+        store.update(COPIES, &copy.to_packed())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! What the directory's reducers do.
+
+mod copies;
+mod nodes;
+mod worlds;
+
+use reprise_store::{Store, WriteError};
+use reprise_types::limits::MAX_NAME_BYTES;
+use reprise_types::{Bytes, Data, Failure, FailureKind, ReducerId};
+
+use super::schema::Rule;
+use super::{tokens, unpack};
+
+pub(super) struct Refusal(pub(super) String);
+
+type Ruled<T = ()> = Result<T, Refusal>;
+
+impl From<WriteError> for Refusal {
+    fn from(error: WriteError) -> Self {
+        Self(error.to_string())
+    }
+}
+
+/// Runs a reducer, on arguments that have been checked.
+pub(crate) fn run(
+    store: &mut Store,
+    reducer: ReducerId,
+    arguments: &[u8],
+) -> Result<Bytes, Failure> {
+    let value = follow(Rule::of(reducer), store, arguments);
+    value.map(Bytes::from).map_err(|Refusal(message)| Failure {
+        kind: FailureKind::Error,
+        message,
+    })
+}
+
+fn follow(rule: Rule, store: &mut Store, arguments: &[u8]) -> Ruled<Vec<u8>> {
+    match rule {
+        Rule::Found => nodes::found(store, unpack(arguments))?,
+        Rule::Join => nodes::join(store, unpack(arguments))?,
+        Rule::Sight => nodes::sight(store, unpack(arguments))?,
+        Rule::Drain => nodes::drain(store, unpack(arguments))?,
+        Rule::Retire => nodes::retire(store, unpack(arguments))?,
+        Rule::CreateWorld => return Ok(worlds::create(store, unpack(arguments))?.to_packed()),
+        Rule::DeleteWorld => worlds::delete(store, unpack(arguments))?,
+        Rule::Order => worlds::order(store, unpack(arguments))?,
+        Rule::Seat => worlds::seat(store, unpack(arguments))?,
+        Rule::Weigh => worlds::weigh(store, unpack(arguments))?,
+        Rule::AddCopy => copies::add(store, unpack(arguments))?,
+        Rule::MarkReady => copies::mark_ready(store, unpack(arguments))?,
+        Rule::RemoveCopy => copies::remove(store, unpack(arguments))?,
+        Rule::IssueToken => tokens::issue(store, arguments)?,
+        Rule::RevokeToken => tokens::revoke(store, arguments),
+    }
+    Ok(Vec::new())
+}
+
+/// A name is part of a URL's path.
+pub(super) fn check_name(kind: &str, name: &str) -> Ruled {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'-';
+    match name.bytes().all(is_plain) && (1..=MAX_NAME_BYTES).contains(&name.len()) {
+        true => Ok(()),
+        false => Err(Refusal(format!(
+            "a {kind}'s name must be 1 to {MAX_NAME_BYTES} letters, digits, hyphens or underscores"
+        ))),
+    }
+}

@@ -1,0 +1,117 @@
+//! The rules for nodes.
+
+use reprise_store::Store;
+use reprise_types::{Data, NodeId, WorldId};
+
+use super::{Refusal, Ruled, check_name, copies, worlds};
+use crate::directory::schema::{BURDENS, NODES};
+use crate::directory::{self, Duty, MAX_FOUNDERS, Newcomer, NodeRow, Sighting, key};
+use crate::limits::MAX_ADDRESS_BYTES;
+
+pub(super) fn found(store: &mut Store, founders: Vec<Newcomer>) -> Ruled {
+    if directory::is_founded(store.tables()) {
+        return Ok(());
+    }
+    let ids: Vec<_> = (1..=MAX_FOUNDERS)
+        .map(NodeId)
+        .take(founders.len())
+        .collect();
+    for (&id, founder) in ids.iter().zip(founders) {
+        list(store, id, founder)?;
+    }
+    worlds::place(store, WorldId::DIRECTORY, ids)
+}
+
+pub(super) fn join(store: &mut Store, newcomer: Newcomer) -> Ruled {
+    let Newcomer {
+        name, url, peer, ..
+    } = &newcomer;
+    check_name("node", name)?;
+    if !url.contains("://") || url.len().max(peer.len()) > MAX_ADDRESS_BYTES {
+        return Err(Refusal(format!(
+            "a node's URL looks like http://10.0.0.4:7001, and an address has at most \
+             {MAX_ADDRESS_BYTES} bytes"
+        )));
+    }
+    if let Some(listed) = directory::find_node(store.tables(), name) {
+        return match (&listed.url, &listed.peer) == (url, peer) {
+            true => Ok(()),
+            false => Err(Refusal(format!(
+                "the node at {} is named `{name}`; retire it, or choose another name",
+                listed.url
+            ))),
+        };
+    }
+    worlds::seats(store.tables())?;
+
+    let id = NodeId(store.tables().counter(NODES).max(MAX_FOUNDERS) + 1);
+    let duty = newcomer.duty;
+    list(store, id, newcomer)?;
+    if duty == Duty::ReadsEveryWorld {
+        for world in directory::worlds(store.tables()).collect::<Vec<_>>() {
+            copies::add(store, (world.id, id))?;
+        }
+    }
+    Ok(())
+}
+
+fn list(store: &mut Store, id: NodeId, newcomer: Newcomer) -> Ruled {
+    let row = NodeRow {
+        id,
+        name: newcomer.name,
+        url: newcomer.url,
+        peer: newcomer.peer,
+        duty: newcomer.duty,
+        ..NodeRow::default()
+    };
+    store.insert(NODES, &row.to_packed())?;
+    Ok(())
+}
+
+pub(super) fn sight(store: &mut Store, (node, sighting): (NodeId, Sighting)) -> Ruled {
+    if let Some(row) = directory::node(store.tables(), node) {
+        store.update(NODES, &NodeRow { sighting, ..row }.to_packed())?;
+    }
+    Ok(())
+}
+
+pub(super) fn drain(store: &mut Store, (node, is_draining): (NodeId, bool)) -> Ruled {
+    let Some(row) = directory::node(store.tables(), node) else {
+        return Ok(());
+    };
+    if is_draining {
+        let can_vote = |it: &NodeRow| it.id != node && it.duty == Duty::Votes && !it.is_draining;
+        let seats = worlds::seats(store.tables())?;
+        if directory::nodes(store.tables()).filter(can_vote).count() < seats {
+            return Err(Refusal(format!(
+                "a world needs {seats} nodes to vote in it; have another join before `{}` goes",
+                row.name
+            )));
+        }
+        remove_read_copies(store, node)?;
+    }
+    store.update(NODES, &NodeRow { is_draining, ..row }.to_packed())?;
+    Ok(())
+}
+
+pub(super) fn retire(store: &mut Store, node: NodeId) -> Ruled {
+    let Some(row) = directory::node(store.tables(), node) else {
+        return Ok(());
+    };
+    let votes = directory::votes_of(store.tables(), node).len();
+    if votes > 0 && row.duty == Duty::Votes {
+        return Err(Refusal(format!(
+            "node `{0}` votes in {votes} worlds, the directory included; run `reprise node drain {0}`",
+            row.name
+        )));
+    }
+    remove_read_copies(store, node)?;
+    store.delete(NODES, &key(&node.0));
+    store.delete(BURDENS, &key(&node.0));
+    Ok(())
+}
+
+fn remove_read_copies(store: &mut Store, node: NodeId) -> Ruled {
+    let mut held = directory::copies_on(store.tables(), node).into_iter();
+    held.try_for_each(|copy| copies::remove(store, (copy.world, node)))
+}

@@ -1,0 +1,164 @@
+//! The rules for worlds, and for where they vote.
+
+use std::collections::BTreeSet;
+
+use reprise_store::{Store, Tables};
+use reprise_types::probe::planted;
+use reprise_types::roster::Roster;
+use reprise_types::{BootId, Data, NodeId, WorldId};
+
+use super::{Refusal, Ruled, check_name, copies};
+use crate::directory::chart::Chart;
+use crate::directory::schema::{BURDENS, COPIES, PLACEMENTS, WORLDS};
+use crate::directory::{
+    self, Burden, CopyRow, Duty, Placement, Seating, Weight, WorldRow, copy_key, key,
+};
+
+/// Every world has as many voters as the cluster had founders.
+pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
+    let own = directory::placement(tables, WorldId::DIRECTORY);
+    let seats = own.map(|placement| placement.goal.len());
+    seats.ok_or_else(|| Refusal("the cluster is still being founded".into()))
+}
+
+pub(super) fn create(
+    store: &mut Store,
+    (name, mut boots): (String, Vec<BootId>),
+) -> Ruled<WorldId> {
+    check_name("world", &name)?;
+    let tables = store.tables();
+    if let Some(world) = directory::find(tables, &name) {
+        return Ok(world.id);
+    }
+    let voters = Chart::of(tables).voters_for_new_world(seats(tables)?);
+    let rows = voters.iter().filter_map(|&it| directory::node(tables, it));
+    boots.extend(rows.map(|row| row.sighting.boot));
+    boots.sort_unstable();
+    boots.dedup();
+
+    let id = WorldId(tables.counter(WORLDS) + 1);
+    store.insert(WORLDS, &WorldRow { id, name, boots }.to_packed())?;
+    place(store, id, voters)?;
+
+    let nodes = directory::nodes(store.tables());
+    let readers = nodes.filter(|node| node.duty == Duty::ReadsEveryWorld && !node.is_draining);
+    for reader in readers.collect::<Vec<_>>() {
+        copies::add(store, (id, reader.id))?;
+    }
+    Ok(id)
+}
+
+pub(super) fn place(store: &mut Store, world: WorldId, voters: Vec<NodeId>) -> Ruled {
+    let placement = Placement {
+        world,
+        seating: Roster::founding(voters.iter().copied()).into(),
+        goal: voters,
+        ..Placement::default()
+    };
+    put(store, &placement)
+}
+
+pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
+    if !store.delete(WORLDS, &key(&world.0)) {
+        return Ok(());
+    }
+    take(store, world)?;
+    for copy in directory::copies_of(store.tables(), world) {
+        store.delete(COPIES, &copy_key(world, copy.node));
+    }
+    Ok(())
+}
+
+/// The steward plans on a view that may be old, so an order that no longer fits is passed over.
+pub(super) fn order(store: &mut Store, (world, order, goal): (WorldId, u64, Vec<NodeId>)) -> Ruled {
+    let tables = store.tables();
+    let Some(old) = directory::placement(tables, world) else {
+        return Ok(());
+    };
+    let is_open = |node: &&NodeId| {
+        let row = directory::node(tables, **node).filter(|it| it.duty == Duty::Votes);
+        row.is_some_and(|row| !row.is_draining || old.goal.contains(node))
+    };
+    let open: BTreeSet<_> = goal.iter().filter(is_open).collect();
+    if order == old.order + 1 && open.len() == goal.len() && goal.len() == old.goal.len() {
+        put(store, &Placement { order, goal, ..old })?;
+    }
+    Ok(())
+}
+
+pub(super) fn seat(store: &mut Store, (world, seating): (WorldId, Seating)) -> Ruled {
+    match directory::placement(store.tables(), world) {
+        Some(old) if seating.version > old.seating.version => {
+            put(store, &Placement { seating, ..old })
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn weigh(store: &mut Store, (world, weight): (WorldId, Weight)) -> Ruled {
+    match directory::placement(store.tables(), world) {
+        Some(old) => put(store, &Placement { weight, ..old }),
+        None => Ok(()),
+    }
+}
+
+/// Stores a placement, and makes the burdens and the copies match it.
+fn put(store: &mut Store, placement: &Placement) -> Ruled {
+    let world = placement.world;
+    take(store, world)?;
+    store.insert(PLACEMENTS, &placement.to_packed())?;
+    account(store, placement, Burden::take_on)?;
+    if world == WorldId::DIRECTORY {
+        return Ok(());
+    }
+
+    let voters = &placement.seating.voters;
+    for &node in placement.goal.iter().chain(voters) {
+        let mut copy = directory::copy(store.tables(), world, node).unwrap_or(CopyRow {
+            world,
+            node,
+            ..CopyRow::default()
+        });
+        copy.is_ready |= voters.contains(&node);
+        store.upsert(COPIES, &copy.to_packed())?;
+    }
+    release_copies(store, world);
+    Ok(())
+}
+
+fn take(store: &mut Store, world: WorldId) -> Ruled {
+    if let Some(old) = directory::placement(store.tables(), world) {
+        store.delete(PLACEMENTS, &key(&world.0));
+        account(store, &old, Burden::put_down)?;
+    }
+    Ok(())
+}
+
+fn account(store: &mut Store, placement: &Placement, change: fn(&mut Burden, &Placement)) -> Ruled {
+    for &node in &placement.goal {
+        let mut burden = directory::burden(store.tables(), node);
+        change(&mut burden, placement);
+        store.upsert(BURDENS, &burden.to_packed())?;
+    }
+    Ok(())
+}
+
+/// Removes the copies that have no purpose. Until a world has carried out its last order it may be
+/// carrying out an earlier one, and so any node that could vote keeps its copy.
+pub(super) fn release_copies(store: &mut Store, world: WorldId) {
+    let tables = store.tables();
+    let Some(placement) = directory::placement(tables, world) else {
+        return;
+    };
+    let is_settled = placement.is_settled() || planted("release-before-settled");
+    let is_needed = |copy: &CopyRow| {
+        let can_vote =
+            || directory::node(tables, copy.node).is_some_and(|it| it.duty == Duty::Votes);
+        copy.is_read_copy || placement.involves(copy.node) || !is_settled && can_vote()
+    };
+    let mut idle = directory::copies_of(tables, world);
+    idle.retain(|copy| !is_needed(copy));
+    for copy in idle {
+        store.delete(COPIES, &copy_key(world, copy.node));
+    }
+}
