@@ -81,6 +81,13 @@ struct Node {
     /// node the same [default: 30000]
     #[arg(long, value_name = "MS", env = "REPRISE_REPAIR_GRACE_MS")]
     repair_grace_ms: Option<u64>,
+    /// How often this node reports on its worlds, and plans moves if it is the steward. Give every
+    /// node the same [default: 1000]
+    #[arg(long, value_name = "MS", env = "REPRISE_SURVEY_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(10..))]
+    survey_interval_ms: Option<u64>,
+    /// How many copies a node may be fetching at once, to repair, drain or balance [default: 4]
+    #[arg(long, value_name = "N", env = "REPRISE_MOVES_PER_NODE", value_parser = clap::value_parser!(u8).range(1..))]
+    moves_per_node: Option<u8>,
     /// Where to accept clients [default: loopback, on the port of this node's URL]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -239,6 +246,11 @@ impl Node {
             write_interval: (self.write_interval_ms)
                 .map_or(usual.write_interval, Duration::from_millis),
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
+            survey_interval: (self.survey_interval_ms)
+                .map_or(usual.survey_interval, Duration::from_millis),
+            moves_per_node: self
+                .moves_per_node
+                .map_or(usual.moves_per_node, usize::from),
             ..usual
         }
     }

@@ -11,6 +11,7 @@ mod conformance;
 mod divergence;
 mod durability;
 mod failover;
+mod fleet;
 mod folders;
 mod forgetting;
 #[cfg(debug_assertions)]

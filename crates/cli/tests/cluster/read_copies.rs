@@ -1,93 +1,19 @@
 //! Nodes that join a running cluster, and the read copies that they are given and lose.
 
 use std::fs;
-use std::net::TcpListener;
-use std::process::{Child, Command, Stdio};
 
 use reprise_client::{Config, Event};
-use reprise_harness::Cluster;
-use serde_json::{Value as Json, json};
-use tempfile::TempDir;
+use serde_json::json;
 
-use crate::rig::{Crowd, NODES, Player, Stage, assert_says, find, others, wait_until};
+use crate::rig::{Crowd, NODES, Newcomer, Player, Stage, assert_says, find, others, wait_until};
 
 /// So that a log is soon trimmed, and a new copy needs a snapshot.
 const FREQUENT_SNAPSHOTS: [&str; 2] = ["--snapshot-replay-ms=1", "--snapshot-log-bytes=2000"];
 const WORLD: &str = "mischief";
 
-/// A node that is not one of the founders.
-struct Newcomer {
-    /// It alone, for requests.
-    api: Cluster,
-    folder: TempDir,
-    command: Command,
-    process: Child,
-}
-
 impl Newcomer {
-    fn join(stage: &Stage, name: &str) -> Self {
-        let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let [public, peer] = ports.map(|port| port.local_addr().unwrap());
-        let (folder, url) = (TempDir::new().unwrap(), format!("http://{public}"));
-
-        let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
-        command.args([
-            "node",
-            "--no-mark",
-            "--reader",
-            "--name",
-            name,
-            "--join",
-            &stage.urls[1],
-        ]);
-        command.args(["--url", &url, "--peer", &peer.to_string()]);
-        command.arg("--data").arg(folder.path().join("data"));
-        command.arg("--secrets");
-        command.arg(stage.data(0).with_file_name("secrets.json"));
-        command.stdout(Stdio::null());
-        command.stderr(fs::File::create(folder.path().join("log")).unwrap());
-
-        let node = Self {
-            api: Cluster {
-                urls: vec![url],
-                ..Cluster::clone(stage)
-            },
-            process: command.spawn().unwrap(),
-            folder,
-            command,
-        };
-        node.wait_for_health();
-        node
-    }
-
-    fn url(&self) -> &str {
-        &self.api.urls[0]
-    }
-
-    fn log(&self) -> String {
-        fs::read_to_string(self.folder.path().join("log")).unwrap()
-    }
-
-    fn wait_for_health(&self) {
-        wait_until("the new node to follow the directory", || {
-            let health = self.api.http(0, "GET", "health", &self.api.token, &[]);
-            health.is_ok_and(|it| it.status == 200)
-        });
-    }
-
-    fn kill(&mut self) {
-        self.process.kill().unwrap();
-        self.process.wait().unwrap();
-    }
-
-    fn restart(&mut self) {
-        self.process = self.command.spawn().unwrap();
-    }
-
-    fn has_snapshots(&self) -> bool {
-        let files = fs::read_dir(self.folder.path().join("data")).unwrap();
-        let mut names = files.filter_map(|file| file.ok()?.file_name().into_string().ok());
-        names.any(|name| name.starts_with("snapshot-1-"))
+    fn reader(stage: &Stage) -> Self {
+        Self::join(stage, "d", &["--reader"])
     }
 
     /// Waits until it serves, and has what the voters have.
@@ -103,31 +29,10 @@ impl Newcomer {
     }
 }
 
-impl Drop for Newcomer {
-    fn drop(&mut self) {
-        _ = self.process.kill().and_then(|()| self.process.wait());
-        if std::thread::panicking() {
-            eprintln!("--- the node that joined\n{}", self.log());
-        }
-    }
-}
-
-/// Runs a client command, and returns its JSON.
-fn reprise(stage: &Stage, words: &str) -> Json {
-    let mut command = stage.command();
-    let output = command
-        .args(words.split(' '))
-        .arg("--json")
-        .output()
-        .unwrap();
-    assert!(output.status.success(), "{words}: {output:?}");
-    serde_json::from_slice(&output.stdout).unwrap()
-}
-
 fn add_copy(stage: &Stage) {
-    reprise(stage, "copy add d --world mischief");
+    stage.order("copy add d --world mischief");
     wait_until("the read copy to be ready", || {
-        reprise(stage, "copy list --world mischief")["copies"][3]["ready"] == true
+        stage.order("copy list --world mischief")["copies"][3]["ready"] == true
     });
 }
 
@@ -142,7 +47,7 @@ fn last_node(player: &Player) -> Option<String> {
 fn a_read_copy_is_added_removed_and_added_again_while_the_world_is_busy() {
     let stage = Stage::start(WORLD, &[WORLD], &FREQUENT_SNAPSHOTS);
     let crowd = Crowd::gather(&stage);
-    let node = Newcomer::join(&stage, "d");
+    let node = Newcomer::reader(&stage);
     wait_until("a second snapshot on every voter", || {
         let count = |node| {
             stage
@@ -159,7 +64,7 @@ fn a_read_copy_is_added_removed_and_added_again_while_the_world_is_busy() {
     let player = Player::connect(&Config::new([node.url()]), WORLD);
     assert_eq!(player.run::<u64>("bump", &("own".to_owned(),)), 1);
 
-    reprise(&stage, "copy remove d --world mischief");
+    stage.order("copy remove d --world mischief");
     wait_until("the copy to be dropped", || {
         node.log().contains("world 1: no copy is kept here")
     });
@@ -176,14 +81,14 @@ fn a_read_copy_is_added_removed_and_added_again_while_the_world_is_busy() {
 #[test]
 fn a_node_without_a_copy_sends_callers_and_players_to_one_that_has() {
     let stage = Stage::with(WORLD);
-    let node = Newcomer::join(&stage, "d");
+    let node = Newcomer::reader(&stage);
 
     let response = stage.insist([0], |_| node.api.sql(0, WORLD, "SELECT * FROM tally"));
     assert_eq!(response.status, 307);
-    let bumped = reprise(
-        &stage,
-        &format!("call bump name=own -w mischief --url {}", node.url()),
-    );
+    let bumped = stage.order(&format!(
+        "call bump name=own -w mischief --url {}",
+        node.url()
+    ));
     assert_eq!(bumped["value"], 1);
 
     let player = Player::connect(&Config::new([node.url()]), WORLD);
@@ -193,7 +98,7 @@ fn a_node_without_a_copy_sends_callers_and_players_to_one_that_has() {
 #[test]
 fn some_of_the_players_who_are_already_connected_move_to_a_new_read_copy() {
     let stage = Stage::with(WORLD);
-    let node = Newcomer::join(&stage, "d");
+    let node = Newcomer::reader(&stage);
     // Each moves with a chance of one in four, so all stay once in ten million runs.
     let players: Vec<_> = (0..56).map(|_| Player::starting_at(&stage, 0)).collect();
 
@@ -208,7 +113,7 @@ fn some_of_the_players_who_are_already_connected_move_to_a_new_read_copy() {
 #[test]
 fn a_read_copy_follows_a_new_primary_and_never_stands_in_for_a_voter() {
     let mut stage = Stage::with(WORLD);
-    let node = Newcomer::join(&stage, "d");
+    let node = Newcomer::reader(&stage);
     add_copy(&stage);
     let bump = || {
         let arguments = json!({"name": "own"});
@@ -230,10 +135,10 @@ fn a_read_copy_follows_a_new_primary_and_never_stands_in_for_a_voter() {
 #[test]
 fn a_node_that_has_joined_keeps_its_id_through_a_restart_and_a_lost_disk() {
     let mut stage = Stage::with(WORLD);
-    let mut node = Newcomer::join(&stage, "d");
+    let mut node = Newcomer::reader(&stage);
     add_copy(&stage);
     stage.run("bump", json!({"name": "own"}));
-    let nodes = reprise(&stage, "node list");
+    let nodes = stage.order("node list");
 
     node.kill();
     fs::remove_dir_all(node.folder.path().join("data")).unwrap();
@@ -245,26 +150,26 @@ fn a_node_that_has_joined_keeps_its_id_through_a_restart_and_a_lost_disk() {
     stage.kill(1).unwrap();
     node.restart();
     node.assert_level_with(&stage);
-    assert_eq!(reprise(&stage, "node list"), nodes);
+    assert_eq!(stage.order("node list"), nodes);
 }
 
 #[test]
 fn a_retired_node_lets_its_players_go_and_exits_and_its_id_is_not_given_again() {
     let stage = Stage::with(WORLD);
-    let mut node = Newcomer::join(&stage, "d");
+    let mut node = Newcomer::reader(&stage);
     add_copy(&stage);
     let player = Player::connect(&Config::new([node.url()]), WORLD);
 
-    reprise(&stage, "node retire d");
+    stage.order("node retire d");
 
     let exit = find("the node to exit", || node.process.try_wait().unwrap());
     assert!(exit.success());
     assert_says(node.log(), "this node has been retired");
     assert_eq!(player.run::<u64>("bump", &("own".to_owned(),)), 1);
 
-    let _successor = Newcomer::join(&stage, "d");
-    assert_eq!(reprise(&stage, "node list")["nodes"][3]["id"], 5);
-    let copies = reprise(&stage, "copy list --world mischief");
+    let _successor = Newcomer::reader(&stage);
+    assert_eq!(stage.order("node list")["nodes"][3]["id"], 5);
+    let copies = stage.order("copy list --world mischief");
     assert_eq!(copies["copies"].as_array().unwrap().len(), 3);
 }
 

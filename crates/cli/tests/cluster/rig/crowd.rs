@@ -41,10 +41,16 @@ pub(crate) struct Tallies(Vec<(&'static str, String, u64)>);
 impl Crowd {
     /// Two members for each world and node, who start at that node if it is running.
     pub(crate) fn gather(stage: &Stage) -> Self {
+        let nodes: Vec<_> = stage.running().flat_map(|node| [node; 2]).collect();
+        Self::gather_at(stage, &stage.worlds, &nodes)
+    }
+
+    /// A member for each of these worlds and nodes, whether or not the node holds the world.
+    pub(crate) fn gather_at(stage: &Stage, worlds: &[&'static str], nodes: &[usize]) -> Self {
         let is_over = Arc::new(AtomicBool::new(false));
         let mut members = Vec::new();
-        for world in &stage.worlds {
-            for node in stage.running().flat_map(|node| [node; 2]) {
+        for world in worlds {
+            for &node in nodes {
                 let player = Player::connect(&stage.guest_at(node), world);
                 members.push(Member::start(world, player, is_over.clone()));
             }
@@ -134,9 +140,15 @@ impl Tallies {
 
     #[track_caller]
     pub(crate) fn assert_kept_by(&self, stage: &Stage, nodes: &[usize]) {
+        self.assert_kept_where(stage, |_| nodes.to_vec());
+    }
+
+    /// Checks each world on the nodes that `holders` names for it.
+    #[track_caller]
+    pub(crate) fn assert_kept_where(&self, stage: &Stage, holders: impl Fn(&str) -> Vec<usize>) {
         for (world, name, count) in &self.0 {
             let sql = format!("SELECT count FROM tally WHERE name = '{name}'");
-            for &node in nodes {
+            for node in holders(world) {
                 let rows = stage.rows_from([node], world, &sql);
                 assert_eq!(rows, json!([{"count": count}]), "{world} on node {node}");
             }

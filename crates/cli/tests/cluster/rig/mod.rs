@@ -2,6 +2,8 @@
 
 mod crowd;
 pub(crate) mod files;
+mod fleet;
+mod newcomer;
 mod player;
 mod sabotage;
 mod socket;
@@ -12,6 +14,7 @@ use std::process::Command;
 use std::time::Duration;
 
 pub(crate) use crowd::Crowd;
+pub(crate) use newcomer::Newcomer;
 pub(crate) use player::{Player, finish};
 pub(crate) use socket::Socket;
 pub(crate) use stage::{NODES, Stage, others};

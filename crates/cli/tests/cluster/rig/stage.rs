@@ -19,7 +19,7 @@ pub(crate) fn others(node: usize) -> [usize; 2] {
     [(node + 1) % 3, (node + 2) % 3]
 }
 
-/// Three nodes. Requests that name no world go to the first that was published.
+/// Three nodes, or a fleet. Requests that name no world go to the first that was published.
 pub(crate) struct Stage {
     cluster: LocalCluster,
     pub(crate) worlds: Vec<&'static str>,
@@ -42,18 +42,39 @@ impl Stage {
     }
 
     fn up(module: &str, worlds: &[&'static str], arguments: &[&str]) -> Self {
+        let stage = Self::of_size(NODES.len(), module, worlds, arguments);
+        stage.settle();
+        stage
+    }
+
+    pub(super) fn of_size(
+        nodes: usize,
+        module: &str,
+        worlds: &[&'static str],
+        arguments: &[&str],
+    ) -> Self {
         let (module, turn) = (bundled_module(module).unwrap(), Turn::wait());
         let binary = env!("CARGO_BIN_EXE_reprise");
         let stage = Self {
-            cluster: LocalCluster::up(binary, 3, STANDARD_FLUSH, arguments).unwrap(),
+            cluster: LocalCluster::up(binary, nodes, STANDARD_FLUSH, arguments).unwrap(),
             worlds: worlds.to_vec(),
             _turn: turn,
         };
         for world in worlds {
             stage.publish(world, &module).unwrap();
         }
-        stage.settle();
         stage
+    }
+
+    /// Runs a client command, and returns its JSON.
+    #[track_caller]
+    pub(crate) fn order(&self, words: &str) -> Json {
+        let urls: Vec<_> = self.running().map(|node| &*self.urls[node]).collect();
+        let mut command = self.command();
+        command.env("REPRISE_URL", urls.join(",")).arg("--json");
+        let output = command.args(words.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{words}: {output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
     }
 
     pub(crate) fn world(&self) -> &'static str {
@@ -73,7 +94,7 @@ impl Stage {
     }
 
     pub(crate) fn running(&self) -> impl Iterator<Item = usize> {
-        NODES.into_iter().filter(|&node| self.pid(node).is_ok())
+        (0..self.urls.len()).filter(|&node| self.pid(node).is_ok())
     }
 
     /// The first answer from `nodes` that does not say to try again.
@@ -176,7 +197,7 @@ impl Stage {
     }
 
     fn show_logs(&self) {
-        for node in NODES {
+        for node in 0..self.urls.len() {
             let log = self.log(node).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];

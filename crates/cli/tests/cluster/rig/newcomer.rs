@@ -1,0 +1,93 @@
+//! A node that joins a cluster which is already running.
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+
+use reprise_harness::Cluster;
+use tempfile::TempDir;
+
+use super::{Stage, wait_until};
+
+pub(crate) struct Newcomer {
+    /// It alone, for requests.
+    pub(crate) api: Cluster,
+    pub(crate) folder: TempDir,
+    command: Command,
+    pub(crate) process: Child,
+}
+
+impl Newcomer {
+    pub(crate) fn join(stage: &Stage, name: &str, arguments: &[&str]) -> Self {
+        let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [public, peer] = ports.map(|port| port.local_addr().unwrap());
+        let (folder, url) = (TempDir::new().unwrap(), format!("http://{public}"));
+
+        let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
+        command.args([
+            "node",
+            "--no-mark",
+            "--name",
+            name,
+            "--join",
+            &stage.urls[1],
+        ]);
+        command.args(["--url", &url, "--peer", &peer.to_string()]);
+        command.arg("--data").arg(folder.path().join("data"));
+        command.args(arguments).arg("--secrets");
+        command.arg(stage.data(0).with_file_name("secrets.json"));
+        command.stdout(Stdio::null());
+        command.stderr(fs::File::create(folder.path().join("log")).unwrap());
+
+        let node = Self {
+            api: Cluster {
+                urls: vec![url],
+                ..Cluster::clone(stage)
+            },
+            process: command.spawn().unwrap(),
+            folder,
+            command,
+        };
+        node.wait_for_health();
+        node
+    }
+
+    pub(crate) fn url(&self) -> &str {
+        &self.api.urls[0]
+    }
+
+    pub(crate) fn log(&self) -> String {
+        fs::read_to_string(self.folder.path().join("log")).unwrap()
+    }
+
+    fn wait_for_health(&self) {
+        wait_until("the new node to follow the directory", || {
+            let health = self.api.http(0, "GET", "health", &self.api.token, &[]);
+            health.is_ok_and(|it| it.status == 200)
+        });
+    }
+
+    pub(crate) fn kill(&mut self) {
+        self.process.kill().unwrap();
+        self.process.wait().unwrap();
+    }
+
+    pub(crate) fn restart(&mut self) {
+        self.process = self.command.spawn().unwrap();
+    }
+
+    pub(crate) fn has_snapshots(&self) -> bool {
+        let files = fs::read_dir(self.folder.path().join("data")).unwrap();
+        let mut names = files.filter_map(|file| file.ok()?.file_name().into_string().ok());
+        names.any(|name| name.starts_with("snapshot-1-"))
+    }
+}
+
+impl Drop for Newcomer {
+    fn drop(&mut self) {
+        _ = self.process.kill().and_then(|()| self.process.wait());
+        if std::thread::panicking() {
+            eprintln!("--- the node that joined\n{}", self.log());
+        }
+    }
+}
