@@ -23,7 +23,7 @@ use clap::{Args, Parser, Subcommand};
 use report::Report;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: reprise_heap::Allocator = reprise_heap::Allocator;
 
 /// Runs a scenario on real node processes, and checks every answer.
 #[derive(Parser)]
@@ -145,6 +145,7 @@ fn measure(
     options: &Options,
     seed: u64,
 ) -> Result<ExitCode> {
+    reprise_heap::tend()?;
     let runs = (0..options.runs).map(|run| scenario(options, seed.wrapping_add(run.into())));
     let reports: Vec<Report> = runs.collect::<Result<_>>()?;
 

@@ -19,7 +19,7 @@ use clap::{Parser, Subcommand};
 use crate::output::Output;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: reprise_heap::Allocator = reprise_heap::Allocator;
 
 /// A replicated database for persistent game worlds.
 #[derive(Parser)]
