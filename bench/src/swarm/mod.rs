@@ -2,6 +2,7 @@
 
 mod alarm;
 mod door;
+mod notebook;
 mod socket;
 mod worker;
 
@@ -17,6 +18,7 @@ use reprise_types::Moment;
 
 use crate::venue::Venue;
 pub(crate) use door::{Door, Secured};
+use notebook::Notebook;
 use worker::Worker;
 
 /// How long calls have to settle once the bots have stopped making them.
@@ -46,7 +48,7 @@ pub(crate) trait Bot: Send + 'static {
 /// Bots at play. They are stopped when this is dropped.
 pub(crate) struct Swarm<B: Bot> {
     control: Arc<Control>,
-    notes: Vec<Arc<Mutex<B::Notes>>>,
+    notes: Vec<Arc<Mutex<Notebook<B::Notes>>>>,
     threads: Vec<JoinHandle<Result<()>>>,
     bots: PhantomData<B>,
 }
@@ -75,7 +77,7 @@ impl<B: Bot> Swarm<B> {
         };
         for bots in shares {
             let worker = Worker::new(bots, Door::of(venue)?, swarm.control.clone())?;
-            let notes = Arc::<Mutex<B::Notes>>::default();
+            let notes = Arc::<Mutex<Notebook<B::Notes>>>::default();
             swarm.notes.push(notes.clone());
             let thread = std::thread::Builder::new().name("bots".to_owned());
             (swarm.threads).push(thread.spawn(move || worker.run(&notes))?);
@@ -91,7 +93,7 @@ impl<B: Bot> Swarm<B> {
     /// What each thread has written since this was last called.
     pub(crate) fn take_notes(&self) -> Vec<B::Notes> {
         let notes = self.notes.iter().filter_map(|notes| notes.lock().ok());
-        notes.map(|mut notes| std::mem::take(&mut *notes)).collect()
+        notes.flat_map(|mut notes| notes.tear_out()).collect()
     }
 
     /// Lets calls settle, has every bot leave, and returns the rest of the notes.

@@ -13,6 +13,7 @@ use reprise_client::{Core, Event, Output};
 use reprise_types::Moment;
 
 use super::alarm::Alarm;
+use super::notebook::Notebook;
 use super::socket::Socket;
 use super::{Bot, Control, Door};
 use crate::clock;
@@ -68,14 +69,15 @@ impl<B: Bot> Worker<B> {
         })
     }
 
-    pub(super) fn run(mut self, notes: &Mutex<B::Notes>) -> Result<()> {
+    pub(super) fn run(mut self, notebook: &Mutex<Notebook<B::Notes>>) -> Result<()> {
         let mut events = Events::with_capacity(SOCKETS_PER_TURN);
         loop {
-            let mut notes = notes.lock().expect("nothing else panics with the notes");
-            self.follow_phase(&mut notes);
-            self.read_sockets(&events, &mut notes);
-            self.fire_timers(&mut notes);
-            drop(notes);
+            let mut notebook = notebook.lock().expect("nothing else panics with the notes");
+            let notes = notebook.page(clock::now());
+            self.follow_phase(notes);
+            self.read_sockets(&events, notes);
+            self.fire_timers(notes);
+            drop(notebook);
 
             if self.phase != Phase::Playing && self.seats.iter().all(|it| it.core.is_none()) {
                 return Ok(());
