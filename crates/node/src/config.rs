@@ -79,8 +79,8 @@ pub struct Tuning {
     pub input_retry: Duration,
     /// How long an HTTP request, a query or a sign-in may wait for the world.
     pub request_timeout: Duration,
-    /// The least time between two writes to a client, unless a reply is due.
-    pub write_interval: Duration,
+    /// How long after its commit a change may wait for others to share a write to a client.
+    pub write_delay: Duration,
     /// The rows that a query may read on the world's thread before it moves to another.
     pub inline_rows: usize,
     /// What one batch may yield for all live queries together, before the largest are closed.
@@ -140,7 +140,7 @@ impl Default for Tuning {
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
             request_timeout: Duration::from_secs(5),
-            write_interval: Duration::from_millis(18),
+            write_delay: Duration::from_millis(19),
             inline_rows: 2000,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             merge_bytes: 32 << 10,

@@ -132,3 +132,5 @@ pub(crate) const STEADY_ROUNDS: u32 = 10;
 pub(crate) const PLANS_PER_ROUND: u32 = 4;
 /// Over about how many a world's work is averaged.
 pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;
+/// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.
+pub(crate) const QUIET_DELAYS: u32 = 4;

@@ -130,7 +130,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         messages_in_flight: dice.magnitude(4..=256) as usize,
         input_retry: dice.millis(100..=1000),
         request_timeout: dice.millis(1000..=5000),
-        write_interval: dice.millis(1..=100),
+        write_delay: dice.millis(1..=100),
         inline_rows: dice.magnitude(1..=200) as usize,
         advance_bytes: match dice.one_in(20) {
             true => dice.magnitude(100..=2000) as usize,

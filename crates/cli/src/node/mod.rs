@@ -116,9 +116,10 @@ struct Node {
     /// as much is kept for a copy that falls behind [default: 16777216]
     #[arg(long, value_name = "BYTES", env = "REPRISE_SNAPSHOT_LOG_BYTES")]
     snapshot_log_bytes: Option<u64>,
-    /// The least time between two updates to one client. Replies never wait for it [default: 18]
-    #[arg(long, value_name = "MS", env = "REPRISE_WRITE_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(..=1000))]
-    write_interval_ms: Option<u64>,
+    /// How long an update to a client may wait for others to join it. Replies never wait
+    /// [default: 19]
+    #[arg(long, value_name = "MS", env = "REPRISE_WRITE_DELAY_MS", value_parser = clap::value_parser!(u64).range(..=1000))]
+    write_delay_ms: Option<u64>,
     #[command(flatten)]
     security: Security,
 }
@@ -150,6 +151,7 @@ impl Node {
             .with_writer(io::stderr)
             .log_internal_errors(false)
             .init();
+        reprise_heap::tend()?;
         reprise_server::run(self.settings()?)
     }
 
@@ -243,6 +245,7 @@ impl Node {
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),
             snapshot_log_bytes: self.snapshot_log_bytes.unwrap_or(usual.snapshot_log_bytes),
+<<<<<<< HEAD
             write_interval: (self.write_interval_ms)
                 .map_or(usual.write_interval, Duration::from_millis),
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
@@ -251,6 +254,9 @@ impl Node {
             moves_per_node: self
                 .moves_per_node
                 .map_or(usual.moves_per_node, usize::from),
+=======
+            write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
+>>>>>>> 499d453 (Hold a change from its commit, and not from the client's last write)
             ..usual
         }
     }

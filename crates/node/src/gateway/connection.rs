@@ -8,7 +8,7 @@ use reprise_types::{Answer, Error, ErrorCode, Identity, Moment, Sequence, Sessio
 
 use super::calls::Calls;
 use super::greeting::Greeting;
-use super::outbox::{Outbox, write_interval};
+use super::outbox::{Outbox, write_delay};
 use super::ticket::MAX_SLOTS;
 use super::venue::Parting;
 use super::view::View;
@@ -203,8 +203,8 @@ impl Gateway {
         if !self.venues.get(world).admission.is_limiting() {
             self.hurry(slot);
         } else if !outbox.is_scheduled() {
-            let interval = write_interval(&self.process.config.tuning, connections);
-            self.schedule.soon(slot, outbox, interval, self.now);
+            let delay = write_delay(&self.process.config.tuning, connections);
+            self.schedule.soon(slot, outbox, self.now, delay);
         }
     }
 

@@ -5,7 +5,7 @@ use reprise_types::probe::reached;
 use reprise_types::{ErrorCode, Position, WorldId};
 use reprise_world::NoticeBody;
 
-use super::outbox::write_interval;
+use super::outbox::write_delay;
 use super::{Advance, Gateway, Ticket};
 use crate::executor::ToExecutor;
 use crate::{Effect, Report};
@@ -40,14 +40,15 @@ impl Gateway {
     /// The hottest loop of a busy node: it copies bytes that were encoded once for everyone.
     fn share_changes(&mut self, world: WorldId, advance: &Advance) {
         let watchers = &self.venues.get(world).watchers;
-        let interval = write_interval(&self.process.config.tuning, self.connections.len());
+        let delay = write_delay(&self.process.config.tuning, self.connections.len());
 
         for (feed, operations) in advance.changes.iter() {
             for watcher in watchers.of(feed) {
                 let slot = watcher.slot as usize;
                 let outbox = &mut self.connections[slot].outbox;
                 if outbox.add(advance.position, watcher.query, operations) {
-                    self.schedule.soon(slot, outbox, interval, self.now);
+                    self.schedule
+                        .soon(slot, outbox, advance.waiting_since, delay);
                 }
             }
         }

@@ -1,21 +1,17 @@
 //! What is waiting to be written to each client, and when it will be.
 //!
-//! A write to a socket costs far more than the bytes in it. So changes gather, and go out at most
-//! once a write interval, unless a reply is due: that goes at once, and takes them along. They are
-//! always written ahead of it, which is half of promise 9.
+//! A write to a socket costs far more than the bytes in it. So the first change to come waits a
+//! while for company, unless a reply is due: that goes at once, and takes the changes along. They
+//! are always written ahead of it, which is half of promise 9.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_types::protocol::{ServerMessage, delta};
 use reprise_types::{Moment, Position, QueryId, wire};
 
 use crate::Tuning;
-use crate::limits::CONNECTIONS_AT_FULL_PACE;
-
-/// Writes are due on multiples of this, so that many share one wake-up.
-const GRAIN_US: i64 = 1000;
+use crate::limits::{CONNECTIONS_AT_FULL_PACE, QUIET_DELAYS};
 
 #[derive(Default)]
 pub(super) struct Outbox {
@@ -40,14 +36,17 @@ pub(super) struct Outbox {
 #[derive(Default)]
 pub(super) struct Schedule {
     urgent: Vec<usize>,
-    later: BinaryHeap<Reverse<(Moment, usize)>>,
+    /// Those that had been quiet. Company is unlikely to come, so they wait only for the replies.
+    lonely: VecDeque<usize>,
+    /// Everyone waits equally long, so these are in the order in which they are due.
+    later: VecDeque<(Moment, usize)>,
 }
 
-/// The least time between two writes to a client. A gateway with very many stretches it, so that it
-/// stays prompt with their replies.
-pub(super) fn write_interval(tuning: &Tuning, connections: usize) -> Duration {
-    let usual = tuning.write_interval;
-    (usual * connections as u32 / CONNECTIONS_AT_FULL_PACE).clamp(usual, usual * 2)
+/// How long a change may wait. A gateway with very many clients stretches it, so that it stays
+/// prompt with their replies.
+pub(super) fn write_delay(tuning: &Tuning, connections: usize) -> Duration {
+    let crowding = connections as f32 / CONNECTIONS_AT_FULL_PACE as f32;
+    (tuning.write_delay).mul_f32((crowding * crowding).clamp(1.0, 2.0))
 }
 
 impl Outbox {
@@ -134,17 +133,21 @@ impl Schedule {
         }
     }
 
+    /// Schedules a write for something that happened at `since`.
     pub(super) fn soon(
         &mut self,
         slot: usize,
         outbox: &mut Outbox,
-        interval: Duration,
-        now: Moment,
+        since: Moment,
+        delay: Duration,
     ) {
-        let Moment(earliest) = outbox.last_write + interval;
-        let due = Moment(earliest - earliest.rem_euclid(GRAIN_US)).max(now);
-        outbox.due = Some(due);
-        self.later.push(Reverse((due, slot)));
+        if since >= outbox.last_write + delay * QUIET_DELAYS {
+            outbox.due = Some(since);
+            self.lonely.push_back(slot);
+        } else {
+            outbox.due = Some(since + delay);
+            self.later.push_back((since + delay, slot));
+        }
     }
 
     /// The next slot that has a reply.
@@ -154,12 +157,14 @@ impl Schedule {
 
     /// The next slot whose turn has come. It may have been written to since.
     pub(super) fn take_due(&mut self, now: Moment) -> Option<usize> {
-        let &Reverse((_, slot)) = self.later.peek().filter(|next| next.0.0 <= now)?;
-        self.later.pop();
-        Some(slot)
+        let mut due = || self.later.pop_front_if(|(due, _)| *due <= now);
+        (self.lonely.pop_front()).or_else(|| Some(due()?.1))
     }
 
     pub(super) fn deadline(&self) -> Option<Moment> {
-        self.later.peek().map(|next| next.0.0)
+        match self.lonely.is_empty() {
+            true => self.later.front().map(|&(due, _)| due),
+            false => Some(Moment(0)),
+        }
     }
 }

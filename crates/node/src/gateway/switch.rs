@@ -8,7 +8,7 @@ use reprise_types::protocol::{ServerMessage, Upgraded};
 use reprise_types::{Position, WorldId, wire};
 
 use super::Gateway;
-use super::outbox::write_interval;
+use super::outbox::write_delay;
 use crate::executor::Edition;
 
 /// What an upgrade did to a copy's feeds. The gateways have had every change from before it.
@@ -35,7 +35,7 @@ impl Gateway {
     pub(super) fn on_switch(&mut self, world: WorldId, switch: &Switch) {
         (self.venues.get(world)).adopt(switch.edition, switch.catalog.clone());
         let [dropped, kept] = [false, true].map(|is_kept| switch.message(is_kept));
-        let interval = write_interval(&self.process.config.tuning, self.connections.len());
+        let delay = write_delay(&self.process.config.tuning, self.connections.len());
 
         let players = self.connections.iter();
         let players = players.filter(|(_, it)| it.is_playing() && it.world() == Some(world));
@@ -46,7 +46,7 @@ impl Gateway {
                 let outbox = &mut connection.outbox;
                 outbox.write_at(switch.position, &kept);
                 if !outbox.is_scheduled() {
-                    self.schedule.soon(slot, outbox, interval, self.now);
+                    self.schedule.soon(slot, outbox, self.now, delay);
                 }
                 // The executor has dropped whatever was planned under the old schema.
                 self.begin_view_change(slot);
