@@ -8,7 +8,7 @@ use super::LiveQuery;
 use super::anchor::Anchors;
 use super::query::PARTNER;
 use crate::limits::{IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES};
-use crate::plan::RowRef;
+use crate::plan::{Datum, Filter, RowRef};
 
 /// One distinct live query that is open. Ids are small, and are used again once closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,6 +22,16 @@ pub(super) struct Feed {
     pub(super) has_ended: bool,
     comparisons: usize,
     unindexed_comparisons: usize,
+    /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
+    /// cache misses.
+    shortcuts: [Shortcut; 2],
+}
+
+#[derive(Clone, Copy)]
+enum Shortcut {
+    Always,
+    Equals { place: u16, number: u128 },
+    None,
 }
 
 #[derive(Default)]
@@ -44,9 +54,18 @@ impl FeedId {
 impl Feed {
     pub(super) fn new(query: LiveQuery, anchors: Option<Anchors>) -> Self {
         let comparisons = query.sides().map(|side| side.filter.comparisons()).sum();
+        let mut shortcuts = [Shortcut::None; 2];
+        for (shortcut, side) in shortcuts.iter_mut().zip(query.sides()) {
+            *shortcut = match side.filter.as_point() {
+                Some((place, number)) => Shortcut::Equals { place, number },
+                None if side.filter == Filter::ALWAYS => Shortcut::Always,
+                None => Shortcut::None,
+            };
+        }
         Self {
             // A whole table has none, so it can always be watched.
             unindexed_comparisons: if anchors.is_some() { 0 } else { comparisons },
+            shortcuts,
             query,
             anchors,
             holders: 1,
@@ -113,7 +132,11 @@ impl OpenFeeds {
     #[inline]
     pub(super) fn test(&mut self, id: FeedId, side: usize, row: RowRef<'_>) -> bool {
         let feed = self.feeds[id.place()].as_ref().expect("the feed is open");
-        let is_passed = feed.query.side(side).filter.accepts(row);
+        let is_passed = match feed.shortcuts[side] {
+            Shortcut::Always => true,
+            Shortcut::Equals { place, number } => row.datum(place) == Datum::Number(number),
+            Shortcut::None => feed.query.side(side).filter.accepts(row),
+        };
         if !is_passed || side == PARTNER {
             self.idle[id.place()] += feed.comparisons;
             self.total_idle += feed.comparisons;

@@ -134,6 +134,17 @@ impl Filter {
         }
     }
 
+    /// The column and the number, if all that it asks is that they be equal.
+    pub(crate) fn as_point(&self) -> Option<(u16, u128)> {
+        let Self::In(column, values) = self else {
+            return None;
+        };
+        match *values.only_value()? {
+            Datum::Number(number) => Some((column.place, number)),
+            _ => None,
+        }
+    }
+
     /// The two columns, in the order of their tables, if this is an equality that joins them.
     pub(crate) fn as_link(&self) -> Option<[Column; 2]> {
         match *self {
