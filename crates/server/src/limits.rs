@@ -13,8 +13,6 @@ pub(crate) const DISK_FULL_RETRY: Duration = Duration::from_millis(100);
 
 /// Deadlines nearer than this get a precise timer. Others may be up to a millisecond late.
 pub(crate) const PRECISE_WAIT: Duration = Duration::from_millis(2);
-/// A thread whose deadline is this near is not woken for mail that can wait.
-pub(crate) const LONGEST_NAP: Duration = Duration::from_micros(250);
 /// The sockets that a thread reads before it turns to its actor.
 pub(crate) const SOCKETS_PER_TURN: usize = 256;
 /// What one read takes from a socket.

@@ -12,58 +12,40 @@ pub(crate) struct Mailbox<T> {
 
 struct State<T> {
     mail: Vec<T>,
-    owner: Owner,
-}
-
-/// What it takes to get the owner's attention.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Owner {
-    Awake,
-    /// It will wake by itself in a moment.
-    Napping,
-    Asleep,
+    is_asleep: bool,
 }
 
 impl<T> Mailbox<T> {
     pub(crate) fn new(waker: Waker) -> Self {
         let state = Mutex::new(State {
             mail: Vec::new(),
-            owner: Owner::Awake,
+            is_asleep: false,
         });
         Self { state, waker }
     }
 
     pub(crate) fn post(&self, mail: impl IntoIterator<Item = T>) {
-        self.post_waking(Owner::Napping, mail);
-    }
-
-    /// Posts mail that can wait for a nap to end.
-    pub(crate) fn post_unhurried(&self, mail: impl IntoIterator<Item = T>) {
-        self.post_waking(Owner::Asleep, mail);
-    }
-
-    fn post_waking(&self, from: Owner, mail: impl IntoIterator<Item = T>) {
-        let mut state = self.state.lock();
-        state.mail.extend(mail);
-        if state.owner >= from {
-            state.owner = Owner::Awake;
-            drop(state);
+        let was_asleep = {
+            let mut state = self.state.lock();
+            state.mail.extend(mail);
+            mem::take(&mut state.is_asleep)
+        };
+        if was_asleep {
             self.waker.wake().expect("a waker can always be woken");
         }
     }
 
-    /// Returns whether the owner may rest. If so, a post can wake it.
-    pub(crate) fn prepare_to(&self, rest: Owner) -> bool {
+    /// Returns whether the owner may sleep. If so, the next post wakes it.
+    pub(crate) fn prepare_to_sleep(&self) -> bool {
         let mut state = self.state.lock();
-        let may_rest = state.mail.is_empty();
-        state.owner = if may_rest { rest } else { Owner::Awake };
-        may_rest
+        state.is_asleep = state.mail.is_empty();
+        state.is_asleep
     }
 
     /// Swaps the mail for an empty list, so that both keep their room.
     pub(crate) fn collect(&self, empty: &mut Vec<T>) {
         let mut state = self.state.lock();
-        state.owner = Owner::Awake;
+        state.is_asleep = false;
         mem::swap(&mut state.mail, empty);
     }
 }

@@ -8,7 +8,7 @@ use mio::event::Source;
 use mio::{Events, Interest, Poll, Token, Waker};
 use reprise_types::Moment;
 
-use crate::mailbox::{Mailbox, Owner};
+use crate::mailbox::Mailbox;
 use crate::{clock, limits};
 
 /// The token of the mailbox and the alarm, which only need to end the wait.
@@ -81,11 +81,7 @@ impl<T> Reactor<T> {
 
     fn timeout(&mut self, deadline: Option<Moment>) -> io::Result<Option<Duration>> {
         let left = deadline.map(|deadline| deadline.since(clock::steady()));
-        let rest = match left {
-            Some(left) if left <= limits::LONGEST_NAP => Owner::Napping,
-            _ => Owner::Asleep,
-        };
-        if left == Some(Duration::ZERO) || !self.mailbox.prepare_to(rest) {
+        if left == Some(Duration::ZERO) || !self.mailbox.prepare_to_sleep() {
             return Ok(Some(Duration::ZERO));
         }
         match deadline.zip(left) {

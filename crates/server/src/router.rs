@@ -78,7 +78,7 @@ impl Router {
     pub(crate) fn flush(&mut self) {
         self.flush_executors();
         if !self.to_replicator.is_empty() {
-            (self.addresses.replicator).post_unhurried(self.to_replicator.drain(..));
+            self.addresses.replicator.post(self.to_replicator.drain(..));
         }
         for (gateway, mail) in self.addresses.gateways.iter().zip(&mut self.to_gateways) {
             if !mail.is_empty() {

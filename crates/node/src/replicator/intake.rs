@@ -19,8 +19,6 @@ pub(super) struct Intake {
     inputs: VecDeque<Input>,
     checks: Vec<Check>,
     next_batch_at: Moment,
-    /// Whether the last batch came hard on the heels of the one before.
-    is_busy: bool,
 }
 
 impl Intake {
@@ -45,18 +43,10 @@ impl Intake {
             return self.clear();
         };
         let is_handing_over = group.is_primary() && !group.takes_entries();
-        // A busy world sets its alarm before it has inputs, so that they need wake no one.
-        let is_expecting = self.is_busy || !self.is_empty();
-        if !is_expecting || is_handing_over || !turn.has_come(self.next_batch_at) || self.is_empty()
-        {
+        if self.is_empty() || is_handing_over || !turn.has_come(self.next_batch_at) {
             return;
         }
-        let gap = turn.tuning().entry_gap;
-        self.is_busy = turn.now() < self.next_batch_at + gap;
-        self.next_batch_at = turn.now() + gap;
-        if self.is_busy {
-            turn.wake_after(gap);
-        }
+        self.next_batch_at = turn.now() + turn.tuning().entry_gap;
 
         while !self.is_empty() {
             let (inputs, checks) = (self.take_batch(turn), std::mem::take(&mut self.checks));
