@@ -245,18 +245,13 @@ impl Node {
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),
             snapshot_log_bytes: self.snapshot_log_bytes.unwrap_or(usual.snapshot_log_bytes),
-<<<<<<< HEAD
-            write_interval: (self.write_interval_ms)
-                .map_or(usual.write_interval, Duration::from_millis),
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
             survey_interval: (self.survey_interval_ms)
                 .map_or(usual.survey_interval, Duration::from_millis),
             moves_per_node: self
                 .moves_per_node
                 .map_or(usual.moves_per_node, usize::from),
-=======
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
->>>>>>> 499d453 (Hold a change from its commit, and not from the client's last write)
             ..usual
         }
     }
