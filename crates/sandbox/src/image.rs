@@ -4,6 +4,7 @@
 //! in proportion to what the call wrote, plus one look at each 512th of the memory.
 
 use wasmtime::Val;
+use wide::u8x16;
 
 use crate::limits::CARD_SHIFT;
 
@@ -25,20 +26,13 @@ pub(crate) struct Image {
 impl Image {
     /// Moves the marks in a card map to a list, and leaves the map clear.
     pub(crate) fn take_marks(&self, map: &mut [u8], marked: &mut Vec<u32>) {
-        let (groups, _) = map[..self.memory.len() >> CARD_SHIFT].as_chunks_mut::<GROUP_CARDS>();
-        for (group, first_card) in groups.iter_mut().zip((0..).step_by(GROUP_CARDS)) {
-            if group.iter().fold(0, |any, mark| any | mark) == 0 {
-                continue;
+        let (groups, _) = map[..self.memory.len() >> CARD_SHIFT].as_chunks_mut();
+        for (number, group) in groups.iter_mut().enumerate() {
+            let mut marks = take_group(group);
+            while marks != 0 {
+                marked.push((number * GROUP_CARDS) as u32 + marks.trailing_zeros());
+                marks &= marks - 1;
             }
-            let (words, _) = group.as_chunks::<8>();
-            for (word, first_card) in words.iter().zip((first_card..).step_by(8)) {
-                let mut marks = u64::from_le_bytes(*word);
-                while marks != 0 {
-                    marked.push(first_card + marks.trailing_zeros() / 8);
-                    marks &= marks - 1;
-                }
-            }
-            group.fill(0);
         }
     }
 
@@ -55,4 +49,19 @@ impl Image {
     pub(crate) fn last_card(&self) -> Option<usize> {
         (self.memory.len() >> CARD_SHIFT).checked_sub(1)
     }
+}
+
+/// A bit for each card of the group that was marked.
+#[inline]
+fn take_group(group: &mut [u8; GROUP_CARDS]) -> u128 {
+    let parts = (group.as_chunks().0.iter()).map(|part| u8x16::from_array(*part));
+    let marks = |part: u8x16| !part.simd_eq(u8x16::ZERO).to_bitmask() as u16;
+    if marks(parts.clone().fold(u8x16::ZERO, |any, part| any | part)) == 0 {
+        return 0;
+    }
+    let all = parts
+        .rev()
+        .fold(0, |all, part| all << 16 | u128::from(marks(part)));
+    group.fill(0);
+    all
 }

@@ -9,6 +9,8 @@ pub(crate) const CONVERTED_BYTES_PER_US: usize = 256;
 pub(crate) const LEAF_BYTES: usize = 8192;
 /// Entries in a leaf, so that small rows make small leaves, which are cheap to copy.
 pub(crate) const LEAF_ENTRIES: usize = 64;
+/// A leaf is not copied just to give back less than this.
+pub(crate) const LEAST_TRIM_BYTES: usize = 512;
 /// An entry this large is worth passing others along for, before a leaf grows to take it...
 pub(crate) const SPILLED_BYTES: usize = 112;
 /// ...to a leaf that is at most this far away.
@@ -25,5 +27,5 @@ pub(crate) const CACHE_LINE_BYTES: usize = 64;
 pub(crate) const TRAIL_STOPS: usize = 47;
 /// The levels of branches that are so few as to stay in the cache, and that a trail leaves out.
 pub(crate) const WARM_LEVELS: usize = 2;
-/// The lines that are fetched of one place: a whole leaf of a usual index.
-pub(crate) const MAX_STOP_LINES: usize = 32;
+/// The most that is fetched of one place: a whole leaf of a usual index.
+pub(crate) const MAX_STOP_BYTES: usize = 2047;

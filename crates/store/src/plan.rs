@@ -7,7 +7,7 @@ use reprise_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
 use reprise_types::{Index, IndexId, Table, Type, row};
 
 use crate::WriteError;
-use crate::tree::Layout;
+use crate::tree::{Layout, compare};
 
 pub(crate) struct Plan {
     pub(crate) definition: Table,
@@ -46,6 +46,12 @@ impl Plan {
     /// Every index, the primary key first.
     pub(crate) fn indexes(&self) -> impl Iterator<Item = IndexId> + use<> {
         (0..self.extents.len() as u16).map(IndexId)
+    }
+
+    /// Every index but the primary key.
+    #[inline]
+    pub(crate) fn secondaries(&self) -> impl Iterator<Item = IndexId> + use<> {
+        (1..self.extents.len() as u16).map(IndexId)
     }
 
     pub(crate) fn is_unique(&self, index: IndexId) -> bool {
@@ -89,12 +95,31 @@ impl Plan {
         }
     }
 
+    /// A checked row's primary key, which is put together in `scratch` unless the row starts with it.
+    #[inline]
+    pub(crate) fn primary_key<'a>(
+        &self,
+        row: &'a [u8],
+        scratch: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8], WriteError> {
+        match self.layout(IndexId::PRIMARY) {
+            Layout::Fixed {
+                key_end,
+                value_start: 0,
+            } if usize::from(key_end) <= MAX_KEY_BYTES => Ok(&row[..key_end.into()]),
+            _ => self
+                .tree_key(scratch, IndexId::PRIMARY, row)
+                .map(|()| &scratch[..]),
+        }
+    }
+
     /// Whether two checked rows agree in an index's columns.
     #[inline]
     pub(crate) fn has_same_key(&self, index: IndexId, left: &[u8], right: &[u8]) -> bool {
         let place = usize::from(index.0);
         if let Some(extents) = &self.extents[place] {
-            return (extents.iter()).all(|it| left[it.clone()] == right[it.clone()]);
+            return (extents.iter())
+                .all(|it| compare(&left[it.clone()], &right[it.clone()]).is_eq());
         }
         let column = |row, place| row::column(&self.definition.columns, row, place);
         let columns = &self.definition.indexes[place].columns;
@@ -113,7 +138,9 @@ impl Plan {
     #[inline]
     fn write_key(&self, out: &mut Vec<u8>, index: IndexId, row: &[u8]) {
         match &self.extents[usize::from(index.0)] {
-            Some(extents) => (extents.iter()).for_each(|it| out.extend(&row[it.clone()])),
+            Some(extents) => {
+                (extents.iter()).for_each(|it| out.extend_from_slice(&row[it.clone()]))
+            }
             None => self.definition.write_key(out, index, row),
         }
     }

@@ -213,13 +213,13 @@ impl Store {
         }
         stored.plan.check_row(row)?;
         let Some(extent) = stored.plan.counter_extent(row) else {
-            return self.put(table, row.into(), expect).map(|()| None);
+            return self.put(table, row, expect).map(|()| None);
         };
 
         let digits = row[extent.clone()].iter();
         let number = digits.fold(0, |number, &byte| number << 8 | u64::from(byte));
         if number != 0 || matches!(expect, Expect::Present) {
-            self.put(table, row.into(), expect)?;
+            self.put(table, row, expect)?;
             self.raise_counter(table, number);
             return Ok(None);
         }
@@ -230,7 +230,7 @@ impl Store {
         }
         let (number, mut numbered) = (stored.counter + 1, row.to_vec());
         numbered[extent.clone()].copy_from_slice(&number.to_be_bytes()[8 - extent.len()..]);
-        self.put(table, numbered.into(), expect)?;
+        self.put(table, &numbered, expect)?;
         self.raise_counter(table, number);
         Ok(Some(number))
     }
@@ -245,30 +245,31 @@ impl Store {
     }
 
     #[inline]
-    fn put(&mut self, table: TableId, row: Row, expect: Expect) -> Result<(), WriteError> {
+    fn put(&mut self, table: TableId, row: &[u8], expect: Expect) -> Result<(), WriteError> {
         let (now, scratch) = (self.tables.generation, &mut self.scratch);
         let stored = &mut self.tables.tables[usize::from(table.0)];
-        (stored.plan).tree_key(&mut scratch.key, IndexId::PRIMARY, &row)?;
-        let key = Row::from(&scratch.key[..]);
+        let key = Row::from(stored.plan.primary_key(row, &mut scratch.key)?);
 
         let allows = |is_there| expect.check(is_there).is_ok();
-        let before = stored.swap_row(&key, Some(&row), allows, now, scratch);
+        let before = stored.swap_row(&key, Some(row), allows, now, scratch);
         expect.check(before.is_some())?;
-        if before.as_ref() == Some(&row) {
-            return Ok(());
+        match before.as_deref() {
+            Some(before) if before == row => return Ok(()),
+            Some(before) if stored.keeps_indexes(before, row) => {}
+            before => {
+                // Writing first and taking it back saves every write that succeeds a second descent.
+                if let Err(error) = stored.check_indexes(before, row, scratch) {
+                    stored.swap_row(&key, before, |_| true, now, scratch);
+                    return Err(error);
+                }
+                stored.reindex(&key, (before, Some(row)), now, scratch);
+            }
         }
-
-        // Writing first and taking it back saves every write that succeeds a second descent.
-        if let Err(error) = stored.check_indexes(before.as_deref(), &row, scratch) {
-            stored.swap_row(&key, before.as_deref(), |_| true, now, scratch);
-            return Err(error);
-        }
-        stored.reindex(&key, (before.as_deref(), Some(&row)), now, scratch);
         self.changes.push(Change {
             table,
             key,
             before,
-            after: Some(row),
+            after: Some(row.into()),
         });
         Ok(())
     }

@@ -128,6 +128,12 @@ impl StoredTable {
         }
     }
 
+    /// Whether going from one row to the other leaves every other index as it is.
+    #[inline]
+    pub(crate) fn keeps_indexes(&self, before: &[u8], after: &[u8]) -> bool {
+        (self.plan.secondaries()).all(|index| self.plan.has_same_key(index, before, after))
+    }
+
     /// Checks that `row` can go into every other index, in place of `before`.
     pub(crate) fn check_indexes(
         &self,
@@ -135,7 +141,7 @@ impl StoredTable {
         row: &[u8],
         scratch: &mut Scratch,
     ) -> Result<(), WriteError> {
-        for (index, tree) in self.plan.indexes().zip(&self.trees).skip(1) {
+        for (index, tree) in self.plan.secondaries().zip(&self.trees[1..]) {
             if before.is_some_and(|before| self.plan.has_same_key(index, before, row)) {
                 continue;
             }
@@ -154,12 +160,23 @@ impl StoredTable {
         &mut self,
         key: &[u8],
         row: Option<&[u8]>,
-        allows: impl FnOnce(bool) -> bool,
+        allows: impl Fn(bool) -> bool,
         now: Generation,
         scratch: &mut Scratch,
     ) -> Option<Row> {
         let tree = &mut self.trees[0];
         let entry = row.map(|row| tree.layout.entry(key, row, &mut scratch.entry));
+        let layout = tree.layout;
+        if let Some((row, entry)) = row.zip(entry).filter(|_| allows(true))
+            && let Some(stored) = tree.overwrite(key, entry.len(), now)
+        {
+            self.totals.subtract(layout.value(stored));
+            self.totals.add(row);
+            let before = Row::from(layout.value(stored));
+            stored.copy_from_slice(entry);
+            return Some(before);
+        }
+
         let mut before = None;
         tree.write(key, now, |found| {
             before = found.map(Row::from);
@@ -185,7 +202,7 @@ impl StoredTable {
     ) {
         const CHECKED: &str = "the row's keys were checked";
         let plan = &self.plan;
-        for (index, tree) in plan.indexes().zip(&mut self.trees).skip(1) {
+        for (index, tree) in plan.secondaries().zip(&mut self.trees[1..]) {
             if (before.zip(after)).is_some_and(|(old, new)| plan.has_same_key(index, old, new)) {
                 continue;
             }

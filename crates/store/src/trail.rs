@@ -7,7 +7,7 @@
 
 use std::cell::Cell;
 
-use crate::limits::{CACHE_LINE_BYTES, MAX_STOP_LINES, TRAIL_STOPS};
+use crate::limits::{CACHE_LINE_BYTES, MAX_STOP_BYTES, TRAIL_STOPS};
 
 /// The memory that a transaction's first lookups read.
 #[repr(C)] // Keeps the length beside the stops that are always used.
@@ -16,7 +16,7 @@ pub struct Trail {
     stops: [Cell<Stop>; TRAIL_STOPS],
 }
 
-/// A run of cache lines: the number of the first, and under it a byte that says how many.
+/// Some bytes of memory: their address, and under it how many.
 #[derive(Clone, Copy)]
 struct Stop(usize);
 
@@ -46,19 +46,14 @@ impl Trail {
 
     #[inline]
     pub(crate) fn note<T: ?Sized>(&self, read: &T) {
-        self.push(Stop::over(read));
+        self.note_from(read, size_of_val(read));
     }
 
-    /// Notes everything from one part of an allocation to a later one.
+    /// Notes some bytes from the start of a value.
     #[inline]
-    pub(crate) fn note_from<T>(&self, first: &T, last: &u8) {
-        self.push(Stop::between(address(first), address(last) + 1));
-    }
-
-    #[inline]
-    fn push(&self, stop: Stop) {
+    pub(crate) fn note_from<T: ?Sized>(&self, first: &T, bytes: usize) {
         if let Some(place) = self.stops.get(self.length.get()) {
-            place.set(stop);
+            place.set(Stop::new(first, bytes));
             self.length.update(|length| length + 1);
         }
     }
@@ -67,32 +62,28 @@ impl Trail {
 /// Starts to bring a value into the cache, without waiting for it.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    Stop::over(value).prefetch();
+    Stop::new(value, size_of_val(value)).prefetch();
 }
 
 impl Stop {
-    #[inline]
-    fn over<T: ?Sized>(value: &T) -> Self {
-        Self::between(address(value), address(value) + size_of_val(value))
-    }
+    const LENGTH_BITS: u32 = MAX_STOP_BYTES.ilog2() + 1;
 
     #[inline]
-    fn between(start: usize, end: usize) -> Self {
-        let first = start / CACHE_LINE_BYTES;
-        let lines = end.div_ceil(CACHE_LINE_BYTES) - first;
-        Self(first << 8 | lines.min(MAX_STOP_LINES))
+    fn new<T: ?Sized>(first: &T, bytes: usize) -> Self {
+        let address = std::ptr::from_ref(first).addr();
+        Self(address << Self::LENGTH_BITS | bytes.min(MAX_STOP_BYTES))
     }
 
     #[inline]
     fn prefetch(self) {
-        let first = self.0 >> 8;
-        (first..first + (self.0 & 0xff)).for_each(|line| prefetch_line(line * CACHE_LINE_BYTES));
+        let start = self.0 >> Self::LENGTH_BITS;
+        let end = start + self.0 % (1 << Self::LENGTH_BITS);
+        let mut line = start - start % CACHE_LINE_BYTES;
+        while line < end {
+            prefetch_line(line);
+            line += CACHE_LINE_BYTES;
+        }
     }
-}
-
-#[inline]
-fn address<T: ?Sized>(value: &T) -> usize {
-    std::ptr::from_ref(value).addr()
 }
 
 #[inline]

@@ -14,10 +14,7 @@ use crate::Output;
 use crate::clock::Clock;
 use crate::game::{Candidate, Game};
 use crate::keys::Keys;
-use crate::sessions::Sessions;
-
-/// The inputs whose sessions are fetched from memory together.
-const LOOK_AHEAD: usize = 32;
+use crate::sessions::{LOOK_AHEAD, Sessions};
 
 /// One copy of a world. Two that have applied the same batches are alike in every way.
 pub struct World {

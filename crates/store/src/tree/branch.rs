@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 
-use super::layout::{compare, head};
+use super::layout::{Probe, compare, head};
 use super::{Generation, Node};
 use crate::Trail;
 use crate::limits::BRANCH_CHILDREN;
@@ -69,10 +69,9 @@ impl Branch {
         })
     }
 
-    /// The place of the child that `key` belongs under.
-    #[inline]
-    pub(super) fn route(&self, key: &[u8]) -> usize {
-        let head = head(key);
+    /// The place of the child that a key belongs under.
+    #[inline(always)]
+    pub(super) fn route(&self, Probe { key, head, .. }: Probe<'_>) -> usize {
         // Always the same ten comparisons, so the processor has no branch to guess.
         let is_below = |place: usize| usize::from(self.heads[place] < head);
         let groups = (1..BRANCH_CHILDREN / GROUP).map(|group| is_below(group * GROUP - 1));

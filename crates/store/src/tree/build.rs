@@ -1,7 +1,7 @@
 //! Building a tree from sorted entries, with full leaves and no searching.
 
 use super::branch::{Branch, Sibling};
-use super::layout::{Layout, tag};
+use super::layout::{Layout, Probe};
 use super::leaf::{self, Age, Item, Leaf};
 use super::{Generation, Node, Tree};
 use crate::limits::{BRANCH_CHILDREN, LEAF_ENTRIES};
@@ -72,7 +72,7 @@ impl Builder {
             let entry = rest.split_off(..size).expect("the sizes add up");
             Item {
                 entry,
-                tag: tag(self.layout.key(entry)),
+                tag: Probe::new(self.layout.key(entry)).tag(),
                 is_marked: false,
             }
         };

@@ -3,6 +3,7 @@
 use arrayvec::ArrayVec;
 
 use super::branch::Branch;
+use super::layout::Probe;
 use super::leaf::Leaf;
 use super::{Node, Tree};
 use crate::Trail;
@@ -19,6 +20,7 @@ pub(crate) struct Cursor<'a> {
 impl Tree {
     /// The gap before every entry that is not below `key`. With no key, the gap after them all.
     pub(crate) fn seek(&self, key: Option<&[u8]>) -> Cursor<'_> {
+        let key = key.map(Probe::new);
         let mut path = ArrayVec::new();
         let leaf = descend(&mut path, &self.root, |branch| {
             key.map_or(branch.children.len() - 1, |key| branch.route(key))

@@ -49,13 +49,15 @@ impl Layout {
         scratch.clear();
         match self {
             Self::Fixed { value_start: 0, .. } => return value,
-            Self::Fixed { value_start, .. } => scratch.extend(&key[..value_start.into()]),
+            Self::Fixed { value_start, .. } => {
+                scratch.extend_from_slice(&key[..value_start.into()])
+            }
             Self::Framed => {
                 scratch.extend((key.len() as u16).to_be_bytes());
-                scratch.extend(key);
+                scratch.extend_from_slice(key);
             }
         }
-        scratch.extend(value);
+        scratch.extend_from_slice(value);
         scratch
     }
 }
@@ -67,7 +69,7 @@ fn frame_end(entry: &[u8]) -> usize {
 
 /// A key's first eight bytes as a number, padded with zeros. Keys with different heads sort as
 /// their heads do.
-#[inline]
+#[inline(always)]
 pub(super) fn head(key: &[u8]) -> u64 {
     if let Some(first) = key.first_chunk() {
         return u64::from_be_bytes(*first);
@@ -95,10 +97,42 @@ pub(crate) fn compare(mut left: &[u8], mut right: &[u8]) -> Ordering {
     }
 }
 
-/// A one-byte hash of a key's two ends. Colliding tags cost at most a look at each entry of a leaf.
-#[inline]
-pub(super) fn tag(key: &[u8]) -> u8 {
-    const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
-    let tail = head(&key[key.len().saturating_sub(8)..]);
-    ((head(key).wrapping_mul(MIX).rotate_left(32) ^ tail).wrapping_mul(MIX) >> 56) as u8
+/// A key that is being looked for, with what every comparison would work out again.
+#[derive(Clone, Copy)]
+pub(super) struct Probe<'a> {
+    pub(super) key: &'a [u8],
+    pub(super) head: u64,
+    /// The last eight bytes, or the head of a shorter key.
+    tail: u64,
+}
+
+impl<'a> Probe<'a> {
+    #[inline(always)]
+    pub(super) fn new(key: &'a [u8]) -> Self {
+        let head = head(key);
+        let tail = key
+            .last_chunk()
+            .map_or(head, |last| u64::from_be_bytes(*last));
+        Self { key, head, tail }
+    }
+
+    /// A one-byte hash of the key's two ends. A collision costs a look at one more entry of a leaf.
+    #[inline]
+    pub(super) fn tag(self) -> u8 {
+        const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
+        ((self.head.wrapping_mul(MIX).rotate_left(32) ^ self.tail).wrapping_mul(MIX) >> 56) as u8
+    }
+
+    #[inline(always)]
+    pub(super) fn is(self, other: &[u8]) -> bool {
+        let other = Probe::new(other);
+        let ends = |it: Probe<'_>| (it.head, it.tail, it.key.len());
+        ends(self) == ends(other) && (self.key.len() <= 16 || self.key == other.key)
+    }
+
+    #[inline(always)]
+    pub(super) fn is_above(self, other: &[u8]) -> bool {
+        let order = self.head.cmp(&head(other));
+        order.then_with(|| compare(self.key, other)).is_gt()
+    }
 }

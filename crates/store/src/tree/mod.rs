@@ -18,6 +18,7 @@ use triomphe::Arc;
 use self::branch::Branch;
 pub(crate) use self::build::Builder;
 pub(crate) use self::cursor::Cursor;
+use self::layout::Probe;
 pub(crate) use self::layout::{Layout, compare};
 use self::leaf::{Age, Leaf};
 pub use self::sweep::{Span, Sweep};
@@ -63,25 +64,26 @@ impl Tree {
     /// The value that goes with `key`.
     #[inline]
     pub(crate) fn get(&self, key: &[u8], trail: Option<&Trail>) -> Option<&[u8]> {
+        let probe = Probe::new(key);
         let (mut node, mut depth, mut parent) = (&self.root, 0, None);
         let leaf = loop {
             match node {
                 Node::Leaf(leaf) => break leaf,
                 Node::Branch(branch) => {
-                    let place = branch.route(key);
+                    let place = branch.route(probe);
                     (node, depth, parent) =
                         (&branch.children[place], depth + 1, Some((branch, place)));
                 }
             }
         };
-        let found = leaf.find(self.layout, key)?;
+        let (_, entry) = leaf.find(self.layout, probe)?;
         if let (Some(trail), Some((branch, place))) = (trail, parent) {
             if depth > WARM_LEVELS {
                 branch.note(place, trail);
             }
-            leaf.note(found, trail);
+            leaf.note(entry, trail);
         }
-        Some(self.layout.value(leaf.entry(found)))
+        Some(self.layout.value(entry))
     }
 
     /// The lowest key, if there is any.

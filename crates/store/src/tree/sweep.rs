@@ -3,7 +3,7 @@
 
 use reprise_types::{Malformed, probe};
 
-use super::layout::{Layout, tag};
+use super::layout::{Layout, Probe};
 use super::leaf::Leaf;
 use super::{Generation, Node, Tree};
 
@@ -78,7 +78,9 @@ impl Sweep {
                 continue;
             };
             let start = self.taken;
-            let end = until.map_or(leaf.len(), |until| leaf.rank(layout, until).max(start));
+            let end = until.map_or(leaf.len(), |until| {
+                leaf.rank(layout, Probe::new(until)).max(start)
+            });
             visit_leaf(leaf, start..end, layout, since, visit);
             self.taken = end;
             if end == leaf.len() {
@@ -97,8 +99,8 @@ impl Sweep {
     ) -> Result<bool, Malformed> {
         while let Some(Node::Branch(branch)) = self.nodes.last() {
             let is_routed = |(place, child): (usize, &Node)| {
-                branch.route(child.first_key(self.layout)) == place
-                    && branch.route(child.last_key(self.layout)) == place
+                branch.route(Probe::new(child.first_key(self.layout))) == place
+                    && branch.route(Probe::new(child.last_key(self.layout))) == place
             };
             if !branch.children.iter().enumerate().all(is_routed) {
                 return Err(Malformed("a branch leads searches astray"));
@@ -111,7 +113,7 @@ impl Sweep {
         };
         for item in leaf.items() {
             visit(item.entry)?;
-            if item.tag != tag(self.layout.key(item.entry)) {
+            if item.tag != Probe::new(self.layout.key(item.entry)).tag() {
                 return Err(Malformed("a leaf hides an entry from searches"));
             }
         }

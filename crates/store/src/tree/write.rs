@@ -7,7 +7,7 @@ use reprise_types::probe;
 use triomphe::Arc;
 
 use super::branch::{Branch, Sibling};
-use super::layout::{Layout, tag};
+use super::layout::{Layout, Probe};
 use super::leaf::{self, Age, Item, Leaf};
 use super::{Generation, Node, Tree, spill};
 use crate::limits::{BRANCH_CHILDREN, SPILLED_BYTES};
@@ -33,11 +33,33 @@ enum Request<'a> {
 
 struct Write<'a> {
     layout: Layout,
-    key: &'a [u8],
+    key: Probe<'a>,
     now: Generation,
 }
 
 impl Tree {
+    /// The entry with `key`, to be overwritten, if there is one of that size. Most writes are such,
+    /// and need no way back up.
+    #[inline]
+    pub(crate) fn overwrite(
+        &mut self,
+        key: &[u8],
+        size: usize,
+        now: Generation,
+    ) -> Option<&mut [u8]> {
+        let (probe, mut node) = (Probe::new(key), &mut self.root);
+        while let Node::Branch(branch) = node {
+            let branch = Arc::make_mut(branch);
+            branch.written = now;
+            let place = branch.route(probe);
+            node = &mut branch.children[place];
+        }
+        let leaf = node.leaf_mut();
+        let (place, _) = (leaf.find(self.layout, probe)).filter(|(_, it)| it.len() == size)?;
+        leaf.open(now);
+        Some(leaf.overwrite(place))
+    }
+
     /// Shows `decide` the value that `key` has, if any, and does as it says.
     #[inline]
     pub(crate) fn write<'a>(
@@ -46,7 +68,7 @@ impl Tree {
         now: Generation,
         decide: impl FnOnce(Option<&[u8]>) -> Edit<'a>,
     ) {
-        let layout = self.layout;
+        let (layout, key) = (self.layout, Probe::new(key));
         let write = Write { layout, key, now };
         let request = match write.descend(&mut self.root, true, decide) {
             Request::Insert(entry) => write.insert_under(&mut self.root, entry, true),
@@ -124,17 +146,14 @@ impl Write<'_> {
         decide: impl FnOnce(Option<&[u8]>) -> Edit<'a>,
     ) -> Request<'a> {
         let found = leaf.find(self.layout, self.key);
-        let edit = decide(found.map(|place| self.layout.value(leaf.entry(place))));
+        let edit = decide(found.map(|(_, entry)| self.layout.value(entry)));
+        let found = found.map(|(place, _)| place);
         if matches!((&edit, found), (Edit::Keep, _) | (Edit::Remove, None)) {
             return Request::Nothing;
         }
 
         leaf.open(self.now);
         match (edit, found) {
-            (Edit::Put(entry), Some(place)) if entry.len() == leaf.entry(place).len() => {
-                leaf.overwrite(place, entry);
-                Request::Nothing
-            }
             (Edit::Put(entry), Some(place)) => {
                 leaf.remove(place);
                 let request = self.insert(leaf, place, entry, is_last);
@@ -168,7 +187,7 @@ impl Write<'_> {
     ) -> Request<'static> {
         let item = Item {
             entry,
-            tag: tag(self.key),
+            tag: self.key.tag(),
             is_marked: true,
         };
         if leaf::fit(leaf.len() + 1, leaf.entry_bytes() + entry.len()) {
@@ -179,7 +198,7 @@ impl Write<'_> {
         let mut leaves = Vec::new();
         if is_last && place == leaf.len() {
             // Keys that only rise would otherwise leave every leaf half full.
-            leaves.extend([leaf.clone(), Leaf::new(&[item], leaf.age())]);
+            leaves.extend([leaf.clone(), leaf.successor(item)]);
         } else {
             let mut items: Vec<_> = leaf.items().collect();
             items.insert(place, item);

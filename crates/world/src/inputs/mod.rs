@@ -22,7 +22,7 @@ impl World {
             Input::Call(call) => Some(call),
             _ => None,
         });
-        calls.clone().for_each(|call| self.sessions.expect(call));
+        self.sessions.expect(calls.clone());
 
         let mut ahead = calls;
         ahead.next().inspect(|call| self.sessions.warm(call));

@@ -10,6 +10,7 @@ mod trails;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
 use reprise_store::{Trail, prefetch};
 use reprise_types::input::Call;
 use reprise_types::{BootId, Identity, NodeId, SessionId, Timestamp};
@@ -18,6 +19,9 @@ use rustc_hash::FxHashMap;
 pub(crate) use receipts::{Receipts, Turn};
 pub(crate) use session::{Presence, Session};
 pub(crate) use trails::Trails;
+
+/// The most calls that can be expected at once.
+pub(crate) const LOOK_AHEAD: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Sessions {
@@ -33,6 +37,13 @@ struct Slot {
     session: Arc<Session>,
     hash: u128,
     trails: Trails,
+}
+
+impl Slot {
+    #[inline]
+    fn trail(&self, call: &Call) -> Option<&Trail> {
+        self.trails.get(&call.invocation.as_ref()?.reducer)
+    }
 }
 
 impl Sessions {
@@ -116,29 +127,24 @@ impl Sessions {
         Arc::unwrap_or_clone(session)
     }
 
-    /// Starts to fetch what [`warm`](Self::warm) will read.
-    #[inline]
-    pub(crate) fn expect(&self, call: &Call) {
-        if let Some((session, trail)) = self.behind(call) {
-            prefetch(session);
-            trail.inspect(|trail| prefetch(*trail));
+    /// Starts to fetch what [`warm`](Self::warm) will read for each of these calls.
+    pub(crate) fn expect<'a>(&self, calls: impl Iterator<Item = &'a Call>) {
+        // With nothing between the lookups, the processor waits for several at once.
+        let slot = |call: &'a Call| Some((self.by_id.get(&call.session)?, call));
+        let slots: ArrayVec<_, LOOK_AHEAD> = calls.filter_map(slot).collect();
+        for (slot, call) in slots {
+            prefetch(&*slot.session);
+            slot.trail(call).inspect(|trail| prefetch(*trail));
         }
     }
 
     /// Starts to fetch what running the call is likely to read.
     #[inline]
     pub(crate) fn warm(&self, call: &Call) {
-        if let Some((session, trail)) = self.behind(call) {
-            session.receipts.warm();
-            trail.inspect(|trail| trail.follow());
+        if let Some(slot) = self.by_id.get(&call.session) {
+            slot.session.receipts.warm();
+            slot.trail(call).inspect(|trail| trail.follow());
         }
-    }
-
-    #[inline]
-    fn behind(&self, call: &Call) -> Option<(&Session, Option<&Trail>)> {
-        let slot = self.by_id.get(&call.session)?;
-        let reducer = &call.invocation.as_ref()?.reducer;
-        Some((&slot.session, slot.trails.get(reducer)))
     }
 
     /// Lets `work` change the receipts of a session, if it exists and is present.

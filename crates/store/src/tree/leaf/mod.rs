@@ -8,16 +8,15 @@
 //! entry that it wants. A slot holds the total size of the entries before its own, and a mark that
 //! says the entry was written lately. Entries grow from the far end, so appending moves none.
 
+mod search;
+
 use std::iter::repeat_n;
 use std::ops::Range;
 
 use triomphe::{Arc, HeaderSlice};
-use wide::u8x16;
 
 use super::Generation;
-use super::layout::{Layout, compare, tag};
-use crate::Trail;
-use crate::limits::{LEAF_BYTES, LEAF_ENTRIES};
+use crate::limits::{LEAF_BYTES, LEAF_ENTRIES, LEAST_TRIM_BYTES};
 
 /// The reference count, the header, and a word that is left to the allocator: mimalloc adds the
 /// alignment to a request, which would push an exact fit into its next size.
@@ -56,13 +55,22 @@ pub(super) struct Item<'a> {
 impl Leaf {
     /// Holds `items`, which must [`fit`].
     pub(super) fn new(items: &[Item<'_>], age: Age) -> Self {
+        Self::with_room(items, age, 0)
+    }
+
+    /// The leaf to follow this one, which is full of rising keys. It will fill up too.
+    pub(super) fn successor(&self, first: Item<'_>) -> Self {
+        Self::with_room(&[first], self.age(), self.allocated().min(LEAF_BYTES))
+    }
+
+    fn with_room(items: &[Item<'_>], age: Age, least_bytes: usize) -> Self {
         let entry_bytes = items.iter().map(|item| item.entry.len()).sum();
         let header = Header {
             count: items.len() as u32,
             entry_bytes: entry_bytes as u32,
             age,
         };
-        let mut leaf = Self::allocate(header, size(items.len(), entry_bytes));
+        let mut leaf = Self::allocate(header, size(items.len(), entry_bytes).max(least_bytes));
 
         let block = leaf.block_mut();
         let (end, mut offset) = (block.slice.len(), 0);
@@ -125,58 +133,6 @@ impl Leaf {
         (0..self.len()).map(|place| self.item(place))
     }
 
-    /// The place of the entry with this key.
-    #[inline]
-    pub(super) fn find(&self, layout: Layout, key: &[u8]) -> Option<usize> {
-        let mut places = self.tagged(tag(key));
-        while places != 0 {
-            let place = places.trailing_zeros() as usize;
-            if compare(layout.key(self.entry(place)), key).is_eq() {
-                return Some(place);
-            }
-            places &= places - 1;
-        }
-        None
-    }
-
-    /// A bit for each entry that has this tag.
-    #[inline]
-    fn tagged(&self, tag: u8) -> u64 {
-        let (parts, _) = self.0.slice[..LEAF_ENTRIES].as_chunks();
-        let matches = |part: &[u8; 16]| {
-            u8x16::from_array(*part)
-                .simd_eq(u8x16::splat(tag))
-                .to_bitmask()
-        };
-        let all = (parts.iter().rev()).fold(0, |all, part| all << 16 | u64::from(matches(part)));
-        all & !u64::MAX.unbounded_shl(self.0.header.count)
-    }
-
-    /// Notes what finding the entry at `place` read.
-    #[inline]
-    pub(super) fn note(&self, place: usize, trail: &Trail) {
-        trail.note_from(&self.0.header, &self.0.slice[self.len() + 2 * place]);
-        trail.note(self.entry(place));
-    }
-
-    /// Notes the whole leaf, for a search that may look anywhere in it.
-    pub(super) fn note_all(&self, trail: &Trail) {
-        trail.note(&*self.0);
-    }
-
-    /// How many entries are below `key`.
-    pub(super) fn rank(&self, layout: Layout, key: &[u8]) -> usize {
-        let (mut low, mut high) = (0, self.len());
-        while low < high {
-            let middle = (low + high) / 2;
-            match compare(layout.key(self.entry(middle)), key).is_lt() {
-                true => low = middle + 1,
-                false => high = middle,
-            }
-        }
-        low
-    }
-
     /// Readies the leaf for the edits below: unshares it, and clears an earlier generation's marks.
     #[inline]
     pub(super) fn open(&mut self, now: Generation) {
@@ -199,12 +155,12 @@ impl Leaf {
         change_slots(slots, |slot| slot | MARK);
     }
 
-    /// Replaces an entry with one of the same key and size.
+    /// An entry, to be replaced with one of the same key.
     #[inline]
-    pub(super) fn overwrite(&mut self, place: usize, entry: &[u8]) {
+    pub(super) fn overwrite(&mut self, place: usize) -> &mut [u8] {
         let extent = self.extent(place);
-        self.block_mut().slice[extent].copy_from_slice(entry);
         self.mark(place);
+        &mut self.block_mut().slice[extent]
     }
 
     /// Adds an entry, which must [`fit`].
@@ -257,7 +213,7 @@ impl Leaf {
     /// Gives back spare room, but not so eagerly that one row coming and going copies the leaf.
     pub(super) fn trim(&mut self) {
         let needed = size(self.len(), self.entry_bytes());
-        if size_class(needed + needed / 16) < self.allocated() {
+        if size_class(needed + LEAST_TRIM_BYTES) < self.allocated() {
             self.reallocate(needed);
         }
     }
@@ -287,24 +243,28 @@ impl Leaf {
     }
 
     #[inline]
+    fn slots(&self) -> &[[u8; 2]] {
+        self.0.slice[self.len()..BYTES_PER_ENTRY * self.len()]
+            .as_chunks()
+            .0
+    }
+
+    #[inline]
     fn slot(&self, place: usize) -> u16 {
-        let at = self.len() + 2 * place;
-        u16::from_le_bytes([self.0.slice[at], self.0.slice[at + 1]])
+        u16::from_le_bytes(self.slots()[place])
     }
 
     /// The total size of the entries before `place`.
     #[inline]
     fn offset(&self, place: usize) -> usize {
-        match place == self.len() {
-            true => self.entry_bytes(),
-            false => usize::from(self.slot(place) & !MARK),
-        }
+        let offset = |&slot| usize::from(u16::from_le_bytes(slot) & !MARK);
+        self.slots().get(place).map_or(self.entry_bytes(), offset)
     }
 
-    #[inline]
+    #[inline(always)]
     fn extent(&self, place: usize) -> Range<usize> {
         let end = self.0.slice.len();
-        end - self.offset(place + 1)..end - self.offset(place)
+        end - self.offset(place + 1)..end - usize::from(self.slot(place) & !MARK)
     }
 }
 
