@@ -88,8 +88,22 @@ prepare_clients() {
     [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund
 }
 
+# Installing Debian's package would start a Prometheus server, so only the one tool is taken from it.
+prepare_promtool() {
+    local tools
+    tools=$(realpath -m "${CARGO_TARGET_DIR:-target}/tools")
+    PATH="$PATH:$tools/usr/bin"
+    have promtool && return
+    have apt-get || fail "install Prometheus's promtool, and try again"
+    as_root apt-get update -qq
+    mkdir -p "$tools"
+    (cd "$tools" && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; })
+    dpkg-deb --fsys-tarfile "$tools"/prom*.deb | tar -xC "$tools" ./usr/bin/promtool
+}
+
 check() {
     prepare_lints
+    prepare_promtool
     prepare_clients
     npm run --silent check
     cargo fmt --all --check

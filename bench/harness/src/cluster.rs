@@ -1,6 +1,6 @@
 //! A cluster's front door: publishing, and the HTTP API.
 
-use std::io::Write;
+use std::io::{BufReader, Write};
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use reprise_tls::Trust;
 use serde_json::Value as Json;
-use ureq::Agent;
 use ureq::http::Request;
 use ureq::http::request::Builder;
+use ureq::{Agent, AsSendBody};
 
 use crate::{run, wait_for};
 
@@ -97,6 +97,15 @@ impl Cluster {
         self.send(request.body(())?, STATUS_TIMEOUT)?.success()
     }
 
+    /// A node's page for Prometheus.
+    pub fn metrics(&self, node: usize, token: &str) -> Result<String> {
+        let request = self.request_as(token, "GET", node, "metrics").body(())?;
+        let mut response = self.exchange(request, REQUEST_TIMEOUT)?;
+        let text = response.body_mut().read_to_string()?;
+        ensure!(response.status() == 200, "{text}");
+        Ok(text)
+    }
+
     /// Sends any request, with any token. The path is what follows `/v1/`.
     pub fn http(
         &self,
@@ -165,19 +174,25 @@ impl Cluster {
             .header("Authorization", format!("Bearer {token}"))
     }
 
-    fn send(&self, request: Request<impl ureq::AsSendBody>, timeout: Duration) -> Result<Response> {
+    fn send(&self, request: Request<impl AsSendBody>, timeout: Duration) -> Result<Response> {
+        let response = self.exchange(request, timeout)?;
+        Ok(Response {
+            status: response.status().as_u16(),
+            body: serde_json::from_reader(BufReader::new(response.into_body().into_reader()))?,
+        })
+    }
+
+    fn exchange(
+        &self,
+        request: Request<impl AsSendBody>,
+        timeout: Duration,
+    ) -> Result<ureq::http::Response<ureq::Body>> {
         let config = Agent::config_builder()
             .tls_config(self.trust()?.for_http(&request.uri().to_string()))
             .http_status_as_error(false)
             .max_redirects(0)
             .proxy(None)
             .timeout_global(Some(timeout));
-        let response = Agent::from(config.build()).run(request)?;
-        Ok(Response {
-            status: response.status().as_u16(),
-            body: serde_json::from_reader(std::io::BufReader::new(
-                response.into_body().into_reader(),
-            ))?,
-        })
+        Ok(Agent::from(config.build()).run(request)?)
     }
 }

@@ -14,7 +14,7 @@ mod verify;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::output::Output;
 
@@ -96,7 +96,12 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { json, command } = Arguments::parse();
+    let matches = node::read_arguments(Arguments::command());
+    let Arguments { json, command } =
+        match matches.and_then(|it| Ok(Arguments::from_arg_matches(&it)?)) {
+            Ok(arguments) => arguments,
+            Err(error) => return Output { json: false }.fail(&error),
+        };
     let output = Output { json };
     match command.run(output) {
         Ok(()) => ExitCode::SUCCESS,

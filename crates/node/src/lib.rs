@@ -19,6 +19,7 @@ mod executor;
 mod gateway;
 mod limits;
 mod listing;
+pub mod metrics;
 mod pending;
 mod refusals;
 mod replicator;
@@ -35,6 +36,7 @@ use reprise_sandbox::Runtime;
 use reprise_types::{BootId, WorldId};
 use reprise_world::World;
 
+use self::metrics::Metrics;
 use self::refusals::Refusals;
 
 pub use access::{Account, Bearer, Issuer, SignIn};
@@ -57,6 +59,8 @@ pub struct Node {
     pub replicator: Replicator,
     /// Numbered by [`GatewayId`].
     pub gateways: Vec<Gateway>,
+    /// Where they all leave their figures.
+    pub metrics: Arc<Metrics>,
 }
 
 /// What all the actors of one process share. None of it changes but the counters.
@@ -64,6 +68,7 @@ pub(crate) struct Process {
     config: Config,
     boot: BootId,
     refusals: Refusals,
+    metrics: Arc<Metrics>,
     runtime: Arc<Runtime>,
     folder: Arc<dyn Folder>,
     breadcrumbs: Arc<dyn Breadcrumbs>,
@@ -110,6 +115,7 @@ impl Node {
             config,
             boot,
             refusals: Refusals::default(),
+            metrics: Arc::default(),
             runtime,
             folder,
             breadcrumbs,
@@ -117,10 +123,12 @@ impl Node {
 
         let gateway = |id| Gateway::new(id, process.clone(), ChaCha12Rng::from_rng(&mut random));
         let gateways = process.config.gateway_ids().map(gateway).collect();
+        let metrics = process.metrics.clone();
         let replicator = Replicator::new(process, recovered, random, now);
         Self {
             replicator,
             gateways,
+            metrics,
         }
     }
 }

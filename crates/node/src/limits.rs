@@ -134,3 +134,10 @@ pub(crate) const PLANS_PER_ROUND: u32 = 4;
 pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;
 /// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.
 pub(crate) const QUIET_DELAYS: u32 = 4;
+
+/// The reducers and the callers of one world that the metrics name.
+pub(crate) const MAX_NAMED_REDUCERS: usize = 16;
+pub(crate) const MAX_NAMED_CALLERS: usize = 5;
+/// The callers among whom those are sought, and how long each stays after its last costly call.
+pub(crate) const MAX_WATCHED_CALLERS: usize = 32;
+pub(crate) const CALLER_MEMORY: Duration = Duration::from_mins(5);

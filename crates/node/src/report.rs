@@ -4,11 +4,14 @@ use std::fmt;
 
 use reprise_types::whereabouts::Place;
 use reprise_types::{Epoch, LogIndex, Position, WorldId};
+use serde::Serialize;
+use serde_json::{Value as Json, json};
 
 use crate::Role;
 
 /// Something worth a line in the node's log.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Report {
     /// Why the log cannot prove that it has forgotten nothing, which makes every copy a suspect.
@@ -74,6 +77,15 @@ pub enum Severity {
 }
 
 impl Report {
+    /// Its kind, in snake case, and the world that it is about, if any.
+    pub fn subject(&self) -> (String, Option<WorldId>) {
+        let (kind, fields) = match json!(self) {
+            Json::Object(tagged) => tagged.into_iter().next().unwrap_or_default(),
+            bare => (bare.as_str().unwrap_or_default().to_owned(), Json::Null),
+        };
+        (kind, fields["world"].as_u64().map(WorldId))
+    }
+
     /// How much it matters.
     pub fn severity(&self) -> Severity {
         match self {

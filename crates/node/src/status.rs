@@ -2,11 +2,12 @@
 
 use reprise_types::whereabouts::Place;
 use reprise_types::{Epoch, Error, NodeId};
+use serde::Serialize;
 
 use crate::docket::Case;
 
 /// A copy's part in its world.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Role {
     /// It orders the inputs.
     Primary,

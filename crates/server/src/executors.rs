@@ -62,6 +62,11 @@ impl Executors {
         self.post(world, []);
     }
 
+    /// The worlds that have work, and no thread to do it on.
+    pub(crate) fn waiting(&self) -> usize {
+        self.pool.waiting()
+    }
+
     pub(crate) fn post(&self, world: WorldId, events: impl IntoIterator<Item = ExecutorEvent>) {
         let Some(slot) = self.worlds.read().get(&world).cloned() else {
             return;

@@ -19,6 +19,7 @@ mod http;
 mod issuer;
 mod limits;
 mod mailbox;
+mod metrics;
 mod peers;
 mod pool;
 mod reactor;

@@ -73,8 +73,6 @@ pub(crate) const MAX_HTTP_CONNECTIONS: usize = 8192;
 pub(crate) const ARRIVAL_BURST: Duration = Duration::from_secs(5);
 /// Clients leave one in this many of the process's files to the log, the snapshots and the peers.
 pub(crate) const FILES_KEPT_ONE_IN: usize = 8;
-/// All that a WebSocket may send up to the end of its first message, which must sign it in.
-pub(crate) const MAX_GREETING_BYTES: usize = 16 << 10;
 
 /// How often an issuer's keys are fetched, and so how long one that it withdraws stays good.
 pub(crate) const KEY_REFRESH: Duration = Duration::from_mins(5);

@@ -42,6 +42,10 @@ impl<T> Mailbox<T> {
         state.is_asleep
     }
 
+    pub(crate) fn waiting(&self) -> usize {
+        self.state.lock().mail.len()
+    }
+
     /// Swaps the mail for an empty list, so that both keep their room.
     pub(crate) fn collect(&self, empty: &mut Vec<T>) {
         let mut state = self.state.lock();

@@ -41,6 +41,10 @@ impl Pool {
         sleeper.inspect(|thread| thread.unpark());
     }
 
+    pub(crate) fn waiting(&self) -> usize {
+        self.0.lock().tasks.len()
+    }
+
     fn work(&self) {
         let me = thread::current();
         let mut unfinished = None;

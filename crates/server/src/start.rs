@@ -16,6 +16,7 @@ use crate::clients::GatewayThread;
 use crate::disk::{self, CrumbFiles, DataFolder, MarkFile, mark_path};
 use crate::executors::Executors;
 use crate::http::Front;
+use crate::metrics::Gauges;
 use crate::peers::{self, Credentials, Network};
 use crate::pool::Pool;
 use crate::reactor::Reactor;
@@ -49,8 +50,9 @@ pub fn run(settings: Settings) -> Result<()> {
         random()?,
         now,
     );
-    let (supervisor, reports) = Supervisor::new();
-    let addresses = start_threads(&settings, node, log, private, supervisor)?;
+    let gauges = Arc::new(Gauges::new(node.metrics.clone(), settings.data.clone()));
+    let (supervisor, reports) = Supervisor::new(gauges.clone());
+    let addresses = start_threads(&settings, node, log, private, supervisor, gauges.clone())?;
 
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder
@@ -60,7 +62,7 @@ pub fn run(settings: Settings) -> Result<()> {
     tokio.block_on(async {
         let sockets = files - files / limits::FILES_KEPT_ONE_IN;
         tracing::info!("the limit on open files allows {sockets} clients");
-        let front = Front::new(addresses.gateways.clone(), &settings, sockets);
+        let front = Front::new(addresses.clone(), gauges, &settings, sockets);
         let listener = tokio::net::TcpListener::from_std(public)?;
         (reports.supervise(front, listener, &addresses.replicator)).await
     })
@@ -91,6 +93,7 @@ fn start_threads(
     log: Log,
     listener: TcpListener,
     supervisor: Supervisor,
+    gauges: Arc<Gauges>,
 ) -> io::Result<Arc<Addresses>> {
     let pool = |name, bounds| Pool::start(name, threads(bounds), limits::STACK_BYTES);
     let reactor = Reactor::new()?;
@@ -110,7 +113,9 @@ fn start_threads(
     }
 
     let ((writer, writes), mailbox) = (mpsc::channel(), reactor.mailbox());
-    supervisor.spawn("log", move || disk::write_log(log, &writes, &mailbox))?;
+    supervisor.spawn("log", move || {
+        disk::write_log(log, &writes, &mailbox, &gauges.log)
+    })?;
 
     let credentials = Credentials {
         cluster: settings.config.cluster,

@@ -16,18 +16,22 @@ use tokio::time::{sleep, timeout};
 use crate::http::Front;
 use crate::limits;
 use crate::mailbox::Mailbox;
+use crate::metrics::Gauges;
 
 /// How the other threads reach the main one.
 #[derive(Clone)]
 pub(crate) struct Supervisor(UnboundedSender<Result<Report>>);
 
 /// Reports, until an error ends the node.
-pub(crate) struct Reports(UnboundedReceiver<Result<Report>>);
+pub(crate) struct Reports {
+    receiver: UnboundedReceiver<Result<Report>>,
+    gauges: Arc<Gauges>,
+}
 
 impl Supervisor {
-    pub(crate) fn new() -> (Self, Reports) {
+    pub(crate) fn new(gauges: Arc<Gauges>) -> (Self, Reports) {
         let (sender, receiver) = unbounded_channel();
-        (Self(sender), Reports(receiver))
+        (Self(sender), Reports { receiver, gauges })
     }
 
     pub(crate) fn report(&self, report: Report) {
@@ -86,11 +90,14 @@ impl Reports {
     }
 
     async fn until_drained(&mut self) -> Result<()> {
-        while let Some(report) = self.0.recv().await.transpose()? {
+        while let Some(report) = self.receiver.recv().await.transpose()? {
+            self.gauges.note(&report);
+            let (event, world) = report.subject();
+            let world = world.and_then(|world| self.gauges.actors.name(world));
             match report.severity() {
-                Severity::Info => tracing::info!("{report}"),
-                Severity::Warning => tracing::warn!("{report}"),
-                Severity::Error => tracing::error!("{report}"),
+                Severity::Info => tracing::info!(event, world, "{report}"),
+                Severity::Warning => tracing::warn!(event, world, "{report}"),
+                Severity::Error => tracing::error!(event, world, "{report}"),
             }
             if matches!(report, Report::Drained | Report::Retired) {
                 break;

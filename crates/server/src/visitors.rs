@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -31,7 +32,9 @@ pub(crate) struct Visitors {
     limits: AddressLimits,
     /// A permit for each connection, so that the log is never short of a file.
     sockets: Arc<Semaphore>,
+    most_sockets: usize,
     book: Mutex<Book>,
+    refused: AtomicU64,
 }
 
 #[derive(Default)]
@@ -56,9 +59,12 @@ pub(crate) struct Visit {
 
 impl Visitors {
     pub(crate) fn new(limits: AddressLimits, sockets: usize) -> Self {
+        let most_sockets = sockets.min(Semaphore::MAX_PERMITS);
         Self {
             limits,
-            sockets: Arc::new(Semaphore::new(sockets.min(Semaphore::MAX_PERMITS))),
+            sockets: Arc::new(Semaphore::new(most_sockets)),
+            most_sockets,
+            refused: AtomicU64::new(0),
             book: Mutex::default(),
         }
     }
@@ -70,7 +76,7 @@ impl Visitors {
             match listener.accept().await {
                 Ok((stream, from)) => match self.admit(from.ip(), clock::steady()) {
                     Some(visit) => return (stream, visit),
-                    None => is_failing = false,
+                    None => _ = self.refused.fetch_add(1, Relaxed),
                 },
                 Err(error) => {
                     if !std::mem::replace(&mut is_failing, true) {
@@ -82,7 +88,13 @@ impl Visitors {
         }
     }
 
-    pub(crate) fn admit(&self, address: IpAddr, now: Moment) -> Option<Visit> {
+    /// How many connections there are, how many there may be, and how many have been refused.
+    pub(crate) fn census(&self) -> (usize, usize, u64) {
+        let open = self.most_sockets - self.sockets.available_permits();
+        (open, self.most_sockets, self.refused.load(Relaxed))
+    }
+
+    fn admit(&self, address: IpAddr, now: Moment) -> Option<Visit> {
         let (address, _socket) = (address.to_canonical(), self.sockets.clone());
         let _socket = _socket.try_acquire_owned().ok()?;
         if self.limits.trusted.iter().any(|it| it.contains(&address)) {
@@ -121,6 +133,12 @@ impl Book {
 }
 
 impl Visit {
+    /// Counts an arrival, if the address may have another.
+    pub(crate) fn arrive(&self) -> Result<(), Error> {
+        let now = clock::steady();
+        self.check(now).map(|()| self.charge(now))
+    }
+
     /// Fails if the address has had its share of arrivals.
     pub(crate) fn check(&self, now: Moment) -> Result<(), Error> {
         let owed = (self.tab.as_ref()).map(|tab| tab.paid_at.lock().since(now));

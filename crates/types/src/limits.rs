@@ -42,3 +42,5 @@ pub const MAX_UNSETTLED_CALLS: u64 = 4096;
 pub const PRESENCE_GRACE: Duration = Duration::from_secs(5);
 /// How long an abandoned session, or an `Idempotency-Key`, keeps its receipts.
 pub const RECEIPT_LIFETIME: Duration = Duration::from_secs(600);
+/// All that a WebSocket may send up to the end of its first message, which must sign it in.
+pub const MAX_GREETING_BYTES: usize = 16 << 10;

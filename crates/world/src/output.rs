@@ -27,6 +27,8 @@ pub struct Output {
     pub logs: Vec<LogLine>,
     /// What to tell whom.
     pub notices: Vec<Notice>,
+    /// Every transaction, for those who keep count.
+    pub runs: Vec<Run>,
     /// The transactions that were costly.
     pub costs: Vec<Cost>,
     /// Who has been throttled for them.
@@ -115,6 +117,17 @@ pub struct Footprint {
     pub hash: u32,
 }
 
+/// One run of a reducer, in brief.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// Which.
+    pub reducer: ReducerId,
+    /// Whether it was rolled back.
+    pub has_failed: bool,
+    /// In nominal microseconds.
+    pub work_us: u32,
+}
+
 /// A transaction that did enough work to be worth throttling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cost {
@@ -156,6 +169,7 @@ impl Output {
         self.changes.extend(first.changes);
         self.footprints.extend(first.footprints);
         self.events.extend(first.events);
+        self.runs.extend(first.runs);
         self.costs.extend(first.costs);
         self.published = true;
     }
@@ -164,6 +178,7 @@ impl Output {
     fn forget_schema(&mut self) {
         self.changes.clear();
         self.events.clear();
+        self.runs.clear();
         self.costs.clear();
         self.bars.clear();
     }

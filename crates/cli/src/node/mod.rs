@@ -1,6 +1,8 @@
 //! `reprise node`: turns flags into a server's settings, and runs it.
 
+mod file;
 mod join;
+mod logging;
 mod machine;
 mod security;
 
@@ -9,13 +11,15 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
 use reprise_server::{Secrets, Settings, default_mark_folder, mark_path};
 use reprise_types::NodeId;
 
+pub(crate) use self::file::read_arguments;
+use self::logging::LogFormat;
 use self::machine::MachineFlags;
 use self::security::Security;
 use crate::api::{Cluster, path_step};
@@ -46,6 +50,9 @@ impl Command {
 #[derive(clap::Args)]
 #[group(args = ["name"])]
 struct Node {
+    /// A TOML file with any of these flags as its keys, as in `peer_listen = "10.0.0.1:7101"`
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// This node's name
     #[arg(long, value_parser = path_step)]
     name: String,
@@ -120,6 +127,9 @@ struct Node {
     /// [default: 19]
     #[arg(long, value_name = "MS", env = "REPRISE_WRITE_DELAY_MS", value_parser = clap::value_parser!(u64).range(..=1000))]
     write_delay_ms: Option<u64>,
+    /// The form of what it prints
+    #[arg(long, value_name = "FORM", default_value = "text")]
+    log_format: LogFormat,
     #[command(flatten)]
     security: Security,
 }
@@ -146,11 +156,7 @@ impl FromStr for Listed {
 
 impl Node {
     fn run(self) -> Result<()> {
-        let logger = tracing_subscriber::fmt().with_target(false);
-        logger
-            .with_writer(io::stderr)
-            .log_internal_errors(false)
-            .init();
+        self.log_format.install();
         reprise_heap::tend()?;
         reprise_server::run(self.settings()?)
     }

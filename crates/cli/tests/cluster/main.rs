@@ -6,6 +6,7 @@
 mod bad_input;
 mod calls;
 mod commands;
+mod configuration;
 mod conformance;
 #[cfg(debug_assertions)]
 mod divergence;
@@ -14,6 +15,7 @@ mod failover;
 mod fleet;
 mod folders;
 mod forgetting;
+mod monitoring;
 #[cfg(debug_assertions)]
 mod poison;
 mod read_copies;

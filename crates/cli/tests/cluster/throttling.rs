@@ -95,6 +95,8 @@ fn a_player_who_keeps_scanning_a_large_table_is_throttled_and_no_one_else_is() {
         errors.find(|error| error.code == ErrorCode::Throttled && error.retry_after_ms.is_some())
     });
     assert_throttled(&refusal, "reading too much");
+    let named = format!(r#"reducer="(query)",caller="{}""#, glutton.identity);
+    assert_says(stage.metrics(0, &stage.token).unwrap(), &named);
 
     if let Err(error) = finish(neighbour.client.query(scan)) {
         assert_eq!(error.code, ErrorCode::Unavailable);

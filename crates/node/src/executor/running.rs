@@ -26,6 +26,7 @@ use super::{Edition, Incarnation, State, ToExecutor};
 use crate::gateway::{Advance, Done, Ticket, ToGateway};
 use crate::limits::{MAX_INLINE_BYTES, MAX_LOG_LINES, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
 use crate::listing::Listing;
+use crate::metrics::CopyMeter;
 use crate::replicator::{Effort, Fault, Progress, ToReplicator};
 use crate::{Effect, GatewayEvent, Process, ReplicatorEvent, Report};
 
@@ -54,6 +55,7 @@ pub(super) struct Running {
     waiting_since: Option<Moment>,
     quotas: Quotas,
     offenders: Offenders,
+    meter: Arc<CopyMeter>,
 }
 
 impl Running {
@@ -81,6 +83,7 @@ impl Running {
                 epoch,
                 roster,
             },
+            meter: process.metrics.meter(id),
             process,
             seed,
             output: Output::default(),
@@ -227,6 +230,7 @@ impl Running {
         if let Some(since) = self.waiting_since.take() {
             self.fan_out(since, effects);
             self.announce_bars(since, effects);
+            (self.meter).on_work(self.world.tables().schema(), &self.output, since);
         }
 
         self.effort.replay_us += self
@@ -260,6 +264,7 @@ impl Running {
         let hash = self.world.tables().hash();
         if self.listed.replace(hash) != Some(hash) {
             let (world, listing) = (WorldId::DIRECTORY, Listing::of(&self.world));
+            self.process.metrics.on_listed(&listing);
             let listed = ToReplicator::Listed(listing.clone());
             effects.push(Effect::Replicator(ReplicatorEvent::Local(world, listed)));
             let news = || ToGateway::Listed(listing.clone());
@@ -342,6 +347,7 @@ impl Running {
             }
             ToExecutor::Blame(viewer) => {
                 self.quotas.penalise(viewer, now);
+                self.meter.on_throttled_reader(viewer, now);
                 let offence = format!("a live query of {viewer} was too costly to follow");
                 self.offenders.report(world, offence, now)
             }
@@ -413,6 +419,7 @@ impl Running {
             .quotas
             .permit(viewer, purpose, &self.process.config.tuning, now);
         permit.inspect_err(|_| {
+            self.meter.on_throttled_reader(viewer, now);
             let offence = format!("the queries of {viewer} have been reading too much");
             effects.extend(self.offenders.report(self.applied.world, offence, now));
         })

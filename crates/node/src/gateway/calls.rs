@@ -108,7 +108,7 @@ impl Calls {
             return false;
         };
         venue.in_flight.remove(bytes_of(&call.invocation));
-        venue.admission.on_answer(now.since(call.admitted_at));
+        venue.on_answer(now.since(call.admitted_at));
         (self.stirred_at, self.retries) = (now, 0);
         true
     }

@@ -195,7 +195,7 @@ impl Gateway {
     ) {
         let connections = self.connections.len();
         if let Answer::Refused(error) | Answer::NeverRuns(error) = &answer {
-            self.process.refusals.count(error);
+            self.count_refusal(Some(world), error);
         }
         let outbox = &mut self.connections[slot].outbox;
         outbox.say(&ServerMessage::Reply { sequence, answer });
@@ -262,7 +262,7 @@ impl Gateway {
 
     /// Tells the client why, and closes its socket.
     pub(super) fn close(&mut self, slot: usize, error: Error) {
-        self.process.refusals.count(&error);
+        self.count_refusal(self.connections[slot].world(), &error);
         let connection = &mut self.connections[slot];
         if connection.outbox.backlogged_since.is_some() {
             connection.outbox = Outbox::default();
@@ -297,6 +297,7 @@ impl Gateway {
                 view,
                 ..
             } = *player;
+            self.venues.get(world).traffic.left.add(1);
             calls.acknowledge(Sequence(u64::MAX), self.venues.get(world));
             self.end_view(world, (ticket, identity), view);
             self.detach(

@@ -157,6 +157,7 @@ impl Gateway {
             attachment,
             ..
         } = greeting.attach.take().expect("it said hello");
+        self.venues.get(world).traffic.arrived.add(1);
         let catalog = self.venues.get(world).catalog.as_ref();
 
         let welcome = ServerMessage::Welcome(Box::new(Welcome {

@@ -194,6 +194,9 @@ impl Gateway {
     }
 
     fn on_status(&mut self, world: WorldId, status: Status) {
+        let meter = self.process.metrics.meter(world);
+        meter.on_gateway(self.id, &self.venues.get(world).traffic);
+
         let reign = |status: &Status| status.primary.map(|primary| (status.epoch, primary));
         let old = self.venues.get(world).status.replace(status.clone());
 
@@ -243,6 +246,15 @@ impl Gateway {
         let chosen = connections.filter(|(_, it)| it.world() == Some(world) && which(it));
         for slot in chosen.map(|(slot, _)| slot).collect::<Vec<_>>() {
             self.close(slot, error.clone());
+        }
+    }
+
+    fn count_refusal(&self, world: Option<WorldId>, error: &Error) {
+        self.process.refusals.count(error);
+        if let Some(venue) = world.and_then(|world| self.venues.by_world.get(&world))
+            && error.code != ErrorCode::ReducerFailed
+        {
+            venue.traffic.count_refusal(error.code);
         }
     }
 

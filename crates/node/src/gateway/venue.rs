@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_query::{Catalog, FeedId};
 use reprise_types::input::Input;
@@ -15,6 +16,7 @@ use super::shedding::Backlog;
 use crate::Tuning;
 use crate::executor::Edition;
 use crate::limits::{MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT};
+use crate::metrics::Traffic;
 use crate::status::Status;
 
 #[derive(Default)]
@@ -36,6 +38,7 @@ pub(super) struct Venue {
     pub is_reported_overloaded: bool,
     pub bars: Bars,
     pub backlog: Backlog,
+    pub traffic: Arc<Traffic>,
     /// Closed connections whose sessions the world still takes for attached.
     pub partings: BTreeMap<Ticket, Parting>,
 }
@@ -80,6 +83,12 @@ impl Venue {
     pub(super) fn cut_off(&self) -> Option<Error> {
         let status = self.status.as_ref()?;
         (status.refusal.clone()).filter(|_| status.is_cut_off && !status.is_out_of_room)
+    }
+
+    /// A call that was admitted this long ago has its answer.
+    pub(super) fn on_answer(&mut self, age: Duration) {
+        self.admission.on_answer(age);
+        self.traffic.latency.record(age);
     }
 
     pub(super) fn has_primary(&self) -> bool {

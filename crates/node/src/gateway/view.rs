@@ -157,7 +157,7 @@ impl Gateway {
                 self.hurry(slot);
             }
             Err(error) => {
-                self.process.refusals.count(&error);
+                self.count_refusal(Some(world), &error);
                 let result = Err(error);
                 self.say(slot, &ServerMessage::Subscribed { request, result });
             }

@@ -3,6 +3,8 @@
 //! This is about promptness alone. An unfit copy that went on serving would give no wrong answer,
 //! but it would keep its clients waiting while another node could help them.
 
+use std::sync::Arc;
+
 use reprise_types::{ErrorCode, Moment};
 
 use super::delivery::Delivery;
@@ -15,6 +17,7 @@ use super::stage::Stage;
 use super::turn::Turn;
 use crate::docket::Docket;
 use crate::gateway::ToGateway;
+use crate::metrics::{CopyMeter, Headway};
 use crate::status::Status;
 use crate::{Report, Role};
 
@@ -25,6 +28,7 @@ pub(super) struct Service {
     disputed_since: Option<Moment>,
     /// Whether the dispute has lasted long enough to be reported.
     is_stopped: bool,
+    meter: Option<Arc<CopyMeter>>,
 }
 
 /// The other parts of a copy, any of which may make it unfit.
@@ -100,7 +104,12 @@ impl Service {
             case: docket.latest().cloned(),
             is_outrun: pace.is_outrun(turn),
         };
+        self.meter(turn).on_headway(headway(delivery));
         self.announce(status, turn);
+    }
+
+    fn meter(&mut self, turn: &Turn<'_>) -> &CopyMeter {
+        (self.meter).get_or_insert_with(|| turn.host.process.metrics.meter(turn.world))
     }
 
     pub(super) fn is_serving(&self) -> bool {
@@ -173,8 +182,20 @@ impl Service {
             turn.report(Report::Serving { world, refusal });
         }
 
+        self.meter(turn).on_status(&status);
         let news = || ToGateway::Status(status.clone());
         turn.host.process.tell_gateways(world, turn.effects, news);
         self.status = Some(status);
+    }
+}
+
+fn headway(delivery: &Delivery) -> Headway {
+    let progress = delivery.progress();
+    Headway {
+        position: progress.position,
+        backlog: delivery.delivered().0.saturating_sub(progress.index.0),
+        behind_since: delivery.behind_since(),
+        agreed: progress.checks.agreed,
+        is_disputed: progress.checks.is_disputed,
     }
 }

@@ -4,12 +4,10 @@
 use std::io::Cursor;
 use std::mem;
 
-use reprise_types::limits::MAX_CLIENT_FRAME_BYTES;
+use reprise_types::limits::{MAX_CLIENT_FRAME_BYTES, MAX_GREETING_BYTES};
 use reprise_types::{Error, ErrorCode};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
-
-use crate::limits::MAX_GREETING_BYTES;
 
 pub(super) const BINARY: OpCode = OpCode::Data(Data::Binary);
 pub(super) const PONG: OpCode = OpCode::Control(Control::Pong);

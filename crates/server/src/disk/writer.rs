@@ -9,6 +9,7 @@ use reprise_node::ReplicatorEvent;
 
 use crate::limits;
 use crate::mailbox::Mailbox;
+use crate::metrics::LogGauges;
 
 /// An [`Effect::WriteLog`](reprise_node::Effect::WriteLog).
 pub(crate) struct Write {
@@ -20,14 +21,16 @@ pub(crate) fn write_log(
     mut log: Log,
     writes: &Receiver<Write>,
     replicator: &Mailbox<ReplicatorEvent>,
+    gauges: &LogGauges,
 ) -> Result<()> {
     while let Ok(first) = writes.recv() {
-        let mut last = first.number;
+        let (before, mut last) = (first.number - 1, first.number);
         for write in iter::once(first).chain(writes.try_iter()) {
             last = write.number;
             log.append(write.records);
         }
-        sync(&mut log, replicator)
+        gauges
+            .time_flush(last - before, || sync(&mut log, replicator))
             .context("stopping, since what the disk holds is unknown; check it and restart")?;
         replicator.post([ReplicatorEvent::Flushed { write: last }]);
     }

@@ -1,6 +1,7 @@
 //! The public port. Requests go to a gateway, and so do sockets once they are WebSockets.
 //! `docs/HTTP.md` describes the API.
 
+mod probes;
 mod routes;
 mod seats;
 mod stream;
@@ -16,7 +17,7 @@ use hyper::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use reprise_node::{Config, Request};
+use reprise_node::{Bearer, Config, Request};
 use reprise_types::limits::MAX_MODULE_BYTES;
 use reprise_types::{Bytes, Error, ErrorCode, Identity};
 use rustls::ServerConfig;
@@ -25,10 +26,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, SemaphorePermit, oneshot};
 use tokio::time::timeout;
 
+use self::probes::Probe;
 use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};
 use crate::clients::{Answer, Mail};
 use crate::mailbox::Mailbox;
+use crate::metrics::Gauges;
+use crate::router::Addresses;
 use crate::visitors::{Visit, Visitors};
 use crate::{Settings, clock, limits};
 
@@ -39,7 +43,8 @@ type HttpResponse = hyper::Response<Full<Bytes>>;
 pub(crate) type Pass = OwnedRwLockReadGuard<()>;
 
 pub(crate) struct Front {
-    gateways: Vec<Arc<Mailbox<Mail>>>,
+    threads: Arc<Addresses>,
+    gauges: Arc<Gauges>,
     requests: AtomicUsize,
     seats: Seats,
     config: Config,
@@ -53,13 +58,15 @@ pub(crate) struct Front {
 
 impl Front {
     pub(crate) fn new(
-        gateways: Vec<Arc<Mailbox<Mail>>>,
+        threads: Arc<Addresses>,
+        gauges: Arc<Gauges>,
         settings: &Settings,
         sockets: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
-            seats: Seats::new(gateways.len()),
-            gateways,
+            seats: Seats::new(threads.gateways.len()),
+            threads,
+            gauges,
             requests: AtomicUsize::new(0),
             config: settings.config.clone(),
             tls: settings.defences.public_tls.clone(),
@@ -105,24 +112,31 @@ impl Front {
     }
 
     async fn answer(
-        &self,
+        self: &Arc<Self>,
         mut request: HttpRequest,
         visit: &Arc<Visit>,
     ) -> Result<HttpResponse, Error> {
+        if let Some(probe) = Probe::of(&request) {
+            return self.probe(probe, &mut request, visit).await;
+        }
         let (world, token, kind, _room) = match routes::read_open(&request) {
             Some(Open::Connect(world)) => {
                 let (gateway, seat) = self.seats.take(self.pass()?, visit.clone());
-                return upgrade::accept(request, world, self.gateways[gateway].clone(), seat);
+                return upgrade::accept(
+                    request,
+                    world,
+                    self.threads.gateways[gateway].clone(),
+                    seat,
+                );
             }
             Some(Open::Ask(kind)) => {
-                visit.check(clock::steady())?;
-                visit.charge(clock::steady());
+                visit.arrive()?;
                 (String::new(), None, kind, None)
             }
             None => {
-                let (caller, token) = self.authenticate(&mut request, visit).await?;
-                let room = self.reserve_room(&request, caller)?;
-                let (world, kind) = routes::read(&mut request, caller).await?;
+                let (bearer, token) = self.authenticate(&mut request, visit).await?;
+                let room = self.reserve_room(&request, bearer.identity)?;
+                let (world, kind) = routes::read(&mut request, bearer.identity).await?;
                 (world, Some(token), kind, Some(room))
             }
         };
@@ -140,14 +154,14 @@ impl Front {
         &self,
         request: &mut HttpRequest,
         visit: &Visit,
-    ) -> Result<(Identity, String), Error> {
+    ) -> Result<(Bearer, String), Error> {
         let now = clock::now();
         let identified = visit.check(now.steady).and_then(|()| {
             let token = routes::bearer_token(request).inspect_err(|_| visit.charge(now.steady))?;
             let bearer = self.config.identify(token, now.wall);
-            let bearer = bearer.inspect_err(|_| visit.charge(now.steady))?;
-            let token = bearer.new_token.unwrap_or_else(|| token.to_owned());
-            Ok((bearer.identity, token))
+            let mut bearer = bearer.inspect_err(|_| visit.charge(now.steady))?;
+            let token = bearer.new_token.take().unwrap_or_else(|| token.to_owned());
+            Ok((bearer, token))
         });
         if identified.is_err() {
             _ = timeout(limits::HANDSHAKE_TIMEOUT, routes::body(request, 0)).await;
@@ -184,7 +198,8 @@ impl Front {
     }
 
     fn next_gateway(&self) -> &Mailbox<Mail> {
-        &self.gateways[self.requests.fetch_add(1, Ordering::Relaxed) % self.gateways.len()]
+        let gateways = &self.threads.gateways;
+        &gateways[self.requests.fetch_add(1, Ordering::Relaxed) % gateways.len()]
     }
 }
 

@@ -31,7 +31,7 @@ use crate::clock::Clock;
 use crate::fingerprint::Fingerprint;
 use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
 use crate::tabs::Tabs;
-use crate::{Cost, Footprint, Output, Transaction, directory};
+use crate::{Cost, Footprint, Output, Run, Transaction, directory};
 
 const CONDEMNED: &str = "it tripped a fault in the server, and an operator had it fail unrun";
 
@@ -247,6 +247,11 @@ impl Game {
                 out.logs.extend(self.obituary(reducer, failure, clock));
             }
         }
+        out.runs.push(Run {
+            reducer,
+            has_failed: finished.result.is_err(),
+            work_us: finished.work_us,
+        });
         out.costs.extend(cost(reducer, caller, &finished));
         if let Some(transcript) = &mut out.transcript {
             transcript.push(Transaction {

@@ -50,7 +50,8 @@ pub(super) struct Errand {
 
 #[derive(Clone, Copy)]
 enum Asker {
-    Http(RequestId),
+    /// With the world that it names, if this node knew of it when it came.
+    Http(RequestId, Option<WorldId>),
     Client(Ticket, RequestId),
 }
 
@@ -93,9 +94,10 @@ impl Gateway {
                 Err(ErrorCode::Unauthenticated.because("send `Authorization: Bearer TOKEN`"))
             }
         };
+        let asker = Asker::Http(id, self.listing.world(&world));
         match caller {
-            Ok(caller) => self.begin(Asker::Http(id), caller, world, None, kind),
-            Err(error) => self.fail(Asker::Http(id), error),
+            Ok(caller) => self.begin(asker, caller, world, None, kind),
+            Err(error) => self.fail(asker, error),
         }
     }
 
@@ -176,7 +178,7 @@ impl Gateway {
             }
             Ok(Step::Respond(json)) => self.respond(errand.asker, Ok(json)),
             Ok(Step::Redirect(url)) => match errand.asker {
-                Asker::Http(id) => self.effects.push(Effect::Redirect(id, url)),
+                Asker::Http(id, _) => self.effects.push(Effect::Redirect(id, url)),
                 asker => self.fail(asker, ErrorCode::Unavailable.because(format!("ask {url}"))),
             },
             Err(error) => self.fail(errand.asker, error),
@@ -228,7 +230,9 @@ impl Gateway {
         else {
             return;
         };
-        (self.venues.get(from).admission).on_answer(self.now.since(*proposed_at));
+        self.venues
+            .get(from)
+            .on_answer(self.now.since(*proposed_at));
         if let (RequestKind::Publish(publication), Answer::Ran(outcome)) = (&errand.kind, answer)
             && from != WorldId::DIRECTORY
         {
@@ -366,22 +370,22 @@ impl Gateway {
         let Asker::Client(ticket, request) = asker else {
             return self.respond(asker, result.map(|rows| describe::rows(&rows)));
         };
-        if let Err(error) = &result {
-            self.process.refusals.count(error);
-        }
         if let Some(slot) = self.slot_of(ticket) {
+            if let Err(error) = &result {
+                self.count_refusal(self.connections[slot].world(), error);
+            }
             self.connections[slot].player().queries_in_flight -= 1;
             self.say(slot, &ServerMessage::Rows { request, result });
         }
     }
 
     fn respond(&mut self, asker: Asker, result: Result<Json, Error>) {
+        let Asker::Http(id, world) = asker else {
+            unreachable!("a WebSocket's errands are all queries")
+        };
         if let Err(error) = &result {
-            self.process.refusals.count(error);
+            self.count_refusal(world, error);
         }
-        match asker {
-            Asker::Http(id) => self.effects.push(Effect::Respond(id, result)),
-            Asker::Client(..) => unreachable!("a WebSocket's errands are all queries"),
-        }
+        self.effects.push(Effect::Respond(id, result));
     }
 }

@@ -1,0 +1,64 @@
+//! A node that is set up by a file.
+
+use std::fs;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::rig::{assert_says, output};
+
+const EXAMPLE: &str = include_str!("../../../../deploy/node.toml");
+
+/// Why a node does not start from this file. At best it finds no secrets.
+fn complaint(file: &str, flags: &[&str]) -> String {
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join("node.toml"), file).unwrap();
+    let mut node = Command::new(env!("CARGO_BIN_EXE_reprise"));
+    node.current_dir(&folder)
+        .args(["node", "--config=node.toml"]);
+    output(node.args(flags)).unwrap_err()
+}
+
+#[test]
+fn the_example_is_read_and_a_flag_comes_before_it() {
+    assert_says(
+        complaint(EXAMPLE, &[]),
+        "secrets in /etc/reprise/secrets.json",
+    );
+    assert_says(complaint(EXAMPLE, &["--secrets=mine"]), "secrets in mine");
+}
+
+#[test]
+fn a_mistake_is_named_by_its_key() {
+    let with = |line: &str| format!("{line}\n{EXAMPLE}");
+    for (file, words) in [
+        (
+            with("gatewys = 2"),
+            "no key `gatewys`; did you mean `gateways`?",
+        ),
+        (with("colour = 2"), "no key `colour`"),
+        (with("gateways = 0"), "'0' for `gateways`"),
+        (
+            with("gateways = 1.5"),
+            "`gateways`: write a string or a whole number",
+        ),
+        (
+            with("gateways = [1, 2]"),
+            "`gateways` cannot be used multiple times",
+        ),
+        (with("insecure = 'yes'"), "`insecure`: write true or false"),
+        (with("guests = 'maybe'"), "'maybe' for `guests`"),
+        (with("no_mark = true"), "`no_mark`"),
+        (with("gateways = "), "line 1"),
+        (
+            EXAMPLE.replace("0.0.0.0:7001", "everywhere"),
+            "'everywhere' for `listen`",
+        ),
+        (EXAMPLE.replace("audience =", "# "), "`audience`"),
+        (EXAMPLE.replace("name =", "# "), "`name`"),
+    ] {
+        let complaint = complaint(&file, &[]);
+        assert_says(&complaint, "node.toml");
+        assert_says(&complaint, words);
+    }
+}

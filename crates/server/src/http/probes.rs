@@ -1,0 +1,77 @@
+//! What supervisors, load balancers and Prometheus ask of a node.
+
+use std::sync::Arc;
+
+use hyper::Method;
+use hyper::header::CONTENT_TYPE;
+use reprise_node::{Request, RequestKind};
+use reprise_types::{Error, ErrorCode};
+use serde_json::json;
+
+use super::{Front, HttpRequest, HttpResponse, respond};
+use crate::visitors::Visit;
+
+const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+pub(super) enum Probe {
+    /// Whether the process is worth keeping, even if it cannot serve.
+    Alive,
+    /// Whether it serves every copy that it should.
+    Ready,
+    Metrics,
+}
+
+impl Probe {
+    pub(super) fn of(request: &HttpRequest) -> Option<Self> {
+        match (request.method(), request.uri().path()) {
+            (&Method::GET, "/v1/alive") => Some(Self::Alive),
+            (&Method::GET, "/v1/ready") => Some(Self::Ready),
+            (&Method::GET, "/metrics" | "/v1/metrics") => Some(Self::Metrics),
+            _ => None,
+        }
+    }
+}
+
+impl Front {
+    pub(super) async fn probe(
+        self: &Arc<Self>,
+        probe: Probe,
+        request: &mut HttpRequest,
+        visit: &Visit,
+    ) -> Result<HttpResponse, Error> {
+        match probe {
+            Probe::Metrics => {
+                let (bearer, _) = self.authenticate(request, visit).await?;
+                self.gauges.actors.check(&bearer)?;
+                return self.metrics().await;
+            }
+            // A gateway that answers at all is turning.
+            Probe::Alive => _ = self.health(visit).await,
+            Probe::Ready => {
+                self.health(visit).await?;
+                self.gauges.actors.check_ready(&self.config)?;
+            }
+        }
+        Ok(respond(200, &json!({"node": self.config.name})))
+    }
+
+    async fn health(&self, visit: &Visit) -> Result<(), Error> {
+        visit.arrive()?;
+        let request = Request {
+            world: String::new(),
+            token: None,
+            kind: RequestKind::Health,
+        };
+        self.ask(Box::new(request)).await.map(drop)
+    }
+
+    /// With hundreds of worlds the page takes long enough to hold up other requests.
+    async fn metrics(self: &Arc<Self>) -> Result<HttpResponse, Error> {
+        let front = self.clone();
+        let write = move || front.gauges.page(&front.threads, &front.visitors);
+        let page = tokio::task::spawn_blocking(write).await;
+        let page = page.map_err(|error| ErrorCode::Unavailable.because(error.to_string()))?;
+        let response = hyper::Response::builder().header(CONTENT_TYPE, PROMETHEUS_TEXT);
+        Ok(response.body(page.into()).expect("the header is valid"))
+    }
+}

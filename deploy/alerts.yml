@@ -1,0 +1,91 @@
+# Alert rules for Prometheus. docs/MONITORING.md says what to do about each.
+groups:
+  - name: reprise
+    rules:
+      - alert: NodeDown
+        expr: up{job="reprise"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not answer" }
+
+      - alert: WorldDown
+        expr: max by (world) (reprise_world_serving) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations: { summary: "No copy of {{ $labels.world }} is serving" }
+
+      - alert: WorldShortOfCopies
+        expr: sum by (world) (reprise_world_serving) < 3
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "Only {{ $value }} copies of {{ $labels.world }} are serving" }
+
+      - alert: CopyStopped
+        expr: reprise_world_role{role="stopped"} == 1
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has stopped its copy of {{ $labels.world }}" }
+
+      - alert: CopyRebuilt
+        expr: |
+          reprise_events_total{event="rebuilding"}
+            unless reprise_events_total{event="rebuilding"} == reprise_events_total offset 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} had to rebuild its copy of {{ $labels.world }}" }
+
+      - alert: HashesUnchecked
+        expr: changes(reprise_world_position[5m]) > 5 and changes(reprise_world_agreed_position[5m]) == 0
+        labels: { severity: warning }
+        annotations: { summary: "Nothing bears out the hashes of {{ $labels.world }} on {{ $labels.instance }}" }
+
+      - alert: FrequentElections
+        expr: max by (world) (delta(reprise_world_epoch[15m])) > 5
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.world }} keeps changing its primary" }
+
+      - alert: CopyLagging
+        expr: reprise_world_lag_seconds > 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} cannot keep up with {{ $labels.world }}" }
+
+      - alert: SlowCalls
+        expr: histogram_quantile(0.99, sum by (world, le) (rate(reprise_world_call_seconds_bucket[2m]))) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "One call in a hundred to {{ $labels.world }} takes over 50 ms" }
+
+      - alert: Overloaded
+        expr: sum by (world) (rate(reprise_world_refusals_total{code="overloaded"}[1m])) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.world }} is refusing calls that it has no time for" }
+
+      - alert: ReducerThrottled
+        expr: max by (world, reducer) (rate(reprise_reducer_throttles_total[2m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "`{{ $labels.reducer }}` is being throttled in {{ $labels.world }}" }
+
+      - alert: CallerThrottled
+        expr: max by (world, reducer, caller) (rate(reprise_caller_throttles_total[2m])) > 0
+        for: 5m
+        labels: { severity: info }
+        annotations: { summary: "{{ $labels.caller }} is being barred from `{{ $labels.reducer }}` in {{ $labels.world }}" }
+
+      - alert: SlowDisk
+        expr: reprise_log_flushing_seconds > 1 or histogram_quantile(0.99, rate(reprise_log_flush_seconds_bucket[5m])) > 0.025
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The disk of {{ $labels.instance }} is slow to flush" }
+
+      - alert: DiskFilling
+        expr: reprise_disk_free_bytes / reprise_disk_size_bytes < 0.15
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "The disk of {{ $labels.instance }} is nearly full" }
+
+      - alert: NearConnectionLimit
+        expr: reprise_connections / reprise_connections_limit > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} will soon refuse connections" }
