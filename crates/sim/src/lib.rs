@@ -8,6 +8,7 @@
 //! | `simulation`, `liveness` | One seed: the event loop, and when it may end |
 //! | `cluster`, `network`, `disk`, `clock` | The shell around each node, and its hardware |
 //! | `clients` | Players on WebSockets and callers over HTTP |
+//! | `fleet` | An operator's orders, and what is owed to them |
 //! | `settings`, `faults` | What a seed draws |
 //! | `checks`, `model` | What must hold, and the independent answer |
 //! | `workloads` | The games |

@@ -2,18 +2,20 @@
 //!
 //! First every client must be answered and get one new call through. Then the clients fall quiet,
 //! and with no traffic to carry them, every copy and view must still catch up and timers must fire.
+//! Last, the fleet must finish its repairs and moves.
 
 use std::time::Duration;
 
 use reprise_types::{NodeId, Position, WorldId};
 
-use crate::checks::{Checked, Promise, require};
+use crate::checks::{Checked, Promise, Realm, require};
 use crate::faults::Stray;
-use crate::settings::VOTERS;
 use crate::simulation::Simulation;
 
 /// How long all of that may take.
 const RECOVERY_BOUND: Duration = Duration::from_secs(20);
+/// How long a fleet may take over its upkeep: a grace period, and a dozen worlds moved one at a time.
+const UPKEEP_BOUND: Duration = Duration::from_secs(60);
 /// How late a timer may be, by the slowest calendar.
 const TIMER_SLACK: Duration = Duration::from_secs(2);
 
@@ -21,25 +23,44 @@ impl Simulation {
     /// Says whether nothing more is owed.
     pub(crate) fn has_recovered(&mut self) -> Checked<bool> {
         self.review_time()?;
-        let debt = self.debt().map(|debt| (Promise::Progress, debt));
-        let Some((promise, debt)) = self.unhealed().map(|it| (Promise::SameHash, it)).or(debt)
-        else {
+        let unhealed = self.unhealed().map(|it| (Promise::SameHash, it));
+        let debt = unhealed.or(self.debt().map(|it| (Promise::Progress, it)));
+        self.has_served |= debt.is_none();
+        let upkeep = || self.owed_to_operator().map(|it| (Promise::Upkeep, it));
+        let Some((promise, debt)) = debt.or_else(upkeep) else {
             return Ok(true);
+        };
+        let bound = match self.has_served && self.settings.is_fleet() {
+            true => UPKEEP_BOUND,
+            false => RECOVERY_BOUND,
         };
         require!(
             promise,
-            self.now() < self.storm.ends + RECOVERY_BOUND,
-            "{RECOVERY_BOUND:?} after the storm, {debt}"
+            self.now() < self.storm.ends + bound,
+            "{bound:?} after the storm, {debt}"
         );
         Ok(false)
     }
 
+    /// A world that has been deleted owes nothing, and nor does one that has lost two voters.
+    pub(crate) fn owes_service(&self, realm: Realm) -> bool {
+        let is_stranded = |world| self.storm.stranded.contains(&world);
+        !self.is_deleted(realm) && !self.checker.world(realm).is_ok_and(is_stranded)
+    }
+
     /// A world's time never goes back, so whatever the storm did to it is still there to be seen.
     fn review_time(&self) -> Checked {
-        let mut bounds = [0, 1, 2].map(|it| self.machines[it].clock.beyond_any_reading(self.now()));
-        bounds.sort_unstable();
-        let [_, bound, _] = bounds;
-        for history in &self.checker.histories {
+        for (world, realm) in self.checker.worlds() {
+            let voters = self.checker.ledger.past_voters(world).into_iter();
+            let machines = voters.filter_map(|node| self.machines.get(node.0 as usize - 1));
+            let mut bounds: Vec<_> = machines
+                .map(|it| it.clock.beyond_any_reading(self.now()))
+                .collect();
+            bounds.sort_unstable();
+            let (bound, history) = (
+                bounds[bounds.len().saturating_sub(2)],
+                &self.checker.histories[realm],
+            );
             require!(
                 Promise::SoundTime,
                 history.time() <= bound,
@@ -53,7 +74,7 @@ impl Simulation {
 
     fn unhealed(&self) -> Option<String> {
         let &Stray { node, world, .. } = self.stray.as_ref()?;
-        let is_unhealed = self.is_astray(node, world) && !self.storm.excuses(&[node]);
+        let is_unhealed = self.is_astray(node, world) && !self.storm.is_casualty(node);
         is_unhealed.then(|| format!("node {node} still has a wrong copy of world {world}"))
     }
 
@@ -64,7 +85,6 @@ impl Simulation {
             (self.owed_by_copies(&finish_line))
                 .or_else(|| self.owed_to_views(&finish_line))
                 .or_else(|| self.owed_to_timers())
-                .or_else(|| self.owed_to_operator())
         })
     }
 
@@ -74,6 +94,7 @@ impl Simulation {
         let players = players.enumerate().map(|it| ("player", it));
         let mut all = players.chain(callers.enumerate().map(|it| ("caller", it)));
         all.find_map(|(kind, (id, (realm, debt)))| {
+            let debt = debt.filter(|_| self.owes_service(realm));
             let name = &self.checker.histories[realm].name;
             debt.map(|debt| format!("{kind} {id} of {name} is still owed {debt}"))
         })
@@ -81,15 +102,36 @@ impl Simulation {
 
     /// Under a lasting fault, the two copies that can talk owe it; otherwise every copy does.
     fn owed_by_copies(&self, finish_line: &[Position]) -> Option<String> {
-        self.checker.worlds().find_map(|(world, realm)| {
-            let (name, finish) = (&self.checker.histories[realm].name, finish_line[realm]);
+        let mut worlds = self
+            .checker
+            .worlds()
+            .filter(|&(_, it)| self.owes_service(it));
+        worlds.find_map(|(world, realm)| {
+            let finish = finish_line.get(realm).copied().unwrap_or_default();
             let is_behind = |&node: &NodeId| {
-                self.is_placed(node, world) && !self.has_caught_up(node, world, finish)
+                self.is_in_service(node)
+                    && self.is_bound(node, world)
+                    && !self.has_caught_up(node, world, finish)
             };
             let behind: Vec<NodeId> = self.settings.node_ids().filter(is_behind).collect();
-            let debt = || format!("{behind:?} have not caught up with position {finish} of {name}");
-            (!self.storm.excuses(&behind)).then(debt)
+            let voters = behind
+                .iter()
+                .filter(|it| self.checker.ledger.votes_in(**it, world));
+            let is_excused =
+                voters.count() <= 1 && behind.iter().all(|it| self.storm.is_casualty(*it));
+
+            let name = &self.checker.histories[realm].name;
+            (!is_excused)
+                .then(|| format!("{behind:?} have not caught up with position {finish} of {name}"))
         })
+    }
+
+    /// Without the directory, a read copy may never hear that it is one.
+    fn is_bound(&self, node: NodeId, world: WorldId) -> bool {
+        match self.storm.has_felled_directory {
+            true => self.checker.ledger.votes_in(node, world),
+            false => self.is_placed(node, world),
+        }
     }
 
     fn has_caught_up(&self, node: NodeId, world: WorldId, finish: Position) -> bool {
@@ -109,14 +151,23 @@ impl Simulation {
                     history.name
                 )
             };
-            (!player.has_seen(finish, history)).then(debt)
+            (self.owes_service(player.realm) && !player.has_seen(finish, history)).then(debt)
         })
     }
 
     fn owed_to_timers(&self) -> Option<String> {
-        let voters = self.machines.iter().take(VOTERS.len());
-        let slowest = voters.map(|it| it.clock.calendar(self.now())).min()?;
-        self.checker.histories.iter().find_map(|history| {
+        let mut worlds = self
+            .checker
+            .worlds()
+            .filter(|&(_, it)| self.owes_service(it));
+        worlds.find_map(|(world, realm)| {
+            let calendar = |node: NodeId| {
+                self.machines[node.0 as usize - 1]
+                    .clock
+                    .calendar(self.now())
+            };
+            let slowest = self.voters(world).into_iter().map(calendar).min()?;
+            let history = &self.checker.histories[realm];
             let lateness = slowest.since(history.next_due()?);
             (lateness > TIMER_SLACK)
                 .then(|| format!("a tick of {} is {lateness:?} late", history.name))

@@ -15,12 +15,19 @@ use crate::network::Weather;
 
 pub(crate) const CLUSTER: ClusterId = ClusterId(0x51);
 pub(crate) const ADMIN_TOKEN: &str = "the simulated admin";
-pub(crate) const VOTERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+pub(crate) const FOUNDERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 #[derive(Clone, Debug)]
 pub(crate) struct Settings {
-    /// Any beyond the third join during the run, and do not vote.
+    /// Any beyond the third join during the run.
     pub(crate) nodes: u64,
+    /// How many of them, from the first, may be given votes. The rest hold only read copies.
+    pub(crate) voting_nodes: u64,
+    /// How many zones they are dealt into, if any.
+    pub(crate) zones: u64,
+    /// The longest that the operator waits between orders.
+    pub(crate) longest_pause_ms: u64,
+    /// Those with players. The operator adds others.
     pub(crate) worlds: usize,
     pub(crate) players: usize,
     pub(crate) gateways: u8,
@@ -44,8 +51,12 @@ impl Settings {
     pub(crate) fn draw(dice: &mut Dice) -> Self {
         let weather = Weather::draw(dice);
         let players = dice.within(1..=6);
+        let voting_nodes = *dice.weighted(&[(3, 12), (4, 3), (5, 3), (6, 1), (7, 1)]);
         Self {
-            nodes: *dice.weighted(&[(3, 8), (4, 3), (5, 1)]),
+            nodes: voting_nodes + dice.weighted(&[(0, 8), (1, 3), (2, 1)]),
+            voting_nodes,
+            zones: *dice.pick(&[0, 0, 2, 3]),
+            longest_pause_ms: *dice.pick(&[300, 1000, 3000]),
             worlds: *dice.weighted(&[(1, 4), (2, 2), (3, 1)]),
             players,
             gateways: dice.within(1..=3),
@@ -75,6 +86,20 @@ impl Settings {
         self.tuning.advance_bytes < Tuning::default().advance_bytes
     }
 
+    /// Whether there are more nodes than seats, so that copies move.
+    pub(crate) fn is_fleet(&self) -> bool {
+        self.voting_nodes > FOUNDERS.len() as u64
+    }
+
+    pub(crate) fn may_vote(&self, node: NodeId) -> bool {
+        node.0 <= self.voting_nodes
+    }
+
+    /// The directory may list a node that no machine runs.
+    pub(crate) fn has_machine(&self, node: NodeId) -> bool {
+        node.0 <= self.nodes
+    }
+
     pub(crate) fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
         (1..=self.nodes).map(NodeId)
     }
@@ -94,9 +119,9 @@ impl Settings {
             cluster: CLUSTER,
             node,
             name: node.to_string(),
-            founders: VOTERS.map(member).into(),
+            founders: FOUNDERS.map(member).into(),
             machine: Machine {
-                zone: String::new(),
+                zone: (node.0.checked_rem(self.zones)).map_or(String::new(), |it| it.to_string()),
                 memory_bytes: 1 << 30,
             },
             secret: [7; 32],
@@ -113,7 +138,11 @@ impl Settings {
 fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
     let usual = Tuning::default();
     if dice.one_in(4) {
-        return usual;
+        let repair_grace = Duration::from_secs(3);
+        return Tuning {
+            repair_grace,
+            ..usual
+        };
     }
     let ping_interval = dice.millis(20..=100);
     let message_bytes = dice.magnitude(200..=1 << 20) as usize;
@@ -179,10 +208,6 @@ fn draw_ration(dice: &mut Dice) -> Ration {
         long_waste_weight: (LEAST_SHARE / crowd.waste.one_in).min(4) as u8,
         probation: dice.millis(1..=5000),
     }
-}
-
-pub(crate) fn is_voter(node: NodeId) -> bool {
-    VOTERS.contains(&node)
 }
 
 pub(crate) fn url(node: NodeId) -> String {

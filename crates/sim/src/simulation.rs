@@ -19,7 +19,7 @@ use crate::disk::{Disk, Image};
 use crate::faults::{FaultEvent, Poison, Storm, Stray};
 use crate::fleet::Fleet;
 use crate::network::Network;
-use crate::settings::{Settings, is_voter};
+use crate::settings::{FOUNDERS, Settings};
 use crate::trace::Trace;
 use crate::workloads::Workload;
 
@@ -49,6 +49,8 @@ pub(crate) struct Simulation {
     pub(crate) trace: Trace,
     /// Once every client has been served: where each realm was then, which all must reach.
     pub(crate) finish_line: Option<Vec<Position>>,
+    /// Whether they have, so that only the fleet's upkeep is left.
+    pub(crate) has_served: bool,
 }
 
 pub(crate) enum Event {
@@ -119,6 +121,7 @@ impl Simulation {
             fleet: Fleet::default(),
             poison: None,
             finish_line: None,
+            has_served: false,
             dice,
             settings,
             storm,
@@ -134,7 +137,9 @@ impl Simulation {
 
     /// Whether every world has been published.
     pub(crate) fn is_set_up(&self) -> bool {
-        (self.checker.histories[1..].iter()).all(|history| history.model().is_published())
+        self.checker
+            .games()
+            .all(|history| history.model().is_published())
     }
 
     /// Runs until all is well after the storm, or until a promise is broken.
@@ -174,14 +179,17 @@ impl Simulation {
             self.agenda
                 .at(Moment(0), Event::Player(player, PlayerEvent::Act));
         }
+        // A world that is published at once has only the founders to be placed on.
+        let is_late = self.settings.is_fleet() && self.dice.one_in(2);
+        let opening = Moment(0) + self.dice.millis(1..=2000) * u32::from(is_late);
         for caller in 0..self.callers.len() {
             self.agenda
-                .at(Moment(0), Event::Caller(caller, CallerEvent::Act));
+                .at(opening, Event::Caller(caller, CallerEvent::Act));
         }
         for (time, event) in self.storm.first_events(&mut self.dice) {
             self.agenda.at(time, Event::Fault(event));
         }
-        if self.settings.node_ids().any(|node| !is_voter(node)) {
+        if self.machines.len() > FOUNDERS.len() {
             self.agenda
                 .after(self.dice.millis(100..=1000), Event::Operate);
         }
@@ -194,7 +202,8 @@ impl Simulation {
     fn last_checks(&mut self) -> Checked {
         let histories = &self.checker.histories;
         (self.players.iter()).try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
-        (self.callers.iter()).try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
+        let mut callers = self.callers.iter().filter(|it| self.owes_service(it.realm));
+        callers.try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
         self.audit_disks()
     }
 }

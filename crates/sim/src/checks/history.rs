@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
-use reprise_store::Tables;
+use reprise_store::{Change, Tables};
 use reprise_types::input::{Batch, Input, Origin};
 use reprise_types::{
     Answer, ErrorCode, Identity, LogIndex, NodeId, Position, Sequence, SessionId, Timestamp, wire,
@@ -22,9 +22,11 @@ use super::{Checked, Promise, require};
 use crate::model::{Fate, Hints, Model, Run, Source, State, Told};
 use crate::workloads::Game;
 
+const DIRECTORY: &str = "the directory";
+
 pub(crate) struct History {
     pub(crate) name: String,
-    /// The directory has none.
+    /// Only a game has one.
     model: Option<Model>,
     replay: World,
     /// Each committed entry, and the position after it.
@@ -41,6 +43,8 @@ pub(crate) struct History {
     /// Each caller's keys in the order that they first ran or were condemned, and where they ran.
     keys: BTreeMap<Identity, Vec<(u128, Vec<Position>)>>,
     pub(super) condemned_key: Option<(Identity, u128)>,
+    /// The directory's changes, until the checker has followed them.
+    pub(super) unread: Vec<Change>,
     /// The highest position that has reached any client.
     pub(crate) seen: Position,
     /// Where a majority has borne out some copy's snapshot.
@@ -54,11 +58,15 @@ struct Checkpoint {
 
 impl History {
     pub(super) fn of_directory(runtime: Arc<Runtime>) -> Self {
-        Self::new("directory".into(), World::directory(runtime), None)
+        Self::new(DIRECTORY.into(), World::directory(runtime), None)
     }
 
     pub(super) fn of_game(name: String, runtime: Arc<Runtime>, game: Box<dyn Game>) -> Self {
         Self::new(name, World::new(runtime), Some(Model::new(game)))
+    }
+
+    pub(super) fn of_quiet_world(name: String, runtime: Arc<Runtime>) -> Self {
+        Self::new(name, World::new(runtime), None)
     }
 
     fn new(name: String, replay: World, model: Option<Model>) -> Self {
@@ -76,14 +84,19 @@ impl History {
             calls: BTreeMap::new(),
             keys: BTreeMap::new(),
             condemned_key: None,
+            unread: Vec::new(),
             seen: Position(0),
             proven: BTreeSet::new(),
         }
     }
 
+    pub(crate) fn is_played(&self) -> bool {
+        self.model.is_some()
+    }
+
     /// The model, as of the latest committed entry.
     pub(crate) fn model(&self) -> &Model {
-        self.model.as_ref().expect("no one plays in the directory")
+        self.model.as_ref().expect("clients keep to the games")
     }
 
     pub(crate) fn position(&self) -> Position {
@@ -244,6 +257,9 @@ impl History {
         applied.map_err(|fault| NoBreakdown.broken(format!("a replay failed: {fault}")))?;
 
         let state = self.compare_with_model(batch, &output)?;
+        if self.name == DIRECTORY {
+            self.unread.append(&mut output.changes);
+        }
         let hashes = self.replay.hashes();
         (self.checkpoints).insert(self.position(), Checkpoint { state, hashes });
         Ok(())

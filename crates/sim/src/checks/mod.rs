@@ -2,7 +2,7 @@
 //!
 //! | File | Watches | Promises |
 //! |---|---|---|
-//! | `ledger.rs` | What each disk has synced, votes and elections | 1, 2, 6, 10 |
+//! | `ledger/`, `seats.rs` | What each disk has synced, votes, elections and moves | 1, 2, 6, 10 |
 //! | `history.rs` | The committed log, and each copy's hashes | 2, 3, 4, 7, 8 |
 //! | `tables.rs` | The rows and indexes after each input | 3, 7 |
 //! | `answers.rs` | What calls and queries return, and in what order | 3, 5, 8 |
@@ -12,16 +12,19 @@ mod answers;
 mod history;
 mod ledger;
 mod promise;
+mod seats;
 mod tables;
 mod views;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
-use reprise_types::{Field, LogIndex, Malformed, NodeId, Position, Type, Value, WorldId};
-use reprise_world::directory;
+use reprise_types::roster::Roster;
+use reprise_types::{Data, Field, LogIndex, Malformed, NodeId, Position, Type, Value, WorldId};
+use reprise_world::directory::{CopyRow, Placement, WorldRow};
 
 pub(crate) use self::answers::{Asked, KeyedCalls, SessionCalls};
 pub(crate) use self::history::History;
@@ -29,6 +32,7 @@ use self::ledger::Ledger;
 pub(crate) use self::promise::require;
 pub use self::promise::{Checked, Promise, Violation};
 pub(crate) use self::views::ViewCheck;
+use crate::settings::FOUNDERS;
 use crate::workloads::Game;
 
 /// One of a run's worlds. The directory is 0. The cluster may number the others differently.
@@ -37,9 +41,10 @@ pub(crate) type Realm = usize;
 /// Everything that is known to be true of a run.
 pub(crate) struct Checker {
     pub(crate) ledger: Ledger,
-    /// By [`Realm`].
+    /// By [`Realm`]: the directory, the games, and then any worlds that no one plays in.
     pub(crate) histories: Vec<History>,
     realms: BTreeMap<WorldId, Realm>,
+    runtime: Arc<Runtime>,
 }
 
 impl Checker {
@@ -47,14 +52,22 @@ impl Checker {
         let mut histories = vec![History::of_directory(runtime.clone())];
         let of_game = |(name, game)| History::of_game(name, runtime.clone(), game);
         histories.extend(games.into_iter().map(of_game));
+        let mut ledger = Ledger::default();
+        ledger.found(WorldId::DIRECTORY, Roster::founding(FOUNDERS));
         Self {
-            ledger: Ledger::default(),
+            ledger,
+            runtime: runtime.clone(),
             histories,
             realms: [(WorldId::DIRECTORY, 0)].into(),
         }
     }
 
-    /// The worlds that the directory lists, and itself.
+    /// The histories of the worlds that have players.
+    pub(crate) fn games(&self) -> impl Iterator<Item = &History> {
+        self.histories.iter().filter(|it| it.is_played())
+    }
+
+    /// The worlds that the directory has ever listed, and itself.
     pub(crate) fn worlds(&self) -> impl Iterator<Item = (WorldId, Realm)> {
         (self.realms.iter()).map(|(world, realm)| (*world, *realm))
     }
@@ -77,25 +90,50 @@ impl Checker {
         entries: &[Entry],
     ) -> Checked {
         let realm = self.realm(world)?;
-        let history = &mut self.histories[realm];
         for (index, entry) in (first.0..).map(LogIndex).zip(entries) {
-            if history.is_new(node, index, entry)? {
+            if self.histories[realm].is_new(node, index, entry)? {
                 self.ledger.commit(world, entry.epoch)?;
-                let before = (realm == 0).then(|| read_copies(history));
-                history.extend(entry)?;
-                for (node, world) in before.iter().flat_map(|it| it - &read_copies(history)) {
-                    self.ledger.remove(node, world);
-                }
-            }
-        }
-
-        if world == WorldId::DIRECTORY {
-            for row in directory::worlds(self.histories[0].tables()) {
-                let realm = self.histories.iter().position(|it| it.name == row.name);
-                self.realms.extend(realm.map(|realm| (row.id, realm)));
+                self.histories[realm].extend(entry)?;
+                self.follow_directory();
             }
         }
         Ok(())
+    }
+
+    fn follow_directory(&mut self) {
+        for change in mem::take(&mut self.histories[0].unread) {
+            let schema = self.histories[0].tables().schema().clone();
+            match (
+                &*schema.table(change.table).name,
+                change.before,
+                change.after,
+            ) {
+                ("world", None, Some(row)) => self.list(unpack(&row)),
+                ("world", Some(row), None) => self.ledger.delete(unpack::<WorldRow>(&row).id),
+                ("copy", Some(row), None) => {
+                    let CopyRow { world, node, .. } = unpack(&row);
+                    self.ledger.remove(node, world);
+                }
+                ("placement", None, Some(row)) => {
+                    let placement: Placement = unpack(&row);
+                    self.ledger.found(placement.world, placement.roster());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// A game is the first world to have its name. One that has it later is another world.
+    fn list(&mut self, WorldRow { id, name, .. }: WorldRow) {
+        let mut games = self.histories.iter();
+        let game = games.position(|it| it.is_played() && it.name == name);
+        let realm = game
+            .filter(|&it| self.world(it).is_err())
+            .unwrap_or_else(|| {
+                (self.histories).push(History::of_quiet_world(name, self.runtime.clone()));
+                self.histories.len() - 1
+            });
+        self.realms.insert(id, realm);
     }
 
     /// Promises 1 and 10, for something that is leaving a node and names the position `shown`, while
@@ -140,10 +178,8 @@ impl Checker {
     }
 }
 
-/// The read copies that the directory lists.
-fn read_copies(directory: &History) -> BTreeSet<(NodeId, WorldId)> {
-    let copies = directory::copies(directory.tables());
-    copies.map(|copy| (copy.node, copy.world)).collect()
+fn unpack<T: Data>(row: &[u8]) -> T {
+    T::from_packed(row).expect("the row is of that table")
 }
 
 /// Packed rows, for a person to read.

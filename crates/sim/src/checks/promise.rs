@@ -1,4 +1,4 @@
-//! What can be found broken: the ten promises of the design, and some things that go without saying.
+//! What can be found broken: the ten promises of the design, the fleet's, and what goes without saying.
 
 use std::fmt;
 
@@ -38,6 +38,8 @@ promises! {
     RunOnce = "promise 8", "a retried call runs at most once, and gets the first outcome";
     TrueViews = "promise 9", "a view equals its queries at one position, and includes a call's effects before its reply";
     CatchUpFirst = "promise 10", "a node with an old, empty or damaged disk catches up before it votes or answers";
+    ThreeCopies = "three copies", "a new copy catches up before it votes, and no move leaves fewer than three";
+    Upkeep = "upkeep", "repairs, drains and removals end";
     SoundTime = "assigned time", "one wrong clock cannot throw a world's time far ahead";
     Revocation = "revocation", "a token works on every node from its issue, and on none after its revocation";
     Progress = "liveness", "a cluster that is healthy enough makes progress";

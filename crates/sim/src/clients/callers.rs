@@ -14,7 +14,7 @@ use super::{choose_call, excuse, pack};
 use crate::checks::{Checked, History, KeyedCalls, Promise, Realm, require};
 use crate::cluster::Mail;
 use crate::dice::Dice;
-use crate::settings::ADMIN_TOKEN;
+use crate::settings::{ADMIN_TOKEN, node_at};
 use crate::simulation::{Event, Simulation};
 use crate::workloads::Move;
 
@@ -32,6 +32,8 @@ pub(crate) struct Caller {
     opening: VecDeque<Move>,
     has_published: bool,
     task: Option<Task>,
+    /// Where a node without a copy has sent it.
+    sent_to: Option<NodeId>,
     keyed: KeyedCalls,
     has_got_through: bool,
 }
@@ -78,6 +80,7 @@ impl Caller {
             opening: game.map(|it| it.opening()).unwrap_or_default().into(),
             has_published: false,
             task: None,
+            sent_to: None,
             keyed: KeyedCalls::default(),
             has_got_through: false,
         }
@@ -240,7 +243,7 @@ impl Simulation {
             kind: task.errand.request(history),
         });
         let (node, is_publish) = (
-            self.settings.any_node(dice),
+            (caller.sent_to.take()).unwrap_or_else(|| self.settings.any_node(dice)),
             matches!(task.errand, Errand::Publish(..)),
         );
         let patience = match is_calm || is_publish {
@@ -311,6 +314,12 @@ impl Simulation {
             self.send_response(taken.caller, id, response);
         }
         Ok(())
+    }
+
+    pub(crate) fn redirect(&mut self, id: RequestId, url: &str) {
+        if let Some(taken) = self.requests.open.get(&id) {
+            self.callers[taken.caller].sent_to = Some(node_at(url));
+        }
     }
 
     /// Loses the answers that a copy which has become unreliable has yet to give.

@@ -37,11 +37,15 @@ impl Simulation {
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);
                 if let Some((world, epoch)) = reprise_node::leadership_claimed(&message) {
-                    self.checker.ledger.claimed(node, world, epoch)?;
+                    self.checker.ledger.elected(node, world, epoch)?;
                 }
-                self.send_packet(node, peer, Some(message));
+                if self.are_connected(node, peer) {
+                    self.send_packet(node, peer, Some(message));
+                }
             }
-            Effect::Dial(_) => {}
+            Effect::Dial(peers) => {
+                self.process(node).dialled = peers.iter().map(|it| it.0).collect()
+            }
             Effect::WriteLog { write, records } => self.append_to_log(node, write, records)?,
             Effect::Run(job) => {
                 let time = now + self.dice.micros(10..=self.settings.longest_job_us);
@@ -59,13 +63,23 @@ impl Simulation {
             Effect::Respond(OPERATOR, Ok(_)) => {}
             Effect::Respond(OPERATOR, Err(error)) => self.order_refused(&error)?,
             Effect::Redirect(request, url) => {
-                // Like a refusal, it says that nothing ran. A caller then tries any node.
+                // Like a refusal, it says that nothing ran.
+                self.redirect(request, &url);
                 self.respond(node, request, Err(ErrorCode::Unavailable.because(url)))?
             }
             Effect::Respond(request, response) => self.respond(node, request, response)?,
             Effect::Report(report) => self.hear(node, &report)?,
         }
         Ok(())
+    }
+
+    /// A message needs a connection, which either end may have made.
+    fn are_connected(&self, one: NodeId, other: NodeId) -> bool {
+        let dials = |from: NodeId, to| {
+            let process = self.machines[from.0 as usize - 1].process.as_ref();
+            process.is_some_and(|it| it.dialled.contains(&to))
+        };
+        self.settings.has_machine(other) && (dials(one, other) || dials(other, one))
     }
 
     fn pass(&mut self, node: NodeId, sender: Option<Address>, mail: Mail) {
@@ -97,9 +111,22 @@ impl Simulation {
         if position > before {
             self.trace.committed(now, world, position);
             self.cue(Cue::Committed, node);
+            if world == WorldId::DIRECTORY {
+                self.cut_off_deleted_games();
+            }
         }
         self.misstep(node, world, entries);
         Ok(())
+    }
+
+    /// Nothing is promised of a world that has been deleted, and another may take its name.
+    fn cut_off_deleted_games(&mut self) {
+        if (1..=self.settings.worlds).any(|realm| self.is_deleted(realm)) {
+            for node in self.settings.node_ids() {
+                self.cut_off_sockets(node);
+                self.cut_off_requests(node);
+            }
+        }
     }
 
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
@@ -147,10 +174,16 @@ impl Simulation {
                 let peer = self.settings.node_ids().find(|it| it.to_string() == *peer);
                 peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
             }
+            Report::Ordered { .. } => {
+                self.trace.note(at, &[node], text);
+                self.cue(Cue::Ordered, node);
+                return Ok(());
+            }
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
             Report::Retired => self.has_retired(node)?,
             Report::Dropped { world } => {
                 self.trace.dropped(at, node, world);
+                self.think_better_of(node, world)?;
                 self.cue(Cue::Cleared, node);
             }
             Report::Cleared { .. } => self.cue(Cue::Cleared, node),

@@ -134,13 +134,20 @@ impl Simulation {
         self.schedule(node, time, Internal::Exit);
     }
 
-    /// A harmed node has caught up when its logs are trusted and it has every world's state again,
-    /// and the right one, since the harm may have been to a snapshot.
-    pub(super) fn review_harm(&mut self, node: NodeId) {
-        if self.checker.ledger.harmed() == Some(node)
-            && self.checker.worlds().all(|(world, _)| {
-                self.copy(node, world).is_some() && !self.checker.ledger.is_suspect(node, world)
-            })
+    /// A harmed node has caught up when its logs are trusted and it has its worlds' states again, and
+    /// the right ones, since the harm may have been to a snapshot. What else it had, it has dropped.
+    /// One that is gone for good has when every world has replaced it.
+    pub(crate) fn review_harm(&mut self, node: NodeId) {
+        let ledger = &self.checker.ledger;
+        let is_mended = |(world, _)| match self.is_in_service(node) {
+            true if self.is_involved(node, world) => {
+                self.copy(node, world).is_some() && !ledger.is_suspect(node, world)
+            }
+            true => self.life(node).is_some() && !ledger.has_entries(node, world),
+            false => !ledger.members(world).contains(&node),
+        };
+        if ledger.harmed() == Some(node)
+            && self.checker.worlds().all(is_mended)
             && !(self.stray.as_ref()).is_some_and(|it| self.is_astray(node, it.world))
         {
             self.checker.ledger.heal();

@@ -1,6 +1,6 @@
 //! One run of a node: its actors, and what is waiting for each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reprise_disk::Log;
@@ -8,7 +8,7 @@ use reprise_node::{
     Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now,
     Replicator, ReplicatorEvent,
 };
-use reprise_types::{Moment, WorldId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use super::writer::Writer;
 use crate::agenda::Fifo;
@@ -22,6 +22,8 @@ pub(crate) struct Process {
     /// Only what passes between the same two actors keeps its order.
     channels: BTreeMap<(Address, Address), Fifo>,
     pub(super) writer: Writer,
+    /// The peers that it keeps connections to.
+    pub(super) dialled: BTreeSet<NodeId>,
     pub(crate) paused_until: Moment,
     pub(crate) is_exiting: bool,
 }
@@ -121,6 +123,7 @@ impl Process {
             generations: BTreeMap::new(),
             channels: BTreeMap::new(),
             writer: Writer::new(log),
+            dialled: BTreeSet::new(),
             paused_until: Moment(0),
             is_exiting: false,
         }

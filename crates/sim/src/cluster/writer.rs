@@ -49,7 +49,9 @@ impl Simulation {
         write: u64,
         mut records: Vec<Record>,
     ) -> Checked {
-        self.checker.ledger.appended(node, &records)?;
+        for roster in self.checker.ledger.appended(node, &records)? {
+            self.harass_move(roster);
+        }
         for Record { world, body } in &records {
             let is_primary = self.checker.ledger.primary(*world) == Some(node);
             if is_primary && matches!(body, RecordBody::Entries { .. }) {

@@ -28,6 +28,8 @@ pub(crate) enum Fault {
     LostSnapshots,
     /// The one replica that has flushed an entry is wiped before the primary has.
     Ambush,
+    /// A machine is gone for good, and its disk with it.
+    Loss,
     Misstep,
     BitFlip,
     ExecutorPanic,
@@ -70,6 +72,7 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::LostLog, 2),
     (Fault::LostSnapshots, 2),
     (Fault::Ambush, 2),
+    (Fault::Loss, 2),
     (Fault::Misstep, 2),
     (Fault::BitFlip, 2),
     (Fault::ExecutorPanic, 1),
@@ -103,6 +106,7 @@ impl Fault {
             Self::DiskError => ("disk", "error"),
             Self::DiskFull => ("disk", "full"),
             Self::Wipe | Self::LostLog => ("loss", "wipe"),
+            Self::Loss => ("loss", "gone"),
             Self::RollBack => ("loss", "old disk"),
             Self::Damage | Self::LostSnapshots => ("loss", "damage"),
             Self::Misstep | Self::BitFlip | Self::ExecutorPanic => ("loss", "astray"),

@@ -1,15 +1,20 @@
 //! The end of the storm: everything heals, except perhaps for one node.
 
-use reprise_types::{Moment, NodeId, probe};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
-use super::Fault;
+use reprise_types::{Moment, NodeId, WorldId, probe};
+
+use super::{Fault, FaultEvent};
 use crate::checks::Checked;
 use crate::cluster::Ending;
-use crate::settings::VOTERS;
-use crate::simulation::Simulation;
+use crate::simulation::{Event, Simulation};
 
 /// Later than any run ends.
-const NEVER: Moment = Moment(1 << 40);
+pub(super) const NEVER: Moment = Moment(1 << 40);
+
+/// How often an operator looks for copies that are stuck.
+const VOUCH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Faults that may strike as the storm ends, so that recovering from them meets the lasting one.
 const PARTING: [Fault; 2] = [Fault::Blackout, Fault::Wipe];
@@ -52,19 +57,21 @@ impl Simulation {
         for node in self.settings.node_ids().filter(|node| *node != victim) {
             self.start(node)?;
         }
+        if self.settings.is_fleet() && self.dice.one_in(2) && self.fell_directory() {
+            self.vouch_for_the_stuck()?;
+            return self.start(victim);
+        }
         let mut bearable = LASTING.to_vec();
         bearable.retain(|fault| self.is_set_up() && self.can_do_without(victim, *fault));
         if let Some(&fault) = self.dice.pick_any(&bearable)
             && self.dice.one_in(2)
         {
             probe::reached("sim: a fault never heals");
+            self.storm.lasting = Some(fault);
             self.storm.casualties.push(victim);
             self.inflict(fault, victim, NEVER);
-            if let Fault::Stop(_) = fault {
-                (self.suspects_besides(victim).into_iter())
-                    .try_for_each(|it| self.vouch_for(it))?;
-            }
         }
+        self.vouch_for_the_stuck()?;
         self.start(victim)
     }
 
@@ -78,21 +85,56 @@ impl Simulation {
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
             // Every copy must consent before an input is failed.
             _ if self.poison.is_some() => false,
+            // A machine has been lost already.
+            _ if ledger.harmed().is_some_and(|it| !self.is_in_service(it)) => false,
             // A disk that is never read again is lost, and may not be the second that an entry was on.
-            Fault::DiskStall if ledger.harmed().is_some_and(|it| it != victim) => (VOTERS
-                .into_iter())
-            .any(|it| it != victim && is_unharmed(it) && ledger.holds_all(it)),
-            Fault::DiskStall | Fault::DiskFull => true,
-            Fault::Stop(_) => {
-                (suspects.into_iter()).all(|it| is_unharmed(it) && ledger.knows_every_world(it))
+            Fault::DiskStall if ledger.harmed().is_some_and(|it| it != victim) => {
+                let mut worlds = self.checker.worlds().filter(|it| !ledger.is_deleted(it.0));
+                worlds.all(|(world, _)| {
+                    let has_all =
+                        |it| it != victim && is_unharmed(it) && ledger.holds_all(it, world);
+                    self.voters(world).into_iter().any(has_all)
+                })
             }
+            Fault::DiskStall | Fault::DiskFull => true,
+            Fault::Stop(_) => suspects.into_iter().all(is_unharmed),
             _ => suspects.is_empty(),
         }
     }
 
-    fn suspects_besides(&self, victim: NodeId) -> Vec<NodeId> {
-        let is_suspect = |node: &NodeId| *node != victim && !self.checker.ledger.is_trusted(*node);
-        VOTERS.into_iter().filter(is_suspect).collect()
+    fn suspects_besides(&self, victim: NodeId) -> BTreeSet<NodeId> {
+        let suspects = self
+            .checker
+            .worlds()
+            .flat_map(|(it, _)| self.suspects_in(it));
+        suspects.filter(|node| *node != victim).collect()
+    }
+
+    fn suspects_in(&self, world: WorldId) -> impl Iterator<Item = NodeId> {
+        let ledger = &self.checker.ledger;
+        let members = ledger.members(world).into_iter();
+        members.filter(move |&node| self.is_in_service(node) && ledger.is_suspect(node, world))
+    }
+
+    /// A suspect must hear from every member, so it needs an operator if one will never answer. That
+    /// may come about late, in a world that it had yet to hear of.
+    pub(super) fn vouch_for_the_stuck(&mut self) -> Checked {
+        (self.agenda).after(VOUCH_INTERVAL, Event::Fault(FaultEvent::Vouch));
+        let can_answer = matches!(self.storm.lasting, Some(Fault::DiskStall | Fault::DiskFull));
+        let is_silent =
+            |node| self.storm.is_casualty(node) && !can_answer || !self.is_in_service(node);
+
+        let ledger = &self.checker.ledger;
+        let worlds = self
+            .checker
+            .worlds()
+            .filter(|it| !self.storm.stranded.contains(&it.0));
+        let stuck = worlds.filter(|it| ledger.members(it.0).into_iter().any(is_silent));
+        let suspects = stuck.flat_map(|(world, _)| self.suspects_in(world));
+        let is_running =
+            |node| self.life(node).is_some() && self.storm.casualties.first() != Some(&node);
+        let intact = suspects.filter(|&node| is_running(node) && ledger.harmed() != Some(node));
+        (BTreeSet::from_iter(intact).into_iter()).try_for_each(|node| self.vouch_for(node))
     }
 
     fn vouch_for(&mut self, node: NodeId) -> Checked {

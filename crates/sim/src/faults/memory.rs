@@ -17,7 +17,6 @@ use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
 use super::{Blow, Fault};
 use crate::checks::{Checked, Realm};
 use crate::cluster::Mail;
-use crate::settings::VOTERS;
 use crate::simulation::Simulation;
 
 /// Well below the number of rebuilds after which a copy gives up.
@@ -57,14 +56,14 @@ impl Simulation {
     /// the third, which will be asked for one, to go astray.
     pub(crate) fn tempt_lender(&mut self, trimmer: NodeId, world: WorldId, through: LogIndex) {
         let ledger = &self.checker.ledger;
-        let (behind, lenders): (Vec<_>, Vec<_>) = (VOTERS.into_iter())
+        let (behind, lenders): (Vec<_>, Vec<_>) = (self.voters(world).into_iter())
             .filter(|node| *node != trimmer)
             .partition(|node| ledger.last_entry(*node, world) < through);
         let is_allowed = self.stray.is_none() && ledger.harmed().is_none() && !self.is_calm();
         if let ([_], &[lender]) = (&behind[..], &lenders[..])
             && is_allowed
             && self.poison.is_none()
-            && world != WorldId::DIRECTORY
+            && self.played_worlds().contains(&world)
             && self.dice.one_in(2)
         {
             probe::reached("sim: a snapshot's lender goes astray");
@@ -77,8 +76,9 @@ impl Simulation {
     pub(super) fn lead_astray(&mut self, fault: Fault, node: NodeId) -> Option<Blow> {
         self.poison.is_none().then_some(())?;
         let node = self.checker.ledger.harmed().unwrap_or(node);
-        let worlds: Vec<_> = self.checker.worlds().skip(1).collect();
-        let (world, _) = *self.dice.pick_any(&worlds)?;
+        let mut worlds = self.played_worlds();
+        worlds.retain(|&world| self.is_in_service(node) && self.is_involved(node, world));
+        let world = *self.dice.pick_any(&worlds)?;
         let stray = self.stray.get_or_insert(Stray::new(node, world));
         (stray.blows < MAX_BLOWS).then(|| stray.blows += 1)?;
 
@@ -185,7 +185,9 @@ impl Simulation {
     pub(crate) fn is_unreliable(&self, node: NodeId, realm: Realm) -> bool {
         let stray = self.stray.as_ref().map(|stray| stray.world);
         self.checker.world(realm).is_ok_and(|world| {
-            self.is_tainted(node) && Some(world) == stray || self.is_in_doubt(node, world)
+            self.is_tainted(node) && Some(world) == stray
+                || self.is_in_doubt(node, world)
+                || self.checker.ledger.is_deleted(world)
         })
     }
 

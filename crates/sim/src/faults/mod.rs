@@ -9,13 +9,14 @@ mod lasting;
 mod links;
 mod machines;
 mod memory;
+mod moves;
 mod plots;
 mod poison;
 mod remedies;
 
 use std::time::Duration;
 
-use reprise_types::{Moment, NodeId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use self::kinds::FAULTS;
 pub(crate) use self::kinds::Fault;
@@ -25,7 +26,6 @@ pub(crate) use self::remedies::MOTION_REQUEST;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
-use crate::settings::{VOTERS, is_voter};
 use crate::simulation::{Event, Simulation};
 
 /// A moment at which a node is easy to hurt.
@@ -38,6 +38,8 @@ pub(crate) enum Cue {
     /// A step of writing, sending, receiving, loading or removing a snapshot.
     SnapshotWork,
     Trimmed,
+    /// The steward has planned a move.
+    Ordered,
 }
 
 pub(crate) enum FaultEvent {
@@ -57,6 +59,8 @@ pub(crate) enum FaultEvent {
     Race(NodeId),
     /// The storm is over.
     Calm,
+    /// An operator looks for copies that wait for a node which will never answer.
+    Vouch,
 }
 
 /// One seed's faults.
@@ -67,11 +71,17 @@ pub(crate) struct Storm {
     longest_us: u64,
     /// One in so many cues draws a fault.
     cue_odds: u32,
+    /// One in so many steps of a move draws a fault on to those who take part.
+    move_odds: u32,
     /// Whether the next entry that a primary sends walks into one.
     has_ambush: bool,
     pub(crate) ends: Moment,
-    /// The nodes that the lasting fault touches.
+    /// The fault that never heals, and the nodes that it touches.
+    lasting: Option<Fault>,
     casualties: Vec<NodeId>,
+    /// Whether that is the end of two of the directory's voters, and the worlds that go with them.
+    pub(crate) has_felled_directory: bool,
+    pub(crate) stranded: Vec<WorldId>,
 }
 
 impl Storm {
@@ -88,16 +98,24 @@ impl Storm {
             mean_gap: dice.millis(100..=2000),
             longest_us: dice.magnitude(200_000..=8_000_000),
             cue_odds: *dice.pick(&[0, 0, 3, 6, 20]),
+            move_odds: *dice.pick(&[0, 2, 4, 12]),
             has_ambush: false,
             ends: Moment(0) + dice.millis(4000..=20_000),
+            lasting: None,
             casualties: Vec::new(),
+            has_felled_directory: false,
+            stranded: Vec::new(),
         }
     }
 
-    /// Whether a lasting fault explains these copies being behind. It may cost one voter at most.
-    pub(crate) fn excuses(&self, behind: &[NodeId]) -> bool {
-        let voters = behind.iter().filter(|node| is_voter(**node));
-        voters.count() <= 1 && behind.iter().all(|node| self.casualties.contains(node))
+    pub(crate) fn is_casualty(&self, node: NodeId) -> bool {
+        self.casualties.contains(&node)
+    }
+
+    /// Whether the lasting fault leaves its node within the reach of some.
+    pub(crate) fn has_ailing_node(&self) -> bool {
+        let is_total = |it| matches!(it, Fault::Stop(_) | Fault::Pause | Fault::Isolate);
+        self.lasting.is_some_and(|fault| !is_total(fault))
     }
 
     /// Whether the mix has anything that could make a snapshot fail.
@@ -122,6 +140,7 @@ impl Simulation {
     pub(crate) fn fault_event(&mut self, event: FaultEvent) -> Checked {
         match event {
             FaultEvent::Calm => return self.calm_down(),
+            FaultEvent::Vouch => return self.vouch_for_the_stuck(),
             FaultEvent::Operator => self.treat_poison(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
@@ -142,7 +161,7 @@ impl Simulation {
     /// Something delicate has just happened on a node.
     pub(crate) fn cue(&mut self, cue: Cue, node: NodeId) {
         let rarity = match cue {
-            Cue::Voted | Cue::Cleared => 2,
+            Cue::Voted | Cue::Cleared | Cue::Ordered => 2,
             Cue::Elected => 1,
             Cue::Trimmed => 5,
             Cue::SnapshotWork => 40,
@@ -166,7 +185,11 @@ impl Simulation {
     }
 
     fn is_everyone_up(&self) -> bool {
-        VOTERS.into_iter().all(|node| self.life(node).is_some())
+        let voters = self
+            .settings
+            .node_ids()
+            .filter(|it| self.settings.may_vote(*it));
+        (voters.filter(|it| self.is_in_service(*it))).all(|it| self.life(it).is_some())
     }
 
     fn strike(&mut self, node: NodeId) {
@@ -183,6 +206,7 @@ impl Simulation {
 
     fn inflict(&mut self, fault: Fault, node: NodeId, until: Moment) {
         let outcome = match fault {
+            _ if !self.settings.has_machine(node) => None,
             Fault::Stop(ending) => self.take_down(node, ending, until),
             Fault::StopAmidDiskWork(ending) => self.light_fuse(node, ending, until),
             Fault::Absence => self.take_down(node, Ending::Crash, until),
@@ -200,6 +224,7 @@ impl Simulation {
             | Fault::Damage
             | Fault::LostLog
             | Fault::LostSnapshots => self.harm_disk(fault, node, until),
+            Fault::Loss => self.lose_machine(node),
             Fault::Ambush => return self.storm.has_ambush = true,
             Fault::Misstep | Fault::BitFlip | Fault::ExecutorPanic => self.lead_astray(fault, node),
             Fault::Poison => self.brew_poison(),

@@ -8,7 +8,6 @@ use reprise_types::{Moment, NodeId, WorldId, probe};
 
 use super::{Blow, Fault, FaultEvent};
 use crate::cluster::Address;
-use crate::settings::VOTERS;
 use crate::simulation::{Event, Simulation};
 
 impl Simulation {
@@ -30,9 +29,13 @@ impl Simulation {
         if !self.storm.has_ambush || !is_allowed || self.is_calm() || world == WorldId::DIRECTORY {
             return;
         }
+        let mut others = self.voters(world);
+        others.retain(|it| *it != primary);
+        if others.len() != 2 {
+            return;
+        }
         probe::reached("sim: the one replica that has flushed an entry is wiped");
         self.storm.has_ambush = false;
-        let mut others: Vec<_> = VOTERS.into_iter().filter(|it| *it != primary).collect();
         let replica = others.remove(self.dice.within(0..others.len()));
 
         let acknowledged = (self.settings.sync + self.settings.weather.delay) * 4;

@@ -16,7 +16,6 @@ use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
 
 use super::Blow;
 use crate::checks::{Checked, Promise, require};
-use crate::settings::{VOTERS, is_voter};
 use crate::simulation::Simulation;
 
 /// What a machine remembers of how its processes fared. Here even a power cut spares it, which
@@ -24,7 +23,7 @@ use crate::simulation::Simulation;
 #[derive(Clone, Default)]
 pub(crate) struct Crumbs {
     pub(super) aborts: Vec<(WorldId, Place)>,
-    reach: Arc<[AtomicU64; 8]>,
+    reach: Arc<[AtomicU64; 32]>,
 }
 
 impl Breadcrumbs for Crumbs {
@@ -66,18 +65,18 @@ impl Simulation {
     /// A copy that goes astray needs both others to outvote it, so a run has one or the other.
     pub(super) fn brew_poison(&mut self) -> Option<Blow> {
         (self.poison.is_none() && self.stray.is_none() && self.is_set_up()).then_some(())?;
-        let mut worlds: Vec<_> = self.checker.worlds().skip(1).collect();
-        if worlds
-            .iter()
-            .any(|(it, _)| !self.read_copies(*it).is_empty())
-        {
-            worlds.retain(|(it, _)| !self.read_copies(*it).is_empty());
+        self.fleet.lost.is_none().then_some(())?;
+        let mut worlds = self.played_worlds();
+        if worlds.iter().any(|it| !self.read_copies(*it).is_empty()) {
+            worlds.retain(|it| !self.read_copies(*it).is_empty());
         }
-        let (world, _) = *self.dice.pick_any(&worlds)?;
+        let world = *self.dice.pick_any(&worlds)?;
+        let voters = self.voters(world);
         let has_a_fix = !self.dice.one_in(3);
         // A node may have had the fixed binary all along, and so be serving when the input comes.
-        let is_fixed =
-            |node: &NodeId| has_a_fix && self.dice.one_in(if is_voter(*node) { 12 } else { 2 });
+        let is_fixed = |node: &NodeId| {
+            has_a_fix && self.dice.one_in(if voters.contains(node) { 12 } else { 2 })
+        };
         let fixed = self.settings.node_ids().filter(is_fixed).collect();
         self.poison = Some(Poison {
             world,
@@ -109,6 +108,7 @@ impl Simulation {
         if let ExecutorEvent::Committed { first, entries, .. } = event {
             self.choose_input(world, *first, &entries[0])?;
         }
+        let voters = self.voters(world);
         let Some((poison, place)) = self.poison_in(world) else {
             return Ok(());
         };
@@ -123,7 +123,8 @@ impl Simulation {
                 poison.warned.insert(node);
                 require!(
                     Promise::SerialOrder,
-                    VOTERS.iter().all(|voter| poison.stopped.contains(voter)),
+                    poison.fate.is_some()
+                        || voters.iter().all(|voter| poison.stopped.contains(voter)),
                     "{place} of world {world} is condemned, and only {:?} have stopped at it",
                     poison.stopped
                 );
@@ -208,7 +209,7 @@ impl Simulation {
             position: Some(Position(position)),
         });
         self.call_operator();
-        self.strip_a_voter_now_and_then();
+        self.strip_a_voter_now_and_then(world);
         Ok(())
     }
 
@@ -254,13 +255,14 @@ impl Simulation {
         let Some(reached) = self.copy(node, world).map(|copy| copy.position()) else {
             return Ok(());
         };
+        let (voters, is_deleted) = (self.voters(world), self.checker.ledger.is_deleted(world));
         let (poison, place) = self.poison_in(world).expect("only poison casts doubt");
         poison.in_doubt.remove(&node);
         if poison.fate.is_none() && Some(reached) >= place.position {
             // A read copy may be removed before it can object, and the voters may then fail the input.
             require!(
                 Promise::SerialOrder,
-                VOTERS.iter().any(|voter| poison.ran.contains(voter)),
+                is_deleted || voters.iter().any(|voter| poison.ran.contains(voter)),
                 "node {node} shows {place} of world {world}, which no voter has run"
             );
             self.settle_fate(world, Fate::Ran)?;

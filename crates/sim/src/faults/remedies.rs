@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind};
-use reprise_types::{NodeId, RequestId};
+use reprise_types::{NodeId, RequestId, WorldId};
 
 use super::poison::Fate;
 use super::{Fault, FaultEvent};
 use crate::cluster::{Ending, Mail};
-use crate::settings::{ADMIN_TOKEN, VOTERS};
+use crate::settings::ADMIN_TOKEN;
 use crate::simulation::{Event, Simulation};
 
 /// The operator goes by what the copies do, and ignores the answers.
@@ -33,9 +33,11 @@ impl Simulation {
     }
 
     /// Its peers stop at the input, so neither can make it a snapshot that its log goes on from.
-    pub(super) fn strip_a_voter_now_and_then(&mut self) {
-        if self.dice.one_in(4) {
-            let (voter, delay) = (*self.dice.pick(&VOTERS), self.dice.millis(1..=1000));
+    pub(super) fn strip_a_voter_now_and_then(&mut self, world: WorldId) {
+        if let Some(&voter) = self.dice.pick_any(&self.checker.ledger.voters(world))
+            && self.dice.one_in(4)
+        {
+            let delay = self.dice.millis(1..=1000);
             self.plan(Fault::LostSnapshots, voter, delay, Duration::ZERO);
         }
     }
@@ -52,12 +54,14 @@ impl Simulation {
             .poison
             .as_ref()
             .expect("only poison calls the operator");
-        let is_cured = VOTERS.iter().any(|voter| poison.fixed.contains(voter));
+        let voters = self.voters(poison.world);
+        let is_cured = voters.iter().any(|voter| poison.fixed.contains(voter));
         let canary = self
             .read_copies(poison.world)
             .pop()
-            .filter(|it| poison.fixed.is_empty() && it.0 <= self.settings.nodes);
+            .filter(|_| poison.fixed.is_empty());
         match (poison.has_a_fix, is_calm) {
+            _ if voters.len() < 3 => return,
             (true, true) if is_cured || poison.fate == Some(Fate::Condemned) => return,
             (false, _) if poison.fate.is_some() => return,
             (true, true) => self.swap_binary(node),
@@ -66,7 +70,7 @@ impl Simulation {
                 return;
             }
             (true, false) if self.dice.one_in(4) => self.swap_binary(node),
-            (true, false) if self.dice.one_in(4) => self.race_a_motion(),
+            (true, false) if self.dice.one_in(4) => self.race_a_motion(&voters),
             _ => self.move_to_fail(node),
         }
         self.call_operator();
@@ -82,9 +86,9 @@ impl Simulation {
 
     /// One voter is away while a motion is made. Another is given the fixed binary just after it has
     /// consented, and is cut off, so that the last consent is logged before its objection.
-    fn race_a_motion(&mut self) {
-        let first = self.dice.within(0..VOTERS.len());
-        let [late, mover, racer] = [0, 1, 2].map(|step| VOTERS[(first + step) % VOTERS.len()]);
+    fn race_a_motion(&mut self, voters: &[NodeId]) {
+        let first = self.dice.within(0..voters.len());
+        let [late, mover, racer] = [0, 1, 2].map(|step| voters[(first + step) % voters.len()]);
         let wait = self.settings.tuning.peer_timeout * 8;
         let until = self.soon(wait + wait / 4);
         self.inflict(Fault::Stop(Ending::Crash), late, until);

@@ -3,22 +3,30 @@
 //! It follows the records that each log has synced. That the disks really hold them is checked by
 //! recovering the disks, at every restart and at a sample of the moments when something leaves a node.
 
+mod moves;
+mod quorums;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use reprise_disk::{Entry, Record, RecordBody, Recovered, Standing};
+use reprise_types::roster::Roster;
 use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
 
-use super::Promise::{CatchUpFirst, DurableFirst, OnePrimary, Survival};
+use super::Promise::{CatchUpFirst, Survival};
+use super::seats::{Seats, Slot};
 use super::{Checked, require};
-use crate::settings::{VOTERS, is_voter};
 
 #[derive(Default)]
 pub(crate) struct Ledger {
     copies: BTreeMap<(NodeId, WorldId), Copy>,
-    /// The voters on which each entry has ever been durable.
+    /// The nodes on which each entry has ever been durable.
     holders: BTreeMap<(WorldId, LogIndex, Epoch), BTreeSet<NodeId>>,
     /// The epoch of each committed entry, from the first.
     committed: BTreeMap<WorldId, Vec<Epoch>>,
+    /// Of the worlds that have ever been listed.
+    seats: BTreeMap<WorldId, Seats>,
+    deleted: BTreeSet<WorldId>,
     primaries: BTreeMap<(WorldId, Epoch), NodeId>,
     votes: BTreeMap<(NodeId, WorldId, Epoch), NodeId>,
     /// The copies that the directory has taken away, though it may have given them back since.
@@ -62,8 +70,9 @@ impl Copy {
         LogIndex(self.base + same.count() as u64)
     }
 
-    fn is_dropped(&self, node: NodeId, world: WorldId) -> bool {
-        !is_voter(node) && world != WorldId::DIRECTORY && self.last() == LogIndex(0)
+    fn holds(&self, (index, epoch): Slot) -> bool {
+        let place = index.0.checked_sub(self.base + 1);
+        place.and_then(|place| self.epochs.get(place as usize)) == Some(&epoch)
     }
 
     fn is_trusted(&self) -> bool {
@@ -72,63 +81,22 @@ impl Copy {
 }
 
 impl Ledger {
-    /// A node asks for these to be logged. Whoever is first with an epoch's entries is its primary,
-    /// even if it has lost its state and so does not call itself that.
-    pub(crate) fn appended(&mut self, node: NodeId, records: &[Record]) -> Checked {
-        for Record { world, body } in records {
-            if let RecordBody::Entries { entries, .. } = body
-                && let Some(&Entry { epoch, .. }) = entries.last()
-                && !self.primaries.contains_key(&(*world, epoch))
-            {
-                self.elected(node, *world, epoch)?;
-            }
-            if let RecordBody::Reset {
-                index: LogIndex(0), ..
-            } = body
-            {
-                require!(
-                    Survival,
-                    self.removed.contains(&(node, *world)),
-                    "node {node} empties its log of world {world}, and has not been told to"
-                );
-                self.copies
-                    .entry((node, *world))
-                    .or_default()
-                    .is_being_dropped = true;
-            }
-        }
-        Ok(())
-    }
-
-    /// The directory no longer wants a copy that it did.
-    pub(crate) fn remove(&mut self, node: NodeId, world: WorldId) {
-        self.removed.insert((node, world));
-    }
-
-    /// A node has met a peer's present process. If that has lost an entry, then the node must not
-    /// count it as a holder when its own flush of that entry comes.
-    pub(crate) fn has_met(&mut self, node: NodeId, peer: NodeId) {
-        for (&world, committed) in &self.committed {
-            let copy = self.copies.get(&(peer, world));
-            let next = LogIndex(committed.len() as u64 + 1);
-            let open = (world, next, Epoch(0))..=(world, LogIndex(u64::MAX), Epoch(u64::MAX));
-            for (&(_, index, epoch), holders) in self.holders.range_mut(open) {
-                if self.primaries.get(&(world, epoch)) == Some(&node)
-                    && !holders.contains(&node)
-                    && copy.is_none_or(|it| it.last() < index)
-                {
-                    holders.remove(&peer);
+    /// A node asks for these to be logged. Returns the rosters among them that no one had yet.
+    pub(crate) fn appended(&mut self, node: NodeId, records: &[Record]) -> Checked<Vec<Roster>> {
+        let mut rosters = Vec::new();
+        for &Record { world, ref body } in records {
+            match *body {
+                RecordBody::Entries { first, ref entries } => {
+                    self.credit_author(node, world, entries)?;
+                    rosters.extend(self.read_rosters(world, first, entries)?);
                 }
+                RecordBody::Reset {
+                    index: LogIndex(0), ..
+                } => self.begin_drop(node, world)?,
+                _ => {}
             }
         }
-    }
-
-    /// A node speaks to a peer as the primary of an epoch.
-    pub(crate) fn claimed(&mut self, node: NodeId, world: WorldId, epoch: Epoch) -> Checked {
-        match self.primaries.get(&(world, epoch)) == Some(&node) {
-            true => Ok(()),
-            false => self.elected(node, world, epoch),
-        }
+        Ok(rosters)
     }
 
     /// A log has synced these.
@@ -146,7 +114,9 @@ impl Ledger {
                 }
                 RecordBody::Reset { index, .. } => {
                     (copy.base, copy.epochs) = (index.0, Vec::new());
-                    copy.is_being_dropped &= index > LogIndex(0);
+                    if index == LogIndex(0) {
+                        (copy.is_being_dropped, copy.owes) = (false, index);
+                    }
                 }
                 RecordBody::Earlier { base, ref entries } => copy.prepend(base.0, entries),
                 RecordBody::Commit(_) | RecordBody::Trim { .. } | RecordBody::Roster(_) => {}
@@ -158,7 +128,7 @@ impl Ledger {
     /// A node has started with these logs.
     pub(crate) fn recovered(&mut self, node: NodeId, recovered: &Recovered) -> Checked {
         self.disk_keeps_what_it_synced(node, recovered)?;
-        for (&(_, world), copy) in self.copies.iter_mut().filter(|((it, _), _)| *it == node) {
+        for (&(_, world), copy) in self.copies.range_mut(on(node)) {
             let committed = self.committed.get(&world).map_or(&[][..], Vec::as_slice);
             *copy = Copy {
                 owes: copy.owes.max(copy.agreement(committed)),
@@ -177,8 +147,7 @@ impl Ledger {
 
     /// Promise 2, for one disk that nothing has harmed.
     pub(crate) fn disk_keeps_what_it_synced(&self, node: NodeId, found: &Recovered) -> Checked {
-        let copies = self.copies.iter();
-        for (&(_, world), copy) in copies.filter(|((it, _), _)| *it == node) {
+        for (&(_, world), copy) in self.copies.range(on(node)) {
             let committed = self.committed.get(&world).map_or(&[][..], Vec::as_slice);
             let kept = found.worlds.get(&world).map(|log| Copy {
                 base: log.base.0.0,
@@ -186,7 +155,7 @@ impl Ledger {
                 ..Copy::default()
             });
             let kept = kept.unwrap_or_default();
-            // A record that drops a read copy may outlive a crash before it is synced.
+            // A record that drops a copy may outlive a crash before it is synced.
             let is_dropped = copy.is_being_dropped
                 && kept.last() == LogIndex(0)
                 && found.worlds.contains_key(&world);
@@ -202,73 +171,10 @@ impl Ledger {
         Ok(())
     }
 
-    /// Promise 1, for the next entry of a world, which some copy is about to execute.
-    ///
-    /// An entry from an earlier epoch is committed along with a later one, by that one's primary.
-    pub(crate) fn commit(&mut self, world: WorldId, epoch: Epoch) -> Checked {
-        let committed = self.committed.entry(world).or_default();
-        committed.push(epoch);
-        let index = LogIndex(committed.len() as u64);
-
-        let holders = self.holders.get(&(world, index, epoch));
-        let holders = holders.cloned().unwrap_or_default();
-        let later = (world, index, epoch)..=(world, LogIndex(u64::MAX), Epoch(u64::MAX));
-        let is_with_primary = self.holders.range(later).any(|((_, _, epoch), nodes)| {
-            let primary = self.primaries.get(&(world, *epoch));
-            nodes.len() >= 2 && primary.is_some_and(|it| nodes.contains(it) && holders.contains(it))
-        });
-        require!(
-            DurableFirst,
-            holders.len() >= 2 && is_with_primary,
-            "entry {index} of world {world} is executed when it is durable on {holders:?}, and the \
-             primary of its epoch {epoch} is {:?}",
-            self.primaries.get(&(world, epoch))
-        );
-        Ok(())
-    }
-
-    /// Promise 6.
-    pub(crate) fn elected(&mut self, node: NodeId, world: WorldId, epoch: Epoch) -> Checked {
-        let first = *self.primaries.entry((world, epoch)).or_insert(node);
-        require!(
-            OnePrimary,
-            first == node,
-            "nodes {first} and {node} are both primary of world {world} in epoch {epoch}"
-        );
-
-        // A voter that has moved on to a later epoch has no more need to remember its vote.
-        let is_backer = |&voter: &NodeId| {
-            let copy = self.copies.get(&(voter, world));
-            match self.votes.get(&(voter, world, epoch)) {
-                Some(vote) => *vote == node,
-                None => copy.is_some_and(|it| it.highest_epoch > epoch),
-            }
-        };
-        let backers: Vec<NodeId> = VOTERS.into_iter().filter(is_backer).collect();
-        require!(
-            OnePrimary,
-            backers.len() >= 2,
-            "node {node} is primary of world {world} in epoch {epoch}, and only {backers:?} would \
-             remember voting for it after a restart"
-        );
-        Ok(())
-    }
-
-    /// The node that was last elected in a world.
-    pub(crate) fn primary(&self, world: WorldId) -> Option<NodeId> {
-        let mut epochs = (self.primaries).range((world, Epoch(0))..=(world, Epoch(u64::MAX)));
-        epochs.next_back().map(|(_, node)| *node)
-    }
-
     /// The committed entries that a copy held before its latest restart, and must hold to answer.
     pub(crate) fn owed_by(&self, node: NodeId, world: WorldId) -> LogIndex {
         let copy = self.copies.get(&(node, world));
         copy.map_or(LogIndex(0), |copy| copy.owes)
-    }
-
-    /// Whether the node's disk says that it is a suspect in no world.
-    pub(crate) fn is_trusted(&self, node: NodeId) -> bool {
-        (self.primaries.keys()).all(|(world, _)| !self.is_suspect(node, *world))
     }
 
     pub(crate) fn last_entry(&self, node: NodeId, world: WorldId) -> LogIndex {
@@ -277,28 +183,16 @@ impl Ledger {
             .map_or(LogIndex(0), Copy::last)
     }
 
-    /// Whether the node's disk has every committed entry of every world.
-    pub(crate) fn holds_all(&self, node: NodeId) -> bool {
-        self.committed.iter().all(|(world, committed)| {
-            let copy = self.copies.get(&(node, *world));
-            copy.is_some_and(|it| it.agreement(committed).0 >= committed.len() as u64)
-        })
-    }
-
-    pub(crate) fn knows_every_world(&self, node: NodeId) -> bool {
-        let knows = |world| {
-            self.copies
-                .get(&(node, world))
-                .is_some_and(|it| it.standing.is_some())
-        };
-        self.primaries.keys().all(|(world, _)| knows(*world))
+    /// Whether the node's disk has every committed entry of a world.
+    pub(crate) fn holds_all(&self, node: NodeId, world: WorldId) -> bool {
+        let committed = self.committed.get(&world).map_or(&[][..], Vec::as_slice);
+        let copy = self.copies.get(&(node, world));
+        copy.is_some_and(|it| it.agreement(committed).0 >= committed.len() as u64)
     }
 
     /// A disk that has never heard of a world may have forgotten it.
     pub(crate) fn is_suspect(&self, node: NodeId, world: WorldId) -> bool {
-        let absent = Copy::default();
-        let copy = self.copies.get(&(node, world)).unwrap_or(&absent);
-        !copy.is_trusted() && !copy.is_dropped(node, world)
+        !(self.copies.get(&(node, world))).is_some_and(Copy::is_trusted)
     }
 
     pub(crate) fn has_entries(&self, node: NodeId, world: WorldId) -> bool {
@@ -333,31 +227,16 @@ impl Ledger {
         for (index, entry) in (first.0..).map(LogIndex).zip(entries) {
             copy.epochs.push(entry.epoch);
             let holders = self.holders.entry((world, index, entry.epoch));
-            holders.or_default().extend(is_voter(node).then_some(node));
+            holders.or_default().insert(node);
         }
-    }
-
-    /// Promise 6 rests on this. A copy that marks an epoch as spent names itself.
-    fn count_vote(&mut self, node: NodeId, world: WorldId, standing: Standing) -> Checked {
-        let (Some(vote), epoch) = (standing.vote, standing.epoch) else {
-            return Ok(());
-        };
-        let first = *self.votes.entry((node, world, epoch)).or_insert(vote);
-        require!(
-            OnePrimary,
-            vote == first || vote == node,
-            "node {node} votes for {first} and for {vote} in epoch {epoch} of world {world}"
-        );
-        Ok(())
     }
 
     /// Promise 10.
     fn catches_up_before_voting(&self, node: NodeId) -> Checked {
-        let copies = self.copies.iter();
-        for (&(_, world), copy) in copies.filter(|((it, _), _)| *it == node) {
+        for (&(_, world), copy) in self.copies.range(on(node)) {
             require!(
                 CatchUpFirst,
-                !is_voter(node) || !copy.is_trusted() || copy.last() >= copy.owes,
+                !copy.is_trusted() || copy.last() >= copy.owes || !self.votes_in(node, world),
                 "node {node} trusts its copy of world {world}, which ends at entry {} but once \
                  held the committed entry {}",
                 copy.last(),
@@ -366,4 +245,9 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+/// The keys of one node's copies.
+fn on(node: NodeId) -> RangeInclusive<(NodeId, WorldId)> {
+    (node, WorldId(0))..=(node, WorldId(u64::MAX))
 }

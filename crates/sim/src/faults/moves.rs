@@ -1,0 +1,100 @@
+//! Faults that only a fleet can have: in the middle of a move, a machine lost for good, and the end of
+//! the directory.
+
+use reprise_types::roster::Roster;
+use reprise_types::{NodeId, WorldId, probe};
+use reprise_world::directory;
+
+use super::lasting::NEVER;
+use super::{Blow, Fault};
+use crate::cluster::Ending;
+use crate::simulation::Simulation;
+
+/// A disk that forgets is the worst, since it may also forget who the voters are.
+const MID_MOVE: &[(Fault, u32)] = &[
+    (Fault::RollBack, 6),
+    (Fault::Wipe, 4),
+    (Fault::LostLog, 1),
+    (Fault::Loss, 1),
+    (Fault::Stop(Ending::Crash), 2),
+    (Fault::Stop(Ending::PowerCut), 3),
+    (Fault::Blackout, 1),
+    (Fault::Isolate, 4),
+    (Fault::PartialCut, 3),
+    (Fault::Pause, 2),
+    (Fault::DiskStall, 3),
+];
+
+impl Simulation {
+    /// A primary has just logged a step of a move.
+    pub(crate) fn harass_move(&mut self, roster: Roster) {
+        let mut members: Vec<_> = roster.members().collect();
+        members.retain(|node| self.settings.has_machine(*node));
+        if self.dice.one_in(3) {
+            let node = *self.dice.pick(&members);
+            let machine = self.machine(node);
+            machine.backup = Some(machine.disk.back_up());
+        }
+        if self.is_calm() || !self.dice.one_in(self.storm.move_odds) {
+            return;
+        }
+        probe::reached("sim: a fault strikes in the middle of a move");
+        let round_trip = (self.settings.sync + self.settings.weather.delay) * 2;
+        for _ in 0..self.dice.within(1..=3) {
+            let (fault, node) = (*self.dice.weighted(MID_MOVE), *self.dice.pick(&members));
+            let delay = round_trip * self.dice.magnitude(0..=400) as u32 / 100;
+            let span = self.dice.millis(10..=3000);
+            self.plan(fault, node, delay, span);
+        }
+    }
+
+    /// It counts as the one harmed disk, until every world has replaced it.
+    pub(super) fn lose_machine(&mut self, node: NodeId) -> Option<Blow> {
+        let is_allowed = self.settings.is_fleet() && self.is_in_service(node) && self.is_sound();
+        (is_allowed && self.fleet.lost.is_none() && self.dice.one_in(2)).then_some(())?;
+        probe::reached("sim: a machine is lost for good");
+        self.fleet.lost = Some(node);
+        self.stop(node, Ending::PowerCut);
+        self.checker.ledger.harm(node);
+        Blow::sudden([node], format!("node {node} is gone for good"))
+    }
+
+    /// Ends two of the directory's voters, if some game needs only one of them. It must go on serving.
+    pub(super) fn fell_directory(&mut self) -> bool {
+        let mut victims = self.voters(WorldId::DIRECTORY);
+        if !self.is_sound() || self.fleet.lost.is_some() || victims.len() != 3 {
+            return false;
+        }
+        victims.remove(self.dice.within(0..victims.len()));
+        let worlds = self.checker.worlds().map(|(world, _)| world);
+        let stranded: Vec<_> = worlds.filter(|it| !self.can_go_on(*it, &victims)).collect();
+        if self.played_worlds().iter().all(|it| stranded.contains(it)) {
+            return false;
+        }
+
+        probe::reached("sim: the directory is down for good");
+        let fault = Fault::Stop(*self.dice.pick(&[Ending::Crash, Ending::PowerCut]));
+        (self.storm.has_felled_directory, self.storm.stranded) = (true, stranded);
+        self.storm.lasting = Some(fault);
+        (victims.into_iter()).for_each(|node| self.inflict(fault, node, NEVER));
+        true
+    }
+
+    /// Whoever is left must know of the world already, since no one will tell them.
+    fn can_go_on(&self, world: WorldId, victims: &[NodeId]) -> bool {
+        let mut nodes = self.checker.ledger.members(world);
+        let placement = directory::placement(self.directory(), world);
+        nodes.extend(placement.into_iter().flat_map(|it| it.goal));
+        let is_gone = |node: &&NodeId| victims.contains(node) || !self.is_in_service(**node);
+        let knows =
+            |node: &NodeId| victims.contains(node) || self.checker.ledger.has_entries(*node, world);
+        nodes.iter().filter(is_gone).count() <= 1
+            && self.checker.ledger.members(world).iter().all(knows)
+    }
+
+    /// Whether the fault model has room for the loss of a disk.
+    fn is_sound(&self) -> bool {
+        let has_bad_copy = self.checker.ledger.harmed().is_some() || self.stray.is_some();
+        self.is_set_up() && !has_bad_copy && self.poison.is_none()
+    }
+}

@@ -1,0 +1,103 @@
+//! Which machines are in service, and what the directory wants of each.
+
+mod operator;
+mod upkeep;
+
+use std::collections::BTreeSet;
+
+use reprise_store::Tables;
+use reprise_types::{NodeId, WorldId};
+use reprise_world::directory;
+
+pub(crate) use self::operator::OPERATOR;
+use crate::checks::{Checked, Promise, Realm, require};
+use crate::settings::FOUNDERS;
+use crate::simulation::Simulation;
+
+#[derive(Default)]
+pub(crate) struct Fleet {
+    /// The nodes that have exited because they were retired.
+    retired: BTreeSet<NodeId>,
+    /// A machine that is gone for good, with its disk.
+    pub(crate) lost: Option<NodeId>,
+}
+
+impl Simulation {
+    pub(crate) fn directory(&self) -> &Tables {
+        self.checker.histories[0].tables()
+    }
+
+    pub(crate) fn has_joined(&self, node: NodeId) -> bool {
+        FOUNDERS.contains(&node)
+            || directory::node(self.directory(), node).is_some()
+            || directory::is_retired(self.directory(), node)
+    }
+
+    /// Whether a machine has a node to run.
+    pub(crate) fn is_in_service(&self, node: NodeId) -> bool {
+        let is_gone = self.fleet.retired.contains(&node) || self.fleet.lost == Some(node);
+        self.settings.has_machine(node) && self.has_joined(node) && !is_gone
+    }
+
+    /// Whether a node should serve a world: as a voter, or as a read copy that was asked for.
+    pub(crate) fn is_placed(&self, node: NodeId, world: WorldId) -> bool {
+        self.checker.ledger.votes_in(node, world)
+            || match world {
+                WorldId::DIRECTORY => directory::node(self.directory(), node).is_some(),
+                _ => {
+                    directory::copy(self.directory(), world, node).is_some_and(|it| it.is_read_copy)
+                }
+            }
+    }
+
+    /// The same, or on its way to or from a vote.
+    pub(crate) fn is_involved(&self, node: NodeId, world: WorldId) -> bool {
+        self.is_placed(node, world)
+            || self.checker.ledger.members(world).contains(&node)
+            || directory::copy(self.directory(), world, node).is_some()
+    }
+
+    pub(crate) fn read_copies(&self, world: WorldId) -> Vec<NodeId> {
+        let is_one = |&node: &NodeId| {
+            self.is_placed(node, world) && !self.checker.ledger.votes_in(node, world)
+        };
+        self.settings.node_ids().filter(is_one).collect()
+    }
+
+    /// A world's voters, as far as they have machines.
+    pub(crate) fn voters(&self, world: WorldId) -> Vec<NodeId> {
+        let mut voters = self.checker.ledger.voters(world);
+        voters.retain(|node| self.settings.has_machine(*node));
+        voters
+    }
+
+    /// The worlds that have players, and have not been deleted.
+    pub(crate) fn played_worlds(&self) -> Vec<WorldId> {
+        let is_played = |&(_, realm): &(WorldId, Realm)| {
+            self.checker.histories[realm].is_played() && !self.is_deleted(realm)
+        };
+        (self.checker.worlds().filter(is_played).map(|it| it.0)).collect()
+    }
+
+    pub(crate) fn is_deleted(&self, realm: Realm) -> bool {
+        (self.checker.world(realm)).is_ok_and(|world| self.checker.ledger.is_deleted(world))
+    }
+
+    pub(crate) fn has_retired(&mut self, node: NodeId) -> Checked {
+        require!(
+            Promise::NoBreakdown,
+            directory::is_retired(self.directory(), node),
+            "node {node} exits, though it has not been retired"
+        );
+        for (world, _) in self.checker.worlds() {
+            require!(
+                Promise::ThreeCopies,
+                !self.checker.ledger.votes_in(node, world),
+                "node {node} retires, and has a vote in world {world}"
+            );
+        }
+        self.fleet.retired.insert(node);
+        self.exit_at(node, self.now());
+        Ok(())
+    }
+}

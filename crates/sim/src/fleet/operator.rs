@@ -1,0 +1,176 @@
+//! An operator, who has nodes join, drain and retire, and worlds and read copies come and go, all in
+//! the middle of the storm.
+//!
+//! The operator waits for no answer, so orders overtake each other, and some are carried out long
+//! after. What counts is what the directory has committed: in the end every node must match it.
+
+use reprise_node::{FleetRequest, GatewayEvent, GatewayId, Request, RequestKind};
+use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId};
+use reprise_world::directory::{self, Duty, Newcomer, NodeRow};
+
+use crate::checks::{Checked, Promise, require};
+use crate::cluster::Mail;
+use crate::settings::{ADMIN_TOKEN, url};
+use crate::simulation::{Event, Simulation};
+
+/// Tells the operator's requests from the callers'.
+pub(crate) const OPERATOR: RequestId = RequestId(0);
+/// The operator has this many names for worlds that no one plays in, and uses them again.
+const QUIET_WORLDS: usize = 5;
+
+#[derive(Clone, Copy)]
+enum Whim {
+    List,
+    AddCopy,
+    RemoveCopy,
+    Retire,
+    Drain,
+    Resume,
+    Create,
+    Delete,
+    DeleteGame,
+}
+
+/// With no node to spare, nothing can be drained.
+const FOR_THREE: &[(Whim, u32)] = &[
+    (Whim::List, 2),
+    (Whim::AddCopy, 23),
+    (Whim::RemoveCopy, 14),
+    (Whim::Retire, 1),
+];
+const FOR_FLEET: &[(Whim, u32)] = &[
+    (Whim::List, 2),
+    (Whim::AddCopy, 6),
+    (Whim::RemoveCopy, 6),
+    (Whim::Retire, 6),
+    (Whim::Drain, 30),
+    (Whim::Resume, 30),
+    (Whim::Create, 12),
+    (Whim::Delete, 6),
+    (Whim::DeleteGame, 1),
+];
+
+impl Simulation {
+    pub(crate) fn operate(&mut self) -> Checked {
+        self.start_newcomers()?;
+        if let Some(harmed) = self.checker.ledger.harmed() {
+            self.review_harm(harmed);
+        }
+        if let Some((order, world)) = self.choose_order() {
+            self.give_order(order, world);
+        }
+        let pause = self.dice.millis(20..=self.settings.longest_pause_ms);
+        self.agenda.after(pause, Event::Operate);
+        Ok(())
+    }
+
+    pub(crate) fn start_newcomers(&mut self) -> Checked {
+        for node in self.settings.node_ids() {
+            if self.machine(node).life == 0 {
+                self.start(node)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Nodes join in order, and before any retires, so that a node's id is its machine's number.
+    pub(crate) fn next_join(&mut self) -> Option<FleetRequest> {
+        let absent = self.settings.node_ids().find(|it| !self.has_joined(*it))?;
+        Some(FleetRequest::Join(Newcomer {
+            name: absent.to_string(),
+            url: url(absent),
+            peer: absent.to_string(),
+            duty: match self.settings.may_vote(absent) {
+                true => Duty::Votes,
+                false => *self.dice.pick(&[Duty::Reads, Duty::ReadsEveryWorld]),
+            },
+        }))
+    }
+
+    /// An order, and the name of the world that it is about.
+    fn choose_order(&mut self) -> Option<(FleetRequest, String)> {
+        let game = self.dice.within(1..=self.settings.worlds);
+        let game = self.checker.histories[game].name.clone();
+        // A request to join that was held up lists a retired node again, under a new id.
+        let is_ghost = |row: &NodeRow| !self.settings.has_machine(row.id);
+        if let Some(ghost) = directory::nodes(self.directory()).find(is_ghost) {
+            return Some((FleetRequest::Retire(ghost.name), game));
+        }
+        (!self.is_calm()).then_some(())?;
+
+        let join = self.next_join();
+        let have_all_joined = join.is_none();
+        if let Some(join) = join.filter(|_| !self.dice.one_in(4)) {
+            return Some((join, game));
+        }
+        let (whims, first) = match self.settings.is_fleet() {
+            true => (FOR_FLEET, 1),
+            false => (FOR_THREE, self.settings.voting_nodes + 1),
+        };
+        let node = self.dice.within(first..=self.settings.nodes).to_string();
+        let quiet = format!("quiet-{}", self.dice.within(1..=QUIET_WORLDS));
+        Some(match *self.dice.weighted(whims) {
+            Whim::AddCopy => (FleetRequest::AddCopy(node), game),
+            Whim::RemoveCopy => (FleetRequest::RemoveCopy(node), game),
+            Whim::Retire if have_all_joined => (
+                FleetRequest::Retire(self.any_draining().unwrap_or(node)),
+                game,
+            ),
+            Whim::Drain => (FleetRequest::Drain(node, true), game),
+            Whim::Resume => (FleetRequest::Drain(self.any_draining()?, false), game),
+            Whim::Create => (FleetRequest::CreateWorld, quiet),
+            Whim::Delete => (FleetRequest::DeleteWorld, quiet),
+            Whim::DeleteGame if self.is_set_up() => (FleetRequest::DeleteWorld, game),
+            _ => (FleetRequest::Copies, game),
+        })
+    }
+
+    fn any_draining(&mut self) -> Option<String> {
+        let draining = directory::nodes(self.directory()).filter(|it| it.is_draining);
+        let names: Vec<_> = draining.map(|it| it.name).collect();
+        self.dice.pick_any(&names).cloned()
+    }
+
+    /// A copy has just been dropped, and its voters may still think that it has their log.
+    pub(crate) fn think_better_of(&mut self, node: NodeId, world: WorldId) -> Checked {
+        if !self.is_calm() && self.dice.one_in(2) {
+            let name = self.checker.history(world)?.name.clone();
+            self.give_order(FleetRequest::AddCopy(node.to_string()), name);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn give_order(&mut self, order: FleetRequest, world: String) {
+        let running = self
+            .settings
+            .node_ids()
+            .filter(|it| self.life(*it).is_some());
+        let Some(&node) = self.dice.pick_any(&Vec::from_iter(running)) else {
+            return;
+        };
+        (self.trace).detail(self.now(), || {
+            format!("node {node} is asked {order:?} of {world}")
+        });
+
+        let request = Box::new(Request {
+            world,
+            token: Some(ADMIN_TOKEN.into()),
+            kind: RequestKind::Fleet(order),
+        });
+        let (id, gateway) = (OPERATOR, self.dice.within(0..self.settings.gateways));
+        let event = GatewayEvent::Request { id, request };
+        self.deliver(node, Mail::Gateway(GatewayId(gateway), event));
+    }
+
+    /// An order may come too early for its world, or too late for its node. In a fleet the directory
+    /// also says no to what would take a vote away.
+    pub(crate) fn order_refused(&self, error: &Error) -> Checked {
+        use ErrorCode::{Malformed, ReducerFailed, UnknownNode, UnknownWorld};
+        let is_excused = matches!(error.code, UnknownWorld | UnknownNode)
+            || error.code.is_transient()
+            || self.settings.is_fleet() && matches!(error.code, Malformed | ReducerFailed)
+            || (self.settings.node_ids()).any(|it| directory::is_retired(self.directory(), it));
+        require!(Promise::NoBreakdown, is_excused, "an order fails: {error}");
+        Ok(())
+    }
+}

@@ -1,0 +1,67 @@
+//! What the fleet owes its operator once the storm is over: repairs, drains and removals all end.
+
+use reprise_disk::snapshot;
+use reprise_types::{NodeId, WorldId};
+use reprise_world::directory::{self, Duty, NodeRow};
+
+use crate::simulation::Simulation;
+
+impl Simulation {
+    pub(crate) fn owed_to_operator(&self) -> Option<String> {
+        if self.storm.has_felled_directory {
+            return None;
+        }
+        let is_bound = |node: &NodeId| self.is_in_service(*node) && !self.storm.is_casualty(*node);
+        let mut nodes = self.settings.node_ids().filter(is_bound);
+        nodes
+            .find_map(|node| self.owed_by(node))
+            .or_else(|| self.owed_in_seats())
+    }
+
+    fn owed_by(&self, node: NodeId) -> Option<String> {
+        if directory::is_retired(self.directory(), node) {
+            return Some(format!("node {node} is retired, and has not exited"));
+        }
+        let mut worlds = self.checker.worlds().skip(1);
+        worlds.find_map(|(world, _)| self.owed_by_copy(node, world))
+    }
+
+    fn owed_by_copy(&self, node: NodeId, world: WorldId) -> Option<String> {
+        let debt = match directory::copy(self.directory(), world, node) {
+            Some(copy) if copy.is_ready || !copy.is_read_copy => return None,
+            Some(_) => "has not said that it serves",
+            None if self.copy(node, world).is_some() => "still runs",
+            None if self.checker.ledger.has_entries(node, world) => "still has a log of",
+            None => {
+                let listed = snapshot::list(&self.machines[node.0 as usize - 1].disk).ok()?;
+                (listed.contains_key(&world)).then_some("still has a snapshot of")?
+            }
+        };
+        Some(format!("node {node} {debt} world {world}"))
+    }
+
+    /// Every world is back to three sound voters, if there are three, and the directory knows. A node
+    /// that some can reach and that does no work may hold up any move, so then nothing is owed.
+    fn owed_in_seats(&self) -> Option<String> {
+        let is_fit = |row: &NodeRow| {
+            let is_sound = self.is_in_service(row.id) && !self.storm.is_casualty(row.id);
+            is_sound && row.duty == Duty::Votes && !row.is_draining
+        };
+        let fit: Vec<_> = directory::nodes(self.directory())
+            .filter(is_fit)
+            .map(|it| it.id)
+            .collect();
+        if fit.len() < 3 || self.storm.has_ailing_node() {
+            return None;
+        }
+        directory::placements(self.directory()).find_map(|placement| {
+            let (world, roster) = (placement.world, self.checker.ledger.roster(placement.world));
+            let is_done = placement.is_settled()
+                && placement.roster() == roster
+                && roster.members().all(|node| fit.contains(&node));
+            (!is_done).then(|| {
+                format!("world {world} has {roster:?}, {fit:?} are fit, and the directory has {placement:?}")
+            })
+        })
+    }
+}
