@@ -37,7 +37,12 @@ impl Simulation {
     }
 
     pub(crate) fn audit_disks(&mut self) -> Checked {
-        (self.settings.node_ids()).try_for_each(|node| self.audit_disk(node))
+        for node in self.settings.node_ids() {
+            if self.is_in_service(node) {
+                self.audit_disk(node)?;
+            }
+        }
+        Ok(())
     }
 
     /// Recovers a copy of what a disk is certain to keep. It must hold all that the log has synced,

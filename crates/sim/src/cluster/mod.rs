@@ -290,11 +290,13 @@ impl Simulation {
         &mut self,
         node: NodeId,
         actor: Option<Address>,
-        effects: Vec<Effect>,
+        mut effects: Vec<Effect>,
     ) -> Checked {
         if self.meets_doom(node) {
             return Ok(());
         }
+        // A roster holds from the moment it is appended, so the checks must see it before its results.
+        effects.sort_by_key(|effect| !matches!(effect, Effect::WriteLog { .. }));
         (effects.into_iter()).try_for_each(|effect| self.carry_out(node, actor, effect))
     }
 }
