@@ -152,8 +152,12 @@ impl Replicator {
         wanted.retain(|&it| it != config.node && !directory::is_retired(listing.tables(), it));
         (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
 
-        // Founders always want each other, so it is enough that the later dials the earlier.
-        let is_left = |node| node > config.node && config.fellow_founders().any(|it| it == node);
+        // Founders always want each other, so it is enough that the later dials the earlier. That
+        // ends when the directory first moves, since a founder may then be retired unawares.
+        let has_moved = self.directory().committed_roster().version > 1;
+        let is_left = |node| {
+            !has_moved && node > config.node && config.fellow_founders().any(|it| it == node)
+        };
         let linked = self.host.peers.linked().filter(|&node| !is_left(node));
         let members = linked.filter_map(|node| listing.member(node, config));
         let addresses: Vec<_> = members.map(|member| (member.id, member.peer)).collect();

@@ -20,10 +20,18 @@ impl Simulation {
 
     fn owed_by(&self, node: NodeId) -> Option<String> {
         if directory::is_retired(self.directory(), node) {
-            return Some(format!("node {node} is retired, and has not exited"));
+            let debt = || format!("node {node} is retired, and has not exited");
+            return self.can_find_directory(node).then(debt);
         }
         let mut worlds = self.checker.worlds().skip(1);
         worlds.find_map(|(world, _)| self.owed_by_copy(node, world))
+    }
+
+    /// No one calls a retired node. If the directory has moved meanwhile, it may have no one to ask.
+    fn can_find_directory(&self, node: NodeId) -> bool {
+        let ledger = &self.checker.ledger;
+        let known = ledger.roster_on(node, WorldId::DIRECTORY);
+        ledger.roster(WorldId::DIRECTORY).version == 1 || known == ledger.roster(WorldId::DIRECTORY)
     }
 
     fn owed_by_copy(&self, node: NodeId, world: WorldId) -> Option<String> {

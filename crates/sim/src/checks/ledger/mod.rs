@@ -40,6 +40,8 @@ pub(crate) struct Ledger {
 struct Copy {
     /// There is none until the disk has heard of the world.
     standing: Option<Standing>,
+    /// The latest that it knows to be committed.
+    roster: Roster,
     base: u64,
     epochs: Vec<Epoch>,
     /// It once held the committed entries up to here, whatever has happened to the disk since.
@@ -119,7 +121,8 @@ impl Ledger {
                     }
                 }
                 RecordBody::Earlier { base, ref entries } => copy.prepend(base.0, entries),
-                RecordBody::Commit(_) | RecordBody::Trim { .. } | RecordBody::Roster(_) => {}
+                RecordBody::Roster(roster) => copy.roster = roster,
+                RecordBody::Commit(_) | RecordBody::Trim { .. } => {}
             }
         }
         self.catches_up_before_voting(node)
@@ -139,6 +142,7 @@ impl Ledger {
         for (&world, log) in &recovered.worlds {
             let copy = self.copies.entry((node, world)).or_default();
             (copy.standing, copy.base) = (Some(log.standing), log.base.0.0);
+            copy.roster = log.roster;
             copy.highest_epoch = copy.highest_epoch.max(log.standing.epoch);
             self.add(node, world, LogIndex(log.base.0.0 + 1), &log.entries);
         }

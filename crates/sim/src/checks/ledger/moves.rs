@@ -38,6 +38,11 @@ impl Ledger {
         self.open_rosters(world).next().unwrap_or_default()
     }
 
+    /// The latest that a node's disk has.
+    pub(crate) fn roster_on(&self, node: NodeId, world: WorldId) -> Roster {
+        (self.copies.get(&(node, world))).map_or(Roster::default(), |copy| copy.roster)
+    }
+
     pub(crate) fn voters(&self, world: WorldId) -> Vec<NodeId> {
         self.roster(world).voters().collect()
     }
