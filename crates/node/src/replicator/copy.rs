@@ -266,7 +266,7 @@ impl WorldCopy {
                 self.followers.on_asked(from, nonce, &mut self.stage, turn)
             }
             FollowMessage::Admit(nonce, roster) => {
-                self.following.on_admitted(from, nonce);
+                self.following.on_admitted(from, nonce, turn);
                 self.stage.learn(roster, turn);
             }
             FollowMessage::Quit if planted("trust-dropped-copy") => {}
