@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use reprise_types::NodeId;
 use reprise_types::probe::{planted, reached};
-use reprise_types::roster::Roster;
+use reprise_types::roster::{Phase, Roster};
 
 use super::entries::{Entries, Tip};
 
@@ -47,7 +47,8 @@ impl Inquiry {
         own.committed_roster().or_later(best)
     }
 
-    /// A node that is named and has no vote waits for the move to end, one way or the other.
+    /// A joiner waits for the move to end, one way or the other. So does a leaver, until its farewell
+    /// is committed.
     pub(super) fn finding(&self, node: NodeId, own: &Entries) -> Option<Finding> {
         let roster = self.roster(own);
         if roster.is_voter(node) {
@@ -56,7 +57,9 @@ impl Inquiry {
                 || planted("suspect-asks-one-peer") && !self.0.is_empty();
             return is_complete.then_some(Finding::Voter);
         }
-        if roster.names(node) {
+        let has_left =
+            roster.change_in(Phase::Farewell).is_some() && roster == own.committed_roster();
+        if roster.names(node) && !has_left {
             reached("node: a suspect waits for a move to end");
             return None;
         }

@@ -3,6 +3,7 @@
 //! One that has taken the process down is not tried again by the same binary. One that an operator
 //! moves to fail is consented or objected to; [`Docket`] explains why that is safe.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use reprise_types::input::{Check, Ruling};
@@ -128,12 +129,16 @@ impl Poison {
         let Verdict::Open(awaited) = &case.verdict else {
             return None;
         };
-        // A node that has been given a vote since was never asked. The operator can move again.
-        if let Some(node) = runners(turn.roster).find(|node| !case.copies.contains(node)) {
+        // A node that has been given a vote since was never asked, and one that has left will never
+        // answer. The operator can move again.
+        let runners: BTreeSet<_> = runners(turn.roster).collect();
+        let mut strangers = (runners.difference(&case.copies)).chain(awaited.difference(&runners));
+        if let Some(&node) = strangers.next() {
             return Some(Ruling::Objection { motion, node });
         }
-        let is_awaited = awaited.contains(&node);
-        (is_awaited && stopped_at == Some(case.place)).then_some(Ruling::Consent { motion, node })
+        // A leaver now runs only what a voter has, so it will never come as far as the input.
+        let is_stopped = stopped_at == Some(case.place) || !turn.votes();
+        (awaited.contains(&node) && is_stopped).then_some(Ruling::Consent { motion, node })
     }
 }
 
