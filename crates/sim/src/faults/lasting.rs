@@ -87,19 +87,28 @@ impl Simulation {
             _ if self.poison.is_some() => false,
             // A machine has been lost already.
             _ if ledger.harmed().is_some_and(|it| !self.is_in_service(it)) => false,
-            // A disk that is never read again is lost, and may not be the second that an entry was on.
-            Fault::DiskStall if ledger.harmed().is_some_and(|it| it != victim) => {
-                let mut worlds = self.checker.worlds().filter(|it| !ledger.is_deleted(it.0));
-                worlds.all(|(world, _)| {
-                    let has_all =
-                        |it| it != victim && is_unharmed(it) && ledger.holds_all(it, world);
-                    self.voters(world).into_iter().any(has_all)
-                })
-            }
-            Fault::DiskStall | Fault::DiskFull => true,
+            Fault::DiskFull => true,
+            _ if self.is_last_resort(victim, fault) => false,
+            Fault::DiskStall => true,
             Fault::Stop(_) => suspects.into_iter().all(is_unharmed),
             _ => suspects.is_empty(),
         }
+    }
+
+    /// A disk that is never read again is lost, and may not be the second that an entry was on. If the
+    /// harmed node is trusted and has a state, then it lost nothing of that world.
+    fn is_last_resort(&self, victim: NodeId, fault: Fault) -> bool {
+        let ledger = &self.checker.ledger;
+        let Some(harmed) = ledger.harmed().filter(|it| *it != victim) else {
+            return false;
+        };
+        self.checker.worlds().any(|(world, _)| {
+            let voters = self.voters(world);
+            let has_all =
+                |it: &NodeId| ![victim, harmed].contains(it) && ledger.holds_all(*it, world);
+            let may_lack = fault == Fault::DiskStall || self.copy(harmed, world).is_none();
+            ledger.members(world).contains(&harmed) && may_lack && !voters.iter().any(has_all)
+        })
     }
 
     fn suspects_besides(&self, victim: NodeId) -> BTreeSet<NodeId> {

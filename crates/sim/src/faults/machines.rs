@@ -156,6 +156,7 @@ impl Simulation {
     pub(super) fn harm_disk(&mut self, fault: Fault, node: NodeId, until: Moment) -> Option<Blow> {
         let stray = self.stray.as_ref().map(|stray| stray.node);
         let node = self.checker.ledger.harmed().or(stray).unwrap_or(node);
+        (!self.is_beside_a_gap(node)).then_some(())?;
         let backup = self.machine(node).backup.clone();
         if fault == Fault::RollBack && backup.is_none() {
             return None;

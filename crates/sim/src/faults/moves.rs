@@ -92,6 +92,17 @@ impl Simulation {
             && self.checker.ledger.members(world).iter().all(knows)
     }
 
+    /// Whether a node has a part in a world that was founded on a machine which is gone.
+    pub(super) fn is_beside_a_gap(&self, node: NodeId) -> bool {
+        self.checker.worlds().any(|(world, _)| {
+            let members = self.checker.ledger.members(world);
+            members.contains(&node)
+                && members
+                    .iter()
+                    .any(|&it| it != node && !self.is_in_service(it))
+        })
+    }
+
     /// Whether the fault model has room for the loss of a disk.
     fn is_sound(&self) -> bool {
         let has_bad_copy = self.checker.ledger.harmed().is_some() || self.stray.is_some();

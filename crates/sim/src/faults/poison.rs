@@ -168,7 +168,7 @@ impl Simulation {
                 world,
                 refusal: None,
             } if self.is_in_doubt(node, world) => {
-                self.end_doubt(node, world)?;
+                self.watch_doubt(node, world)?;
             }
             // A majority has got past the input, and may now trim their logs.
             Report::Saved {
@@ -239,14 +239,13 @@ impl Simulation {
         }
     }
 
-    /// A copy in doubt has had a turn. If it was serving already, it shows the input by running it.
+    /// A copy in doubt has had a turn, or begun to serve. It shows the input once it has run it.
     pub(super) fn watch_doubt(&mut self, node: NodeId, world: WorldId) -> Checked {
         let reached = self.copy(node, world).map(|copy| copy.position());
         let input = self.poison_in(world).and_then(|(_, place)| place.position);
         if reached < input || !self.machine(node).serving.contains(&world) {
             return Ok(());
         }
-        probe::reached("sim: a copy that is serving runs a poison input");
         self.end_doubt(node, world)
     }
 

@@ -2,6 +2,7 @@
 
 use reprise_disk::snapshot;
 use reprise_types::{NodeId, WorldId};
+use reprise_world::World;
 use reprise_world::directory::{self, Duty, NodeRow};
 
 use crate::simulation::Simulation;
@@ -30,8 +31,12 @@ impl Simulation {
     /// No one calls a retired node. If the directory has moved meanwhile, it may have no one to ask.
     fn can_find_directory(&self, node: NodeId) -> bool {
         let ledger = &self.checker.ledger;
-        let known = ledger.roster_on(node, WorldId::DIRECTORY);
-        ledger.roster(WorldId::DIRECTORY).version == 1 || known == ledger.roster(WorldId::DIRECTORY)
+        let roster = ledger.roster(WorldId::DIRECTORY);
+        let listing = self.copy(node, WorldId::DIRECTORY).map(World::tables);
+        let has_address = |voter| listing.is_some_and(|it| directory::node(it, voter).is_some());
+        let is_in_touch = ledger.roster_on(node, WorldId::DIRECTORY) == roster
+            && roster.voters().all(has_address);
+        roster.version == 1 || is_in_touch
     }
 
     fn owed_by_copy(&self, node: NodeId, world: WorldId) -> Option<String> {
