@@ -10,6 +10,10 @@ use reprise_types::probe::{self, Reached};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::checks::{Checked, Promise, Violation};
+use crate::dice::Dice;
+use crate::faults::Storm;
+use crate::scale::FleetReport;
+use crate::settings::Settings;
 use crate::simulation::Simulation;
 use crate::trace::Trace;
 use crate::workloads::Workload;
@@ -65,8 +69,9 @@ impl Simulator {
 
     /// Runs one seed. With `is_verbose` it prints what happens to standard error.
     pub fn run(&self, seed: u64, is_verbose: bool) -> Run {
-        let (runtime, trace) = (self.runtime.clone(), Trace::new(is_verbose));
-        let mut simulation = Simulation::new(seed, &self.workloads, runtime, trace);
+        let mut dice = Dice::new(seed);
+        let drawn = (Settings::draw(&mut dice), Storm::draw(&mut dice));
+        let mut simulation = self.simulation(drawn, dice, is_verbose);
         let (verdict, reached) =
             probe::count_reached(|| catch_panic(is_verbose, || simulation.run()));
 
@@ -75,6 +80,17 @@ impl Simulator {
             trace: simulation.into_trace(),
             reached,
         }
+    }
+
+    /// Builds a fleet, leaves it idle, and has it lose two machines in turn.
+    pub fn measure_fleet(&self, nodes: u64, worlds: usize) -> Checked<FleetReport> {
+        let shipped = (Settings::shipped(nodes, worlds), Storm::none());
+        (self.simulation(shipped, Dice::new(0), false)).measure_fleet(worlds)
+    }
+
+    fn simulation(&self, drawn: (Settings, Storm), dice: Dice, is_verbose: bool) -> Simulation {
+        let (runtime, trace) = (self.runtime.clone(), Trace::new(is_verbose));
+        Simulation::new(drawn, dice, &self.workloads, runtime, trace)
     }
 
     /// Runs seeds in order, on so many threads, until `enough_failures` have failed.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use reprise_sandbox::{Compilation, Runtime};
 use serde_json::json;
@@ -41,6 +41,9 @@ pub struct Command {
     /// Print everything that happens in the seed
     #[arg(long, requires = "seed")]
     verbose: bool,
+    /// Measure one fleet of mostly quiet worlds instead: its heartbeats, its directory, its repairs
+    #[arg(long, num_args = 2, value_names = ["NODES", "WORLDS"], conflicts_with_all = ["seed", "seeds"])]
+    fleet: Vec<NonZero<usize>>,
     /// List the rare paths, and how many seeds took each
     #[arg(long)]
     coverage: bool,
@@ -70,6 +73,9 @@ impl Command {
         let runtime = Runtime::new(Compilation::Serial)?;
         let workloads = self.workloads(&runtime)?;
         let simulator = Simulator::new(runtime, workloads);
+        if let [nodes, worlds] = self.fleet[..] {
+            return measure_fleet(&simulator, nodes.get() as u64, worlds.get(), in_json);
+        }
 
         let start = Instant::now();
         let summary = match self.seed {
@@ -219,6 +225,20 @@ impl Command {
         )?;
         Ok(text)
     }
+}
+
+fn measure_fleet(simulator: &Simulator, nodes: u64, worlds: usize, in_json: bool) -> Result<()> {
+    ensure!(
+        nodes >= 5,
+        "a fleet needs five nodes, to lose two and keep three copies"
+    );
+    let report = simulator.measure_fleet(nodes, worlds);
+    let report = report.map_err(|violation| anyhow!("the fleet breaks {violation}"))?;
+    let text = match in_json {
+        true => serde_json::to_string(&report)?,
+        false => report.to_string(),
+    };
+    Ok(writeln!(io::stdout(), "{text}")?)
 }
 
 fn read_module(path: &Path) -> Result<Vec<u8>> {

@@ -12,6 +12,7 @@
 //! | `settings`, `faults` | What a seed draws |
 //! | `checks`, `model` | What must hold, and the independent answer |
 //! | `workloads` | The games |
+//! | `scale` | One large fleet, measured |
 //! | `batch`, `command`, `trace` | Many seeds on many cores, and what is told of them |
 
 mod agenda;
@@ -28,6 +29,7 @@ mod fleet;
 mod liveness;
 pub mod model;
 mod network;
+mod scale;
 mod settings;
 mod simulation;
 pub mod sources;
@@ -37,4 +39,5 @@ pub mod workloads;
 pub use batch::{Failure, Run, Simulator, Summary};
 pub use checks::{Checked, Promise, Violation};
 pub use command::{Command, SeedsFailed};
+pub use scale::{FleetReport, Load, Recovery, Traffic};
 pub use trace::Trace;

@@ -56,6 +56,16 @@ impl Weather {
         }
     }
 
+    pub(crate) fn fair(delay: Duration) -> Self {
+        Self {
+            delay,
+            spike_odds: 0,
+            loss_odds: 0,
+            repeat_odds: 0,
+            straggle_odds: 0,
+        }
+    }
+
     /// How long one message takes.
     pub(crate) fn roll_delay(&self, dice: &mut Dice) -> Duration {
         match dice.one_in(self.spike_odds) {
@@ -109,12 +119,6 @@ impl Network {
 
     /// From here on, messages on links that are not cut arrive once, in order and promptly.
     pub(crate) fn calm(&mut self) {
-        self.weather = Weather {
-            delay: self.weather.delay,
-            spike_odds: 0,
-            loss_odds: 0,
-            repeat_odds: 0,
-            straggle_odds: 0,
-        };
+        self.weather = Weather::fair(self.weather.delay);
     }
 }

@@ -75,6 +75,29 @@ impl Settings {
         }
     }
 
+    /// A data centre with three zones and the usual tuning, where one world in a hundred is played.
+    pub(crate) fn shipped(nodes: u64, worlds: usize) -> Self {
+        let played = worlds.div_ceil(100);
+        Self {
+            nodes,
+            voting_nodes: nodes,
+            zones: 3,
+            longest_pause_ms: 0,
+            worlds: played,
+            players: played,
+            gateways: 1,
+            has_marks: true,
+            drift_ppm: 100,
+            hand_over: Duration::from_micros(20),
+            longest_job_us: 1000,
+            sync: Duration::from_millis(1),
+            thought: Duration::from_secs(1),
+            weather: Weather::fair(Duration::from_micros(250)),
+            segment_bytes: 1 << 16,
+            tuning: Tuning::default(),
+        }
+    }
+
     /// As in what ships, a primary has room for twice the largest module.
     pub(crate) fn make_room_for(&mut self, module_bytes: usize) {
         let room = &mut self.tuning.uncommitted_bytes;

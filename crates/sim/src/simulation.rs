@@ -19,6 +19,7 @@ use crate::disk::{Disk, Image};
 use crate::faults::{FaultEvent, Poison, Storm, Stray};
 use crate::fleet::Fleet;
 use crate::network::Network;
+use crate::scale::Meter;
 use crate::settings::{FOUNDERS, Settings};
 use crate::trace::Trace;
 use crate::workloads::Workload;
@@ -47,6 +48,8 @@ pub(crate) struct Simulation {
     pub(crate) administrator: Administrator,
     pub(crate) checker: Checker,
     pub(crate) trace: Trace,
+    /// Set while a fleet is being measured.
+    pub(crate) meter: Option<Meter>,
     /// Once every client has been served: where each realm was then, which all must reach.
     pub(crate) finish_line: Option<Vec<Position>>,
     /// Whether they have, so that only the fleet's upkeep is left.
@@ -71,13 +74,12 @@ pub(crate) enum Event {
 
 impl Simulation {
     pub(crate) fn new(
-        seed: u64,
+        (mut settings, storm): (Settings, Storm),
+        mut dice: Dice,
         workloads: &[Arc<dyn Workload>],
         runtime: Arc<Runtime>,
         mut trace: Trace,
     ) -> Self {
-        let mut dice = Dice::new(seed);
-        let (mut settings, storm) = (Settings::draw(&mut dice), Storm::draw(&mut dice));
         trace.detail(Moment(0), || format!("{storm:?}"));
 
         let weighted: Vec<_> = workloads.iter().map(|it| (it, it.weight())).collect();
@@ -117,6 +119,7 @@ impl Simulation {
             callers: callers.collect(),
             requests: Requests::default(),
             administrator: Administrator::default(),
+            meter: None,
             stray: None,
             fleet: Fleet::default(),
             poison: None,
@@ -146,21 +149,37 @@ impl Simulation {
     pub(crate) fn run(&mut self) -> Checked {
         self.fill_agenda();
         for _ in 0..MAX_EVENTS {
-            match self.agenda.advance().expect("players never stop") {
-                Event::Start(node) => self.start(node)?,
-                Event::Internal(node, life, internal) => self.internal(node, life, internal)?,
-                Event::Packet(packet) => self.packet_arrives(packet),
-                Event::Socket(connection, event) => self.socket_event(connection, event),
-                Event::Player(player, event) => self.player_event(player, event)?,
-                Event::Caller(caller, event) => self.caller_event(caller, event)?,
-                Event::Fault(event) => self.fault_event(event)?,
-                Event::Operate => self.operate()?,
-                Event::Administer => self.administer(),
-                Event::Review if self.has_recovered()? => return self.last_checks(),
-                Event::Review => self.agenda.after(REVIEW_INTERVAL, Event::Review),
+            if self.step()? {
+                if self.has_recovered()? {
+                    return self.last_checks();
+                }
+                self.agenda.after(REVIEW_INTERVAL, Event::Review);
             }
         }
         Err(Promise::Progress.broken(format!("{MAX_EVENTS} events have led nowhere")))
+    }
+
+    pub(crate) fn run_for(&mut self, span: Duration) -> Checked {
+        self.agenda.after(span, Event::Review);
+        while !self.step()? {}
+        Ok(())
+    }
+
+    /// Lets the next event happen, and says whether it is time for a review.
+    fn step(&mut self) -> Checked<bool> {
+        match self.agenda.advance().expect("a review is always to come") {
+            Event::Start(node) => self.start(node)?,
+            Event::Internal(node, life, internal) => self.internal(node, life, internal)?,
+            Event::Packet(packet) => self.packet_arrives(packet),
+            Event::Socket(connection, event) => self.socket_event(connection, event),
+            Event::Player(player, event) => self.player_event(player, event)?,
+            Event::Caller(caller, event) => self.caller_event(caller, event)?,
+            Event::Fault(event) => self.fault_event(event)?,
+            Event::Operate => self.operate()?,
+            Event::Administer => self.administer(),
+            Event::Review => return Ok(true),
+        }
+        Ok(false)
     }
 
     pub(crate) fn into_trace(mut self) -> Trace {
@@ -175,17 +194,10 @@ impl Simulation {
             self.agenda
                 .after(self.dice.millis(1..=100), Event::Start(node));
         }
-        for player in 0..self.players.len() {
-            self.agenda
-                .at(Moment(0), Event::Player(player, PlayerEvent::Act));
-        }
         // A world that is published at once has only the founders to be placed on.
         let is_late = self.settings.is_fleet() && self.dice.one_in(2);
-        let opening = Moment(0) + self.dice.millis(1..=2000) * u32::from(is_late);
-        for caller in 0..self.callers.len() {
-            self.agenda
-                .at(opening, Event::Caller(caller, CallerEvent::Act));
-        }
+        let delay = self.dice.millis(1..=2000) * u32::from(is_late);
+        self.admit_clients(delay);
         for (time, event) in self.storm.first_events(&mut self.dice) {
             self.agenda.at(time, Event::Fault(event));
         }
@@ -197,6 +209,15 @@ impl Simulation {
             self.agenda.at(Moment(0), Event::Administer);
         }
         self.agenda.at(self.storm.ends, Event::Review);
+    }
+
+    pub(crate) fn admit_clients(&mut self, delay: Duration) {
+        for player in 0..self.players.len() {
+            (self.agenda).after(delay, Event::Player(player, PlayerEvent::Act));
+        }
+        for caller in 0..self.callers.len() {
+            (self.agenda).after(delay, Event::Caller(caller, CallerEvent::Act));
+        }
     }
 
     fn last_checks(&mut self) -> Checked {

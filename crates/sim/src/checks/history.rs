@@ -103,6 +103,10 @@ impl History {
         self.replay.position()
     }
 
+    pub(crate) fn entries(&self) -> u64 {
+        self.entries.len() as u64
+    }
+
     pub(crate) fn time(&self) -> Timestamp {
         self.replay.time()
     }

@@ -40,6 +40,10 @@ impl Simulation {
                     self.checker.ledger.elected(node, world, epoch)?;
                 }
                 if self.are_connected(node, peer) {
+                    if let Some(meter) = &mut self.meter {
+                        let (messages, bytes) = meter.entry((node, peer)).or_default();
+                        (*messages, *bytes) = (*messages + 1, *bytes + message.len() as u64);
+                    }
                     self.send_packet(node, peer, Some(message));
                 }
             }

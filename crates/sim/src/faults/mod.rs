@@ -20,6 +20,7 @@ use reprise_types::{Moment, NodeId, WorldId};
 
 use self::kinds::FAULTS;
 pub(crate) use self::kinds::Fault;
+use self::lasting::NEVER;
 pub(crate) use self::memory::Stray;
 pub(crate) use self::poison::{Crumbs, Poison};
 pub(crate) use self::remedies::MOTION_REQUEST;
@@ -64,7 +65,7 @@ pub(crate) enum FaultEvent {
 }
 
 /// One seed's faults.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Storm {
     mix: Vec<(Fault, u32)>,
     mean_gap: Duration,
@@ -105,6 +106,14 @@ impl Storm {
             casualties: Vec::new(),
             has_felled_directory: false,
             stranded: Vec::new(),
+        }
+    }
+
+    /// One with no faults, which never ends, so that clients keep playing.
+    pub(crate) fn none() -> Self {
+        Self {
+            ends: NEVER,
+            ..Self::default()
         }
     }
 

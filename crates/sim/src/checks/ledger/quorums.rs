@@ -111,6 +111,15 @@ impl Ledger {
         Ok(())
     }
 
+    /// Whether the latest primary has committed an entry of its own.
+    pub(crate) fn is_established(&self, world: WorldId) -> bool {
+        let last = self.committed.get(&world).and_then(|epochs| epochs.last());
+        last.is_some_and(|epoch| {
+            let later = (world, Epoch(epoch.0 + 1))..=(world, Epoch(u64::MAX));
+            self.primaries.range(later).next().is_none()
+        })
+    }
+
     /// The node that was last elected in a world.
     pub(crate) fn primary(&self, world: WorldId) -> Option<NodeId> {
         let mut epochs = (self.primaries).range((world, Epoch(0))..=(world, Epoch(u64::MAX)));
