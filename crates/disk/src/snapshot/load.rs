@@ -214,9 +214,17 @@ impl Reading {
             }
         }
 
+        let header = snapshot.read_header(&*self.folder)?;
         let mut reader = BlockReader::new(&*self.folder, manifest.label.world);
-        let header = wire::decode(&reader.raw(&manifest.header)?);
-        let header = header.map_err(|problem| snapshot.inconsistent(problem))?;
         Ok((header, reader.raw(&manifest.module)?.into()))
+    }
+}
+
+impl Snapshot {
+    /// Reads the world's clock, rules and sessions, and none of its rows.
+    pub fn read_header(&self, folder: &dyn Folder) -> Result<Header> {
+        let mut reader = BlockReader::new(folder, self.label().world);
+        let header = wire::decode(&reader.raw(&self.manifest.header)?);
+        header.map_err(|problem| self.inconsistent(problem))
     }
 }

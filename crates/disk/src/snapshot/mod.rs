@@ -162,7 +162,8 @@ impl Snapshot {
         }
     }
 
-    fn decode(name: &str, encoded: Bytes, proof: Proof) -> Result<Self> {
+    /// Reads a manifest that was kept somewhere else. `name` is for errors.
+    pub fn decode(name: &str, encoded: Bytes, proof: Proof) -> Result<Self> {
         Ok(Self::new(Manifest::decode(name, &encoded)?, encoded, proof))
     }
 

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use reprise_types::{Bytes, probe};
@@ -43,6 +44,13 @@ impl Snapshot {
     /// How many pieces it has. They are numbered from 0, and each is at most 1 MiB.
     pub fn piece_count(&self) -> u32 {
         self.pieces.len() as u32
+    }
+
+    /// Where a piece lies: the name of its pack's file, and which bytes of that.
+    pub fn piece_extent(&self, number: u32) -> Result<(String, Range<u64>)> {
+        let piece = self.piece(number)?;
+        let (first, last) = (piece[0], piece[piece.len() - 1]);
+        Ok((pack_name(self.label().world, first.pack), first.offset..last.end()))
     }
 
     /// Reads and checks a piece for a peer's [`Receiver`].

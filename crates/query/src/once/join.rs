@@ -104,6 +104,10 @@ impl JoinPlan {
         self.access.is_ordered()
     }
 
+    pub(super) fn reads(&self, table: TableId) -> bool {
+        self.first.table == table || self.probes.iter().any(|it| it.stage.table == table)
+    }
+
     /// The table, if the plan finds all of its rows and nothing else.
     pub(super) fn whole_table(&self) -> Option<TableId> {
         (self.probes.is_empty() && self.first.filter == Filter::ALWAYS).then_some(self.first.table)

@@ -7,7 +7,7 @@ mod total;
 use std::cmp::Ordering;
 
 use reprise_store::Tables;
-use reprise_types::{Bytes, Error, Field, TableKind};
+use reprise_types::{Bytes, Error, Field, TableId, TableKind};
 
 use crate::plan::{Column, Filter, RowRef, Scope, SortKey};
 use crate::sql::Select;
@@ -66,6 +66,16 @@ impl Query {
     /// What each row of the result holds.
     pub fn columns(&self) -> &[Field] {
         &self.output.fields
+    }
+
+    /// Whether a change to this table could change the result.
+    pub fn reads(&self, table: TableId) -> bool {
+        self.plan.reads(table)
+    }
+
+    /// Whether the result is one row of counts and sums, whatever is found.
+    pub fn is_totals(&self) -> bool {
+        matches!(self.output.projection, Projection::Totals(_))
     }
 
     /// Finds the packed rows, or fails once it has spent the budget.

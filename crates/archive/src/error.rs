@@ -1,0 +1,46 @@
+//! What can go wrong with an archive. Every error names a file.
+
+use std::io;
+
+use reprise_disk::snapshot::SnapshotError;
+
+/// Why an archive could not be written or read.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ArchiveError {
+    /// A file is not what was written.
+    #[error("{file} is damaged: {problem}")]
+    Damaged { file: String, problem: String },
+    /// A file is sound, but belongs to another world or another place in this one.
+    #[error("{file} does not belong here: it was written as {home}")]
+    Foreign { file: String, home: String },
+    /// A file was written by a later release.
+    #[error("{file} is in format {version}, which is newer than this program")]
+    Newer { file: String, version: u32 },
+    /// Something is missing.
+    #[error("the archive is incomplete: {0}")]
+    Incomplete(String),
+    /// The bucket failed, or cannot be reached.
+    #[error("{file}: {error}")]
+    Io { file: String, error: io::Error },
+    /// A snapshot cannot be read.
+    #[error(transparent)]
+    Snapshot(#[from] SnapshotError),
+}
+
+impl ArchiveError {
+    pub(crate) fn damaged(file: &str, problem: impl ToString) -> Self {
+        Self::Damaged {
+            file: file.into(),
+            problem: problem.to_string(),
+        }
+    }
+}
+
+/// Blames a failure on a file.
+pub(crate) fn at(file: &str) -> impl Fn(io::Error) -> ArchiveError {
+    move |error| ArchiveError::Io {
+        file: file.into(),
+        error,
+    }
+}

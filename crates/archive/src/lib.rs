@@ -1,0 +1,102 @@
+//! A world's archive: its snapshots and its committed log, in a folder or an object store.
+//!
+//! A file is named for what it holds, and never changes its meaning. So any copy may write any of
+//! them at any time, twice if it likes, and no lock or lease is needed: a primary that has been
+//! deposed without knowing it can only add what is true. `docs/BACKUPS.md` has the layout.
+//!
+//! Everything here blocks on the [`Bucket`], and nothing reads a clock. Ages are in the world's time.
+
+mod bucket;
+mod envelope;
+mod error;
+mod limits;
+mod log;
+mod names;
+mod packs;
+mod retention;
+mod upload;
+
+use std::sync::Arc;
+
+pub use bucket::{Bucket, MemoryBucket};
+pub use error::ArchiveError;
+pub use log::{Coverage, Stretch};
+pub use names::{Life, SegmentName, SnapshotName};
+pub use retention::Policy;
+pub use upload::Upload;
+
+use self::error::at;
+use self::names::Name;
+
+type Result<T, E = ArchiveError> = std::result::Result<T, E>;
+
+/// The part of a bucket that belongs to one life of one world.
+#[derive(Clone)]
+pub struct Archive {
+    bucket: Arc<dyn Bucket>,
+    world: String,
+    life: Life,
+}
+
+impl Archive {
+    /// Touches no file.
+    pub fn new(bucket: Arc<dyn Bucket>, world: &str, life: Life) -> Self {
+        Self {
+            bucket,
+            world: world.to_owned(),
+            life,
+        }
+    }
+
+    /// The names of the worlds in a bucket, in order.
+    pub fn worlds(bucket: &dyn Bucket) -> Result<Vec<String>> {
+        let mut worlds = bucket.folders("").map_err(at("the archive"))?;
+        worlds.sort();
+        Ok(worlds)
+    }
+
+    /// The archive of each world that has had this name.
+    pub fn lives(bucket: &Arc<dyn Bucket>, world: &str) -> Result<Vec<Self>> {
+        let folders = bucket.folders(world).map_err(at(world))?;
+        let lives = folders.iter().filter_map(|folder| folder.parse().ok());
+        Ok(Vec::from_iter(lives.map(|life| Self::new(bucket.clone(), world, life))))
+    }
+
+    /// Which world of that name it is.
+    pub fn life(&self) -> Life {
+        self.life
+    }
+
+    /// Where something of this archive's is in the bucket.
+    pub fn path(&self, inner: impl std::fmt::Display) -> String {
+        format!("{}/{}/{inner}", self.world, self.life)
+    }
+
+    /// The files of one kind whose names sort after `after`, in order. Others' files are left alone.
+    fn list<N: Name>(&self, folder: &str, after: &str) -> Result<Vec<N>> {
+        let path = self.path(folder);
+        let files = self.bucket.files(&path, after).map_err(at(&path))?;
+        let mut names: Vec<_> = files.iter().filter_map(|it| N::parse(folder, it)).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    fn put(&self, name: &impl Name, body: &[u8]) -> Result<()> {
+        let path = self.path(name);
+        let sealed = envelope::seal(&path, body);
+        self.bucket.put(&path, sealed).map_err(at(&path))
+    }
+
+    fn get(&self, name: &impl Name) -> Result<reprise_types::Bytes> {
+        let path = self.path(name);
+        envelope::open(&path, &self.bucket.get(&path).map_err(at(&path))?)
+    }
+
+    fn remove<N: Name>(&self, names: impl Iterator<Item = N>) -> Result<()> {
+        let paths: Vec<_> = names.map(|name| self.path(name)).collect();
+        match paths.first() {
+            Some(first) => self.bucket.remove(&paths).map_err(at(first)),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! The sizes that shape an archive.
+
+/// A segment takes no more entries once it has this many bytes of them.
+pub(crate) const SEGMENT_BYTES: usize = 8 << 20;
+/// The most that a segment can hold before compression, with the largest entry as its last.
+pub(crate) const MAX_SEGMENT_BYTES: usize = 64 << 20;
+pub(crate) const COMPRESSION_LEVEL: i32 = 1;
+
+/// The periods that a retention is cut into. Each holds one whole copy of the world.
+pub(crate) const PERIODS_PER_RETENTION: u32 = 4;
+/// The pieces of a snapshot, of 1 MiB at most, that a reader keeps. Shards' patches share them.
+pub(crate) const CACHED_PIECES: usize = 256;

@@ -1,0 +1,107 @@
+//! The archived log: segments of committed entries, which may overlap.
+
+use reprise_disk::Entry;
+use reprise_types::{LogIndex, Position, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::error::at;
+use crate::limits::{COMPRESSION_LEVEL, MAX_SEGMENT_BYTES, SEGMENT_BYTES};
+use crate::names::{LOG, SegmentName, bookmark};
+use crate::{Archive, ArchiveError, Result};
+
+/// Committed entries that follow one another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stretch {
+    /// The entry before the first.
+    pub after: LogIndex,
+    /// In order.
+    pub entries: Vec<Entry>,
+    /// The inputs that an operator had fail unrun. The log itself says so only further on.
+    pub condemned: Vec<Position>,
+}
+
+/// How far the archived log leads from some entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Coverage {
+    /// It has every entry up to here.
+    pub through: LogIndex,
+    /// The first segment beyond the gap, if it goes on after one.
+    pub beyond: Option<SegmentName>,
+}
+
+impl Stretch {
+    /// As many bytes of entries as are worth giving to [`Archive::append`] at once.
+    pub const BYTES: usize = SEGMENT_BYTES;
+
+    /// Its last entry.
+    pub fn last(&self) -> LogIndex {
+        LogIndex(self.after.0.saturating_add(self.entries.len() as u64))
+    }
+}
+
+impl Coverage {
+    /// Follows `segments`, which are in order, from the entry after `after`.
+    pub fn of(segments: &[SegmentName], after: LogIndex) -> Self {
+        let (mut through, mut rest) = (after, segments.iter().copied().peekable());
+        while let Some(segment) = rest.next_if(|it| it.after <= through) {
+            through = through.max(segment.last);
+        }
+        let beyond = rest.next();
+        Self { through, beyond }
+    }
+}
+
+impl Archive {
+    /// The segments that have any entry beyond `after`, in order.
+    pub fn segments(&self, after: LogIndex) -> Result<Vec<SegmentName>> {
+        self.list(LOG, &bookmark(LogIndex(after.0.saturating_add(1))))
+    }
+
+    /// How far the log leads from the entry after `after`.
+    pub fn coverage(&self, after: LogIndex) -> Result<Coverage> {
+        Ok(Coverage::of(&self.segments(after)?, after))
+    }
+
+    /// Writes a segment, which must not be empty.
+    pub fn append(&self, stretch: &Stretch) -> Result<()> {
+        let (after, last) = (stretch.after, stretch.last());
+        let name = SegmentName { after, last };
+        let raw = wire::encode(stretch);
+        let mut body = wire::encode(&raw.len());
+        body.extend(zstd::bulk::compress(&raw, COMPRESSION_LEVEL).map_err(at(&self.path(name)))?);
+        self.put(&name, &body)
+    }
+
+    /// Reads a segment.
+    pub fn read(&self, name: SegmentName) -> Result<Stretch> {
+        let stretch = unpack(&self.get(&name)?);
+        let stretch = stretch.filter(|it| (it.after, it.last()) == (name.after, name.last));
+        stretch.ok_or_else(|| ArchiveError::damaged(&self.path(name), "it contradicts itself"))
+    }
+
+    /// Reads the log from the entry after `after`, a segment at a time. A gap is an error.
+    pub fn stretches(&self, after: LogIndex) -> Result<impl Iterator<Item = Result<Stretch>>> {
+        let (mut through, segments) = (after, self.segments(after)?.into_iter());
+        Ok(segments.filter_map(move |name| {
+            let after = through;
+            through = through.max(name.last);
+            (name.last > after).then(|| self.read_beyond(name, after))
+        }))
+    }
+
+    fn read_beyond(&self, name: SegmentName, after: LogIndex) -> Result<Stretch> {
+        let Some(known) = after.0.checked_sub(name.after.0) else {
+            let (first, last, next) = (after.0 + 1, name.after, self.path(name));
+            let problem = format!("no file has entries {first} to {last}, which lead to {next}");
+            return Err(ArchiveError::Incomplete(problem));
+        };
+        let mut stretch = self.read(name)?;
+        stretch.entries.drain(..known as usize);
+        Ok(Stretch { after, ..stretch })
+    }
+}
+
+fn unpack(mut body: &[u8]) -> Option<Stretch> {
+    let raw_bytes = (wire::take(&mut body).ok()).filter(|it| *it <= MAX_SEGMENT_BYTES)?;
+    wire::decode(&zstd::bulk::decompress(body, raw_bytes).ok()?).ok()
+}

@@ -1,0 +1,110 @@
+//! Archiving a snapshot: whether it is worth it, then the pieces that are missing, then its manifest.
+//!
+//! Nothing is pinned on the node. If the snapshot is replaced and its files go, a step fails, and the
+//! next snapshot finds most of its own pieces already there.
+
+use std::sync::Arc;
+
+use reprise_disk::Folder;
+use reprise_disk::snapshot::Snapshot;
+use reprise_types::probe::{planted, reached};
+
+use crate::names::{PieceName, SnapshotName};
+use crate::{Archive, Policy, Result};
+
+/// A snapshot that is on its way to the archive.
+pub struct Upload {
+    archive: Archive,
+    policy: Policy,
+    folder: Arc<dyn Folder>,
+    snapshot: Snapshot,
+    name: SnapshotName,
+    /// The numbers of the pieces that are still to go.
+    missing: Vec<u32>,
+}
+
+impl Upload {
+    /// Finds what the archive lacks of a snapshot, unless it can do without it. A majority must have
+    /// borne the snapshot out.
+    pub fn plan(
+        archive: Archive,
+        policy: Policy,
+        folder: Arc<dyn Folder>,
+        snapshot: Snapshot,
+    ) -> Result<Option<Self>> {
+        let time = snapshot.read_header(&*folder)?.time;
+        let name = SnapshotName {
+            index: snapshot.label().index,
+            position: snapshot.position(),
+            time,
+            period: policy.period_of(time),
+        };
+        if !is_needed(&archive, policy, name)? {
+            return Ok(None);
+        }
+
+        let present = archive.pieces(name.period)?;
+        let mut missing = Vec::new();
+        for number in 0..snapshot.piece_count() {
+            let (pack, bytes) = snapshot.piece_extent(number)?;
+            missing.extend((!present.cover(&pack, &bytes)).then_some(number));
+        }
+        if missing.len() < snapshot.piece_count() as usize {
+            reached("archive: a snapshot shares pieces with an earlier one");
+        }
+        Ok(Some(Self {
+            archive,
+            policy,
+            folder,
+            snapshot,
+            name,
+            missing,
+        }))
+    }
+
+    /// Sends up to `pieces` pieces, and returns what is left. The last step makes the snapshot exist,
+    /// and removes what it has made too old to keep.
+    pub fn step(mut self, pieces: usize) -> Result<Option<Self>> {
+        if planted("archive-manifest-first") {
+            self.archive.put(&self.name, self.snapshot.manifest())?;
+        }
+        for number in self.missing.split_off(self.missing.len().saturating_sub(pieces)) {
+            self.send(number)?;
+        }
+        if !self.missing.is_empty() {
+            return Ok(Some(self));
+        }
+        self.archive.put(&self.name, self.snapshot.manifest())?;
+        self.archive.prune(self.policy).map(|()| None)
+    }
+
+    fn send(&self, number: u32) -> Result<()> {
+        let bytes = self.snapshot.read_piece(&*self.folder, number)?;
+        let (pack, extent) = self.snapshot.piece_extent(number)?;
+        let name = PieceName {
+            period: self.name.period,
+            pack,
+            start: extent.start,
+            end: extent.end,
+        };
+        self.archive.put(&name, &bytes)
+    }
+}
+
+/// A snapshot shortens replays. After a gap in the log, it is also the only way past.
+fn is_needed(archive: &Archive, policy: Policy, offered: SnapshotName) -> Result<bool> {
+    let Some(newest) = archive.snapshots()?.pop() else {
+        return Ok(true);
+    };
+    if newest.index >= offered.index {
+        return Ok(false);
+    }
+    if offered.time.since(newest.time) >= policy.snapshot_interval {
+        return Ok(true);
+    }
+    let is_cut_off = archive.coverage(newest.index)?.through < offered.index;
+    if is_cut_off {
+        reached("archive: a snapshot bridges a gap");
+    }
+    Ok(is_cut_off && !planted("archive-leaves-gap-open"))
+}

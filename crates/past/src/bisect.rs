@@ -1,0 +1,257 @@
+//! Finding the transaction after which a condition began to hold.
+//!
+//! Snapshots are halved first, since loading one is quicker than replaying up to it. From the last at
+//! which the condition is false, the log is replayed and the condition tested as it goes. A cheap one
+//! is tested after every transaction that could change it. A costly one is tested now and then, and
+//! the writes in between are kept, to be halved in their turn without running anything again.
+
+use anyhow::{Result, anyhow};
+use reprise_query::{Budget, Catalog, Query};
+use reprise_store::{Store, Tables};
+use reprise_types::{Bytes, Identity, Position, Type, json};
+use serde_json::Value as Json;
+
+use crate::limits::{EXAMPLE_ROWS, MAX_UNTESTED, ROWS_PER_TRANSACTION};
+use crate::playhead::Playhead;
+use crate::{Deed, Origin, Past, Span};
+
+/// What to look for.
+#[derive(Clone, Debug)]
+pub struct Condition {
+    /// It holds when this finds a row. Counts and sums must also be other than zero.
+    pub sql: String,
+    /// Instead, it holds when the answer is not what it was at the start.
+    pub is_change: bool,
+    /// Take no short cuts, so that a condition that held only for a while cannot be missed.
+    pub is_thorough: bool,
+}
+
+/// What came of a search.
+#[derive(Debug)]
+pub struct Bisection {
+    /// Where it began.
+    pub from: Position,
+    /// What it found.
+    pub finding: Finding,
+    /// How often it ran the query.
+    pub tests: u64,
+    /// Whether it tested every state between there and what it found.
+    pub is_exhaustive: bool,
+}
+
+/// Whether and when a condition began to hold. Each answer is the query's first few rows.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum Finding {
+    /// It was false just before this deed, and true just after.
+    Culprit { deed: Box<Deed>, answer: Vec<Json> },
+    /// It held from the start.
+    Always { answer: Vec<Json> },
+    /// It was not seen to hold, up to here.
+    Never { through: Position },
+}
+
+struct Search<'a> {
+    condition: &'a Condition,
+    /// The first answer, if a change is sought.
+    baseline: Option<Vec<Bytes>>,
+    /// Why the query makes no sense, until it has for some schema.
+    complaint: Option<anyhow::Error>,
+    tests: u64,
+    /// How many rows the last test read.
+    cost: usize,
+    is_exhaustive: bool,
+}
+
+/// The answer, if the condition holds.
+type Held = Option<Vec<Json>>;
+
+impl Past {
+    /// Searches a span.
+    pub fn bisect(&self, span: Span, condition: &Condition) -> Result<Bisection> {
+        let mut search = Search::new(condition);
+        let origins = self.origins(span)?;
+        let mut playhead = self.play(&origins[0], span.to)?;
+        span.from.map_or(Ok(()), |from| playhead.skip(from))?;
+
+        let from = playhead.world.position();
+        let finding = match search.test_afresh(playhead.world.tables())? {
+            Some(answer) => Finding::Always { answer },
+            None => {
+                if let Some(origin) = self.last_clean(&origins[1..], &mut search)? {
+                    playhead = self.play(origin, span.to)?;
+                    search.is_exhaustive = false;
+                }
+                search.follow(&mut playhead, span)?
+            }
+        };
+        playhead.finish()?;
+
+        let complaint = search.complaint.filter(|_| search.tests == 0);
+        complaint.map_or(Ok(()), Err)?;
+        Ok(Bisection {
+            from,
+            finding,
+            tests: search.tests,
+            is_exhaustive: search.is_exhaustive,
+        })
+    }
+
+    /// A snapshot at which the condition is false, just before one at which it is true. If it is false
+    /// at the last, nothing can be ruled out.
+    fn last_clean<'a>(
+        &self,
+        origins: &'a [Origin],
+        search: &mut Search<'_>,
+    ) -> Result<Option<&'a Origin>> {
+        let is_thorough = search.condition.is_thorough;
+        let lacks_baseline = search.condition.is_change && search.baseline.is_none();
+        let mut holds = |it: &Origin| Ok(search.test_afresh(self.load(it)?.tables())?.is_some());
+        match origins.split_last() {
+            Some((last, rest)) if !is_thorough && !lacks_baseline && holds(last)? => {
+                let clean = first_true(rest.len(), |place| holds(&rest[place]))?;
+                Ok(rest[..clean].last())
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+impl<'a> Search<'a> {
+    fn new(condition: &'a Condition) -> Self {
+        Self {
+            condition,
+            baseline: None,
+            complaint: None,
+            tests: 0,
+            cost: 0,
+            is_exhaustive: true,
+        }
+    }
+
+    /// Replays from a state in which the condition is false.
+    fn follow(&mut self, playhead: &mut Playhead<'_>, span: Span) -> Result<Finding> {
+        let mut clean = playhead.world.tables().clone();
+        let (mut query, mut untested) = (self.plan(&clean), Vec::new());
+        loop {
+            let step = playhead.step(span.to)?;
+            let is_last = step.is_none();
+            let (mut deeds, published) = step.map_or((Vec::new(), false), |it| (it.deeds, it.published));
+            let publish = deeds.pop_if(|_| published);
+            if !published && let Some(query) = &query {
+                untested.extend(deeds.into_iter().filter_map(|deed| writes_read_by(query, deed)));
+            }
+
+            let is_due = is_last || published || untested.len() >= self.stride();
+            if let Some(query) = query.as_ref().filter(|_| is_due && !untested.is_empty()) {
+                if let Some(finding) = self.test_deeds(query, &mut clean, &untested)? {
+                    return Ok(finding);
+                }
+                untested.clear();
+            }
+            if let Some(deed) = publish.map(Box::new) {
+                clean = playhead.world.tables().clone();
+                query = self.plan(&clean);
+                if let Some(answer) = self.test_afresh(&clean)? {
+                    return Ok(Finding::Culprit { deed, answer });
+                }
+            }
+            if is_last {
+                let through = playhead.world.position();
+                return Ok(Finding::Never { through });
+            }
+        }
+    }
+
+    /// How many deeds are worth one test.
+    fn stride(&self) -> usize {
+        match self.condition.is_thorough {
+            true => 1,
+            false => (self.cost / ROWS_PER_TRANSACTION).clamp(1, MAX_UNTESTED),
+        }
+    }
+
+    /// Brings `clean` past these deeds, unless one of them makes the condition hold.
+    fn test_deeds(
+        &mut self,
+        query: &Query,
+        clean: &mut Tables,
+        deeds: &[Deed],
+    ) -> Result<Option<Finding>> {
+        for deeds in deeds.chunks(self.stride()) {
+            self.is_exhaustive &= deeds.len() == 1;
+            let after = redo(query, clean, deeds)?;
+            if self.test(query, &after)?.is_none() {
+                *clean = after;
+                continue;
+            }
+            let mut test = |place| self.test(query, &redo(query, clean, &deeds[..=place])?);
+            let place = first_true(deeds.len() - 1, |place| Ok(test(place)?.is_some()))?;
+            let answer = test(place)?.unwrap_or_default();
+            let deed = Box::new(deeds[place].clone());
+            return Ok(Some(Finding::Culprit { deed, answer }));
+        }
+        Ok(None)
+    }
+
+    /// Before a world has the tables that the query names, the condition is simply false.
+    fn plan(&mut self, tables: &Tables) -> Option<Query> {
+        let catalog = Catalog::new(tables.schema().clone());
+        let query = catalog.and_then(|it| it.query(&self.condition.sql, Identity::OWNER));
+        query.map_err(|error| self.complaint = Some(error.into())).ok()
+    }
+
+    fn test_afresh(&mut self, tables: &Tables) -> Result<Held> {
+        (self.plan(tables)).map_or(Ok(None), |query| self.test(&query, tables))
+    }
+
+    fn test(&mut self, query: &Query, tables: &Tables) -> Result<Held> {
+        let mut budget = Budget::UNLIMITED;
+        let rows = query.spend(tables, &mut budget)?;
+        self.cost = Budget::UNLIMITED.rows - budget.rows;
+        self.tests += 1;
+
+        let ty = Type::Struct(query.columns().to_vec());
+        let shown = rows.iter().take(EXAMPLE_ROWS).map(|row| json::from_packed(&ty, row));
+        let answer = shown.collect::<Result<Vec<_>, _>>()?;
+        let holds = if self.condition.is_change {
+            *self.baseline.get_or_insert_with(|| rows.clone()) != rows
+        } else if query.is_totals() {
+            let mut totals = answer.iter().filter_map(Json::as_object).flatten();
+            totals.any(|(_, total)| total.as_f64().is_some_and(|total| total != 0.0))
+        } else {
+            !rows.is_empty()
+        };
+        Ok(holds.then_some(answer))
+    }
+}
+
+fn writes_read_by(query: &Query, deed: Deed) -> Option<Deed> {
+    (deed.changes.iter().any(|it| query.reads(it.table))).then_some(deed)
+}
+
+/// The tables that `query` reads, as some deeds left them.
+fn redo(query: &Query, before: &Tables, deeds: &[Deed]) -> Result<Tables> {
+    let mut store = Store::holding(before.clone());
+    let changes = deeds.iter().flat_map(|deed| &deed.changes);
+    for change in changes.filter(|it| query.reads(it.table)) {
+        match &change.after {
+            Some(row) => (store.put_back(change.table, row)).map_err(|it| anyhow!("{it}"))?,
+            None => drop(store.delete(change.table, &change.key)),
+        }
+    }
+    Ok(store.freeze())
+}
+
+/// A place in `0..=end` that passes the test just after one that does not. `end` is known to pass.
+fn first_true(mut end: usize, mut test: impl FnMut(usize) -> Result<bool>) -> Result<usize> {
+    let mut start = 0;
+    while start < end {
+        let middle = start + (end - start) / 2;
+        match test(middle)? {
+            true => end = middle,
+            false => start = middle + 1,
+        }
+    }
+    Ok(end)
+}

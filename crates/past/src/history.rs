@@ -1,0 +1,203 @@
+//! Listing what happened: by whom, by which reducer, or to which row.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use reprise_types::{Identity, Schema, TableId, json, row};
+use serde_json::Value as Json;
+
+use crate::{Deed, Origin, Past, Point, Span};
+
+/// Which deeds are wanted. They must pass every test that is given.
+#[derive(Clone, Debug, Default)]
+pub struct Filter {
+    /// Done for this identity.
+    pub caller: Option<Identity>,
+    /// By the reducer of this name.
+    pub reducer: Option<String>,
+    /// Wrote a row that matches, before or after.
+    pub row: Option<RowPattern>,
+    /// Were rolled back.
+    pub has_failed: bool,
+}
+
+/// Rows of one table, written as `item`, `item:id=7` or `item:owner=…,brightness=3`.
+#[derive(Clone, Debug)]
+pub struct RowPattern {
+    table: String,
+    columns: Vec<(String, String)>,
+}
+
+/// A [`RowPattern`] in the terms of one schema.
+struct BoundPattern {
+    table: TableId,
+    values: Vec<(u16, Vec<u8>)>,
+}
+
+/// Applies a filter, under each schema in turn.
+struct Sieve<'a> {
+    filter: &'a Filter,
+    schema: Arc<Schema>,
+    row: Option<BoundPattern>,
+    /// Why the filter names nothing that the world had, until some schema proves otherwise.
+    complaint: Option<anyhow::Error>,
+    has_made_sense: bool,
+}
+
+impl Past {
+    /// Shows `visit` each deed that passes the filter, the oldest first, until it has seen enough.
+    pub fn history(
+        &self,
+        span: Span,
+        filter: &Filter,
+        visit: impl FnMut(Deed) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let mut sieve = Sieve::new(filter);
+        self.sift(&self.origins_of_deeds(span)?[0], span, &mut sieve, visit)?;
+        sieve.finish()
+    }
+
+    /// The last `count` of them. It works back a snapshot at a time, so the recent past is quick.
+    pub fn latest(&self, mut span: Span, filter: &Filter, count: usize) -> Result<Vec<Deed>> {
+        let (mut sieve, mut found) = (Sieve::new(filter), Vec::new());
+        for origin in self.origins_of_deeds(span)?.iter().rev() {
+            let (room, mut last) = (count - found.len(), VecDeque::new());
+            self.sift(origin, span, &mut sieve, |deed| {
+                last.push_back(deed);
+                last.drain(..last.len().saturating_sub(room));
+                Ok(ControlFlow::Continue(()))
+            })?;
+            found.splice(..0, last);
+            if found.len() == count {
+                break;
+            }
+            span.to = Point::Position(origin.position);
+        }
+        sieve.finish().map(|()| found)
+    }
+
+    /// A span of deeds includes the one that it begins at.
+    fn origins_of_deeds(&self, span: Span) -> Result<Vec<Origin>> {
+        let from = span.from.map(Point::just_before);
+        self.origins(Span { from, ..span })
+    }
+
+    fn sift(
+        &self,
+        origin: &Origin,
+        span: Span,
+        sieve: &mut Sieve<'_>,
+        mut visit: impl FnMut(Deed) -> Result<ControlFlow<()>>,
+    ) -> Result<()> {
+        let mut playhead = self.play(origin, span.to)?;
+        let before = span.from.map(Point::just_before);
+        while let Some(step) = playhead.step(span.to)? {
+            for deed in step.deeds {
+                let is_early = before.is_some_and(|it| it.admits(deed.position, deed.time));
+                if sieve.passes(&deed) && !is_early && visit(deed)?.is_break() {
+                    return Ok(());
+                }
+            }
+        }
+        playhead.finish().map(drop)
+    }
+}
+
+impl<'a> Sieve<'a> {
+    fn new(filter: &'a Filter) -> Self {
+        Self {
+            filter,
+            schema: Arc::default(),
+            row: None,
+            complaint: None,
+            has_made_sense: false,
+        }
+    }
+
+    fn passes(&mut self, deed: &Deed) -> bool {
+        if !Arc::ptr_eq(&self.schema, &deed.schema) {
+            self.schema = deed.schema.clone();
+            self.row = None;
+            self.complaint = self.bind().err();
+            self.has_made_sense |= self.complaint.is_none();
+        }
+        let filter = self.filter;
+        filter.caller.is_none_or(|caller| caller == deed.caller)
+            && filter.reducer.as_ref().is_none_or(|name| name == deed.name())
+            && (!filter.has_failed || deed.finished.result.is_err())
+            && (filter.row.is_none() || self.row.as_ref().is_some_and(|it| it.was_written(deed)))
+    }
+
+    fn bind(&mut self) -> Result<()> {
+        let row = self.filter.row.as_ref().map(|it| it.bind(&self.schema));
+        self.row = row.transpose()?;
+        match &self.filter.reducer {
+            Some(name) if !name.starts_with('(') && self.schema.reducer_id(name).is_none() => {
+                let known = self.schema.reducers.iter().map(|it| &it.name);
+                Err(unknown("reducer", name, known))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A misspelt name must not look like a past in which nothing happened.
+    fn finish(self) -> Result<()> {
+        (self.complaint.filter(|_| !self.has_made_sense)).map_or(Ok(()), Err)
+    }
+}
+
+fn unknown<'a>(kind: &str, name: &str, known: impl Iterator<Item = &'a String>) -> anyhow::Error {
+    let known = Vec::from_iter(known.map(String::as_str)).join(", ");
+    anyhow!("there is no {kind} `{name}`; try one of: {known}")
+}
+
+impl RowPattern {
+    fn bind(&self, schema: &Schema) -> Result<BoundPattern> {
+        let tables = schema.tables.iter().map(|it| &it.name);
+        let id = (schema.table_id(&self.table)).ok_or_else(|| unknown("table", &self.table, tables))?;
+        let table = schema.table(id);
+
+        let value = |(name, text): &(String, String)| {
+            let columns = table.columns.iter().map(|it| &it.name);
+            let place = (table.column_place(name)).ok_or_else(|| unknown("column", name, columns))?;
+            let ty = &table.columns[usize::from(place)].ty;
+            let literal = serde_json::from_str(text).ok();
+            let value = (literal.and_then(|it| json::to_value(ty, &it).ok()))
+                .map_or_else(|| json::to_value(ty, &Json::from(&**text)), Ok)
+                .map_err(|problem| anyhow!("`{name}`: {problem}"))?;
+            let mut packed = Vec::new();
+            value.pack(ty, &mut packed)?;
+            Ok((place, packed))
+        };
+        let values = self.columns.iter().map(value).collect::<Result<_>>()?;
+        Ok(BoundPattern { table: id, values })
+    }
+}
+
+impl BoundPattern {
+    fn was_written(&self, deed: &Deed) -> bool {
+        let columns = &deed.schema.table(self.table).columns;
+        let changes = deed.changes.iter().filter(|it| it.table == self.table);
+        let mut rows = changes.flat_map(|it| it.before.iter().chain(&it.after));
+        rows.any(|it| (self.values.iter()).all(|(place, value)| row::column(columns, it, *place) == value))
+    }
+}
+
+impl FromStr for RowPattern {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (table, columns) = text.split_once(':').unwrap_or((text, ""));
+        let pair = |pair: &str| {
+            let (name, value) = pair.split_once('=').context("write rows as in `item:id=7`")?;
+            Ok((name.to_owned(), value.to_owned()))
+        };
+        Ok(Self {
+            table: table.to_owned(),
+            columns: columns.split_terminator(',').map(pair).collect::<Result<_>>()?,
+        })
+    }
+}

@@ -1,0 +1,192 @@
+//! Time travel: running a world's recorded inputs again, far from the living world.
+//!
+//! The log holds no changes and no outcomes. They are worked out afresh, by the code that a node
+//! runs, and checked against the hashes that the copies logged at the time. That is also why the same
+//! inputs can be given to another module. `docs/TIME-TRAVEL.md` is the user's side of this.
+
+mod bisect;
+mod deed;
+mod history;
+mod limits;
+mod playhead;
+mod recording;
+mod rehearsal;
+mod witness;
+
+use std::fmt;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use reprise_disk::snapshot::{Load, ShardJob, ShardRead, SnapshotError};
+use reprise_query::{Budget, Catalog};
+use reprise_sandbox::Runtime;
+use reprise_types::protocol::Rows;
+use reprise_types::{Identity, Position, Timestamp};
+use reprise_world::World;
+
+pub use self::bisect::{Bisection, Condition, Finding};
+pub use self::deed::Deed;
+pub use self::history::{Filter, RowPattern};
+use self::playhead::Playhead;
+pub use self::recording::{KeptLog, Origin, Recording};
+pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict};
+
+/// One world's past.
+pub struct Past {
+    /// Where it is read from.
+    pub recording: Box<dyn Recording>,
+    /// Compiles its modules.
+    pub runtime: Arc<Runtime>,
+    /// How many threads load a snapshot.
+    pub threads: usize,
+}
+
+/// A moment in a world's past.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Point {
+    /// Just after this transaction.
+    Position(Position),
+    /// After every transaction up to this time.
+    Time(Timestamp),
+    /// After the last that was recorded.
+    End,
+}
+
+/// The part of the past to look at.
+#[derive(Clone, Copy, Debug)]
+pub struct Span {
+    /// Where it begins, if not as early as the recording does.
+    pub from: Option<Point>,
+    /// Where it ends.
+    pub to: Point,
+}
+
+/// A world as it once was.
+pub struct State {
+    /// It is only to be looked at.
+    pub world: World,
+    /// Where the replay began.
+    pub from: Position,
+    /// The last position at which a copy had logged the very hashes that the replay found.
+    pub borne_out: Option<Position>,
+}
+
+impl Past {
+    /// The world at a point, from the last snapshot before it and the log in between.
+    pub fn state_at(&self, point: Point) -> Result<State> {
+        let origin = self.origin_before(point)?;
+        let mut playhead = self.play(&origin, point)?;
+        playhead.skip(point)?;
+        let borne_out = playhead.finish()?;
+
+        let (world, from) = (playhead.world, origin.position);
+        let reached = world.position();
+        if let Point::Position(wanted) = point {
+            ensure!(reached >= wanted, "the recording ends at position {reached}");
+        }
+        ensure!(world.is_published(), "the world had no module at position {reached}");
+        Ok(State {
+            world,
+            from,
+            borne_out,
+        })
+    }
+
+    fn origin_before(&self, point: Point) -> Result<Origin> {
+        let mut origins = self.origins(Span::until(point))?;
+        Ok(origins.pop().expect("there is at least one"))
+    }
+
+    /// The origin that a span begins from, and then all that are within it.
+    fn origins(&self, span: Span) -> Result<Vec<Origin>> {
+        let mut origins = self.recording.origins()?;
+        let earliest = *origins.first().context("nothing has been recorded to start from")?;
+        let is_before = |origin: &Origin, point: Point| point.admits(origin.position, origin.time);
+        for point in span.from.into_iter().chain([span.to]) {
+            ensure!(
+                is_before(&earliest, point),
+                "the recording goes back only to position {}",
+                earliest.position
+            );
+        }
+        origins.retain(|origin| is_before(origin, span.to));
+        let first = span.from.and_then(|from| origins.iter().rposition(|it| is_before(it, from)));
+        Ok(origins.split_off(first.unwrap_or(0)))
+    }
+
+    fn play(&self, origin: &Origin, to: Point) -> Result<Playhead<'_>> {
+        let mut world = self.load(origin)?;
+        if let Point::Position(position) = to {
+            world.halt_at(position);
+        }
+        let stretches = self.recording.stretches(origin.index)?;
+        Ok(Playhead::new(world, origin.index, stretches))
+    }
+
+    fn load(&self, origin: &Origin) -> Result<World> {
+        let Some((folder, snapshot)) = self.recording.open(origin)? else {
+            return Ok(World::new(self.runtime.clone()));
+        };
+        let (load, jobs) = Load::new(folder, snapshot);
+        let (frozen, _) = load.finish(run_all(jobs, self.threads)?)?;
+        Ok(World::restore(self.runtime.clone(), frozen)?)
+    }
+}
+
+/// The jobs are taken in order, since neighbouring shards share files.
+fn run_all(jobs: Vec<ShardJob>, threads: usize) -> Result<Vec<ShardRead>, SnapshotError> {
+    let queue = std::sync::Mutex::new(jobs.into_iter());
+    let take = || queue.lock().expect("taking a job does not panic").next();
+    let work = || Vec::from_iter(std::iter::from_fn(take).map(ShardJob::run));
+    std::thread::scope(|scope| {
+        let helpers: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
+        let own = work();
+        let theirs = (helpers.into_iter()).flat_map(|it| it.join().expect("a load does not panic"));
+        own.into_iter().chain(theirs).collect()
+    })
+}
+
+impl State {
+    /// Runs a query, as the owner.
+    pub fn query(&self, sql: &str) -> Result<Rows> {
+        let tables = self.world.tables();
+        let query = Catalog::new(tables.schema().clone())?.query(sql, Identity::OWNER)?;
+        Ok(Rows {
+            position: self.world.position(),
+            columns: query.columns().to_vec(),
+            rows: query.run(tables, Budget::UNLIMITED)?,
+        })
+    }
+}
+
+impl Point {
+    /// Whether something at this position and time is no later than the point.
+    fn admits(self, position: Position, time: Timestamp) -> bool {
+        match self {
+            Self::Position(last) => position <= last,
+            Self::Time(last) => time <= last,
+            Self::End => true,
+        }
+    }
+
+    /// The latest point that is before this one.
+    fn just_before(self) -> Self {
+        match self {
+            Self::Position(position) => Self::Position(Position(position.0.saturating_sub(1))),
+            Self::Time(time) => Self::Time(Timestamp(time.0.saturating_sub(1))),
+            Self::End => Self::End,
+        }
+    }
+}
+
+impl Span {
+    fn until(to: Point) -> Self {
+        Self { from: None, to }
+    }
+}
+
+impl fmt::Debug for State {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "State({})", self.world.position())
+    }
+}

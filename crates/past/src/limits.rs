@@ -1,0 +1,12 @@
+//! The bounds on what a replay remembers and spends.
+
+/// The rounds of hash checks whose attestations may still be to come.
+pub(crate) const OPEN_ROUNDS: usize = 16;
+
+/// Reading this many rows takes about as long as replaying a transaction. A condition that reads more
+/// is tested after only some of them, so that testing never takes most of the time.
+pub(crate) const ROWS_PER_TRANSACTION: usize = 256;
+/// The most transactions between two tests of a condition, which are all kept in memory.
+pub(crate) const MAX_UNTESTED: usize = 1 << 16;
+/// The rows that are shown of a condition's answer, and of each table that differs.
+pub(crate) const EXAMPLE_ROWS: usize = 5;

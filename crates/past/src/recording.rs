@@ -1,0 +1,114 @@
+//! Where the past is read from: an archive, or a node's data folder.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use reprise_archive::{Archive, Stretch};
+use reprise_disk::snapshot::{self, Snapshot};
+use reprise_disk::{Folder, WorldLog};
+use reprise_types::{LogIndex, Position, Timestamp, WorldId};
+
+/// A place that a replay can begin: a snapshot, or the empty world before the first entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Origin {
+    /// The last entry that it covers.
+    pub index: LogIndex,
+    /// Where the world stood.
+    pub position: Position,
+    /// Its time there.
+    pub time: Timestamp,
+}
+
+pub(crate) type Stretches<'a> = Box<dyn Iterator<Item = Result<Stretch>> + 'a>;
+pub(crate) type Opened = Option<(Arc<dyn Folder>, Snapshot)>;
+
+/// One world's snapshots and committed log.
+pub trait Recording {
+    /// The oldest first.
+    fn origins(&self) -> Result<Vec<Origin>>;
+    /// An origin's snapshot, if it has one, and the folder to load it from.
+    fn open(&self, origin: &Origin) -> Result<Opened>;
+    /// The log from the entry after `after`.
+    fn stretches(&self, after: LogIndex) -> Result<Stretches<'_>>;
+}
+
+impl Recording for Archive {
+    fn origins(&self) -> Result<Vec<Origin>> {
+        let segments = self.segments(LogIndex(0))?;
+        let has_beginning = segments.first().is_some_and(|it| it.after == LogIndex(0));
+        let snapshots = self.snapshots()?;
+        // Whatever comes before the oldest snapshot may be half removed.
+        let reach = reprise_archive::Coverage::of(&segments, LogIndex(0)).through;
+        let is_whole = has_beginning && snapshots.first().is_none_or(|it| it.index <= reach);
+        let beginning = (is_whole || snapshots.is_empty() && !segments.is_empty()).then(Origin::default);
+
+        let snapshots = snapshots.into_iter().map(|it| Origin {
+            index: it.index,
+            position: it.position,
+            time: it.time,
+        });
+        Ok(beginning.into_iter().chain(snapshots).collect())
+    }
+
+    fn open(&self, origin: &Origin) -> Result<Opened> {
+        if origin.index == LogIndex(0) {
+            return Ok(None);
+        }
+        let name = (self.snapshots()?.into_iter()).find(|it| it.index == origin.index);
+        let name = name.context("the snapshot has just expired")?;
+        Ok(Some(Archive::open(self, name)?))
+    }
+
+    fn stretches(&self, after: LogIndex) -> Result<Stretches<'_>> {
+        Ok(Box::new(Archive::stretches(self, after)?.map(|it| Ok(it?))))
+    }
+}
+
+/// What a node has kept of a world in its data folder.
+pub struct KeptLog {
+    /// Only ever read.
+    pub folder: Arc<dyn Folder>,
+    /// Which world.
+    pub world: WorldId,
+    /// Its part of the folder's log.
+    pub log: WorldLog,
+    /// The inputs in that log that an operator had fail unrun.
+    pub condemned: Vec<Position>,
+}
+
+impl Recording for KeptLog {
+    fn origins(&self) -> Result<Vec<Origin>> {
+        let (base, _) = self.log.base;
+        let mut origins = Vec::from_iter((base == LogIndex(0)).then(Origin::default));
+        let listed = snapshot::list(&*self.folder)?.remove(&self.world);
+        for index in listed.into_iter().flatten().filter(|index| *index >= base) {
+            let snapshot = Snapshot::open(&*self.folder, self.world, index)?;
+            let header = snapshot.read_header(&*self.folder)?;
+            origins.push(Origin {
+                index,
+                position: header.position,
+                time: header.time,
+            });
+        }
+        Ok(origins)
+    }
+
+    fn open(&self, origin: &Origin) -> Result<Opened> {
+        if origin.index == LogIndex(0) {
+            return Ok(None);
+        }
+        let snapshot = Snapshot::open(&*self.folder, self.world, origin.index)?;
+        Ok(Some((self.folder.clone(), snapshot)))
+    }
+
+    fn stretches(&self, after: LogIndex) -> Result<Stretches<'_>> {
+        let count = |through: LogIndex| through.0.saturating_sub(self.log.base.0.0) as usize;
+        let committed = self.log.entries.iter().take(count(self.log.commit));
+        let stretch = Stretch {
+            after,
+            entries: committed.skip(count(after)).cloned().collect(),
+            condemned: self.condemned.clone(),
+        };
+        Ok(Box::new(std::iter::once(Ok(stretch))))
+    }
+}

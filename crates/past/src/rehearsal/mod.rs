@@ -1,0 +1,111 @@
+//! Running recorded inputs against a candidate module, beside the module that they really met.
+//!
+//! Both worlds get the same inputs, times and seeds, and each keeps its own state, so a difference
+//! has its consequences. The players do not: they go on asking for what they asked for then.
+
+mod pairing;
+mod report;
+
+use anyhow::{Result, anyhow, bail};
+use reprise_sandbox::LoadError;
+use reprise_types::input::{Action, Input};
+use reprise_types::{Bytes, Position};
+use reprise_world::World;
+
+use self::pairing::Pairing;
+pub use self::report::{Difference, ReducerReport, Rehearsal, TableReport, Verdict};
+use crate::playhead::Step;
+use crate::{Deed, Past, Span, deed};
+
+/// The world that runs the candidate.
+struct Understudy {
+    world: World,
+    pairing: Pairing,
+}
+
+impl Past {
+    /// Says what would have been different over a span, had `module` been live.
+    pub fn rehearse(&self, span: Span, module: &Bytes) -> Result<Rehearsal> {
+        let mut playhead = self.play(&self.origins(span)?[0], span.to)?;
+        span.from.map_or(Ok(()), |from| playhead.skip(from))?;
+
+        let mut report = Rehearsal::default();
+        let mut understudy = self.cast(&mut playhead.world, module, &mut report)?;
+        while let Some(step) = playhead.step(span.to)? {
+            match &mut understudy {
+                _ if step.published => {
+                    understudy = self.cast(&mut playhead.world, module, &mut report)?;
+                }
+                Ok(understudy) => understudy.follow(&step, &playhead.world, &mut report)?,
+                Err(_) => {}
+            }
+        }
+        playhead.finish()?;
+
+        let understudy = understudy.map_err(|problem| anyhow!(problem))?;
+        let tables = (playhead.world.tables(), understudy.world.tables());
+        report.tables = understudy.pairing.compare_tables(tables);
+        report.through = playhead.world.position();
+        Ok(report)
+    }
+
+    /// Copies the recorded world, and gives the copy the candidate. If that could not have been
+    /// published here, the inner error says why: it may yet fit the world's next module.
+    fn cast(
+        &self,
+        recorded: &mut World,
+        module: &Bytes,
+        report: &mut Rehearsal,
+    ) -> Result<Result<Understudy, String>> {
+        if !recorded.is_published() {
+            return Ok(Err("the world had no module to compare with".to_owned()));
+        }
+        let mut world = World::restore(self.runtime.clone(), recorded.freeze())?;
+        match world.substitute(module) {
+            Ok(()) => report.starts.push(recorded.position()),
+            Err(LoadError::Invalid(problem)) => {
+                return Ok(Err(format!("the module could not be published: {problem}")));
+            }
+            Err(LoadError::Host(fault)) => bail!(fault),
+        }
+        let pairing = Pairing::new(recorded.tables().schema(), world.tables().schema());
+        Ok(Ok(Understudy { world, pairing }))
+    }
+}
+
+impl Understudy {
+    /// `recorded` has just taken the step.
+    fn follow(&mut self, step: &Step, recorded: &World, report: &mut Rehearsal) -> Result<()> {
+        if let [Input::Keyed(keyed)] = &step.batch.inputs[..]
+            && matches!(keyed.action, Action::Publish { .. })
+        {
+            return Ok(());
+        }
+        let positions = (step.start.0 + 1..=recorded.position().0).map(Position);
+        (positions.filter(|it| recorded.has_condemned(*it))).for_each(|it| self.world.condemn(it));
+        self.world.realign(step.start);
+        let (mut rehearsed, _) = deed::perform(&mut self.world, &step.batch)?;
+
+        for deed in &step.deeds {
+            // A tick may fire other timers under the candidate, so the likest is taken.
+            let is_like = |it: &Deed| (it.name(), it.caller) == (deed.name(), deed.caller);
+            let is_same = |it: &Deed| is_like(it) && it.arguments == deed.arguments;
+            let place = (rehearsed.iter().position(is_same)).or_else(|| rehearsed.iter().position(is_like));
+            let twin = place.map(|place| rehearsed.remove(place));
+            let verdict = twin.as_ref().map_or(Verdict::NotRun, |twin| self.judge(deed, twin));
+            report.note(verdict, Some(deed), twin.as_ref());
+        }
+        (rehearsed.iter()).for_each(|extra| report.note(Verdict::Extra, None, Some(extra)));
+        Ok(())
+    }
+
+    fn judge(&self, recorded: &Deed, rehearsed: &Deed) -> Verdict {
+        match (&recorded.finished.result, &rehearsed.finished.result) {
+            (Ok(_), Err(_)) => Verdict::NowFails,
+            (Err(_), Ok(_)) => Verdict::NowSucceeds,
+            (then, now) if then != now => Verdict::OtherAnswer,
+            _ if !self.pairing.have_same_effect(recorded, rehearsed) => Verdict::OtherWrites,
+            _ => Verdict::Same,
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Checking a replay against the hashes that the living copies logged.
+//!
+//! A recording does not say who the voters were, and need not. One copy that agrees with the replay
+//! makes two machines. Two that agree with each other, and none with the replay, refute it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use anyhow::{Result, ensure};
+use reprise_types::input::{Check, Ruling};
+use reprise_types::{LogIndex, NodeId, Position};
+use reprise_world::{Hashes, World};
+
+use crate::limits::OPEN_ROUNDS;
+
+#[derive(Default)]
+pub(crate) struct Witness {
+    rounds: VecDeque<Round>,
+    borne_out: Option<Position>,
+}
+
+struct Round {
+    index: LogIndex,
+    position: Position,
+    found: Hashes,
+    logged: BTreeMap<NodeId, Hashes>,
+}
+
+impl Witness {
+    /// Takes a check from the entry at `index`, after that entry's inputs have run.
+    pub(crate) fn hear(&mut self, check: Check, index: LogIndex, world: &World) -> Result<()> {
+        match check {
+            Check::Round if self.rounds.back().is_none_or(|it| it.index < index) => {
+                self.rounds.push_back(Round {
+                    index,
+                    position: world.position(),
+                    found: world.hashes(),
+                    logged: BTreeMap::new(),
+                });
+            }
+            Check::Attest(it) => {
+                let (state, receipts) = (it.state, it.receipts);
+                for round in self.rounds.iter_mut().filter(|round| round.index == it.round) {
+                    round.logged.insert(it.node, Hashes { state, receipts });
+                }
+            }
+            // Copies that ran a condemned input before they heard the verdict may attest these.
+            Check::Ruling(Ruling::Motion { place, .. })
+                if place.position.is_some_and(|it| world.has_condemned(it)) =>
+            {
+                self.rounds.retain(|round| round.index < place.entry);
+            }
+            _ => {}
+        }
+        self.judge(OPEN_ROUNDS)
+    }
+
+    /// Judges every round on what has been heard so far.
+    pub(crate) fn finish(&mut self) -> Result<Option<Position>> {
+        self.judge(0).map(|()| self.borne_out)
+    }
+
+    fn judge(&mut self, spared: usize) -> Result<()> {
+        for round in self.rounds.drain(..self.rounds.len().saturating_sub(spared)) {
+            let backers = |claim| round.logged.values().filter(|it| **it == claim).count();
+            if backers(round.found) > 0 {
+                self.borne_out = Some(round.position);
+                continue;
+            }
+            ensure!(
+                round.logged.values().all(|claim| backers(*claim) < 2),
+                "at position {} the replay does not have the hashes that the world's copies logged",
+                round.position
+            );
+        }
+        Ok(())
+    }
+}
