@@ -61,7 +61,9 @@ impl Bucket for MemoryBucket {
 
     fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
         let paths = self.within(folder);
-        let firsts = paths.iter().filter_map(|path| Some(path.split_once('/')?.0.to_owned()));
+        let firsts = paths
+            .iter()
+            .filter_map(|path| Some(path.split_once('/')?.0.to_owned()));
         Ok(Vec::from_iter(firsts.collect::<BTreeSet<_>>()))
     }
 

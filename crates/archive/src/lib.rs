@@ -59,7 +59,9 @@ impl Archive {
     pub fn lives(bucket: &Arc<dyn Bucket>, world: &str) -> Result<Vec<Self>> {
         let folders = bucket.folders(world).map_err(at(world))?;
         let lives = folders.iter().filter_map(|folder| folder.parse().ok());
-        Ok(Vec::from_iter(lives.map(|life| Self::new(bucket.clone(), world, life))))
+        Ok(Vec::from_iter(
+            lives.map(|life| Self::new(bucket.clone(), world, life)),
+        ))
     }
 
     /// Which world of that name it is.

@@ -78,7 +78,9 @@ impl Reader {
         let end = start.saturating_add(buffer.len() as u64);
         let piece = (self.pieces.of(pack)).find(|it| it.start <= start && end <= it.end);
         let piece = piece.ok_or_else(|| {
-            let files = self.archive.path(format_args!("{}/{pack}_*", self.period.folder()));
+            let files = self
+                .archive
+                .path(format_args!("{}/{pack}_*", self.period.folder()));
             ArchiveError::Incomplete(format!("no file {files} has bytes {start} to {end}"))
         })?;
 

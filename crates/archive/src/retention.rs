@@ -30,7 +30,9 @@ impl Policy {
     pub(crate) fn period_of(self, time: Timestamp) -> Period {
         let span = (self.retention / PERIODS_PER_RETENTION).as_micros();
         let span = i64::try_from(span).unwrap_or(i64::MAX).max(1);
-        Period(Timestamp(time.0.saturating_add(span - time.0.rem_euclid(span))))
+        Period(Timestamp(
+            time.0.saturating_add(span - time.0.rem_euclid(span)),
+        ))
     }
 }
 
@@ -46,10 +48,12 @@ impl Archive {
         self.remove(snapshots.into_iter().filter(|it| it.index < floor.index))?;
 
         let segments = self.segments(LogIndex(0))?.into_iter();
-        self.remove(segments.filter(|it| match planted("archive-prunes-needed-segment") {
-            true => it.after <= floor.index,
-            false => it.last <= floor.index,
-        }))?;
+        self.remove(
+            segments.filter(|it| match planted("archive-prunes-needed-segment") {
+                true => it.after <= floor.index,
+                false => it.last <= floor.index,
+            }),
+        )?;
 
         let packs = self.path(PACKS);
         let folders = self.bucket.folders(&packs).map_err(at(&packs))?;

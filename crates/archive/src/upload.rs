@@ -68,7 +68,10 @@ impl Upload {
         if planted("archive-manifest-first") {
             self.archive.put(&self.name, self.snapshot.manifest())?;
         }
-        for number in self.missing.split_off(self.missing.len().saturating_sub(pieces)) {
+        for number in self
+            .missing
+            .split_off(self.missing.len().saturating_sub(pieces))
+        {
             self.send(number)?;
         }
         if !self.missing.is_empty() {

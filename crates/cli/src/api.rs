@@ -116,6 +116,12 @@ pub(crate) struct Refusal {
     location: Option<String>,
 }
 
+impl Refusal {
+    pub(crate) fn is_not_found(&self) -> bool {
+        self.status == 404
+    }
+}
+
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
         Self {

@@ -1,11 +1,13 @@
 //! The `reprise` binary: a node, a local cluster of them, and the commands that talk to one.
 
 mod api;
+mod backup;
 mod cluster;
 mod fleet;
 mod generate;
 mod node;
 mod output;
+mod past;
 mod requests;
 mod subscribe;
 mod tokens;
@@ -59,6 +61,22 @@ enum Command {
     FailInput(requests::FailInput),
     /// Replay a stopped node's data folder, and check it against the hashes in its log
     Verify(verify::Verify),
+    /// List past transactions, with their arguments, outcomes and changes
+    History(past::History),
+    /// Find the transaction after which a condition began to hold
+    Bisect(past::Bisect),
+    /// Run recorded traffic against another module, and show what would have differed
+    Replay(past::Replay),
+    /// List what an archive can bring back
+    Backups(backup::Backups),
+    /// Make a new world that is as an archived one was
+    Restore(backup::Restore),
+    /// Make a new world that is as a live one is
+    Fork(backup::Fork),
+    /// Print a table's rows as JSON lines
+    Export(backup::Export),
+    /// Write JSON lines into a table
+    Import(backup::Import),
     /// Create, list or delete worlds
     #[command(subcommand)]
     World(fleet::Worlds),
@@ -88,6 +106,14 @@ impl Command {
             Self::FailInput(fail) => fail.run(output),
             Self::Verify(verify) => verify.run(output),
             Self::World(command) => command.run(output),
+            Self::History(history) => history.run(output),
+            Self::Bisect(bisect) => bisect.run(output),
+            Self::Replay(replay) => replay.run(output),
+            Self::Backups(backups) => backups.run(output),
+            Self::Restore(restore) => restore.run(output),
+            Self::Fork(fork) => fork.run(output),
+            Self::Export(export) => export.run(),
+            Self::Import(import) => import.run(output),
             Self::Copy(command) => command.run(output),
             Self::Token(command) => command.run(output),
             Self::Sim(sim) => sim.run(output.json),
@@ -108,6 +134,7 @@ fn main() -> ExitCode {
         // What failed has been told of already.
         Err(error) if error.is::<reprise_sim::SeedsFailed>() => ExitCode::FAILURE,
         Err(error) if error.is::<verify::Unsound>() => ExitCode::FAILURE,
+        Err(error) if error.is::<past::Differs>() => ExitCode::FAILURE,
         Err(error) => output.fail(&error),
     }
 }

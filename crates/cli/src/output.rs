@@ -64,6 +64,12 @@ pub(crate) fn table(columns: &[&str], rows: &[Value]) -> String {
     table.to_string()
 }
 
+/// Shows every field of some objects that have the same ones, unless there are none.
+pub(crate) fn rows_table(rows: &[Value]) -> Option<String> {
+    let columns = rows.first()?.as_object()?.keys();
+    Some(table(&Vec::from_iter(columns.map(String::as_str)), rows))
+}
+
 pub(crate) fn list(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }

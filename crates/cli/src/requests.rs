@@ -5,10 +5,12 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
+use reprise_past::Point;
 use serde_json::{Map, Value, json};
 
 use crate::api::{Request, Target, path_step};
-use crate::output::{Output, list, plain, table};
+use crate::output::{Output, list, plain, rows_table, table};
+use crate::past::{Namesakes, Source, point, show};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -93,30 +95,41 @@ fn arguments(words: &[String]) -> Result<Value> {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("urls", |it| it.required(false).required_unless_present("at")))]
 pub(crate) struct Sql {
     /// A SELECT
     query: String,
     /// Read the node's own copy as it is, which may lack the latest writes
     #[arg(long)]
     local: bool,
+    /// Ask the past instead of the cluster: a position, `latest`, a time in UTC, or an age (`15m ago`)
+    #[arg(long, value_name = "POINT", value_parser = point, conflicts_with = "local")]
+    at: Option<Point>,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    source: Source,
 }
 
 impl Sql {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let freshness = if self.local { "local" } else { "latest" };
-        let request = Request::post(format!("sql?freshness={freshness}"), self.query);
-        let answer = self.target.send(request.repeatable())?;
+        let answer = if let Some(point) = self.at {
+            let past = self
+                .source
+                .open(&self.target.world, Namesakes::TakeLatest)?;
+            reprise_types::json::from_rows(&past.state_at(point)?.query(&self.query)?)?
+        } else {
+            let freshness = if self.local { "local" } else { "latest" };
+            let request = Request::post(format!("sql?freshness={freshness}"), self.query);
+            self.target.send(request.repeatable())?
+        };
         output.show(&answer, || {
             let (rows, position) = (list(&answer["rows"]), &answer["position"]);
-            let Some(first) = rows.first().and_then(Value::as_object) else {
+            let Some(table) = rows_table(rows) else {
                 return format!("no rows at position {position}");
             };
-            let columns: Vec<_> = first.keys().map(String::as_str).collect();
-            let (table, count) = (table(&columns, rows), rows.len());
-            let noun = if count == 1 { "row" } else { "rows" };
-            format!("{table}\n{count} {noun} at position {position}")
+            let count = show::count(rows.len() as u64, "row");
+            format!("{table}\n{count} at position {position}")
         })
     }
 }
@@ -181,7 +194,13 @@ impl Status {
         if copies.iter().any(|copy| !copy["refusal"].is_null()) {
             columns.push("refusal");
         }
-        output.show(&Value::Null, || table(&columns, &copies))
+        let alarms = copies.iter().filter_map(|copy| {
+            let (node, alarm) = (plain(&copy["node"]), copy["archive"]["alarm"].as_str()?);
+            Some(format!("\n{node}: the archive is failing: {alarm}"))
+        });
+        output.show(&Value::Null, || {
+            table(&columns, &copies) + &String::from_iter(alarms)
+        })
     }
 }
 

@@ -8,6 +8,7 @@ use reprise_types::{ClusterId, NodeId};
 use reprise_world::directory::Machine;
 use serde::{Deserialize, Serialize};
 
+use crate::Archiving;
 use crate::{GatewayId, SignIn};
 
 /// Who a node is, and who its peers are.
@@ -34,6 +35,8 @@ pub struct Config {
     pub gateways: u8,
     /// An operator swears that this disk has forgotten nothing, so no copy starts as a suspect.
     pub vouched: bool,
+    /// Where its worlds are backed up, if anywhere.
+    pub archiving: Option<Archiving>,
     /// Intervals and sizes. None of them bears on safety.
     pub tuning: Tuning,
 }

@@ -15,7 +15,7 @@ use reprise_disk::Entry;
 use reprise_types::input::{Batch, Check, Ruling};
 use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId};
+use reprise_types::{LogIndex, NodeId, Position};
 
 use crate::limits::ABORTS_BEFORE_QUARANTINE;
 
@@ -142,6 +142,10 @@ impl Docket {
 
     pub(crate) fn carried(&self) -> impl Iterator<Item = &Case> {
         (self.cases.iter()).filter(|case| case.verdict == Verdict::Carried)
+    }
+
+    pub(crate) fn condemned(&self) -> impl Iterator<Item = Position> {
+        self.carried().filter_map(|case| case.place.position)
     }
 
     /// Whether so many aborts at a place put it in quarantine. An input that has been condemned gets

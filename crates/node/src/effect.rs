@@ -82,6 +82,8 @@ pub struct Job {
     /// The world that cannot go on without its result. If such a job panics, the shell reports
     /// [`ReplicatorEvent::Panicked`].
     pub vital_to: Option<WorldId>,
+    /// Whether it waits on the archive, which may hang. Other jobs must not queue behind it.
+    pub is_remote: bool,
     work: Box<dyn FnOnce() -> Vec<Effect> + Send>,
 }
 
@@ -98,6 +100,7 @@ impl Effect {
         Self::Run(Job {
             name,
             vital_to: None,
+            is_remote: false,
             work,
         })
     }
@@ -111,6 +114,20 @@ impl Effect {
         Self::Run(Job {
             name,
             vital_to: Some(world),
+            is_remote: false,
+            work,
+        })
+    }
+
+    pub(crate) fn remote_job(
+        name: &'static str,
+        work: impl FnOnce() -> Effect + Send + 'static,
+    ) -> Self {
+        let work = Box::new(|| vec![work()]);
+        Self::Run(Job {
+            name,
+            vital_to: None,
+            is_remote: true,
             work,
         })
     }
@@ -124,6 +141,7 @@ impl Effect {
         Self::Run(Job {
             name: "discard",
             vital_to: None,
+            is_remote: false,
             work,
         })
     }

@@ -47,11 +47,11 @@ pub use executor::{Executor, ExecutorEvent};
 pub use gateway::{
     FleetRequest, Gateway, GatewayEvent, Publication, Request, RequestKind, TokenRequest, Until,
 };
-pub use replicator::{Replicator, ReplicatorEvent, leadership_claimed};
+pub use replicator::{Archiving, Replicator, ReplicatorEvent, leadership_claimed};
 pub use report::{Report, Severity};
 pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use status::Role;
-pub use verify::{Verified, Verifier};
+pub use verify::{Verified, Verifier, condemned};
 
 /// The actors that a node starts with. Executors follow as [`Effect::StartExecutor`].
 pub struct Node {

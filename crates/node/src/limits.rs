@@ -109,6 +109,10 @@ pub(crate) const PIECES_IN_FLIGHT: usize = 8;
 pub(crate) const PIECES_SOUGHT_AT_ONCE: usize = 64;
 /// How long a snapshot is kept for a peer that has stopped asking for it.
 pub(crate) const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
+/// A replica gives the primary this many of its intervals to archive an entry.
+pub(crate) const REPLICA_ARCHIVE_INTERVALS: u32 = 4;
+/// A job that has waited this long for the archive raises the alarm.
+pub(crate) const ARCHIVE_PATIENCE: Duration = Duration::from_secs(30);
 /// The rows that one job of an audit reads.
 pub(crate) const AUDIT_STEP_BYTES: usize = 16 << 20;
 /// The rounds of hash checks that a late attestation can still count in.

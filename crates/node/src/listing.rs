@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
+use reprise_archive::Life;
 use reprise_store::Tables;
+use reprise_types::wire;
 use reprise_types::{NodeId, Position, WorldId};
 use reprise_world::{World, directory};
 
@@ -36,6 +38,15 @@ impl Listing {
 
     pub(crate) fn world(&self, name: &str) -> Option<WorldId> {
         directory::find(&self.tables, name).map(|world| world.id)
+    }
+
+    /// What a world's archive is known by. Its id would not do: a cluster that is founded again with
+    /// the same secrets counts from 1 again.
+    pub(crate) fn name_and_life(&self, world: WorldId) -> Option<(String, Life)> {
+        let row = directory::worlds(&self.tables).find(|row| row.id == world)?;
+        let hash = blake3::hash(&wire::encode(&(row.id, row.boots)));
+        let life = hash.as_bytes().first_chunk().expect("a hash is 32 bytes");
+        Some((row.name, Life(u64::from_be_bytes(*life))))
     }
 
     /// Whether this node is meant to have a copy of a listed world.

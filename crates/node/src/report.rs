@@ -39,6 +39,13 @@ pub enum Report {
     },
     /// A snapshot could not be written, read or received. The copy tries again, or tries another.
     SnapshotFailed { world: WorldId, problem: String },
+    /// A copy's work for the archive began to fail, and why, or has come right.
+    Archive {
+        world: WorldId,
+        problem: Option<String>,
+    },
+    /// A copy had no room to keep entries until it knew that the archive had them.
+    ArchiveForsaken { world: WorldId, through: LogIndex },
     /// A copy has given up its state, and is making it again.
     Rebuilding { world: WorldId, reason: String },
     /// A rebuilt copy has found the first write that it had got wrong.
@@ -89,7 +96,11 @@ impl Report {
     /// How much it matters.
     pub fn severity(&self) -> Severity {
         match self {
-            Self::Stopped { .. }
+            Self::Archive {
+                problem: Some(_), ..
+            }
+            | Self::ArchiveForsaken { .. }
+            | Self::Stopped { .. }
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
             | Self::FirstDifference { .. } => Severity::Error,
@@ -140,6 +151,14 @@ impl fmt::Display for Report {
             Self::SnapshotFailed { world, problem } => {
                 write!(out, "world {world}: snapshot failed: {problem}")
             }
+            Self::Archive { world, problem } => match problem {
+                Some(problem) => write!(out, "world {world}: the archive is failing: {problem}"),
+                None => write!(out, "world {world}: the archive works again"),
+            },
+            Self::ArchiveForsaken { world, through } => write!(
+                out,
+                "world {world}: no room to wait for the archive, which may lack entries up to {through}"
+            ),
             Self::Rebuilding { world, reason } => {
                 write!(out, "world {world}: rebuilding: {reason}")
             }

@@ -1,5 +1,7 @@
 //! Where a copy stands among its peers, as the replicator tells the gateways.
 
+use reprise_archive::Life;
+use reprise_types::Position;
 use reprise_types::whereabouts::Place;
 use reprise_types::{Epoch, Error, NodeId};
 use serde::Serialize;
@@ -53,4 +55,16 @@ pub struct Status {
     pub(crate) case: Option<Case>,
     /// Whether most voters are far behind their logs, so that the world must slow down.
     pub(crate) is_outrun: bool,
+    /// `None` if this copy archives nothing.
+    pub(crate) archive: Option<ArchiveStatus>,
+}
+
+/// What a copy knows of its world's archive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ArchiveStatus {
+    pub life: Life,
+    /// It has seen the log archived through here. A replica looks less often than the primary.
+    pub position: Option<Position>,
+    /// Why it is failing, if it is.
+    pub alarm: Option<String>,
 }

@@ -59,16 +59,14 @@ impl Verifier {
     }
 
     fn replay(&self, id: WorldId, log: &WorldLog, verified: &mut Verified) -> Result<(), String> {
-        let mut docket = Docket::default();
-        docket.rebase(log.base.0);
-        committed(log).for_each(|(_, entry)| docket.read(entry));
+        let docket = docket_of(log);
         let quarantines = self.quarantines(id, &docket);
 
         let (origin, world, snapshots) =
             self.load(id, log, &quarantines, &mut verified.problems)?;
         let world = verified.world.insert(world);
         verified.from = world.position();
-        (docket.carried().filter_map(|case| case.place.position)).for_each(|it| world.condemn(it));
+        docket.condemned().for_each(|it| world.condemn(it));
 
         let ahead = quarantines.into_iter().filter(|it| it.entry > origin);
         let quarantine = ahead.min_by_key(|place| place.entry);
@@ -181,6 +179,18 @@ impl Replay<'_> {
             false => Ok(()),
         }
     }
+}
+
+/// The inputs in a log that an operator has had fail unrun.
+pub fn condemned(log: &WorldLog) -> Vec<Position> {
+    docket_of(log).condemned().collect()
+}
+
+fn docket_of(log: &WorldLog) -> Docket {
+    let mut docket = Docket::default();
+    docket.rebase(log.base.0);
+    committed(log).for_each(|(_, entry)| docket.read(entry));
+    docket
 }
 
 fn committed(log: &WorldLog) -> impl Iterator<Item = (LogIndex, &Entry)> {

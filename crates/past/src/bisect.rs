@@ -39,14 +39,14 @@ pub struct Bisection {
     pub is_exhaustive: bool,
 }
 
-/// Whether and when a condition began to hold. Each answer is the query's first few rows.
+/// Whether and when a condition began to hold. The answer is the query's first few rows.
 #[derive(Debug)]
 #[allow(missing_docs)]
 pub enum Finding {
     /// It was false just before this deed, and true just after.
     Culprit { deed: Box<Deed>, answer: Vec<Json> },
     /// It held from the start.
-    Always { answer: Vec<Json> },
+    Always,
     /// It was not seen to hold, up to here.
     Never { through: Position },
 }
@@ -76,7 +76,7 @@ impl Past {
 
         let from = playhead.world.position();
         let finding = match search.test_afresh(playhead.world.tables())? {
-            Some(answer) => Finding::Always { answer },
+            Some(_) => Finding::Always,
             None => {
                 if let Some(origin) = self.last_clean(&origins[1..], &mut search)? {
                     playhead = self.play(origin, span.to)?;
@@ -86,9 +86,7 @@ impl Past {
             }
         };
         playhead.finish()?;
-
-        let complaint = search.complaint.filter(|_| search.tests == 0);
-        complaint.map_or(Ok(()), Err)?;
+        search.check_sense()?;
         Ok(Bisection {
             from,
             finding,
@@ -104,16 +102,17 @@ impl Past {
         origins: &'a [Origin],
         search: &mut Search<'_>,
     ) -> Result<Option<&'a Origin>> {
-        let is_thorough = search.condition.is_thorough;
         let lacks_baseline = search.condition.is_change && search.baseline.is_none();
+        let may_halve = !search.condition.is_thorough && !lacks_baseline;
+        let Some((last, rest)) = origins.split_last().filter(|_| may_halve) else {
+            return Ok(None);
+        };
         let mut holds = |it: &Origin| Ok(search.test_afresh(self.load(it)?.tables())?.is_some());
-        match origins.split_last() {
-            Some((last, rest)) if !is_thorough && !lacks_baseline && holds(last)? => {
-                let clean = first_true(rest.len(), |place| holds(&rest[place]))?;
-                Ok(rest[..clean].last())
-            }
-            _ => Ok(None),
+        if !holds(last)? {
+            return search.check_sense().map(|()| None);
         }
+        let clean = first_true(rest.len(), |place| holds(&rest[place]))?;
+        Ok(rest[..clean].last())
     }
 }
 
@@ -136,10 +135,15 @@ impl<'a> Search<'a> {
         loop {
             let step = playhead.step(span.to)?;
             let is_last = step.is_none();
-            let (mut deeds, published) = step.map_or((Vec::new(), false), |it| (it.deeds, it.published));
+            let (mut deeds, published) =
+                step.map_or((Vec::new(), false), |it| (it.deeds, it.published));
             let publish = deeds.pop_if(|_| published);
             if !published && let Some(query) = &query {
-                untested.extend(deeds.into_iter().filter_map(|deed| writes_read_by(query, deed)));
+                untested.extend(
+                    deeds
+                        .into_iter()
+                        .filter_map(|deed| writes_read_by(query, deed)),
+                );
             }
 
             let is_due = is_last || published || untested.len() >= self.stride();
@@ -161,6 +165,11 @@ impl<'a> Search<'a> {
                 return Ok(Finding::Never { through });
             }
         }
+    }
+
+    /// A misspelt name must not look like a condition that never held.
+    fn check_sense(&mut self) -> Result<()> {
+        (self.complaint.take_if(|_| self.tests == 0)).map_or(Ok(()), Err)
     }
 
     /// How many deeds are worth one test.
@@ -198,7 +207,9 @@ impl<'a> Search<'a> {
     fn plan(&mut self, tables: &Tables) -> Option<Query> {
         let catalog = Catalog::new(tables.schema().clone());
         let query = catalog.and_then(|it| it.query(&self.condition.sql, Identity::OWNER));
-        query.map_err(|error| self.complaint = Some(error.into())).ok()
+        query
+            .map_err(|error| self.complaint = Some(error.into()))
+            .ok()
     }
 
     fn test_afresh(&mut self, tables: &Tables) -> Result<Held> {
@@ -212,7 +223,10 @@ impl<'a> Search<'a> {
         self.tests += 1;
 
         let ty = Type::Struct(query.columns().to_vec());
-        let shown = rows.iter().take(EXAMPLE_ROWS).map(|row| json::from_packed(&ty, row));
+        let shown = rows
+            .iter()
+            .take(EXAMPLE_ROWS)
+            .map(|row| json::from_packed(&ty, row));
         let answer = shown.collect::<Result<Vec<_>, _>>()?;
         let holds = if self.condition.is_change {
             *self.baseline.get_or_insert_with(|| rows.clone()) != rows

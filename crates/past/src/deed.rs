@@ -43,18 +43,23 @@ pub(crate) fn perform(world: &mut World, batch: &Batch) -> Result<(Vec<Deed>, bo
     world.apply(batch, &mut output)?;
 
     let time = world.time();
-    let runs = output.transcript.take().into_iter().flatten().map(|it| Deed {
-        position: it.position,
-        time,
-        schema: it.schema,
-        caller: it.caller,
-        doer: Doer::Reducer(it.reducer),
-        arguments: it.arguments,
-        finished: it.finished,
-        changes: it.changes,
-        events: it.events,
-        logs: it.logs,
-    });
+    let runs = output
+        .transcript
+        .take()
+        .into_iter()
+        .flatten()
+        .map(|it| Deed {
+            position: it.position,
+            time,
+            schema: it.schema,
+            caller: it.caller,
+            doer: Doer::Reducer(it.reducer),
+            arguments: it.arguments,
+            finished: it.finished,
+            changes: it.changes,
+            events: it.events,
+            logs: it.logs,
+        });
     let mut deeds: Vec<_> = runs.collect();
 
     if let Some((name, caller)) = operation(&batch.inputs[0], &output, world.position()) {
@@ -110,10 +115,13 @@ impl Deed {
     /// Everything about it, with values as the HTTP API shows them.
     pub fn to_json(&self) -> Json {
         let parameters = self.reducer().map_or(&[][..], |it| &it.parameters);
-        let returns = self.reducer().map_or(&Type::UNIT, |it| &it.returns);
+        let returns = self.reducer().map_or(Type::UNIT, |it| it.returns.clone());
         let (value, error) = match &self.finished.result {
-            Ok(value) => (json::from_packed(returns, value).unwrap_or_default(), None),
-            Err(it) => (Json::Null, Some(json!({"kind": it.kind, "message": it.message}))),
+            Ok(value) => (json::from_packed(&returns, value).unwrap_or_default(), None),
+            Err(it) => (
+                Json::Null,
+                Some(json!({"kind": it.kind, "message": it.message})),
+            ),
         };
         let change = |it: &Change| {
             let table = self.schema.table(it.table);

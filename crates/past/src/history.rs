@@ -126,7 +126,10 @@ impl<'a> Sieve<'a> {
         }
         let filter = self.filter;
         filter.caller.is_none_or(|caller| caller == deed.caller)
-            && filter.reducer.as_ref().is_none_or(|name| name == deed.name())
+            && filter
+                .reducer
+                .as_ref()
+                .is_none_or(|name| name == deed.name())
             && (!filter.has_failed || deed.finished.result.is_err())
             && (filter.row.is_none() || self.row.as_ref().is_some_and(|it| it.was_written(deed)))
     }
@@ -157,12 +160,14 @@ fn unknown<'a>(kind: &str, name: &str, known: impl Iterator<Item = &'a String>) 
 impl RowPattern {
     fn bind(&self, schema: &Schema) -> Result<BoundPattern> {
         let tables = schema.tables.iter().map(|it| &it.name);
-        let id = (schema.table_id(&self.table)).ok_or_else(|| unknown("table", &self.table, tables))?;
+        let id =
+            (schema.table_id(&self.table)).ok_or_else(|| unknown("table", &self.table, tables))?;
         let table = schema.table(id);
 
         let value = |(name, text): &(String, String)| {
             let columns = table.columns.iter().map(|it| &it.name);
-            let place = (table.column_place(name)).ok_or_else(|| unknown("column", name, columns))?;
+            let place =
+                (table.column_place(name)).ok_or_else(|| unknown("column", name, columns))?;
             let ty = &table.columns[usize::from(place)].ty;
             let literal = serde_json::from_str(text).ok();
             let value = (literal.and_then(|it| json::to_value(ty, &it).ok()))
@@ -182,7 +187,9 @@ impl BoundPattern {
         let columns = &deed.schema.table(self.table).columns;
         let changes = deed.changes.iter().filter(|it| it.table == self.table);
         let mut rows = changes.flat_map(|it| it.before.iter().chain(&it.after));
-        rows.any(|it| (self.values.iter()).all(|(place, value)| row::column(columns, it, *place) == value))
+        rows.any(|it| {
+            (self.values.iter()).all(|(place, value)| row::column(columns, it, *place) == value)
+        })
     }
 }
 
@@ -192,12 +199,17 @@ impl FromStr for RowPattern {
     fn from_str(text: &str) -> Result<Self> {
         let (table, columns) = text.split_once(':').unwrap_or((text, ""));
         let pair = |pair: &str| {
-            let (name, value) = pair.split_once('=').context("write rows as in `item:id=7`")?;
+            let (name, value) = pair
+                .split_once('=')
+                .context("write rows as in `item:id=7`")?;
             Ok((name.to_owned(), value.to_owned()))
         };
         Ok(Self {
             table: table.to_owned(),
-            columns: columns.split_terminator(',').map(pair).collect::<Result<_>>()?,
+            columns: columns
+                .split_terminator(',')
+                .map(pair)
+                .collect::<Result<_>>()?,
         })
     }
 }

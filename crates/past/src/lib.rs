@@ -9,14 +9,14 @@ mod deed;
 mod history;
 mod limits;
 mod playhead;
+mod reach;
 mod recording;
 mod rehearsal;
 mod witness;
 
-use std::fmt;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use reprise_disk::snapshot::{Load, ShardJob, ShardRead, SnapshotError};
 use reprise_query::{Budget, Catalog};
 use reprise_sandbox::Runtime;
@@ -28,8 +28,9 @@ pub use self::bisect::{Bisection, Condition, Finding};
 pub use self::deed::Deed;
 pub use self::history::{Filter, RowPattern};
 use self::playhead::Playhead;
+pub use self::reach::Reach;
 pub use self::recording::{KeptLog, Origin, Recording};
-pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict};
+pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
 
 /// One world's past.
 pub struct Past {
@@ -71,6 +72,11 @@ pub struct State {
     pub borne_out: Option<Position>,
 }
 
+/// The recording has not come as far as was asked, or not yet.
+#[derive(Debug, thiserror::Error)]
+#[error("the recording ends at position {0}")]
+pub struct Unrecorded(Position);
+
 impl Past {
     /// The world at a point, from the last snapshot before it and the log in between.
     pub fn state_at(&self, point: Point) -> Result<State> {
@@ -82,9 +88,12 @@ impl Past {
         let (world, from) = (playhead.world, origin.position);
         let reached = world.position();
         if let Point::Position(wanted) = point {
-            ensure!(reached >= wanted, "the recording ends at position {reached}");
+            ensure!(reached >= wanted, Unrecorded(reached));
         }
-        ensure!(world.is_published(), "the world had no module at position {reached}");
+        ensure!(
+            world.is_published(),
+            "the world had no module at position {reached}"
+        );
         Ok(State {
             world,
             from,
@@ -100,7 +109,7 @@ impl Past {
     /// The origin that a span begins from, and then all that are within it.
     fn origins(&self, span: Span) -> Result<Vec<Origin>> {
         let mut origins = self.recording.origins()?;
-        let earliest = *origins.first().context("nothing has been recorded to start from")?;
+        let earliest = *origins.first().ok_or(Unrecorded(Position(0)))?;
         let is_before = |origin: &Origin, point: Point| point.admits(origin.position, origin.time);
         for point in span.from.into_iter().chain([span.to]) {
             ensure!(
@@ -110,7 +119,9 @@ impl Past {
             );
         }
         origins.retain(|origin| is_before(origin, span.to));
-        let first = span.from.and_then(|from| origins.iter().rposition(|it| is_before(it, from)));
+        let first = span
+            .from
+            .and_then(|from| origins.iter().rposition(|it| is_before(it, from)));
         Ok(origins.split_off(first.unwrap_or(0)))
     }
 
@@ -182,11 +193,5 @@ impl Point {
 impl Span {
     fn until(to: Point) -> Self {
         Self { from: None, to }
-    }
-}
-
-impl fmt::Debug for State {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "State({})", self.world.position())
     }
 }

@@ -91,7 +91,9 @@ impl<'a> Playhead<'a> {
             }
         }
         let (time, seed) = self.stamp;
-        let input = self.inputs.pop_front_if(|_| is_wanted(time.max(self.world.time())));
+        let input = self
+            .inputs
+            .pop_front_if(|_| is_wanted(time.max(self.world.time())));
         Ok(input.map(|input| Batch::new(time, seed, vec![input])))
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use reprise_archive::{Archive, Stretch};
+use reprise_archive::{Archive, Coverage, Stretch};
 use reprise_disk::snapshot::{self, Snapshot};
 use reprise_disk::{Folder, WorldLog};
 use reprise_types::{LogIndex, Position, Timestamp, WorldId};
@@ -35,12 +35,13 @@ pub trait Recording {
 impl Recording for Archive {
     fn origins(&self) -> Result<Vec<Origin>> {
         let segments = self.segments(LogIndex(0))?;
-        let has_beginning = segments.first().is_some_and(|it| it.after == LogIndex(0));
         let snapshots = self.snapshots()?;
-        // Whatever comes before the oldest snapshot may be half removed.
-        let reach = reprise_archive::Coverage::of(&segments, LogIndex(0)).through;
-        let is_whole = has_beginning && snapshots.first().is_none_or(|it| it.index <= reach);
-        let beginning = (is_whole || snapshots.is_empty() && !segments.is_empty()).then(Origin::default);
+        // A log that stops short of the oldest snapshot may be what retention has yet to remove.
+        let has_beginning = match snapshots.first() {
+            Some(oldest) => Coverage::of(&segments, LogIndex(0)).through >= oldest.index,
+            None => !segments.is_empty(),
+        };
+        let beginning = has_beginning.then(Origin::default);
 
         let snapshots = snapshots.into_iter().map(|it| Origin {
             index: it.index,

@@ -39,7 +39,11 @@ impl Witness {
             }
             Check::Attest(it) => {
                 let (state, receipts) = (it.state, it.receipts);
-                for round in self.rounds.iter_mut().filter(|round| round.index == it.round) {
+                for round in self
+                    .rounds
+                    .iter_mut()
+                    .filter(|round| round.index == it.round)
+                {
                     round.logged.insert(it.node, Hashes { state, receipts });
                 }
             }
@@ -60,7 +64,10 @@ impl Witness {
     }
 
     fn judge(&mut self, spared: usize) -> Result<()> {
-        for round in self.rounds.drain(..self.rounds.len().saturating_sub(spared)) {
+        for round in self
+            .rounds
+            .drain(..self.rounds.len().saturating_sub(spared))
+        {
             let backers = |claim| round.logged.values().filter(|it| **it == claim).count();
             if backers(round.found) > 0 {
                 self.borne_out = Some(round.position);

@@ -7,10 +7,12 @@
 //! | `executor`   | whichever worlds have work             |                      |
 //! | `gateway`    | one gateway each                       | the players' sockets |
 //! | `job`        | whatever is too slow for the others    |                      |
+//! | `archive`    | jobs that wait on the archive          |                      |
 //! | `http`       | requests, until they become WebSockets | the public port      |
 //!
 //! `journal/threads.md` gives the reasons.
 
+mod bucket;
 mod clients;
 mod clock;
 mod disk;
@@ -32,9 +34,10 @@ mod tls;
 mod verify;
 mod visitors;
 
+pub use bucket::open_bucket;
 pub use disk::{default_mark_folder, holder, mark_path, reach_path};
 pub use issuer::{JwtIssuer, KeySource};
 pub use settings::{Defences, Secrets, Settings};
 pub use start::run;
-pub use verify::{Verification, WorldVerification, verify};
+pub use verify::{Verification, WorldVerification, read_kept_log, verify};
 pub use visitors::AddressLimits;

@@ -62,6 +62,8 @@ pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const MAX_HEADER_BYTES: usize = 64 << 10;
 /// A call's arguments, as JSON.
 pub(crate) const MAX_JSON_BYTES: usize = 2 << 20;
+/// A step of a restore, which may hold the largest module or a million players' identities.
+pub(crate) const MAX_RESTORE_BYTES: usize = 20 << 20;
 /// The bodies of all the players' requests that are being read or answered...
 pub(crate) const MAX_BODY_BYTES_IN_FLIGHT: usize = 64 << 20;
 /// ...not counting this much of each, so that large ones cannot crowd out the rest.
@@ -93,6 +95,13 @@ pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 /// The threads that speak HTTP. They also make every TLS handshake, thousands at once when
 /// another node is lost.
 pub(crate) const HTTP_THREADS: (usize, usize) = (2, 4);
+/// The same for the jobs that wait on the archive.
+pub(crate) const ARCHIVE_THREADS: (usize, usize) = (8, 16);
+/// How often, and for how long, a request to an object store is repeated before it counts as failed.
+pub(crate) const ARCHIVE_RETRIES: usize = 3;
+pub(crate) const ARCHIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The largest file that is read from an archive: a manifest, and a little more.
+pub(crate) const MAX_ARCHIVE_FILE_BYTES: u64 = 257 << 20;
 
 /// The worlds whose reach is kept apart. Any more share with others, which errs on the safe side.
 pub(crate) const REACH_SLOTS: usize = 1 << 14;

@@ -19,6 +19,7 @@ pub(crate) struct Addresses {
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
     pub(crate) executors: Executors,
     pub(crate) jobs: Pool,
+    pub(crate) remote_jobs: Pool,
     pub(crate) supervisor: Supervisor,
 }
 
@@ -86,8 +87,12 @@ impl Router {
             }
         }
         for job in self.jobs.drain(..) {
+            let pool = match job.is_remote {
+                true => &self.addresses.remote_jobs,
+                false => &self.addresses.jobs,
+            };
             let mut work = Some((job, self.addresses.clone()));
-            self.addresses.jobs.submit(move || {
+            pool.submit(move || {
                 if let Some((job, addresses)) = work.take() {
                     run_job(job, addresses);
                 }

@@ -104,6 +104,10 @@ fn start_threads(
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
         executors: Executors::new(pool("executor", limits::EXECUTOR_THREADS)?),
         jobs: pool("job", limits::JOB_THREADS)?,
+        remote_jobs: match settings.config.archiving {
+            Some(_) => pool("archive", limits::ARCHIVE_THREADS)?,
+            None => Pool::default(),
+        },
         supervisor: supervisor.clone(),
     });
 

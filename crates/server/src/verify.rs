@@ -1,4 +1,4 @@
-//! Verifying a stopped node's data folder, without changing it.
+//! Reading a node's data folder without changing it: to verify it, or to look into its past.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -6,14 +6,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use reprise_disk::{Doubt, Log, WorldLog};
+use reprise_disk::{Doubt, Log, Recovered, WorldLog};
 use reprise_node::{Verified, Verifier};
+use reprise_past::KeptLog;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, WorldId, whereabouts};
 use reprise_world::directory;
 use serde::Serialize;
+use std::io;
 
-use crate::disk::{DataFolder, read_aborts};
+use crate::disk::{DataFolder, holder, read_aborts};
 use crate::supervisor::panic_message;
 
 /// What a data folder holds, and what is wrong with it.
@@ -44,19 +46,7 @@ pub struct WorldVerification {
 
 /// Verifies the named world, or all of them. The directory is always among them.
 pub fn verify(data: &Path, only: Option<&str>) -> Result<Verification> {
-    let context = || format!("cannot read the data folder {}", data.display());
-    let folder = Arc::new(DataFolder::read_only(data).with_context(context)?);
-    let (owner, mut recovered) = Log::inspect(&*folder)?
-        .with_context(|| format!("there is no log in {}", data.display()))?;
-    let verifier = Verifier {
-        folder,
-        node: owner.node,
-        aborts: read_aborts(data).with_context(context)?,
-        runtime: Runtime::new(Compilation::Parallel)?,
-    };
-
-    let log = recovered.worlds.remove(&WorldId::DIRECTORY);
-    let listing = replay(&verifier, WorldId::DIRECTORY, &log.unwrap_or_default());
+    let (verifier, recovered, listing) = inspect(data, DataFolder::read_only)?;
     let rows = (listing.world.iter()).flat_map(|world| directory::worlds(world.tables()));
     let names: BTreeMap<_, _> = rows.map(|row| (row.id, row.name)).collect();
 
@@ -73,6 +63,46 @@ pub fn verify(data: &Path, only: Option<&str>) -> Result<Verification> {
     let damage = (recovered.doubt).filter(|doubt| matches!(doubt, Doubt::Damaged { .. }));
     let damage = damage.map(|doubt| doubt.to_string());
     Ok(Verification { damage, worlds })
+}
+
+/// Reads what a data folder has of one world, whether or not a node is using it. Whatever is read of
+/// a log is a true beginning of it, though a busy node may remove a snapshot before it is loaded.
+pub fn read_kept_log(data: &Path, name: &str) -> Result<KeptLog> {
+    let (verifier, mut recovered, listing) = inspect(data, DataFolder::unlocked)?;
+    if let Some(damage @ Doubt::Damaged { .. }) = recovered.doubt
+        && holder(data)?.is_none()
+    {
+        anyhow::bail!("{damage}");
+    }
+    let row = (listing.world).and_then(|it| directory::find(it.tables(), name));
+    let found = row.and_then(|row| recovered.worlds.remove_entry(&row.id));
+    let (world, log) = found.with_context(|| format!("this folder has no world `{name}`"))?;
+    Ok(KeptLog {
+        folder: verifier.folder,
+        world,
+        condemned: reprise_node::condemned(&log),
+        log,
+    })
+}
+
+/// Reads the log, and replays the directory, which it takes out of that.
+fn inspect(
+    data: &Path,
+    open: fn(&Path) -> io::Result<DataFolder>,
+) -> Result<(Verifier, Recovered, Verified)> {
+    let context = || format!("cannot read the data folder {}", data.display());
+    let folder = Arc::new(open(data).with_context(context)?);
+    let (owner, mut recovered) = Log::inspect(&*folder)?
+        .with_context(|| format!("there is no log in {}", data.display()))?;
+    let verifier = Verifier {
+        folder,
+        node: owner.node,
+        aborts: read_aborts(data).with_context(context)?,
+        runtime: Runtime::new(Compilation::Parallel)?,
+    };
+    let log = recovered.worlds.remove(&WorldId::DIRECTORY);
+    let listing = replay(&verifier, WorldId::DIRECTORY, &log.unwrap_or_default());
+    Ok((verifier, recovered, listing))
 }
 
 fn replay(verifier: &Verifier, id: WorldId, log: &WorldLog) -> Verified {

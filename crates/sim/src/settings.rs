@@ -152,6 +152,7 @@ impl Settings {
             sign_in: Default::default(),
             gateways: self.gateways,
             vouched: false,
+            archiving: None,
             tuning: self.tuning.clone(),
         }
     }

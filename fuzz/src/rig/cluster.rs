@@ -183,6 +183,7 @@ impl Process {
             sign_in: Default::default(),
             gateways: 1,
             vouched: false,
+            archiving: None,
             tuning,
         };
         let (worlds, doubt) = Default::default();

@@ -1,6 +1,7 @@
 //! `reprise node`: turns flags into a server's settings, and runs it.
 
 mod file;
+mod archive;
 mod join;
 mod logging;
 mod machine;
@@ -20,6 +21,7 @@ use reprise_types::NodeId;
 
 pub(crate) use self::file::read_arguments;
 use self::logging::LogFormat;
+use self::archive::ArchiveFlags;
 use self::machine::MachineFlags;
 use self::security::Security;
 use crate::api::{Cluster, path_step};
@@ -132,6 +134,8 @@ struct Node {
     log_format: LogFormat,
     #[command(flatten)]
     security: Security,
+    #[command(flatten)]
+    archive: ArchiveFlags,
 }
 
 /// A `--member`.
@@ -241,6 +245,7 @@ impl Node {
             sign_in: self.security.sign_in()?,
             gateways: self.gateways.unwrap_or(gateways),
             vouched: self.vouch,
+            archiving: self.archive.open()?,
             tuning: self.tuning(),
         })
     }

@@ -50,7 +50,10 @@ impl Snapshot {
     pub fn piece_extent(&self, number: u32) -> Result<(String, Range<u64>)> {
         let piece = self.piece(number)?;
         let (first, last) = (piece[0], piece[piece.len() - 1]);
-        Ok((pack_name(self.label().world, first.pack), first.offset..last.end()))
+        Ok((
+            pack_name(self.label().world, first.pack),
+            first.offset..last.end(),
+        ))
     }
 
     /// Reads and checks a piece for a peer's [`Receiver`].

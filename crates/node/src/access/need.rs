@@ -34,6 +34,8 @@ impl RequestKind {
             Self::Call { .. } => Need::Act,
             Self::Logs { .. } | Self::Fleet(Copies) => Need::Inspect,
             Self::Publish { .. }
+            | Self::Restore { .. }
+            | Self::Import { .. }
             | Self::Failover
             | Self::FailInput { .. }
             | Self::Fleet(CreateWorld | DeleteWorld | AddCopy(_) | RemoveCopy(_)) => Need::Manage,

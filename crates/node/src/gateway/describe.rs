@@ -80,6 +80,7 @@ impl Gateway {
         let catalog = venue.catalog.as_ref().filter(|_| asker.is_owner());
         // A state hash is a sum over rows, so two of them would let a player test guesses at one.
         let hashes = state.filter(|_| asker.is_owner()).map(|(_, hashes)| hashes);
+        let archive = status.archive.as_ref().filter(|_| asker.is_owner());
         let config = &self.process.config;
         json!({
             "role": status.role.name(),
@@ -93,6 +94,9 @@ impl Gateway {
             "serving": status.refusal.is_none(),
             "refusal": status.refusal.as_ref().map(|error| &error.message),
             "stopped_at": status.stopped_at.and_then(|place| place.position),
+            "archive": archive.map(|it| {
+                json!({"life": it.life.to_string(), "position": it.position, "alarm": it.alarm})
+            }),
             "overloaded": status.is_outrun || venue.admission.is_limiting(),
             "refused": self.process.refusals.describe(),
             "upgrade": catalog.and(venue.upgrade.as_deref()).map(upgrade),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use reprise_query::{Catalog, FeedChanges, FeedId};
 use reprise_sandbox::Module;
+use reprise_types::input::Restoration;
 use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::upgrade::Standing;
 use reprise_types::{
@@ -79,12 +80,24 @@ pub enum RequestKind {
     Sql { sql: String, freshness: Freshness },
     /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
     /// "serving", "refusal", "stopped_at", "overloaded", "refused"}` for this node's copy, and for
-    /// the owner `"throttled"`.
+    /// the owner `"throttled"` and `"archive"`.
     Status,
     /// `{"tables": [{"name", "columns"}], "reducers": [{"name", "parameters", "returns"}]}`.
     Schema,
     /// Creates the world if it is new. [`Until`](super::Until) has the answers.
     Publish(Publication),
+    /// Takes a step of a restore, and creates the world if it is new. `{"position", "value": null}`.
+    Restore {
+        step: Restoration,
+        key: Option<String>,
+    },
+    /// Writes rows into a table. `{"position", "value": null}`.
+    Import {
+        table: String,
+        rows: Vec<serde_json::Value>,
+        is_whole: bool,
+        key: Option<String>,
+    },
     /// `{"position", "lines": [{"position", "time", "level", "reducer", "message"}]}`.
     Logs { after: Position },
     /// Makes another copy the primary. `{"epoch", "primary"}` once one is.

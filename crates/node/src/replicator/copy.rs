@@ -8,6 +8,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, Moment, NodeId, Position, WorldId};
 use reprise_world::directory::{Placement, Weight};
 
+use super::archivist::{Archivist, Holdings};
 use super::chores::Chores;
 use super::delivery::Delivery;
 use super::entries::{Entries, Tip};
@@ -33,6 +34,7 @@ pub(super) struct WorldCopy {
     chores: Chores,
     delivery: Delivery,
     keeper: Keeper,
+    archivist: Archivist,
     poison: Poison,
     pace: Pace,
     reads: Reads,
@@ -65,6 +67,7 @@ impl WorldCopy {
             chores: Chores::default(),
             delivery: Delivery::default(),
             keeper: Keeper::new(),
+            archivist: Archivist::default(),
             poison: Poison::new(turn),
             pace: Pace::default(),
             reads: Reads::default(),
@@ -313,6 +316,7 @@ impl WorldCopy {
             delivery: &self.delivery,
             pace: &self.pace,
             tenancy: &self.tenancy,
+            archivist: &self.archivist,
         };
         self.service.review(parts, &mut self.reads, turn);
         if let Some(lead) = self.lead(turn) {
@@ -362,8 +366,26 @@ impl WorldCopy {
         let dispensable = self
             .keeper
             .dispensable(self.stage.entries(), held_by_all, turn);
-        self.stage
-            .trim(dispensable.min(self.delivery.delivered()), turn);
+        let dispensable = self.archive(dispensable.min(self.delivery.delivered()), turn);
+        self.stage.trim(dispensable, turn);
+    }
+
+    /// Returns how much of what is otherwise dispensable the archive has no more need of.
+    fn archive(&mut self, dispensable: LogIndex, turn: &mut Turn<'_>) -> LogIndex {
+        let holdings = Holdings {
+            log: self.stage.entries(),
+            commit: self.stage.commit(),
+            docket: &self.poison.docket,
+            shown: self.service.is_serving().then(|| self.delivery.progress()),
+            proven: self.keeper.proven(),
+            is_primary: self.stage.primary() == Some(turn.config().node),
+            dispensable,
+        };
+        let dispensable = self.archivist.advance(&holdings, turn);
+        if let Some((index, problem)) = self.archivist.take_damage() {
+            self.keeper.on_damaged(index, problem, turn);
+        }
+        dispensable
     }
 
     fn execute(&mut self, turn: &mut Turn<'_>) {

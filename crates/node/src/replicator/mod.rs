@@ -4,6 +4,7 @@
 //! life, and a copy gets a turn only when something has happened to it or it has set an alarm. So
 //! an idle world costs no time and no messages.
 
+mod archivist;
 mod chores;
 mod copy;
 mod delivery;
@@ -40,6 +41,7 @@ use reprise_types::roster::Roster;
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_world::directory;
 
+pub use self::archivist::Archiving;
 use self::copy::WorldCopy;
 pub use self::event::ReplicatorEvent;
 pub(crate) use self::event::{Effort, Fault, Progress, ToReplicator};
@@ -177,6 +179,7 @@ impl Replicator {
                 directory_calls: Vec::new(),
                 next_trim_at: now.steady,
                 jobs: BTreeMap::new(),
+                backlog: Arc::default(),
             },
             recovered: Some(recovered),
             copies: BTreeMap::new(),

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use reprise_types::{ErrorCode, Moment};
 
+use super::archivist::Archivist;
 use super::delivery::Delivery;
 use super::group::Group;
 use super::keeper::Keeper;
@@ -39,6 +40,7 @@ pub(super) struct Parts<'a> {
     pub delivery: &'a Delivery,
     pub pace: &'a Pace,
     pub tenancy: &'a Tenancy,
+    pub archivist: &'a Archivist,
 }
 
 impl Service {
@@ -50,6 +52,7 @@ impl Service {
             delivery,
             pace,
             tenancy,
+            archivist,
         } = parts;
         let stopped = keeper.stopped().or(self.dispute(delivery, turn));
         let (role, trouble) = match (stage, stopped) {
@@ -103,6 +106,7 @@ impl Service {
             stopped_at: keeper.stopped_at(),
             case: docket.latest().cloned(),
             is_outrun: pace.is_outrun(turn),
+            archive: archivist.status(),
         };
         self.meter(turn).on_headway(headway(delivery));
         self.announce(status, turn);

@@ -12,6 +12,7 @@ use reprise_types::roster::Roster;
 use reprise_types::{BootId, Identity, Moment, NodeId, Timestamp, WorldId};
 use reprise_world::directory;
 
+use super::archivist::Backlog;
 use super::message::{Body, Message};
 use super::peers::Peers;
 use super::writes::Writes;
@@ -36,6 +37,7 @@ pub(super) struct Host {
     pub next_trim_at: Moment,
     /// Held by each of a world's jobs while it works, so that they can be counted.
     pub jobs: BTreeMap<WorldId, Arc<()>>,
+    pub backlog: Backlog,
 }
 
 impl Host {

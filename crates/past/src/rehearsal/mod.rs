@@ -13,7 +13,7 @@ use reprise_types::{Bytes, Position};
 use reprise_world::World;
 
 use self::pairing::Pairing;
-pub use self::report::{Difference, ReducerReport, Rehearsal, TableReport, Verdict};
+pub use self::report::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
 use crate::playhead::Step;
 use crate::{Deed, Past, Span, deed};
 
@@ -90,9 +90,12 @@ impl Understudy {
             // A tick may fire other timers under the candidate, so the likest is taken.
             let is_like = |it: &Deed| (it.name(), it.caller) == (deed.name(), deed.caller);
             let is_same = |it: &Deed| is_like(it) && it.arguments == deed.arguments;
-            let place = (rehearsed.iter().position(is_same)).or_else(|| rehearsed.iter().position(is_like));
+            let place =
+                (rehearsed.iter().position(is_same)).or_else(|| rehearsed.iter().position(is_like));
             let twin = place.map(|place| rehearsed.remove(place));
-            let verdict = twin.as_ref().map_or(Verdict::NotRun, |twin| self.judge(deed, twin));
+            let verdict = twin
+                .as_ref()
+                .map_or(Verdict::NotRun, |twin| self.judge(deed, twin));
             report.note(verdict, Some(deed), twin.as_ref());
         }
         (rehearsed.iter()).for_each(|extra| report.note(Verdict::Extra, None, Some(extra)));

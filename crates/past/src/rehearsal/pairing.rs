@@ -45,7 +45,11 @@ impl Pairing {
             Some(Pair { ids, columns })
         };
         Self {
-            pairs: (0..).map(TableId).zip(&recorded.tables).filter_map(pair).collect(),
+            pairs: (0..)
+                .map(TableId)
+                .zip(&recorded.tables)
+                .filter_map(pair)
+                .collect(),
             is_identical: recorded.tables == candidate.tables,
         }
     }
@@ -73,11 +77,18 @@ impl Pairing {
             let pair = pair_of(event.table)?;
             Some((pair, share(pair, &event.row)))
         });
-        (changed.map(|(key, (_, last))| (key, last)).collect(), events.collect())
+        (
+            changed.map(|(key, (_, last))| (key, last)).collect(),
+            events.collect(),
+        )
     }
 
-    pub(super) fn compare_tables(&self, (recorded, candidate): (&Tables, &Tables)) -> Vec<TableReport> {
-        let may_differ = |it: &&Pair| recorded.table_hash(it.ids[0]) != candidate.table_hash(it.ids[1]);
+    pub(super) fn compare_tables(
+        &self,
+        (recorded, candidate): (&Tables, &Tables),
+    ) -> Vec<TableReport> {
+        let may_differ =
+            |it: &&Pair| recorded.table_hash(it.ids[0]) != candidate.table_hash(it.ids[1]);
         let reports = self.pairs.iter().filter(may_differ);
         let reports = reports.map(|pair| pair.compare([recorded, candidate]));
         reports.filter(|it| !it.examples.is_empty()).collect()
@@ -99,8 +110,12 @@ impl Pair {
             [old, new][side].write_key(&mut key, IndexId::PRIMARY, row);
             tables[1 - side].get(self.ids[1 - side], &key)
         };
-        let olds = tables[0].rows(self.ids[0]).map(|row| (Some(row), twin(0, row)));
-        let news = tables[1].rows(self.ids[1]).filter(|row| twin(1, row).is_none());
+        let olds = tables[0]
+            .rows(self.ids[0])
+            .map(|row| (Some(row), twin(0, row)));
+        let news = tables[1]
+            .rows(self.ids[1])
+            .filter(|row| twin(1, row).is_none());
 
         let mut report = TableReport {
             table: old.name.clone(),
@@ -114,7 +129,9 @@ impl Pair {
                 (None, _) => report.added += 1,
             }
             if report.examples.len() < EXAMPLE_ROWS {
-                report.examples.push(change_json((old, before), (new, after)));
+                report
+                    .examples
+                    .push(change_json((old, before), (new, after)));
             }
         }
         report

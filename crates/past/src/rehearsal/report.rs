@@ -97,7 +97,12 @@ impl Rehearsal {
         !self.differences.is_empty() || !self.tables.is_empty()
     }
 
-    pub(super) fn note(&mut self, verdict: Verdict, recorded: Option<&Deed>, candidate: Option<&Deed>) {
+    pub(super) fn note(
+        &mut self,
+        verdict: Verdict,
+        recorded: Option<&Deed>,
+        candidate: Option<&Deed>,
+    ) {
         let name = recorded.or(candidate).expect("one of them ran").name();
         let reducer = self.reducers.entry(name.to_owned()).or_default();
         recorded.inspect(|deed| reducer.recorded.add(deed));
@@ -116,6 +121,11 @@ impl Rehearsal {
 }
 
 impl Work {
+    /// For one transaction, if there were any.
+    pub fn mean_us(&self) -> Option<f64> {
+        (self.runs > 0).then(|| self.total_us as f64 / self.runs as f64)
+    }
+
     fn add(&mut self, deed: &Deed) {
         self.runs += 1;
         self.total_us += u64::from(deed.finished.work_us);

@@ -59,11 +59,16 @@ impl DataFolder {
 
     /// For a folder that no node is using. None can start on it while this is open.
     pub(crate) fn read_only(path: &Path) -> io::Result<Self> {
-        let handle = fs::File::open(path)?;
-        handle.try_lock_shared().map_err(explain_lock)?;
+        let folder = Self::unlocked(path)?;
+        folder.handle.try_lock_shared().map_err(explain_lock)?;
+        Ok(folder)
+    }
+
+    /// For reading only, behind the back of any node that is using it.
+    pub(crate) fn unlocked(path: &Path) -> io::Result<Self> {
         Ok(Self {
             path: path.to_owned(),
-            handle,
+            handle: fs::File::open(path)?,
             closer: mpsc::channel().0,
             is_writable: false,
         })

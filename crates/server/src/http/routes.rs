@@ -8,12 +8,12 @@ use reprise_node::{
 };
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, Position};
+use reprise_types::{Error, ErrorCode, Identity, Position, wire};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpRequest;
-use crate::limits::{BODY_TIMEOUT, MAX_JSON_BYTES};
+use crate::limits::{BODY_TIMEOUT, MAX_JSON_BYTES, MAX_RESTORE_BYTES};
 
 /// What anyone may ask for, with no token.
 pub(super) enum Open {
@@ -114,6 +114,20 @@ async fn of_world(
                 until: until(http)?,
             })
         }
+        ("POST", ["restore" | "import", ..]) if !caller.is_owner() => {
+            return Err(ErrorCode::Forbidden.because("that needs an admin token"));
+        }
+        ("POST", ["restore"]) => RequestKind::Restore {
+            step: wire::decode(&body(http, MAX_RESTORE_BYTES).await?)
+                .map_err(|_| malformed("that is no step of a restore; use `reprise restore`"))?,
+            key: header(http, "Idempotency-Key")?.map(str::to_owned),
+        },
+        ("POST", &["import", table]) => RequestKind::Import {
+            table: table.to_owned(),
+            rows: json_lines(&body(http, MAX_JSON_BYTES).await?)?,
+            is_whole: parameter(http, "replace")?.unwrap_or(false),
+            key: header(http, "Idempotency-Key")?.map(str::to_owned),
+        },
         ("POST", ["failover"]) => RequestKind::Failover,
         ("POST", ["fail-input"]) => RequestKind::FailInput {
             position: (parameter(http, "position")?.map(Position))
@@ -177,6 +191,12 @@ fn arguments(body: &[u8]) -> Result<Value, Error> {
     serde_json::from_slice(body).map_err(|error| {
         ErrorCode::BadArguments.because(format!("the arguments are not JSON: {error}"))
     })
+}
+
+fn json_lines(body: &[u8]) -> Result<Vec<Value>, Error> {
+    let rows = serde_json::Deserializer::from_slice(body).into_iter();
+    (rows.collect::<Result<_, _>>())
+        .map_err(|error| ErrorCode::BadArguments.because(format!("the rows are not JSON: {error}")))
 }
 
 fn newcomer(name: &str, body: &[u8]) -> Result<Newcomer, Error> {

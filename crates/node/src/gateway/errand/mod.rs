@@ -6,6 +6,7 @@
 mod condemn;
 mod cut_off;
 mod fleet;
+mod load;
 mod publish;
 mod steps;
 mod tokens;
@@ -318,7 +319,7 @@ impl Gateway {
             .get_mut(&ticket)
             .expect("only errands are prodded");
         let timeout = match errand.kind {
-            RequestKind::Publish(_) => PUBLISH_TIMEOUT,
+            RequestKind::Publish(_) | RequestKind::Restore { .. } => PUBLISH_TIMEOUT,
             _ => tuning.request_timeout,
         };
         let waited = now.since(errand.began_at);

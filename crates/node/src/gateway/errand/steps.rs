@@ -63,7 +63,7 @@ impl Gateway {
             (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
                 errand.show_plan(None)
             }
-            (None, RequestKind::Publish(_)) => {
+            (None, RequestKind::Publish(_) | RequestKind::Restore { .. }) => {
                 let create =
                     Action::Invoke(directory::calls::create_world(&errand.name, &self.boots));
                 self.propose(WorldId::DIRECTORY, ticket, errand, create, Type::U64)
@@ -136,6 +136,13 @@ impl Gateway {
             ))),
             &RequestKind::Logs { after } => Ok(self.ask(world, ToExecutor::Logs { ticket, after })),
             RequestKind::Publish(publication) => self.publish(world, ticket, errand, publication),
+            RequestKind::Restore { step, .. } => self.restore(world, ticket, errand, step),
+            RequestKind::Import {
+                table,
+                rows,
+                is_whole,
+                ..
+            } => self.import(world, ticket, errand, (table, rows, *is_whole)),
             RequestKind::Failover => Ok(self.fail_over(world, errand)),
             RequestKind::Status
             | RequestKind::FailInput { .. }
@@ -229,6 +236,8 @@ impl Gateway {
         // Without the client's key, one of our own still makes our own retries safe.
         let key = match &errand.kind {
             RequestKind::Call { key: Some(key), .. }
+            | RequestKind::Restore { key: Some(key), .. }
+            | RequestKind::Import { key: Some(key), .. }
             | RequestKind::Publish(Publication { key: Some(key), .. })
                 if world != WorldId::DIRECTORY =>
             {
@@ -265,7 +274,11 @@ impl Gateway {
         Step::Wait(Wait::Result)
     }
 
-    fn catalog(&mut self, world: WorldId, errand: &Errand) -> Result<Arc<Catalog>, Error> {
+    pub(super) fn catalog(
+        &mut self,
+        world: WorldId,
+        errand: &Errand,
+    ) -> Result<Arc<Catalog>, Error> {
         self.venues
             .get(world)
             .catalog

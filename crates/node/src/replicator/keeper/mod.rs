@@ -17,7 +17,7 @@ mod save;
 mod shards;
 mod shelf;
 
-use reprise_disk::snapshot::Label;
+use reprise_disk::snapshot::{Label, Snapshot};
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position};
@@ -83,6 +83,19 @@ impl Keeper {
 
     pub(super) fn stopped_at(&self) -> Option<Place> {
         self.stopped_at
+    }
+
+    /// The newest snapshot that a majority has borne out.
+    pub(super) fn proven(&self) -> Option<&Snapshot> {
+        self.shelf.all_proven().next()
+    }
+
+    /// Someone could not read the snapshot at this entry, so another is made.
+    pub(super) fn on_damaged(&mut self, index: LogIndex, problem: String, turn: &mut Turn<'_>) {
+        let world = turn.world;
+        turn.report(Report::SnapshotFailed { world, problem });
+        self.shelf.forget_damaged(index);
+        turn.again();
     }
 
     pub(super) fn want_snapshot(&mut self, first: LogIndex) {

@@ -165,7 +165,7 @@ impl Shelf {
         }
     }
 
-    fn all_proven(&self) -> impl Iterator<Item = &Snapshot> {
+    pub(super) fn all_proven(&self) -> impl Iterator<Item = &Snapshot> {
         let newest = self.proven.iter().map(|(snapshot, _)| snapshot);
         newest.chain(self.anchor.snapshot())
     }
@@ -237,7 +237,7 @@ impl Shelf {
         }
     }
 
-    fn forget_damaged(&mut self, index: LogIndex) {
+    pub(super) fn forget_damaged(&mut self, index: LogIndex) {
         let is_it = |snapshot: &Snapshot| snapshot.label().index == index;
         if self.anchor.snapshot().is_some_and(is_it) {
             self.anchor = Anchor::Lost;

@@ -1,0 +1,92 @@
+//! `reprise bisect`: the transaction after which a condition began to hold.
+
+use anyhow::{Result, bail};
+use reprise_past::{Bisection, Condition, Deed, Finding};
+use serde_json::{Value as Json, json};
+
+use super::Passage;
+use super::show::{self, FAINT, STRONG, count, indent, paint};
+use crate::output::{Output, rows_table};
+
+#[derive(clap::Args)]
+pub(crate) struct Bisect {
+    /// The condition: a SELECT that finds a row, or whose count or sum is not zero
+    #[arg(long, value_name = "SQL")]
+    until: String,
+    /// Look instead for the first change in the query's answer, as of a total that should be constant
+    #[arg(long)]
+    changes: bool,
+    /// Test every state from the start, so as not to miss a condition that held only for a while
+    #[arg(long)]
+    thorough: bool,
+    #[command(flatten)]
+    passage: Passage,
+}
+
+impl Bisect {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let (past, span) = self.passage.open()?;
+        let condition = Condition {
+            sql: self.until,
+            is_change: self.changes,
+            is_thorough: self.thorough,
+        };
+        let bisection = past.bisect(span, &condition)?;
+        let from = bisection.from;
+        match &bisection.finding {
+            Finding::Culprit { deed, answer } => {
+                let json = json!({
+                    "position": deed.position,
+                    "transaction": deed.to_json(),
+                    "rows": answer,
+                    "from": from,
+                    "tests": bisection.tests,
+                    "exhaustive": bisection.is_exhaustive,
+                });
+                output.show(&json, || {
+                    accuse(&bisection, deed, answer, &self.passage.world)
+                })
+            }
+            Finding::Always => bail!("it already held at position {from}, where the search began"),
+            Finding::Never { through } if bisection.is_exhaustive => {
+                bail!("it never held from position {from} to {through}")
+            }
+            Finding::Never { through } => bail!(
+                "it held at none of {} from position {from} to {through}; --thorough tests them all",
+                count(bisection.tests, "sampled state")
+            ),
+        }
+    }
+}
+
+fn accuse(bisection: &Bisection, deed: &Deed, answer: &[Json], world: &str) -> String {
+    let (position, from) = (deed.position, bisection.from);
+    let tests = count(bisection.tests, "test");
+    let certainty = match bisection.is_exhaustive {
+        true => format!("It had never held since position {from} ({tests})."),
+        false => {
+            format!("It was false just before ({tests}). --thorough looks for an earlier time.")
+        }
+    };
+    let answer = rows_table(answer).unwrap_or_else(|| "no rows".to_owned());
+    let before = position.0.saturating_sub(1);
+    let paragraphs = [
+        paint(
+            STRONG,
+            format!("The condition began to hold at position {position}:"),
+        ),
+        indent(&show::deed(&deed.to_json())),
+        "The query then gave:".to_owned(),
+        indent(&answer),
+        certainty,
+        paint(
+            FAINT,
+            format!(
+                "See how it came about:  reprise history -w {world} --to {position}\n\
+                 Try a fix against it:   reprise replay -w {world} --module PATH\n\
+                 Go back to before it:   reprise restore -w {world} --at {before} --as NEW"
+            ),
+        ),
+    ];
+    paragraphs.join("\n\n")
+}

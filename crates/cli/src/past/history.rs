@@ -1,0 +1,76 @@
+//! `reprise history`: transactions, with their arguments, outcomes and changes.
+
+use std::ops::ControlFlow;
+
+use anyhow::Result;
+use reprise_past::{Deed, Filter, RowPattern};
+use reprise_types::Identity;
+
+use super::{Passage, show};
+use crate::output::Output;
+
+const USUAL_LIMIT: usize = 20;
+
+#[derive(clap::Args)]
+pub(crate) struct History {
+    /// Only those of this identity, or of `owner` or `timer`
+    #[arg(long, value_name = "IDENTITY", value_parser = identity)]
+    caller: Option<Identity>,
+    /// Only those of this reducer
+    #[arg(long, value_name = "NAME")]
+    reducer: Option<String>,
+    /// Only those that wrote such a row: `item`, `item:id=7` or `vein:chunk=3,ore_left=0`
+    #[arg(long, value_name = "TABLE[:COLUMN=VALUE,…]")]
+    row: Option<RowPattern>,
+    /// Only those that failed
+    #[arg(long)]
+    failed: bool,
+    /// How many: the first after --from, or else the last [default: all after --from, or else 20]
+    #[arg(long, short = 'n', value_parser = clap::value_parser!(u32).range(1..))]
+    limit: Option<u32>,
+    #[command(flatten)]
+    passage: Passage,
+}
+
+impl History {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let (past, span) = self.passage.open()?;
+        let filter = Filter {
+            caller: self.caller,
+            reducer: self.reducer,
+            row: self.row,
+            has_failed: self.failed,
+        };
+        let (limit, mut shown) = (self.limit.map(|it| it as usize), 0);
+        let mut print = |deed: Deed| {
+            let deed = deed.to_json();
+            output.show(&deed, || show::deed(&deed) + "\n")?;
+            shown += 1;
+            Ok(match Some(shown) == limit {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            })
+        };
+
+        if span.from.is_some() {
+            past.history(span, &filter, print)?;
+        } else {
+            let latest = past.latest(span, &filter, limit.unwrap_or(USUAL_LIMIT))?;
+            latest
+                .into_iter()
+                .try_for_each(|deed| print(deed).map(drop))?;
+        }
+        if shown == 0 && !output.json {
+            eprintln!("no such transaction is recorded");
+        }
+        Ok(())
+    }
+}
+
+fn identity(text: &str) -> Result<Identity, &'static str> {
+    match text {
+        "owner" => Ok(Identity::OWNER),
+        "timer" => Ok(Identity::WORLD),
+        _ => Identity::parse(text).ok_or("an identity is 32 hexadecimal digits"),
+    }
+}

@@ -1,0 +1,154 @@
+//! `reprise replay`: what a candidate module would have made of the recorded traffic.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use reprise_past::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
+use serde_json::{Value as Json, json};
+
+use super::Passage;
+use super::show::{self, FAINT, GOOD, STRONG, count, indent, paint, thousands};
+use crate::output::{Output, rows_table};
+use crate::requests::read_module;
+
+/// The differences that are shown in full. `--json` has one of each kind for every reducer.
+const DIFFERENCES_SHOWN: usize = 3;
+
+#[derive(clap::Args)]
+pub(crate) struct Replay {
+    /// The candidate: a module's folder, or a built `.wasm` file
+    #[arg(long, value_name = "PATH")]
+    module: PathBuf,
+    /// Exit with 1 if any outcome or table would differ, as a gate before publishing
+    #[arg(long)]
+    expect_same: bool,
+    #[command(flatten)]
+    passage: Passage,
+}
+
+/// The differences have been shown, and only the exit code is left to give.
+#[derive(Debug, thiserror::Error)]
+#[error("the candidate differs")]
+pub(crate) struct Differs;
+
+impl Replay {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let module = read_module(&self.module)?.into();
+        let (past, span) = self.passage.open()?;
+        let rehearsal = past.rehearse(span, &module)?;
+        output.show(&json!(rehearsal), || describe(&rehearsal))?;
+        match self.expect_same && rehearsal.differs() {
+            true => Err(Differs.into()),
+            false => Ok(()),
+        }
+    }
+}
+
+fn describe(rehearsal: &Rehearsal) -> String {
+    let reducers = Vec::from_iter(rehearsal.reducers.iter().map(reducer_row));
+    let mut paragraphs = vec![summary(rehearsal)];
+    paragraphs.extend(rows_table(&reducers));
+
+    let shown = rehearsal.differences.iter().take(DIFFERENCES_SHOWN);
+    for (place, it) in shown.enumerate() {
+        let title = if place == 0 {
+            "The first difference"
+        } else {
+            "Later, and perhaps because of that"
+        };
+        paragraphs.push(paint(STRONG, format!("{title}: it {}", words(it.verdict))));
+        paragraphs.push(indent(&difference(it)));
+    }
+    if !rehearsal.tables.is_empty() {
+        paragraphs.push(paint(STRONG, "How the tables would have ended up"));
+        paragraphs.extend(rehearsal.tables.iter().map(|it| indent(&table(it))));
+    }
+    paragraphs.join("\n\n")
+}
+
+fn summary(rehearsal: &Rehearsal) -> String {
+    let verdicts = || rehearsal.reducers.values().flat_map(|it| &it.verdicts);
+    let total: u64 = verdicts().map(|(_, count)| count).sum();
+    let others = verdicts().filter(|(verdict, _)| **verdict != Verdict::Same);
+    let finding = match others.map(|(_, count)| count).sum() {
+        0 if !rehearsal.differs() => paint(GOOD, "Every outcome and every row would be the same."),
+        others => paint(
+            STRONG,
+            format!("{} would have gone differently.", thousands(others)),
+        ),
+    };
+
+    let (from, through) = (rehearsal.starts[0], rehearsal.through);
+    let total = count(total, "transaction");
+    let mut text = format!("Replayed {total}, from position {from} to {through}. {finding}");
+    for start in &rehearsal.starts[1..] {
+        text += &format!("\nAt {start} a module was published, and the candidate began afresh.");
+    }
+    text
+}
+
+fn reducer_row((name, report): (&String, &ReducerReport)) -> Json {
+    let others = report
+        .verdicts
+        .iter()
+        .filter(|(it, _)| **it != Verdict::Same);
+    let others = others.map(|(it, count)| format!("{} × {}", thousands(*count), words(*it)));
+    let (then, now) = (&report.recorded, &report.candidate);
+    let shift = |then: Option<String>, now: Option<String>| match (then, now) {
+        (Some(then), Some(now)) if then != now => format!("{then} → {now}"),
+        (then, now) => then.or(now).unwrap_or_default(),
+    };
+    let mean = |it| Some(format!("{:.1}", Work::mean_us(it)?));
+    let most = |it: &Work| (it.runs > 0).then(|| thousands(it.most_us.into()));
+    json!({
+        "reducer": name,
+        "runs": thousands(then.runs),
+        "mean µs": shift(mean(then), mean(now)),
+        "most µs": shift(most(then), most(now)),
+        "differences": Vec::from_iter(others).join(", "),
+    })
+}
+
+fn words(verdict: Verdict) -> &'static str {
+    match verdict {
+        Verdict::Same => "is the same",
+        Verdict::NowFails => "now fails",
+        Verdict::NowSucceeds => "now succeeds",
+        Verdict::OtherAnswer => "answers otherwise",
+        Verdict::OtherWrites => "writes otherwise",
+        Verdict::NotRun => "does not run",
+        Verdict::Extra => "runs only now",
+    }
+}
+
+fn difference(difference: &Difference) -> String {
+    let sides = [
+        ("as recorded", &difference.recorded),
+        ("with the candidate", &difference.candidate),
+    ];
+    let heading = sides
+        .iter()
+        .find_map(|(_, deed)| deed.as_ref())
+        .map(show::heading);
+    let sides = sides.map(|(label, deed)| {
+        let body = deed.as_ref().map_or("nothing".to_owned(), show::body);
+        format!("{}\n{}", paint(FAINT, format!("{label}:")), indent(&body))
+    });
+    Vec::from_iter(heading.into_iter().chain(sides)).join("\n")
+}
+
+fn table(report: &TableReport) -> String {
+    let counts = [
+        (report.added, "more"),
+        (report.removed, "fewer"),
+        (report.changed, "changed"),
+    ];
+    let counts = counts.iter().filter(|(number, _)| *number > 0);
+    let counts = counts.map(|(number, how)| format!("{} {how}", count(*number, "row")));
+    let examples = Vec::from_iter(report.examples.iter().map(|it| show::change(it, 0))).join("\n");
+    let (name, counts) = (
+        paint(STRONG, &report.table),
+        Vec::from_iter(counts).join(", "),
+    );
+    format!("{name}: {counts}\n{}", indent(&examples))
+}

@@ -1,0 +1,60 @@
+//! One job at a time that goes to the archive, and what went wrong with the last.
+
+use reprise_archive::ArchiveError;
+use reprise_types::Moment;
+use reprise_types::probe::reached;
+
+use crate::Effect;
+use crate::limits::ARCHIVE_PATIENCE;
+use crate::pending::Pending;
+use crate::replicator::turn::Turn;
+
+pub(super) type Outcome<T> = Result<T, ArchiveError>;
+
+pub(super) struct Errand<T> {
+    job: Option<(Pending<Outcome<T>>, Moment)>,
+    pub problem: Option<String>,
+}
+
+impl<T> Default for Errand<T> {
+    fn default() -> Self {
+        Self {
+            job: None,
+            problem: None,
+        }
+    }
+}
+
+impl<T: Send + 'static> Errand<T> {
+    pub(super) fn is_out(&self) -> bool {
+        self.job.is_some()
+    }
+
+    pub(super) fn send(
+        &mut self,
+        name: &'static str,
+        turn: &mut Turn<'_>,
+        work: impl FnOnce() -> Outcome<T> + Send + 'static,
+    ) {
+        let (pending, promise) = Pending::new(turn.world);
+        (turn.effects).push(Effect::remote_job(name, move || promise.keep(work())));
+        self.job = Some((pending, turn.wake_after(ARCHIVE_PATIENCE)));
+    }
+
+    /// The job's outcome, once. A job that hangs is waited for, lest they pile up, but is a problem.
+    pub(super) fn take(&mut self, turn: &mut Turn<'_>) -> Option<Outcome<T>> {
+        let (pending, overdue_at) = self.job.as_ref()?;
+        let outcome = pending.take();
+        if outcome.is_some() {
+            self.job = None;
+        } else if turn.has_come(*overdue_at) && self.problem.is_none() {
+            self.problem = Some(format!("no answer has come in {ARCHIVE_PATIENCE:?}"));
+        }
+        outcome
+    }
+
+    pub(super) fn fail(&mut self, error: &ArchiveError) {
+        reached("node: the archive fails");
+        self.problem = Some(error.to_string());
+    }
+}

@@ -1,0 +1,174 @@
+//! A voter's part in keeping the world's archive: what goes there and when, and how long the log
+//! waits for it.
+//!
+//! The primary sends the log as it grows, and now and then a snapshot. But no copy relies on that:
+//! each looks for itself before it drops an entry, and sends what it finds missing. So a failover
+//! leaves no gap, and the copies need say nothing to each other. Play never waits for any of it.
+
+mod backlog;
+mod errand;
+mod log;
+mod snapshots;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reprise_archive::{Archive, Bucket, Policy};
+use reprise_disk::snapshot::Snapshot;
+use reprise_types::probe::{planted, reached};
+use reprise_types::{LogIndex, Position, WorldId};
+
+pub(super) use self::backlog::Backlog;
+use self::backlog::Share;
+use self::log::{LogSender, Mark};
+use self::snapshots::SnapshotSender;
+use super::Progress;
+use super::entries::Entries;
+use super::turn::Turn;
+use crate::Report;
+use crate::docket::Docket;
+use crate::status::ArchiveStatus;
+
+/// Where a node archives its worlds, and how. It should be the same on every node.
+#[derive(Clone)]
+pub struct Archiving {
+    /// Only jobs touch it.
+    pub bucket: Arc<dyn Bucket>,
+    /// How long a primary lets committed entries gather. It is what losing the whole cluster costs.
+    pub interval: Duration,
+    /// What is kept.
+    pub policy: Policy,
+    /// The logs that wait for the archive, of all the node's worlds, may take this much memory and
+    /// disk. Beyond it they are trimmed all the same, and the archive gets a gap.
+    pub backlog_bytes: u64,
+    /// The pieces of a snapshot that one job sends.
+    pub pieces_per_job: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Archivist {
+    /// `None` until the directory has said which world this is, and for ever if there is no archive.
+    archive: Option<Archive>,
+    log: LogSender,
+    snapshots: SnapshotSender,
+    share: Share,
+    /// What the operator was last told is wrong.
+    alarm: Option<String>,
+}
+
+/// What the archivist needs to know of its copy.
+pub(super) struct Holdings<'a> {
+    pub log: &'a Entries,
+    pub commit: LogIndex,
+    pub docket: &'a Docket,
+    /// How far the state has come, if it is fit to be shown to clients.
+    pub shown: Option<&'a Progress>,
+    /// The newest snapshot that a majority has borne out.
+    pub proven: Option<&'a Snapshot>,
+    pub is_primary: bool,
+    /// The last entry that nothing else needs the log for.
+    pub dispensable: LogIndex,
+}
+
+/// What each of its parts works with.
+struct Brief<'a> {
+    archive: &'a Archive,
+    settings: &'a Archiving,
+    copy: &'a Holdings<'a>,
+}
+
+impl Archivist {
+    /// Returns the last entry that the log may drop.
+    pub(super) fn advance(&mut self, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> LogIndex {
+        let is_wanted = turn.config().archiving.is_some() && turn.world != WorldId::DIRECTORY;
+        if !is_wanted || !turn.config().votes() {
+            return copy.dispensable;
+        }
+        let process = turn.host.process.clone();
+        let settings = process
+            .config
+            .archiving
+            .as_ref()
+            .expect("it was just asked");
+        if self.archive.is_none() {
+            let known = turn.host.listing.name_and_life(turn.world);
+            self.archive =
+                known.map(|(name, life)| Archive::new(settings.bucket.clone(), &name, life));
+        }
+
+        self.log.note(copy);
+        let pressure = self.weigh(settings, copy, turn);
+        if let Some(archive) = &self.archive {
+            let brief = Brief {
+                archive,
+                settings,
+                copy,
+            };
+            self.log.advance(&brief, pressure, turn);
+            self.snapshots.advance(&brief, self.log.settled(), turn);
+        }
+        self.review_alarm(turn);
+
+        match planted("trim-before-archiving") {
+            true => copy.dispensable,
+            false => copy.dispensable.min(self.log.settled()),
+        }
+    }
+
+    /// Counts the log against the node's allowance while only the archive keeps it from being trimmed,
+    /// and gives it up if there is no more room. Returns whether the archive had better hurry.
+    fn weigh(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> bool {
+        let is_held = copy.dispensable > self.log.settled();
+        let held = if is_held { copy.log.bytes() } else { 0 };
+        let total = self.share.set(held, &turn.host.backlog);
+        if is_held && (total > settings.backlog_bytes || turn.host.writes.is_full()) {
+            reached("node: the log stops waiting for the archive");
+            self.log.forsake(copy.dispensable);
+            self.share.set(0, &turn.host.backlog);
+            let (world, through) = (turn.world, copy.dispensable);
+            turn.report(Report::ArchiveForsaken { world, through });
+        }
+        turn.host.is_leaving || is_held && total > settings.backlog_bytes / 4
+    }
+
+    fn review_alarm(&mut self, turn: &mut Turn<'_>) {
+        let problem = self.log.problem().or(self.snapshots.problem());
+        if problem.is_some() != self.alarm.is_some() {
+            let (world, problem) = (turn.world, problem.map(str::to_owned));
+            self.alarm.clone_from(&problem);
+            turn.report(Report::Archive { world, problem });
+        }
+    }
+
+    /// The snapshot that was found damaged on this node's own disk, if one has been, and how.
+    pub(super) fn take_damage(&mut self) -> Option<(LogIndex, String)> {
+        self.snapshots.damage.take()
+    }
+
+    pub(super) fn status(&self) -> Option<ArchiveStatus> {
+        Some(ArchiveStatus {
+            life: self.archive.as_ref()?.life(),
+            position: self.log.position(),
+            alarm: self.alarm.clone(),
+        })
+    }
+}
+
+impl Holdings<'_> {
+    /// The latest entry that may be archived. To be committed is not enough: an input that no copy
+    /// can run may yet be condemned, and a segment must say so.
+    fn cleared(&self) -> Option<Mark> {
+        let shown = self.shown.filter(|it| !self.docket.is_pending_at(it.index));
+        let shown = shown.map(|it| (it.index, it.position));
+        let proven = self.proven.map(|it| (it.label().index, it.position()));
+        let marks = shown.into_iter().chain(proven);
+        marks.filter(|(index, _)| *index <= self.commit).max()
+    }
+
+    fn condemned(&self) -> Vec<Position> {
+        let condemned = self.docket.condemned();
+        condemned
+            .filter(|_| !planted("archive-forgets-condemned"))
+            .collect()
+    }
+}

@@ -1,0 +1,125 @@
+//! An archive's bucket: a folder, or a store that speaks S3. Both are `object_store`'s.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use reprise_archive::Bucket;
+use reprise_types::Bytes;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::limits::{ARCHIVE_RETRIES, ARCHIVE_RETRY_TIMEOUT, MAX_ARCHIVE_FILE_BYTES};
+
+struct ObjectBucket {
+    store: Box<dyn ObjectStore>,
+    root: Path,
+    /// Callers block on it. They are never on another runtime's threads.
+    runtime: Runtime,
+}
+
+/// Opens `s3://BUCKET/PREFIX`, or a folder, without touching it. The store's address and credentials
+/// come from the `AWS_*` variables.
+pub fn open_bucket(location: &str) -> Result<Arc<dyn Bucket>> {
+    let context = || format!("cannot use {location} as an archive");
+    let (store, root) = locate(location).with_context(context)?;
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("archive");
+    let runtime = builder.enable_all().build()?;
+    Ok(Arc::new(ObjectBucket {
+        store,
+        root,
+        runtime,
+    }))
+}
+
+fn locate(location: &str) -> Result<(Box<dyn ObjectStore>, Path)> {
+    match location.split_once("://") {
+        Some(("s3", rest)) => {
+            let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+            // The node tries again by itself, and should raise its alarm meanwhile.
+            let retry = RetryConfig {
+                max_retries: ARCHIVE_RETRIES,
+                retry_timeout: ARCHIVE_RETRY_TIMEOUT,
+                ..RetryConfig::default()
+            };
+            let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+            Ok((
+                Box::new(builder.with_retry(retry).build()?),
+                Path::parse(prefix)?,
+            ))
+        }
+        Some(_) => bail!("give a folder, or `s3://BUCKET/PREFIX`"),
+        None => {
+            let store = LocalFileSystem::new().with_fsync(true);
+            let root = Path::from_absolute_path(std::path::absolute(location)?)?;
+            Ok((Box::new(store), root))
+        }
+    }
+}
+
+impl ObjectBucket {
+    fn path(&self, path: &str) -> Path {
+        self.root.parts().chain(Path::from(path).parts()).collect()
+    }
+
+    fn wait<T>(&self, work: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+        Ok(self.runtime.block_on(work)?)
+    }
+}
+
+fn names<'a>(paths: impl Iterator<Item = &'a Path>) -> Vec<String> {
+    paths
+        .filter_map(Path::filename)
+        .map(str::to_owned)
+        .collect()
+}
+
+impl Bucket for ObjectBucket {
+    fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.wait(self.store.put(&self.path(path), bytes.into()))
+            .map(drop)
+    }
+
+    fn get(&self, path: &str) -> io::Result<Bytes> {
+        let found = self.wait(self.store.get(&self.path(path)))?;
+        match found.meta.size <= MAX_ARCHIVE_FILE_BYTES {
+            true => self.wait(found.bytes()),
+            false => Err(io::ErrorKind::FileTooLarge.into()),
+        }
+    }
+
+    fn files(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        let (prefix, offset) = (self.path(folder), self.path(&format!("{folder}/{after}")));
+        let list = async {
+            self.store
+                .list_with_offset(Some(&prefix), &offset)
+                .try_collect()
+                .await
+        };
+        let found: Vec<_> = self.wait(list)?;
+        Ok(names(found.iter().map(|it| &it.location)))
+    }
+
+    fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        let found = self.wait(self.store.list_with_delimiter(Some(&self.path(folder))))?;
+        Ok(names(found.common_prefixes.iter()))
+    }
+
+    fn remove(&self, paths: &[String]) -> io::Result<()> {
+        let paths = Vec::from_iter(paths.iter().map(|path| Ok(self.path(path))));
+        let remove = async {
+            let removed = self.store.delete_stream(stream::iter(paths).boxed());
+            let outcomes = removed.map(|outcome| match outcome {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                outcome => outcome.map(drop),
+            });
+            outcomes.try_collect().await
+        };
+        self.wait(remove)
+    }
+}
