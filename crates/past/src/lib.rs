@@ -134,7 +134,8 @@ impl Past {
         Ok(Playhead::new(world, origin.index, stretches))
     }
 
-    fn load(&self, origin: &Origin) -> Result<World> {
+    /// The world at an origin, with nothing replayed.
+    pub fn load(&self, origin: &Origin) -> Result<World> {
         let Some((folder, snapshot)) = self.recording.open(origin)? else {
             return Ok(World::new(self.runtime.clone()));
         };

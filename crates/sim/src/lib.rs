@@ -10,12 +10,14 @@
 //! | `clients` | Players on WebSockets and callers over HTTP |
 //! | `fleet` | An operator's orders, and what is owed to them |
 //! | `settings`, `faults` | What a seed draws |
+//! | `backups` | The archive, its outages, and what must be restored from it |
 //! | `checks`, `model` | What must hold, and the independent answer |
 //! | `workloads` | The games |
 //! | `scale` | One large fleet, measured |
 //! | `batch`, `command`, `trace` | Many seeds on many cores, and what is told of them |
 
 mod agenda;
+mod backups;
 mod batch;
 mod checks;
 mod clients;

@@ -8,6 +8,7 @@ use reprise_sandbox::Runtime;
 use reprise_types::{Moment, NodeId, Position};
 
 use crate::agenda::Agenda;
+use crate::backups::Backups;
 use crate::checks::{Checked, Checker, Promise};
 use crate::clients::{
     Administrator, Caller, CallerEvent, Player, PlayerEvent, Requests, SocketEvent, Sockets,
@@ -37,6 +38,7 @@ pub(crate) struct Simulation {
     pub(crate) storm: Storm,
     pub(crate) stray: Option<Stray>,
     pub(crate) fleet: Fleet,
+    pub(crate) backups: Option<Backups>,
     pub(crate) poison: Option<Poison>,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) machines: Vec<Machine>,
@@ -95,6 +97,8 @@ impl Simulation {
         modules.for_each(|module| settings.make_room_for(module.len()));
         trace.detail(Moment(0), || format!("{settings:?}"));
         trace.detail(Moment(0), || format!("{:?}", settings.tuning));
+        let backups = Backups::draw(storm.ends, dice.fork());
+        (backups.iter()).for_each(|it| trace.detail(Moment(0), || it.describe()));
         let names: Vec<&str> = checker.histories[1..].iter().map(|it| &*it.name).collect();
         let (nodes, players) = (settings.nodes, settings.players);
         let text = format!("{nodes} nodes, {players} players, and {}", names.join(", "));
@@ -121,6 +125,7 @@ impl Simulation {
             administrator: Administrator::default(),
             meter: None,
             stray: None,
+            backups,
             fleet: Fleet::default(),
             poison: None,
             finish_line: None,
@@ -225,6 +230,8 @@ impl Simulation {
         (self.players.iter()).try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
         let mut callers = self.callers.iter().filter(|it| self.owes_service(it.realm));
         callers.try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
+        (self.callers.iter()).try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
+        self.audit_archive()?;
         self.audit_disks()
     }
 }

@@ -125,6 +125,10 @@ impl History {
         entries.last().map_or(Position(0), |(_, end)| *end)
     }
 
+    pub(crate) fn is_published_at(&self, position: Position) -> bool {
+        (self.checkpoints.get(&position)).is_some_and(|it| !it.state.schema().tables.is_empty())
+    }
+
     /// The tables at a position that some copy claims to have reached.
     pub(super) fn state_at(&self, position: Position, promise: Promise) -> Checked<&State> {
         let checkpoint = self.checkpoints.get(&position);

@@ -183,6 +183,7 @@ impl Simulation {
                 self.cue(Cue::Ordered, node);
                 return Ok(());
             }
+            Report::ArchiveForsaken { .. } => self.may_have_lost_entries(node),
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
             Report::Retired => self.has_retired(node)?,
             Report::Dropped { world } => {

@@ -8,6 +8,7 @@ use reprise_node::Node;
 use reprise_types::{Moment, NodeId, probe};
 
 use super::{Internal, Process};
+use crate::backups::Backups;
 use crate::checks::{Checked, Promise, require};
 use crate::disk::Disk;
 use crate::faults::Fault;
@@ -51,6 +52,7 @@ impl Simulation {
         self.checker.ledger.recovered(node, &recovered)?;
 
         let (mut config, seed) = (self.settings.config(node), self.dice.bytes());
+        config.archiving = self.backups.as_ref().map(Backups::settings);
         let runtime = self.runtime.clone();
         let machine = self.machine(node);
         config.vouched = machine.is_vouched_for;

@@ -261,6 +261,11 @@ impl Simulation {
             self.schedule(node, stalled_until, Internal::Job(job));
             return Ok(());
         }
+        let is_remote = job.is_remote;
+        if let Some(until) = is_remote.then(|| self.reach_archive(node)).flatten() {
+            self.schedule(node, until, Internal::Job(job));
+            return Ok(());
+        }
         let (now, name) = (self.now(), job.name);
         self.trace.absorb(now, name.as_bytes());
         (self.trace).detail(now, || {
@@ -282,6 +287,9 @@ impl Simulation {
             };
             vital_to.map(panicked).into_iter().collect()
         });
+        if is_remote {
+            self.sample_archive()?;
+        }
         self.finish_step(node, None, effects)
     }
 

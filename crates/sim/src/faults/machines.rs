@@ -164,6 +164,7 @@ impl Simulation {
         let ending = *self.dice.pick(&[Ending::Crash, Ending::PowerCut]);
         self.take_down(node, ending, until);
         self.checker.ledger.harm(node);
+        self.may_have_lost_entries(node);
 
         let Machine { disk, damaged, .. } = self.machine(node);
         let harm = match (fault, backup) {

@@ -3,7 +3,7 @@
 
 use reprise_sandbox::{HostFault, LoadError};
 use reprise_types::input::Restoration;
-use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, SessionId};
+use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, SessionId, probe};
 
 use crate::limits::MAX_SESSIONS;
 use crate::sessions::{Presence, Receipts, Session};
@@ -25,7 +25,7 @@ impl World {
         if self.clock.is_condemned() {
             return refuse(ErrorCode::Condemned, "an operator had it fail unrun");
         }
-        if self.is_published() {
+        if self.is_published() && !probe::planted("restore-over-live-world") {
             let problem =
                 "that world is live, and a restore never overwrites one; choose a new name";
             return refuse(ErrorCode::Forbidden, problem);

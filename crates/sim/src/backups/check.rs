@@ -1,0 +1,189 @@
+//! What a backup promises. It is read by the code that `reprise restore` runs, and compared with the
+//! one true history.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use reprise_archive::{Archive, Bucket, SnapshotName};
+use reprise_past::{Origin, Past, Point, Reach, Recording};
+use reprise_types::input::{Action, Batch, Input, Keyed, Origin as Asker};
+use reprise_types::{BootId, Identity, LogIndex, NodeId, Position};
+use reprise_world::{Output, World};
+
+use super::Backups;
+use crate::checks::{Checked, History, Promise};
+use crate::settings::VOTERS;
+use crate::simulation::Simulation;
+
+/// The archive's snapshots are looked at after one in so many of the jobs that go to it.
+const JOBS_PER_AUDIT: u32 = 40;
+/// So small that most tables take several steps to restore.
+const STEP_BYTES: usize = 256;
+
+impl Backups {
+    /// A world of a run has only one life.
+    fn archive_of(&self, history: &History) -> Option<Archive> {
+        let bucket: Arc<dyn Bucket> = self.store.files.clone();
+        Archive::lives(&bucket, &history.name).ok()?.pop()
+    }
+
+    /// The snapshots that have not expired, and whether any has or could have.
+    fn kept(&self, archive: &Archive) -> Result<(Vec<SnapshotName>, bool)> {
+        let mut snapshots = archive.snapshots()?;
+        let horizon = snapshots
+            .last()
+            .map(|it| it.time - self.settings.policy.retention);
+        let floor = snapshots.iter().rposition(|it| Some(it.time) <= horizon);
+        Ok((snapshots.split_off(floor.unwrap_or(0)), floor.is_some()))
+    }
+
+    /// The world can be restored to `finish`. And all that retention keeps is in one piece, as long as
+    /// one voter has lost no entry.
+    fn is_complete(&self, history: &History, finish: Position) -> Result<()> {
+        let archive = self.archive_of(history).context("it is empty")?;
+        let through = Reach::of(&archive)?
+            .pop()
+            .context("it has no beginning")?
+            .through;
+        let reached = history.position_after(through);
+        ensure!(
+            reached >= finish,
+            "it reaches position {reached}, and not {finish}"
+        );
+
+        let (kept, has_expired) = self.kept(&archive)?;
+        let floor = kept.first().filter(|_| has_expired);
+        let coverage = archive.coverage(floor.map_or(LogIndex(0), |it| it.index))?;
+        let is_excused = VOTERS.iter().all(|voter| self.forgetful.contains(voter));
+        let is_whole = history.position_after(coverage.through) >= finish;
+        ensure!(is_whole || is_excused, "it has a gap: {coverage:?}");
+        Ok(())
+    }
+}
+
+impl Simulation {
+    pub(crate) fn owed_to_archive(&self, finish_line: &[Position]) -> Option<String> {
+        let backups = self.backups.as_ref()?;
+        let mut histories = self.checker.histories.iter().zip(finish_line).skip(1);
+        histories.find_map(|(history, &finish)| {
+            let problem = backups.is_complete(history, finish).err()?;
+            Some(format!(
+                "the archive of {} is wanting: {problem:#}",
+                history.name
+            ))
+        })
+    }
+
+    /// Whatever is listed can be loaded, wherever the work on it has been cut short.
+    pub(crate) fn sample_archive(&mut self) -> Checked {
+        match self
+            .backups
+            .as_mut()
+            .is_some_and(|it| it.dice.one_in(JOBS_PER_AUDIT))
+        {
+            true => self.for_each_archive(Self::newest_snapshot_is_right),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn audit_archive(&mut self) -> Checked {
+        self.for_each_archive(Self::newest_snapshot_is_right)?;
+        self.for_each_archive(Self::restores)
+    }
+
+    fn for_each_archive(&mut self, check: fn(&mut Self, usize, Archive) -> Result<()>) -> Checked {
+        for realm in 1..self.checker.histories.len() {
+            let history = &self.checker.histories[realm];
+            let name = history.name.clone();
+            if let Some(archive) = self.backups.as_ref().and_then(|it| it.archive_of(history)) {
+                let broken = |it| Promise::Backup.broken(format!("the archive of {name}: {it:#}"));
+                check(self, realm, archive).map_err(broken)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn backups(&mut self) -> &mut Backups {
+        self.backups.as_mut().expect("only an archive is checked")
+    }
+
+    fn past(&self, archive: Archive) -> Past {
+        Past {
+            recording: Box::new(archive),
+            runtime: self.runtime.clone(),
+            threads: 1,
+        }
+    }
+
+    fn newest_snapshot_is_right(&mut self, realm: usize, archive: Archive) -> Result<()> {
+        let Some(newest) = archive.origins()?.pop().filter(|it| it.index > LogIndex(0)) else {
+            return Ok(());
+        };
+        let world = self.past(archive).load(&newest)?;
+        let is_right = self.checker.histories[realm].is_reached_from(world, newest.index);
+        ensure!(is_right, "{newest:?} is of a wrong state");
+        Ok(())
+    }
+
+    /// From some snapshot that is kept, to some position, and from there into a new world.
+    fn restores(&mut self, realm: usize, archive: Archive) -> Result<()> {
+        let (kept, has_expired) = self.backups().kept(&archive)?;
+        let mut origins = archive.origins()?;
+        origins.retain(|it| !has_expired || it.index >= kept[0].index);
+        let origin: Origin = *self
+            .backups()
+            .dice
+            .pick_any(&origins)
+            .context("it is empty")?;
+
+        let history = &self.checker.histories[realm];
+        let through = archive.coverage(origin.index)?.through;
+        let backups = self.backups.as_mut().expect("only an archive is checked");
+        let index = LogIndex(backups.dice.within(origin.index.0..=through.0));
+        let position = history.position_after(index).max(origin.position);
+        if !history.is_published_at(position) {
+            return Ok(());
+        }
+
+        let mut world = self
+            .past(archive)
+            .state_at(Point::Position(position))?
+            .world;
+        let (history, hashes) = (&self.checker.histories[realm], world.hashes());
+        let matches = history.copy_matches(NodeId(0), position, hashes);
+        matches.map_err(|it| anyhow::anyhow!(it.detail))?;
+
+        let mut new = World::new(self.runtime.clone());
+        ensure!(
+            transplant(&world, &mut new)? && new.hashes().state == hashes.state,
+            "it restores wrongly"
+        );
+        ensure!(
+            new.position() > history.position(),
+            "its position goes down"
+        );
+        ensure!(
+            !transplant(&new, &mut world)?,
+            "a restore overwrites a live world"
+        );
+        Ok(())
+    }
+}
+
+/// Returns whether `to` was opened with the state of `from`.
+fn transplant(from: &World, to: &mut World) -> Result<bool> {
+    let steps = from.restoration(STEP_BYTES).context("it has no module")?;
+    let keyed = |(key, step)| {
+        let (node, boot, ticket) = (NodeId(0), BootId(0), 0);
+        Input::Keyed(Box::new(Keyed {
+            origin: Asker { node, boot, ticket },
+            caller: Identity::OWNER,
+            key,
+            action: Action::Restore(step),
+        }))
+    };
+    let batch = Batch::new(from.time(), [0; 16], (0..).zip(steps).map(keyed).collect());
+    let mut output = Output::default();
+    to.apply(&batch, &mut output)?;
+    Ok(output.published)
+}

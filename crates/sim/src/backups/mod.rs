@@ -1,0 +1,108 @@
+//! The archive in a simulated run: a store that has its own bad weather, and what is owed to it.
+
+mod check;
+mod store;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reprise_archive::Policy;
+use reprise_node::Archiving;
+use reprise_types::probe::reached;
+use reprise_types::{Moment, NodeId};
+
+use self::store::Store;
+use crate::dice::Dice;
+use crate::settings::VOTERS;
+use crate::simulation::Simulation;
+
+pub(crate) struct Backups {
+    store: Arc<Store>,
+    settings: Archiving,
+    outages: Vec<Outage>,
+    /// The nodes that have lost entries which they may never have seen archived: by a harmed disk, by
+    /// skipping to a snapshot, or for want of room.
+    forgetful: BTreeSet<NodeId>,
+    dice: Dice,
+}
+
+#[derive(Debug)]
+struct Outage {
+    during: Range<Moment>,
+    /// Otherwise it is every node's.
+    node: Option<NodeId>,
+    /// One request in so many fails. With 0 they all hang instead.
+    odds: u32,
+}
+
+impl Backups {
+    /// Half of the seeds have an archive. Its outages end with the storm.
+    pub(crate) fn draw(storm_ends: Moment, mut dice: Dice) -> Option<Self> {
+        if dice.one_in(2) {
+            return None;
+        }
+        let store = Arc::new(Store::new(dice.fork()));
+        let settings = Archiving {
+            bucket: store.clone(),
+            interval: dice.millis(20..=1000),
+            policy: Policy {
+                snapshot_interval: dice.millis(1..=5000),
+                retention: dice.millis(500..=60_000),
+            },
+            backlog_bytes: dice.magnitude(1 << 10..=1 << 30),
+            pieces_per_job: dice.magnitude(1..=16) as usize,
+        };
+        let outages = (0..dice.within(0..=4)).map(|_| {
+            let start = Moment(dice.within(0..storm_ends.0));
+            Outage {
+                during: start..storm_ends.min(start + dice.millis(50..=20_000)),
+                node: dice.one_in(2).then(|| *dice.pick(&VOTERS)),
+                odds: *dice.pick(&[0, 1, 1, 3, 10]),
+            }
+        });
+        Some(Self {
+            outages: outages.collect(),
+            forgetful: BTreeSet::new(),
+            store,
+            settings,
+            dice,
+        })
+    }
+
+    pub(crate) fn settings(&self) -> Archiving {
+        self.settings.clone()
+    }
+
+    pub(crate) fn describe(&self) -> String {
+        let Archiving {
+            interval,
+            policy,
+            backlog_bytes,
+            ..
+        } = self.settings;
+        format!(
+            "archive: {interval:?}, {policy:?}, {backlog_bytes} bytes, {:?}",
+            self.outages
+        )
+    }
+}
+
+impl Simulation {
+    /// Sets the store's weather for a job of this node's. If it hangs, says until when.
+    pub(crate) fn reach_archive(&mut self, node: NodeId) -> Option<Moment> {
+        let (now, backups) = (self.now(), self.backups.as_ref()?);
+        let is_on = |it: &&Outage| it.during.contains(&now) && it.node.is_none_or(|it| it == node);
+        let outage = backups.outages.iter().find(is_on);
+        backups.store.set_odds(outage.map_or(0, |it| it.odds));
+
+        let hang = outage.filter(|it| it.odds == 0)?;
+        reached("sim: the archive hangs");
+        Some(hang.during.end + Duration::from_micros(1))
+    }
+
+    pub(crate) fn may_have_lost_entries(&mut self, node: NodeId) {
+        (self.backups.iter_mut()).for_each(|it| _ = it.forgetful.insert(node));
+    }
+}
