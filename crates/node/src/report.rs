@@ -39,13 +39,8 @@ pub enum Report {
     },
     /// A snapshot could not be written, read or received. The copy tries again, or tries another.
     SnapshotFailed { world: WorldId, problem: String },
-    /// A copy's work for the archive began to fail, and why, or has come right.
-    Archive {
-        world: WorldId,
-        problem: Option<String>,
-    },
-    /// A copy had no room to keep entries until it knew that the archive had them.
-    ArchiveForsaken { world: WorldId, through: LogIndex },
+    /// Something has changed in a copy's work for the archive.
+    Archive(WorldId, ArchiveNews),
     /// A copy has given up its state, and is making it again.
     Rebuilding { world: WorldId, reason: String },
     /// A rebuilt copy has found the first write that it had got wrong.
@@ -74,6 +69,17 @@ pub enum Report {
     Drained,
 }
 
+/// What there is to tell of an archive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ArchiveNews {
+    /// It has begun to fail, for this reason.
+    Failing(String),
+    /// It has come right.
+    Working,
+    /// There was no room to keep the entries up to here until it was known to have them.
+    Forsaken(LogIndex),
+}
+
 /// How much a [`Report`] matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
@@ -96,10 +102,7 @@ impl Report {
     /// How much it matters.
     pub fn severity(&self) -> Severity {
         match self {
-            Self::Archive {
-                problem: Some(_), ..
-            }
-            | Self::ArchiveForsaken { .. }
+            Self::Archive(_, ArchiveNews::Failing(_) | ArchiveNews::Forsaken(_))
             | Self::Stopped { .. }
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
@@ -151,14 +154,7 @@ impl fmt::Display for Report {
             Self::SnapshotFailed { world, problem } => {
                 write!(out, "world {world}: snapshot failed: {problem}")
             }
-            Self::Archive { world, problem } => match problem {
-                Some(problem) => write!(out, "world {world}: the archive is failing: {problem}"),
-                None => write!(out, "world {world}: the archive works again"),
-            },
-            Self::ArchiveForsaken { world, through } => write!(
-                out,
-                "world {world}: no room to wait for the archive, which may lack entries up to {through}"
-            ),
+            Self::Archive(world, news) => write!(out, "world {world}: {news}"),
             Self::Rebuilding { world, reason } => {
                 write!(out, "world {world}: rebuilding: {reason}")
             }
@@ -197,6 +193,21 @@ impl fmt::Display for Report {
                 "this node has been retired; to join again, it needs an empty data folder"
             ),
             Self::Drained => write!(out, "every world has been handed over"),
+        }
+    }
+}
+
+impl fmt::Display for ArchiveNews {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Failing(problem) => write!(out, "the archive is failing: {problem}"),
+            Self::Working => write!(out, "the archive works again"),
+            Self::Forsaken(last) => {
+                write!(
+                    out,
+                    "no room to wait for the archive, which may lack entries up to {last}"
+                )
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
-use crate::rig::{Player, Stage, assert_says, output, wait_until};
+use crate::rig::{Player, Stage, assert_says, json_lines, output, wait_until};
 
 /// The binary, told of every node and of the world.
 fn reprise(stage: &Stage, arguments: &[&str]) -> Command {
@@ -17,13 +17,6 @@ fn reprise(stage: &Stage, arguments: &[&str]) -> Command {
     command.env("REPRISE_URL", stage.urls.join(","));
     command.env("REPRISE_WORLD", stage.world()).args(arguments);
     command
-}
-
-/// What a command prints for a program.
-fn json_lines(command: &mut Command) -> Vec<Json> {
-    let printed = output(command.arg("--json")).unwrap();
-    let values = serde_json::Deserializer::from_str(&printed).into_iter();
-    values.collect::<Result<_, _>>().unwrap()
 }
 
 #[test]

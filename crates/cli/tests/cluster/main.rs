@@ -3,6 +3,7 @@
 //! These must pass on a small or busy machine, where a node can lose its role or its clients at any
 //! moment. So they repeat what is refused for the time being, and assert no timings.
 
+mod backups;
 mod bad_input;
 mod calls;
 mod commands;
@@ -24,6 +25,7 @@ mod runaways;
 mod security;
 mod snapshots;
 mod throttling;
+mod time_travel;
 mod verify;
 mod views;
 mod visibility;

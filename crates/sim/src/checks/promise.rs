@@ -42,6 +42,7 @@ promises! {
     Upkeep = "upkeep", "repairs, drains and removals end";
     SoundTime = "assigned time", "one wrong clock cannot throw a world's time far ahead";
     Revocation = "revocation", "a token works on every node from its issue, and on none after its revocation";
+    Backup = "backups", "an archive restores a world to what it was";
     Progress = "liveness", "a cluster that is healthy enough makes progress";
     NoBreakdown = "no breakdown", "nothing panics or stops without a fault to excuse it";
     GameRules = "the game's rules", "the module's own invariants hold";

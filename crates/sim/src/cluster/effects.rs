@@ -1,6 +1,6 @@
 //! Carrying out what the actors ask for, with the checks looking on.
 
-use reprise_node::{Effect, ExecutorEvent, Report, Role};
+use reprise_node::{ArchiveNews, Effect, ExecutorEvent, Report, Role};
 use reprise_types::{ErrorCode, NodeId, WorldId};
 
 use super::{Address, Internal, Mail};
@@ -184,6 +184,7 @@ impl Simulation {
                 return Ok(());
             }
             Report::ArchiveForsaken { .. } => self.may_have_lost_entries(node),
+            Report::Archive(_, ArchiveNews::Forsaken(_)) => self.may_have_lost_entries(node),
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
             Report::Retired => self.has_retired(node)?,
             Report::Dropped { world } => {

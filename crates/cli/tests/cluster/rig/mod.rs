@@ -4,7 +4,9 @@ mod crowd;
 pub(crate) mod files;
 mod fleet;
 mod newcomer;
+mod operator;
 mod player;
+mod s3;
 mod sabotage;
 mod socket;
 mod stage;
@@ -15,7 +17,9 @@ use std::time::Duration;
 
 pub(crate) use crowd::Crowd;
 pub(crate) use newcomer::Newcomer;
+pub(crate) use operator::Operator;
 pub(crate) use player::{Player, finish};
+pub(crate) use s3::S3;
 pub(crate) use socket::Socket;
 pub(crate) use stage::{NODES, Stage, others};
 
@@ -59,4 +63,12 @@ pub(crate) fn output(command: &mut Command) -> Result<String, String> {
         true => Ok(String::from_utf8(output.stdout).unwrap()),
         false => Err(String::from_utf8(output.stderr).unwrap()),
     }
+}
+
+/// What a command prints for a program.
+#[track_caller]
+pub(crate) fn json_lines(command: &mut Command) -> Vec<serde_json::Value> {
+    let printed = output(command.arg("--json")).unwrap();
+    let values = serde_json::Deserializer::from_str(&printed).into_iter();
+    values.collect::<Result<_, _>>().unwrap()
 }

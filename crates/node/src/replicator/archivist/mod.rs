@@ -25,9 +25,9 @@ use self::snapshots::SnapshotSender;
 use super::Progress;
 use super::entries::Entries;
 use super::turn::Turn;
-use crate::Report;
 use crate::docket::Docket;
 use crate::status::ArchiveStatus;
+use crate::{ArchiveNews, Report};
 
 /// Where a node archives its worlds, and how. It should be the same on every node.
 #[derive(Clone)]
@@ -125,8 +125,8 @@ impl Archivist {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
             self.share.set(0, &turn.host.backlog);
-            let (world, through) = (turn.world, copy.dispensable);
-            turn.report(Report::ArchiveForsaken { world, through });
+            let news = ArchiveNews::Forsaken(copy.dispensable);
+            turn.report(Report::Archive(turn.world, news));
         }
         turn.host.is_leaving || is_held && total > settings.backlog_bytes / 4
     }
@@ -134,9 +134,12 @@ impl Archivist {
     fn review_alarm(&mut self, turn: &mut Turn<'_>) {
         let problem = self.log.problem().or(self.snapshots.problem());
         if problem.is_some() != self.alarm.is_some() {
-            let (world, problem) = (turn.world, problem.map(str::to_owned));
-            self.alarm.clone_from(&problem);
-            turn.report(Report::Archive { world, problem });
+            self.alarm = problem.map(str::to_owned);
+            let news = self
+                .alarm
+                .clone()
+                .map_or(ArchiveNews::Working, ArchiveNews::Failing);
+            turn.report(Report::Archive(turn.world, news));
         }
     }
 

@@ -1,0 +1,257 @@
+//! Backups: archiving through failures, and bringing a world back.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::rig::files::{files, flip_a_bit};
+use crate::rig::{Crowd, NODES, Operator, Player, S3, Stage, assert_says, wait_until};
+
+fn with_folder(module: &'static str) -> (TempDir, Operator, Stage) {
+    let folder = TempDir::new().unwrap();
+    let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
+    let (operator, stage) = Operator::with_cluster(module, &[place], &[]);
+    (folder, operator, stage)
+}
+
+fn backups(operator: &Operator) -> Vec<Json> {
+    let mut listed = operator.gets(&["backups"]);
+    serde_json::from_value(listed["backups"].take()).unwrap()
+}
+
+fn play_until_snapshots(count: u64, crowd: &Crowd, operator: &Operator) {
+    wait_until("archived snapshots", || {
+        crowd.make_progress();
+        backups(operator)
+            .last()
+            .is_some_and(|it| it["snapshots"].as_u64() >= Some(count))
+    });
+}
+
+fn alarm(stage: &Stage) -> Json {
+    stage.copy(stage.leader(), stage.world())["archive"]["alarm"].take()
+}
+
+#[test]
+fn a_world_whose_every_disk_is_destroyed_comes_back_from_s3_with_the_same_hash() {
+    let s3 = S3::start();
+    let (operator, mut stage) = Operator::with_cluster("mischief", &s3.variables(), &[]);
+    let crowd = Crowd::gather(&stage);
+    play_until_snapshots(2, &crowd, &operator);
+    let primary = stage.leader();
+    stage.kill(primary).unwrap();
+    crowd.make_progress();
+    stage.restart(primary).unwrap();
+    let tallies = crowd.disperse();
+    let (hashes, position) = (
+        stage.settle(),
+        stage.copy(0, "mischief")["position"].as_u64(),
+    );
+    stage.wait_for_archive();
+
+    stage.kill_together(&NODES);
+    NODES.iter().for_each(|&node| stage.wipe(node).unwrap());
+    let backups = backups(&operator);
+    assert_eq!(
+        (backups.len(), &backups[0]["from"]),
+        (1, &json!("the beginning"))
+    );
+    assert_eq!(operator.gets(&["restore", "--dry-run"])["hash"], hashes[0]);
+
+    stage.restart_all(&NODES);
+    let restored = operator.gets(&["restore"]);
+
+    assert_eq!(stage.settle(), hashes);
+    assert!(restored["opened_at"].as_u64() > position);
+    tallies.assert_kept(&stage);
+    Crowd::gather(&stage).disperse().assert_kept(&stage);
+
+    // The new world has an archive of its own, beside the old one's.
+    stage.wait_for_archive();
+    let refusal = operator.reads(&["restore", "--as", "again"]).unwrap_err();
+    assert_says(refusal, "2 worlds have been named `mischief`");
+    assert_says(operator.reads(&["history", "-n", "1"]).unwrap(), "by ");
+    operator.reads(&["backups"]).unwrap();
+}
+
+#[test]
+fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() {
+    let mut s3 = S3::start();
+    let small = ["--archive-backlog-bytes=100000", "--archive-retention=2s"];
+    let (operator, stage) = Operator::with_cluster("mischief", &s3.variables(), &small);
+    let crowd = Crowd::gather(&stage);
+    wait_until("the beginning to expire", || {
+        crowd.make_progress();
+        backups(&operator)
+            .first()
+            .is_some_and(|it| it["from"] != "the beginning")
+    });
+
+    s3.stop();
+    wait_until("the alarm", || alarm(&stage).is_string());
+    assert_says(
+        operator.reads(&["status"]).unwrap(),
+        "the archive is failing",
+    );
+    wait_until("every node to trim its log all the same", || {
+        crowd.make_progress();
+        NODES
+            .iter()
+            .all(|&node| stage.log(node).unwrap().contains("no room to wait"))
+    });
+
+    s3.restart();
+    let tallies = crowd.disperse();
+    wait_until("the alarm to end", || alarm(&stage).is_null());
+    let hash = stage.settle().remove(0);
+    wait_until("the archive to get past its gap", || {
+        let drill = operator.reads(&["restore", "--dry-run"]);
+        drill.is_ok_and(|it| it.contains(hash.as_str().unwrap()))
+    });
+    tallies.assert_kept(&stage);
+}
+
+#[test]
+fn a_fork_has_every_acknowledged_write_and_goes_its_own_way() {
+    let (_folder, operator, stage) = with_folder("mischief");
+    let crowd = Crowd::gather(&stage);
+    stage.run("write", json!({"text": "before"}));
+
+    operator.reads(&["fork", "--as", "staging"]).unwrap();
+    let data = stage.data(0).to_str().unwrap();
+    operator
+        .reads(&["fork", "--as", "nearby", "--data", data])
+        .unwrap();
+    stage.run("write", json!({"text": "after"}));
+
+    for world in ["staging", "nearby"] {
+        let player = Player::connect(&stage.guest_at(0), world);
+        assert_eq!(player.run::<u64>("write", &("forked".to_owned(),)), 2);
+        let notes = stage.rows_from(NODES, world, "SELECT text FROM note");
+        assert_eq!(notes, json!([{"text": "before"}, {"text": "forked"}]));
+    }
+    crowd.disperse().assert_kept(&stage);
+}
+
+#[test]
+fn a_restore_never_overwrites_a_live_world() {
+    let (_folder, operator, stage) = with_folder("bank");
+    stage.wait_for_archive();
+    stage.run("open", json!({"first": 1, "count": 3, "balance": 10}));
+    let before = stage.settle();
+
+    assert_says(operator.reads(&["restore"]).unwrap_err(), "`bank` is live");
+    let step = reprise_types::input::Restoration::Begin {
+        module: reprise_builder::bundled_module("bank").unwrap().into(),
+        metering: reprise_sandbox::METERING_VERSION,
+        ceiling_us: 10_000,
+    };
+    let forced = stage.post(
+        0,
+        "restore",
+        &stage.token,
+        &reprise_types::wire::encode(&step),
+    );
+
+    assert_eq!(forced.status, 403);
+    assert_eq!(stage.settle(), before);
+}
+
+#[test]
+fn a_damaged_incomplete_or_foreign_archive_is_refused_with_the_name_of_the_file() {
+    let (folder, operator, mut stage) = with_folder("mischief");
+    let crowd = Crowd::gather(&stage);
+    play_until_snapshots(1, &crowd, &operator);
+    crowd.disperse();
+    stage.kill_together(&NODES);
+    let life = files(&folder.path().join("mischief"), "").remove(0);
+    let (segments, manifests) = (
+        files(&life.join("log"), ""),
+        files(&life.join("snapshots"), ""),
+    );
+    let refusal_after = |file: &PathBuf, harm: &dyn Fn(&Path), command: &[&str]| {
+        let sound = fs::read(file).unwrap();
+        harm(file);
+        let refusal = operator.reads(command).err();
+        fs::write(file, sound).unwrap();
+        refusal
+    };
+    let name = |file: &Path| file.file_name().unwrap().to_str().unwrap().to_owned();
+    let remove = |file: &Path| fs::remove_file(file).unwrap();
+    let swap = |file: &Path| fs::copy(&segments[1], file).map(drop).unwrap();
+    let (drill, search) = (
+        ["restore", "--dry-run"],
+        ["history", "--from=1", "--reducer=erase"],
+    );
+
+    let first = segments.iter().find(|it| name(it).ends_with("_0")).unwrap();
+    let manifest = manifests.last().unwrap();
+    let damaged = refusal_after(first, &flip_a_bit, &search).unwrap();
+    assert_says(damaged, &format!("{} is damaged", name(first)));
+    let foreign = refusal_after(manifest, &swap, &drill).unwrap();
+    assert_says(foreign, &format!("{} does not belong here", name(manifest)));
+
+    // The newest snapshot does not need every piece.
+    let pieces = files(files(&life.join("packs"), "").last().unwrap(), "");
+    let needed = |it: &&PathBuf| refusal_after(it, &remove, &drill).is_some();
+    let piece = pieces.iter().find(needed).unwrap();
+    assert_says(
+        refusal_after(piece, &remove, &drill).unwrap(),
+        "incomplete: no file mischief/",
+    );
+    let damaged = refusal_after(piece, &flip_a_bit, &drill).unwrap();
+    assert_says(damaged, &format!("{} is damaged", name(piece)));
+
+    manifests.iter().for_each(|it| remove(it));
+    segments
+        .iter()
+        .filter(|it| name(it).ends_with("_0"))
+        .for_each(|it| remove(it));
+    assert_says(
+        operator.reads(&drill).unwrap_err(),
+        "incomplete: no file has entries 1 to",
+    );
+}
+
+#[test]
+fn a_table_goes_out_and_comes_in_as_json_lines() {
+    let (folder, operator, stage) = with_folder("bank");
+    let watcher = Player::starting_at(&stage, 1);
+    watcher.watch(&["SELECT * FROM account"]);
+    stage.run("open", json!({"first": 1, "count": 3, "balance": 10}));
+    let file = folder.path().join("accounts.jsonl");
+    let import = |lines: &str, flags: &[&str]| {
+        fs::write(&file, lines).unwrap();
+        operator.reads(&[&["import", "account", file.to_str().unwrap()], flags].concat())
+    };
+    let original = operator.reads(&["export", "account"]).unwrap();
+    assert_eq!(original.lines().next(), Some(r#"{"id":1,"balance":10}"#));
+
+    let bad = import("{\"id\": 3, \"balance\": 0}\n{\"id\": 4}\n", &[]).unwrap_err();
+    assert_says(bad, "nothing was imported: row 2: `balance` is missing");
+    import(
+        "{\"id\": 3, \"balance\": 0}\n{\"id\": 4, \"balance\": 7}\n",
+        &[],
+    )
+    .unwrap();
+    wait_until("a watcher to see it", || {
+        watcher.sees::<(u32, i64)>("account") == [(1, 10), (2, 10), (3, 0), (4, 7)]
+    });
+
+    import(&original, &["--replace"]).unwrap();
+    assert_eq!(operator.reads(&["export", "account"]).unwrap(), original);
+    stage.wait_for_archive();
+    assert_eq!(
+        operator
+            .reads(&["export", "account", "--at=latest"])
+            .unwrap(),
+        original
+    );
+    let told = operator
+        .reads(&["history", "--row=account:id=4", "--reducer=(import)"])
+        .unwrap();
+    assert_says(&told, "+ account  id: 4, balance: 7");
+    assert_says(&told, "- account  id: 4, balance: 7");
+}
