@@ -99,12 +99,20 @@ prepare_promtool() {
     mkdir -p "$tools"
     (cd "$tools" && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; })
     dpkg-deb --fsys-tarfile "$tools"/prom*.deb | tar -xC "$tools" ./usr/bin/promtool
+# The S3 server that backups are tested against.
+prepare_s3() {
+    local home=${CARGO_TARGET_DIR:-target}/s3
+    [ -x "$home/bin/flask" ] && return
+    python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv
+    python3 -m venv "$home"
+    "$home/bin/pip" install --quiet 'moto[s3]>=5.1,<6' flask flask-cors
 }
 
 check() {
     prepare_lints
     prepare_promtool
     prepare_clients
+    prepare_s3
     npm run --silent check
     cargo fmt --all --check
     cargo clippy --locked --workspace --all-targets -- -D warnings

@@ -19,6 +19,10 @@ pub(crate) struct Replay {
     /// The candidate: a module's folder, or a built `.wasm` file
     #[arg(long, value_name = "PATH")]
     module: PathBuf,
+    /// Go back to the recorded state after each difference, to show only those that the module itself
+    /// makes, and none of their consequences
+    #[arg(long)]
+    isolate: bool,
     /// Exit with 1 if any outcome or table would differ, as a gate before publishing
     #[arg(long)]
     expect_same: bool,
@@ -35,8 +39,8 @@ impl Replay {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let module = read_module(&self.module)?.into();
         let (past, span) = self.passage.open()?;
-        let rehearsal = past.rehearse(span, &module)?;
-        output.show(&json!(rehearsal), || describe(&rehearsal))?;
+        let rehearsal = past.rehearse(span, &module, self.isolate)?;
+        output.show(&json!(rehearsal), || describe(&rehearsal, self.isolate))?;
         match self.expect_same && rehearsal.differs() {
             true => Err(Differs.into()),
             false => Ok(()),
@@ -44,17 +48,17 @@ impl Replay {
     }
 }
 
-fn describe(rehearsal: &Rehearsal) -> String {
+fn describe(rehearsal: &Rehearsal, is_isolated: bool) -> String {
     let reducers = Vec::from_iter(rehearsal.reducers.iter().map(reducer_row));
     let mut paragraphs = vec![summary(rehearsal)];
     paragraphs.extend(rows_table(&reducers));
 
     let shown = rehearsal.differences.iter().take(DIFFERENCES_SHOWN);
     for (place, it) in shown.enumerate() {
-        let title = if place == 0 {
-            "The first difference"
-        } else {
-            "Later, and perhaps because of that"
+        let title = match place {
+            0 => "The first difference",
+            _ if is_isolated => "Another",
+            _ => "Later, and perhaps because of that",
         };
         paragraphs.push(paint(STRONG, format!("{title}: it {}", words(it.verdict))));
         paragraphs.push(indent(&difference(it)));
@@ -62,6 +66,10 @@ fn describe(rehearsal: &Rehearsal) -> String {
     if !rehearsal.tables.is_empty() {
         paragraphs.push(paint(STRONG, "How the tables would have ended up"));
         paragraphs.extend(rehearsal.tables.iter().map(|it| indent(&table(it))));
+    }
+    if rehearsal.differences.len() > 1 && !is_isolated {
+        let hint = "One difference leads to others. --isolate shows only the module's own.";
+        paragraphs.push(paint(FAINT, hint));
     }
     paragraphs.join("\n\n")
 }

@@ -89,7 +89,7 @@ fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() 
             .is_some_and(|it| it["from"] != "the beginning")
     });
 
-    s3.stop();
+    s3.go_down();
     wait_until("the alarm", || alarm(&stage).is_string());
     assert_says(
         operator.reads(&["status"]).unwrap(),
@@ -102,7 +102,7 @@ fn a_failing_archive_raises_an_alarm_and_neither_stops_play_nor_keeps_the_log() 
             .all(|&node| stage.log(node).unwrap().contains("no room to wait"))
     });
 
-    s3.restart();
+    s3.come_back();
     let tallies = crowd.disperse();
     wait_until("the alarm to end", || alarm(&stage).is_null());
     let hash = stage.settle().remove(0);

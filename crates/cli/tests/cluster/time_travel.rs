@@ -158,6 +158,8 @@ fn a_duplicated_item_is_traced_to_one_call_which_the_fix_refuses_and_a_restore_u
     );
     assert_eq!(first["candidate"]["error"]["message"], "not your item");
     assert_says(operator.reads(&replay).unwrap(), "with the candidate:");
+    let isolated = operator.reads(&[&replay[..], &["--isolate"]].concat());
+    assert_says(isolated.unwrap(), ". 2 would have gone differently");
     let gate = |to: &str| operator.reads(&[&replay[..], &["--expect-same", "--to", to]].concat());
     assert!(gate(&before_theft).is_ok() && gate(&at_theft).is_err());
 

@@ -25,19 +25,29 @@ struct Understudy {
 
 impl Past {
     /// Says what would have been different over a span, had `module` been live.
-    pub fn rehearse(&self, span: Span, module: &Bytes) -> Result<Rehearsal> {
+    ///
+    /// If it `isolates` them, the candidate goes back to the recorded state after each difference, so
+    /// that none is merely the consequence of another.
+    pub fn rehearse(&self, span: Span, module: &Bytes, isolates: bool) -> Result<Rehearsal> {
         let mut playhead = self.play(&self.origins(span)?[0], span.to)?;
         span.from.map_or(Ok(()), |from| playhead.skip(from))?;
 
         let mut report = Rehearsal::default();
-        let mut understudy = self.cast(&mut playhead.world, module, &mut report)?;
+        let mut understudy = self.cast(&mut playhead.world, module)?;
+        report
+            .starts
+            .extend(understudy.is_ok().then_some(playhead.world.position()));
         while let Some(step) = playhead.step(span.to)? {
-            match &mut understudy {
-                _ if step.published => {
-                    understudy = self.cast(&mut playhead.world, module, &mut report)?;
-                }
-                Ok(understudy) => understudy.follow(&step, &playhead.world, &mut report)?,
-                Err(_) => {}
+            let has_strayed = match &mut understudy {
+                Ok(it) if !step.published => it.follow(&step, &playhead.world, &mut report)?,
+                _ => false,
+            };
+            if step.published || has_strayed && isolates {
+                understudy = self.cast(&mut playhead.world, module)?;
+                let is_start = step.published && understudy.is_ok();
+                report
+                    .starts
+                    .extend(is_start.then_some(playhead.world.position()));
             }
         }
         playhead.finish()?;
@@ -51,18 +61,13 @@ impl Past {
 
     /// Copies the recorded world, and gives the copy the candidate. If that could not have been
     /// published here, the inner error says why: it may yet fit the world's next module.
-    fn cast(
-        &self,
-        recorded: &mut World,
-        module: &Bytes,
-        report: &mut Rehearsal,
-    ) -> Result<Result<Understudy, String>> {
+    fn cast(&self, recorded: &mut World, module: &Bytes) -> Result<Result<Understudy, String>> {
         if !recorded.is_published() {
             return Ok(Err("the world had no module to compare with".to_owned()));
         }
         let mut world = World::restore(self.runtime.clone(), recorded.freeze())?;
         match world.substitute(module) {
-            Ok(()) => report.starts.push(recorded.position()),
+            Ok(()) => {}
             Err(LoadError::Invalid(problem)) => {
                 return Ok(Err(format!("the module could not be published: {problem}")));
             }
@@ -74,18 +79,19 @@ impl Past {
 }
 
 impl Understudy {
-    /// `recorded` has just taken the step.
-    fn follow(&mut self, step: &Step, recorded: &World, report: &mut Rehearsal) -> Result<()> {
+    /// `recorded` has just taken the step. Returns whether it went differently here.
+    fn follow(&mut self, step: &Step, recorded: &World, report: &mut Rehearsal) -> Result<bool> {
         if let [Input::Keyed(keyed)] = &step.batch.inputs[..]
             && matches!(keyed.action, Action::Publish { .. })
         {
-            return Ok(());
+            return Ok(false);
         }
         let positions = (step.start.0 + 1..=recorded.position().0).map(Position);
         (positions.filter(|it| recorded.has_condemned(*it))).for_each(|it| self.world.condemn(it));
         self.world.realign(step.start);
         let (mut rehearsed, _) = deed::perform(&mut self.world, &step.batch)?;
 
+        let mut has_strayed = false;
         for deed in &step.deeds {
             // A tick may fire other timers under the candidate, so the likest is taken.
             let is_like = |it: &Deed| (it.name(), it.caller) == (deed.name(), deed.caller);
@@ -96,10 +102,11 @@ impl Understudy {
             let verdict = twin
                 .as_ref()
                 .map_or(Verdict::NotRun, |twin| self.judge(deed, twin));
+            has_strayed |= verdict != Verdict::Same;
             report.note(verdict, Some(deed), twin.as_ref());
         }
         (rehearsed.iter()).for_each(|extra| report.note(Verdict::Extra, None, Some(extra)));
-        Ok(())
+        Ok(has_strayed || !rehearsed.is_empty())
     }
 
     fn judge(&self, recorded: &Deed, rehearsed: &Deed) -> Verdict {

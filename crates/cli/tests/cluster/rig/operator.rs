@@ -51,6 +51,7 @@ impl Operator {
     /// What a command prints for a person, or its complaint.
     pub(crate) fn reads(&self, arguments: &[&str]) -> Result<String, String> {
         let printed = output(&mut self.command(arguments));
+        // It is shown if the test fails.
         eprintln!(
             "$ reprise {}\n{}",
             arguments.join(" "),

@@ -1,83 +1,67 @@
-//! A real S3 server on loopback: s3rver, which `./x` installs from npm.
+//! A real S3 server on loopback: moto, which `./x` installs from PyPI.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Lines, Write};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
-
-use tempfile::TempDir;
-
-/// It prints its port, and ends when its standard input does, even if the test is killed.
-const SERVE: &str = "
-    const [directory, port] = process.argv.slice(1);
-    const configureBuckets = [{ name: 'backups' }];
-    const options = { address: '127.0.0.1', port: +port, silent: true, directory, configureBuckets };
-    new (require('s3rver'))(options).run().then((address) => console.log(address.port));
-    process.stdin.on('end', () => process.exit()).resume();
-";
+use std::process::{Child, ChildStdout, Command, Stdio};
 
 pub(crate) struct S3 {
-    folder: TempDir,
     port: u16,
-    process: Option<Child>,
+    /// It ends when its standard input does, even if the test is killed.
+    process: Child,
+    replies: Lines<BufReader<ChildStdout>>,
 }
 
 impl S3 {
-    pub(crate) const PLACE: &str = "s3://backups/studio";
-
     pub(crate) fn start() -> Self {
+        let port = reprise_harness::Servers::free_ports(1).unwrap()[0];
+        let python = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../s3/bin/python");
+        let mut command = Command::new(python);
+        command.args(["-c", include_str!("s3.py"), &port.to_string()]);
+        let process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+        let mut process = process.expect("`./x test` has installed the S3 server");
+
+        let replies = BufReader::new(process.stdout.take().unwrap()).lines();
         let mut server = Self {
-            folder: TempDir::new().unwrap(),
-            port: reprise_harness::Servers::free_ports(1).unwrap()[0],
-            process: None,
+            port,
+            process,
+            replies,
         };
-        server.restart();
+        server.expect("up");
         server
     }
 
     /// What tells `reprise` where it is.
     pub(crate) fn variables(&self) -> [(&'static str, String); 5] {
         [
-            ("REPRISE_ARCHIVE", Self::PLACE.to_owned()),
+            ("REPRISE_ARCHIVE", "s3://backups/studio".to_owned()),
             ("AWS_ENDPOINT", format!("http://127.0.0.1:{}", self.port)),
             ("AWS_ALLOW_HTTP", "true".to_owned()),
-            ("AWS_ACCESS_KEY_ID", "S3RVER".to_owned()),
-            ("AWS_SECRET_ACCESS_KEY", "S3RVER".to_owned()),
+            ("AWS_ACCESS_KEY_ID", "test".to_owned()),
+            ("AWS_SECRET_ACCESS_KEY", "test".to_owned()),
         ]
     }
 
-    pub(crate) fn restart(&mut self) {
-        let mut node = Command::new("node");
-        node.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
-        // Its tokens for long listings use a cipher that OpenSSL 3 has put aside.
-        node.args([
-            "--openssl-legacy-provider",
-            "--input-type=commonjs",
-            "--eval",
-            SERVE,
-        ]);
-        node.arg(self.folder.path()).arg(self.port.to_string());
-        let mut process = node
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
-
-        let first_line = BufReader::new(process.stdout.take().unwrap())
-            .lines()
-            .next();
-        self.process = Some(process);
-        assert!(first_line.is_some(), "s3rver did not start; run `npm ci`");
+    /// It refuses connections, and keeps its files.
+    pub(crate) fn go_down(&mut self) {
+        self.toggle("down");
     }
 
-    pub(crate) fn stop(&mut self) {
-        if let Some(mut process) = self.process.take() {
-            _ = process.kill().and_then(|()| process.wait());
-        }
+    pub(crate) fn come_back(&mut self) {
+        self.toggle("up");
+    }
+
+    fn toggle(&mut self, state: &str) {
+        writeln!(self.process.stdin.as_ref().unwrap()).unwrap();
+        self.expect(state);
+    }
+
+    fn expect(&mut self, state: &str) {
+        assert_eq!(self.replies.next().unwrap().unwrap(), state);
     }
 }
 
 impl Drop for S3 {
     fn drop(&mut self) {
-        self.stop();
+        _ = self.process.kill().and_then(|()| self.process.wait());
     }
 }
