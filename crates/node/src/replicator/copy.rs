@@ -87,7 +87,7 @@ impl WorldCopy {
     fn vacate(&mut self, turn: &mut Turn<'_>) {
         self.delivery.retire(turn);
         self.reads.abandon();
-        self.poison = Poison::new(turn);
+        (self.poison, self.archivist) = (Poison::new(turn), Archivist::default());
         (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
         (self.following, self.followers) = (Following::new(turn), Followers::default());
 

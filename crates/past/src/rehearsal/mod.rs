@@ -81,6 +81,7 @@ impl Past {
 impl Understudy {
     /// `recorded` has just taken the step. Returns whether it went differently here.
     fn follow(&mut self, step: &Step, recorded: &World, report: &mut Rehearsal) -> Result<bool> {
+        // It would begin an upgrade away from the candidate.
         if let [Input::Keyed(keyed)] = &step.batch.inputs[..]
             && matches!(keyed.action, Action::Publish { .. })
         {

@@ -81,7 +81,10 @@ impl Archivist {
     /// Returns the last entry that the log may drop.
     pub(super) fn advance(&mut self, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> LogIndex {
         let is_wanted = turn.config().archiving.is_some() && turn.world != WorldId::DIRECTORY;
-        if !is_wanted || !turn.config().votes() {
+        if !is_wanted || !turn.votes() {
+            if self.archive.is_some() {
+                *self = Self::default();
+            }
             return copy.dispensable;
         }
         let process = turn.host.process.clone();
