@@ -130,16 +130,10 @@ impl fmt::Display for Report {
             Self::Role { world, role, epoch } => {
                 write!(out, "world {world}: {} in epoch {epoch}", role.name())
             }
-            Self::Serving {
-                world,
-                refusal: None,
-            } => write!(out, "world {world}: serving"),
-            Self::Serving {
-                world,
-                refusal: Some(reason),
-            } => {
-                write!(out, "world {world}: not serving: {reason}")
-            }
+            Self::Serving { world, refusal } => match refusal {
+                Some(reason) => write!(out, "world {world}: not serving: {reason}"),
+                None => write!(out, "world {world}: serving"),
+            },
             Self::Cleared { world, through } => {
                 write!(out, "world {world}: caught up through entry {through}")
             }

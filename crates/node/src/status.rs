@@ -56,7 +56,7 @@ pub struct Status {
     /// Whether most voters are far behind their logs, so that the world must slow down.
     pub(crate) is_outrun: bool,
     /// `None` if this copy archives nothing.
-    pub(crate) archive: Option<ArchiveStatus>,
+    pub(crate) archive: Option<Box<ArchiveStatus>>,
 }
 
 /// What a copy knows of its world's archive.

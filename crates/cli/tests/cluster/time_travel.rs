@@ -150,18 +150,7 @@ fn a_duplicated_item_is_traced_to_one_call_which_the_fix_refuses_and_a_restore_u
     // Would the fix have stopped it, and changed nothing before it?
     let fix = folder.path().join("fixed.wasm");
     fs::write(&fix, bundled_module("lanternfall").unwrap()).unwrap();
-    let replay = ["replay", "--module", fix.to_str().unwrap()];
-    let first = operator.gets(&replay)["differences"][0].take();
-    assert_eq!(
-        (&first["verdict"], &first["recorded"]["position"]),
-        (&json!("now_fails"), &json!(theft))
-    );
-    assert_eq!(first["candidate"]["error"]["message"], "not your item");
-    assert_says(operator.reads(&replay).unwrap(), "with the candidate:");
-    let isolated = operator.reads(&[&replay[..], &["--isolate"]].concat());
-    assert_says(isolated.unwrap(), ". 2 would have gone differently");
-    let gate = |to: &str| operator.reads(&[&replay[..], &["--expect-same", "--to", to]].concat());
-    assert!(gate(&before_theft).is_ok() && gate(&at_theft).is_err());
+    the_fix_refuses(theft, fix.to_str().unwrap(), &operator);
 
     // Go back to just before it, and put the fix live.
     operator
@@ -183,4 +172,21 @@ fn a_duplicated_item_is_traced_to_one_call_which_the_fix_refuses_and_a_restore_u
     wait_until("the players of the old world to leave the new one", || {
         stage.rows_from(NODES, "mended", "SELECT id FROM location") == json!([])
     });
+}
+
+fn the_fix_refuses(theft: u64, fix: &str, operator: &Operator) {
+    let replay = ["replay", "--module", fix];
+    let first = operator.gets(&replay)["differences"][0].take();
+    assert_eq!(
+        (&first["verdict"], &first["recorded"]["position"]),
+        (&json!("now_fails"), &json!(theft))
+    );
+    assert_eq!(first["candidate"]["error"]["message"], "not your item");
+    assert_says(operator.reads(&replay).unwrap(), "with the candidate:");
+    let isolated = operator.reads(&[&replay[..], &["--isolate"]].concat());
+    assert_says(isolated.unwrap(), ". 2 would have gone differently");
+    let gate = |to: u64| {
+        operator.reads(&[&replay[..], &["--expect-same", "--to", &to.to_string()]].concat())
+    };
+    assert!(gate(theft - 1).is_ok() && gate(theft).is_err());
 }

@@ -106,7 +106,7 @@ impl Service {
             stopped_at: keeper.stopped_at(),
             case: docket.latest().cloned(),
             is_outrun: pace.is_outrun(turn),
-            archive: archivist.status(),
+            archive: archivist.status().map(Box::new),
         };
         self.meter(turn).on_headway(headway(delivery));
         self.announce(status, turn);
