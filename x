@@ -99,6 +99,8 @@ prepare_promtool() {
     mkdir -p "$tools"
     (cd "$tools" && { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; })
     dpkg-deb --fsys-tarfile "$tools"/prom*.deb | tar -xC "$tools" ./usr/bin/promtool
+}
+
 # The S3 server that backups are tested against.
 prepare_s3() {
     local home=${CARGO_TARGET_DIR:-target}/s3

@@ -40,7 +40,7 @@ pub enum Report {
     /// A snapshot could not be written, read or received. The copy tries again, or tries another.
     SnapshotFailed { world: WorldId, problem: String },
     /// Something has changed in a copy's work for the archive.
-    Archive(WorldId, ArchiveNews),
+    Archive { world: WorldId, news: ArchiveNews },
     /// A copy has given up its state, and is making it again.
     Rebuilding { world: WorldId, reason: String },
     /// A rebuilt copy has found the first write that it had got wrong.
@@ -70,7 +70,8 @@ pub enum Report {
 }
 
 /// What there is to tell of an archive.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum ArchiveNews {
     /// It has begun to fail, for this reason.
     Failing(String),
@@ -102,7 +103,10 @@ impl Report {
     /// How much it matters.
     pub fn severity(&self) -> Severity {
         match self {
-            Self::Archive(_, ArchiveNews::Failing(_) | ArchiveNews::Forsaken(_))
+            Self::Archive {
+                news: ArchiveNews::Failing(_) | ArchiveNews::Forsaken(_),
+                ..
+            }
             | Self::Stopped { .. }
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
@@ -148,7 +152,7 @@ impl fmt::Display for Report {
             Self::SnapshotFailed { world, problem } => {
                 write!(out, "world {world}: snapshot failed: {problem}")
             }
-            Self::Archive(world, news) => write!(out, "world {world}: {news}"),
+            Self::Archive { world, news } => write!(out, "world {world}: {news}"),
             Self::Rebuilding { world, reason } => {
                 write!(out, "world {world}: rebuilding: {reason}")
             }

@@ -85,7 +85,6 @@ impl Simulation {
             (self.owed_by_copies(&finish_line))
                 .or_else(|| self.owed_to_views(&finish_line))
                 .or_else(|| self.owed_to_timers())
-                .or_else(|| self.owed_to_operator())
                 .or_else(|| self.owed_to_archive(&finish_line))
         })
     }

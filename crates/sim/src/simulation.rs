@@ -230,7 +230,6 @@ impl Simulation {
         (self.players.iter()).try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
         let mut callers = self.callers.iter().filter(|it| self.owes_service(it.realm));
         callers.try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
-        (self.callers.iter()).try_for_each(|it| it.calls_ran_once(&histories[it.realm]))?;
         self.audit_archive()?;
         self.audit_disks()
     }

@@ -134,7 +134,7 @@ impl Store {
             return Err(WriteError::NotStored);
         }
         stored.plan.check_row(row)?;
-        self.put(table, row.into(), Expect::Either)
+        self.put(table, row, Expect::Either)
     }
 
     /// Removes a row, and says whether it was there.

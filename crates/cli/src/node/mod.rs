@@ -1,7 +1,7 @@
 //! `reprise node`: turns flags into a server's settings, and runs it.
 
-mod file;
 mod archive;
+mod file;
 mod join;
 mod logging;
 mod machine;
@@ -19,9 +19,9 @@ use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
 use reprise_server::{Secrets, Settings, default_mark_folder, mark_path};
 use reprise_types::NodeId;
 
+use self::archive::ArchiveFlags;
 pub(crate) use self::file::read_arguments;
 use self::logging::LogFormat;
-use self::archive::ArchiveFlags;
 use self::machine::MachineFlags;
 use self::security::Security;
 use crate::api::{Cluster, path_step};

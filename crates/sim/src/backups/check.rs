@@ -7,12 +7,11 @@ use anyhow::{Context, Result, ensure};
 use reprise_archive::{Archive, Bucket, SnapshotName};
 use reprise_past::{Origin, Past, Point, Reach, Recording};
 use reprise_types::input::{Action, Batch, Input, Keyed, Origin as Asker};
-use reprise_types::{BootId, Identity, LogIndex, NodeId, Position};
+use reprise_types::{BootId, Identity, LogIndex, NodeId, Position, WorldId};
 use reprise_world::{Output, World};
 
 use super::Backups;
-use crate::checks::{Checked, History, Promise};
-use crate::settings::VOTERS;
+use crate::checks::{Checked, History, Promise, Realm};
 use crate::simulation::Simulation;
 
 /// The archive's snapshots are looked at after one in so many of the jobs that go to it.
@@ -37,9 +36,9 @@ impl Backups {
         Ok((snapshots.split_off(floor.unwrap_or(0)), floor.is_some()))
     }
 
-    /// The world can be restored to `finish`. And all that retention keeps is in one piece, as long as
-    /// one voter has lost no entry.
-    fn is_complete(&self, history: &History, finish: Position) -> Result<()> {
+    /// The world can be restored to `finish`. And all that retention keeps is in one piece, unless a gap
+    /// `is_excused`.
+    fn is_complete(&self, history: &History, finish: Position, is_excused: bool) -> Result<()> {
         let archive = self.archive_of(history).context("it is empty")?;
         let through = Reach::of(&archive)?
             .pop()
@@ -54,7 +53,6 @@ impl Backups {
         let (kept, has_expired) = self.kept(&archive)?;
         let floor = kept.first().filter(|_| has_expired);
         let coverage = archive.coverage(floor.map_or(LogIndex(0), |it| it.index))?;
-        let is_excused = VOTERS.iter().all(|voter| self.forgetful.contains(voter));
         let is_whole = history.position_after(coverage.through) >= finish;
         ensure!(is_whole || is_excused, "it has a gap: {coverage:?}");
         Ok(())
@@ -62,16 +60,33 @@ impl Backups {
 }
 
 impl Simulation {
+    fn archived_worlds(&self) -> Vec<(WorldId, Realm)> {
+        let is_played = |realm: Realm| self.checker.histories[realm].is_played();
+        let worlds = self.checker.worlds();
+        worlds
+            .filter(|&(_, realm)| is_played(realm) && self.owes_service(realm))
+            .collect()
+    }
+
+    /// One voter that has lost no entry is enough to leave no gap.
     pub(crate) fn owed_to_archive(&self, finish_line: &[Position]) -> Option<String> {
         let backups = self.backups.as_ref()?;
-        let mut histories = self.checker.histories.iter().zip(finish_line).skip(1);
-        histories.find_map(|(history, &finish)| {
-            let problem = backups.is_complete(history, finish).err()?;
-            Some(format!(
-                "the archive of {} is wanting: {problem:#}",
-                history.name
-            ))
-        })
+        self.archived_worlds()
+            .into_iter()
+            .find_map(|(world, realm)| {
+                let cannot_help = |&voter: &NodeId| {
+                    backups.forgetful.contains(&(voter, world)) || self.storm.is_casualty(voter)
+                };
+                let is_excused = self.voters(world).iter().all(cannot_help);
+                let history = &self.checker.histories[realm];
+                let problem = backups
+                    .is_complete(history, finish_line[realm], is_excused)
+                    .err()?;
+                Some(format!(
+                    "the archive of {} is wanting: {problem:#}",
+                    history.name
+                ))
+            })
     }
 
     /// Whatever is listed can be loaded, wherever the work on it has been cut short.
@@ -91,8 +106,8 @@ impl Simulation {
         self.for_each_archive(Self::restores)
     }
 
-    fn for_each_archive(&mut self, check: fn(&mut Self, usize, Archive) -> Result<()>) -> Checked {
-        for realm in 1..self.checker.histories.len() {
+    fn for_each_archive(&mut self, check: fn(&mut Self, Realm, Archive) -> Result<()>) -> Checked {
+        for (_, realm) in self.archived_worlds() {
             let history = &self.checker.histories[realm];
             let name = history.name.clone();
             if let Some(archive) = self.backups.as_ref().and_then(|it| it.archive_of(history)) {
@@ -115,7 +130,7 @@ impl Simulation {
         }
     }
 
-    fn newest_snapshot_is_right(&mut self, realm: usize, archive: Archive) -> Result<()> {
+    fn newest_snapshot_is_right(&mut self, realm: Realm, archive: Archive) -> Result<()> {
         let Some(newest) = archive.origins()?.pop().filter(|it| it.index > LogIndex(0)) else {
             return Ok(());
         };
@@ -126,7 +141,7 @@ impl Simulation {
     }
 
     /// From some snapshot that is kept, to some position, and from there into a new world.
-    fn restores(&mut self, realm: usize, archive: Archive) -> Result<()> {
+    fn restores(&mut self, realm: Realm, archive: Archive) -> Result<()> {
         let (kept, has_expired) = self.backups().kept(&archive)?;
         let mut origins = archive.origins()?;
         origins.retain(|it| !has_expired || it.index >= kept[0].index);

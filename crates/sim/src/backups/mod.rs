@@ -11,20 +11,20 @@ use std::time::Duration;
 use reprise_archive::Policy;
 use reprise_node::Archiving;
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use self::store::Store;
 use crate::dice::Dice;
-use crate::settings::VOTERS;
+use crate::settings::FOUNDERS;
 use crate::simulation::Simulation;
 
 pub(crate) struct Backups {
     store: Arc<Store>,
     settings: Archiving,
     outages: Vec<Outage>,
-    /// The nodes that have lost entries which they may never have seen archived: by a harmed disk, by
-    /// skipping to a snapshot, or for want of room.
-    forgetful: BTreeSet<NodeId>,
+    /// The copies that may have dropped entries without seeing them archived: by a harmed disk, by
+    /// skipping to a snapshot, for want of room, or while they had no vote.
+    forgetful: BTreeSet<(NodeId, WorldId)>,
     dice: Dice,
 }
 
@@ -58,7 +58,7 @@ impl Backups {
             let start = Moment(dice.within(0..storm_ends.0));
             Outage {
                 during: start..storm_ends.min(start + dice.millis(50..=20_000)),
-                node: dice.one_in(2).then(|| *dice.pick(&VOTERS)),
+                node: dice.one_in(2).then(|| *dice.pick(&FOUNDERS)),
                 odds: *dice.pick(&[0, 1, 1, 3, 10]),
             }
         });
@@ -102,7 +102,7 @@ impl Simulation {
         Some(hang.during.end + Duration::from_micros(1))
     }
 
-    pub(crate) fn may_have_lost_entries(&mut self, node: NodeId) {
-        (self.backups.iter_mut()).for_each(|it| _ = it.forgetful.insert(node));
+    pub(crate) fn may_have_lost_entries(&mut self, node: NodeId, world: WorldId) {
+        (self.backups.iter_mut()).for_each(|it| _ = it.forgetful.insert((node, world)));
     }
 }

@@ -183,8 +183,10 @@ impl Simulation {
                 self.cue(Cue::Ordered, node);
                 return Ok(());
             }
-            Report::ArchiveForsaken { .. } => self.may_have_lost_entries(node),
-            Report::Archive(_, ArchiveNews::Forsaken(_)) => self.may_have_lost_entries(node),
+            Report::Archive {
+                world,
+                news: ArchiveNews::Forsaken(_),
+            } => self.may_have_lost_entries(node, world),
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
             Report::Retired => self.has_retired(node)?,
             Report::Dropped { world } => {

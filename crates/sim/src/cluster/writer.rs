@@ -57,8 +57,9 @@ impl Simulation {
             if is_primary && matches!(body, RecordBody::Entries { .. }) {
                 self.spring_ambush(node, *world);
             }
-            if matches!(body, RecordBody::Reset { .. }) {
-                self.may_have_lost_entries(node);
+            let votes = self.checker.ledger.votes_in(node, *world);
+            if matches!(body, RecordBody::Reset { .. }) || !votes {
+                self.may_have_lost_entries(node, *world);
             }
         }
         let writer = &mut self.process(node).writer;

@@ -164,7 +164,9 @@ impl Simulation {
         let ending = *self.dice.pick(&[Ending::Crash, Ending::PowerCut]);
         self.take_down(node, ending, until);
         self.checker.ledger.harm(node);
-        self.may_have_lost_entries(node);
+        for world in self.played_worlds() {
+            self.may_have_lost_entries(node, world);
+        }
 
         let Machine { disk, damaged, .. } = self.machine(node);
         let harm = match (fault, backup) {

@@ -129,7 +129,8 @@ impl Archivist {
             self.log.forsake(copy.dispensable);
             self.share.set(0, &turn.host.backlog);
             let news = ArchiveNews::Forsaken(copy.dispensable);
-            turn.report(Report::Archive(turn.world, news));
+            let world = turn.world;
+            turn.report(Report::Archive { world, news });
         }
         turn.host.is_leaving || is_held && total > settings.backlog_bytes / 4
     }
@@ -142,7 +143,8 @@ impl Archivist {
                 .alarm
                 .clone()
                 .map_or(ArchiveNews::Working, ArchiveNews::Failing);
-            turn.report(Report::Archive(turn.world, news));
+            let world = turn.world;
+            turn.report(Report::Archive { world, news });
         }
     }
 
