@@ -66,12 +66,14 @@ impl Contents {
         self.live.0.get(&segment).copied().unwrap_or(0)
     }
 
-    /// The live entries in `segment` and those before it.
-    pub(super) fn held_up_to(&self, segment: u64) -> impl Iterator<Item = (WorldId, LogIndex)> {
-        self.worlds.iter().flat_map(move |(&id, world)| {
-            let entries = world.entries.iter();
-            let old = entries.filter(move |(_, held)| held.segment <= segment);
-            old.map(move |(&index, _)| (id, LogIndex(index)))
+    /// The live entries from this one on, in order of world and index, each with its segment.
+    pub(super) fn held_from(
+        &self,
+        (first, index): (WorldId, LogIndex),
+    ) -> impl Iterator<Item = ((WorldId, LogIndex), u64)> {
+        self.worlds.range(first..).flat_map(move |(&id, world)| {
+            let entries = world.entries.range(if id == first { index.0 } else { 0 }..);
+            entries.map(move |(&index, held)| ((id, LogIndex(index)), held.segment))
         })
     }
 

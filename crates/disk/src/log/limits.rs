@@ -8,5 +8,7 @@ pub(super) const SEGMENTS_PER_FOLDER_SYNC: u64 = 16;
 pub(super) const CARRY_GAIN: u64 = 4;
 /// A frame carries this fraction of a segment, or as much as its own records if they are more.
 pub(super) const CARRY_PIECES: u64 = 256;
+/// The entries that one frame looks through for some to carry.
+pub(super) const CARRY_SEARCH_ENTRIES: usize = 4096;
 /// Copies of damaged segments that are kept.
 pub(super) const EVIDENCE_FILES: usize = 4;

@@ -12,12 +12,12 @@ mod recover;
 mod scan;
 mod segments;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::{io, mem};
 
-use reprise_types::{LogIndex, WorldId, probe, wire};
+use reprise_types::{probe, wire};
 
+use self::carry::Carry;
 use self::contents::Contents;
 pub use self::error::{LogError, OpenError};
 use self::format::{FRAME_HEADER_BYTES, FrameHeader, Item, Link};
@@ -57,7 +57,7 @@ pub struct Log {
     /// Appended, and in no frame yet.
     pending: Vec<Record>,
     /// Old entries that the next frames are to carry forward.
-    to_carry: VecDeque<(WorldId, LogIndex)>,
+    to_carry: Carry,
     /// The last frame's bytes, until the disk has taken them.
     unwritten: Vec<u8>,
     last: Link,
@@ -105,7 +105,7 @@ impl Log {
             mark,
             contents,
             pending: Vec::new(),
-            to_carry: VecDeque::new(),
+            to_carry: Carry::default(),
             unwritten: Vec::new(),
             last: found.last(),
             head: found.head(),
@@ -253,15 +253,16 @@ impl Log {
         self.head = header.number;
         self.unwritten.resize(SEGMENT_HEADER_BYTES, 0);
         header.write(&mut self.unwritten);
-        self.to_carry = carry::plan(self.segments.sizes(), &self.contents);
+        self.to_carry = Carry::plan(self.segments.sizes(), &self.contents);
         Ok(())
     }
 
     fn carry(&mut self) {
+        self.to_carry.search(&self.contents);
         let piece = self.options.segment_bytes / limits::CARRY_PIECES;
         let size = self.unwritten.len() as u64;
         while (self.unwritten.len() as u64) < size + size.max(piece)
-            && let Some((world, index)) = self.to_carry.pop_front()
+            && let Some((world, index)) = self.to_carry.take()
         {
             if let Some(entry) = self.contents.entry(world, index) {
                 probe::reached("disk: carried an entry forward");
