@@ -10,6 +10,11 @@ pub(crate) const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const EXIT_GRACE: Duration = Duration::from_millis(50);
 /// How often a full disk is tried again.
 pub(crate) const DISK_FULL_RETRY: Duration = Duration::from_millis(100);
+/// How much of a removed file is freed at once, and the pause after that.
+pub(crate) const SHRED_BYTES: u64 = 2 << 20;
+pub(crate) const SHRED_PAUSE: Duration = Duration::from_millis(10);
+/// The removed files that may wait for that.
+pub(crate) const MAX_FILES_TO_SHRED: usize = 256;
 
 /// Deadlines nearer than this get a precise timer. Others may be up to a millisecond late.
 pub(crate) const PRECISE_WAIT: Duration = Duration::from_millis(2);

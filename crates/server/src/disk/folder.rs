@@ -1,12 +1,13 @@
 //! A node's data folder, which only one process may have.
 
 use std::fs::{self, OpenOptions};
+use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
-use std::{io, thread};
 
 use reprise_disk::{File, Folder};
+
+use super::shredder::Shredder;
 
 const PID_FILE: &str = "pid";
 
@@ -30,10 +31,8 @@ pub(crate) struct DataFolder {
     path: PathBuf,
     /// Locked for as long as it is open.
     handle: fs::File,
-    /// A removed file's space is freed by whoever closes it last, and for a segment that takes
-    /// many flushes' time. This leads to a thread that has nothing else to do.
-    closer: mpsc::Sender<fs::File>,
-    is_writable: bool,
+    /// There is none if the folder is only for reading.
+    shredder: Option<Shredder>,
 }
 
 impl DataFolder {
@@ -46,14 +45,10 @@ impl DataFolder {
         // Only `holder` needs this, so a full disk must not stop the node here.
         _ = fs::write(path.join(PID_FILE), std::process::id().to_string());
 
-        let (closer, removed) = mpsc::channel();
-        let builder = thread::Builder::new().name("closer".to_owned());
-        builder.spawn(move || removed.into_iter().for_each(drop))?;
         Ok(Self {
             path: path.to_owned(),
             handle,
-            closer,
-            is_writable: true,
+            shredder: Some(Shredder::start(path)?),
         })
     }
 
@@ -69,14 +64,16 @@ impl DataFolder {
         Ok(Self {
             path: path.to_owned(),
             handle: fs::File::open(path)?,
-            closer: mpsc::channel().0,
-            is_writable: false,
+            shredder: None,
         })
     }
 
     fn open_with(&self, name: &str, afresh: bool) -> io::Result<Box<dyn File>> {
         let mut options = OpenOptions::new();
-        options.read(true).write(self.is_writable).mode(0o600);
+        options
+            .read(true)
+            .write(self.shredder.is_some())
+            .mode(0o600);
         options.create(afresh).truncate(afresh);
         Ok(Box::new(DataFile(options.open(self.path.join(name))?)))
     }
@@ -121,10 +118,10 @@ impl Folder for DataFolder {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
-        let held = fs::File::open(&path);
+        let held = OpenOptions::new().write(true).open(&path);
         fs::remove_file(&path)?;
-        if let Ok(file) = held {
-            _ = self.closer.send(file);
+        if let (Ok(file), Some(shredder)) = (held, &self.shredder) {
+            shredder.feed(file);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 mod breadcrumbs;
 mod folder;
 mod mark;
+mod shredder;
 mod writer;
 
 pub use breadcrumbs::reach_path;
