@@ -1,0 +1,134 @@
+// The player's own character: where it is, what it watches, and what it does.
+//
+// A step shows at once and is sent behind those before it, so walking does not wait for replies, or
+// for a failover. If the world refuses one, the hero goes back to where the world says that it is.
+
+import { CallError } from "./bindings/world.js";
+import { CHUNK_TILES, chunkOf, cornerOf, distance, MAX_MAP_CHUNKS, surroundings } from "./map.js";
+import { complain, toast } from "./page.js";
+
+/** @typedef {import("./bindings/world.js").World} World */
+/** @typedef {import("./map.js").Point} Point */
+
+/** How far the hero may get ahead of the world. */
+const MAX_UNANSWERED_STEPS = 12;
+
+export class Hero {
+  /** Zero until it has entered. */
+  id = 0n;
+  name = "";
+  /** Where it will be once every step that has been sent is taken. */
+  tile;
+  /** How long the latest step waited for its reply. */
+  replyMs = 0;
+  #world;
+  #unansweredSteps = 0;
+
+  /**
+   * Looks at the middle of the map, where the town is.
+   *
+   * @param {World} world
+   */
+  static async arrive(world) {
+    const chunks = world.tables.terrain.where((it) => it.id.lt(MAX_MAP_CHUNKS ** 2));
+    const [last] = await world.query(chunks.orderBy("id", "desc").limit(1));
+    const corner = cornerOf(Number(last?.id ?? 0));
+    const middle = (/** @type {number} */ edge) =>
+      Math.ceil(edge / CHUNK_TILES / 2) * CHUNK_TILES + 6 + Math.floor(Math.random() * 4);
+
+    const hero = new Hero(world, { x: middle(corner.x), y: middle(corner.y) });
+    await hero.#look();
+    return hero;
+  }
+
+  /**
+   * @param {World} world
+   * @param {Point} tile
+   */
+  constructor(world, tile) {
+    this.#world = world;
+    this.tile = tile;
+    // A player who is unreachable for five seconds is taken off the map.
+    world.tables.location.onDelete(({ id }) => {
+      if (id === this.id && world.isLive) this.enter(this.name, id).catch(complain);
+    });
+  }
+
+  /**
+   * @param {string} name
+   * @param {bigint} formerId For when the world has yet to notice that the hero left.
+   */
+  async enter(name, formerId) {
+    this.name = name;
+    try {
+      this.id = await this.#world.reducers.enter({ name, ...this.tile });
+    } catch (error) {
+      if (!(error instanceof CallError && error.message === "already here")) throw error;
+      this.id = formerId;
+    }
+    await this.#look();
+    this.#returnToWorld();
+  }
+
+  /** A query for each chunk, so that neighbours share them and crossing a border keeps two thirds. */
+  #look() {
+    const { terrain, location, avatar, vein, listing, ...own } = this.#world.tables;
+    const nearby = surroundings(this.tile).flatMap((chunk) => {
+      const people = location.where((it) => it.chunk.eq(chunk));
+      return [
+        people,
+        avatar.join(people, (avatar, location) => [avatar.id, location.id]),
+        terrain.where((it) => it.id.eq(chunk)),
+        vein.where((it) => it.chunk.eq(chunk)),
+        listing.where((it) => it.chunk.eq(chunk)),
+        this.#world.events.chat.where((it) => it.chunk.eq(chunk)),
+      ];
+    });
+    const self = location.where((it) => it.id.eq(this.id));
+    return this.#world.setView([...nearby, self, own.vitals, own.purse, own.item, own.offer]);
+  }
+
+  /** @param {Point} tile */
+  #moveTo(tile) {
+    const isNewChunk = chunkOf(tile) !== chunkOf(this.tile);
+    this.tile = { x: tile.x, y: tile.y };
+    if (isNewChunk) this.#look().catch(complain);
+  }
+
+  #returnToWorld() {
+    this.#moveTo(this.#world.tables.location.get(this.id) ?? this.tile);
+  }
+
+  /** @param {Point} direction */
+  async step(direction) {
+    const tile = { x: this.tile.x + direction.x, y: this.tile.y + direction.y };
+    const isOnMap = tile.x >= 0 && this.#world.tables.terrain.get(BigInt(chunkOf(tile)));
+    if (!isOnMap || this.#unansweredSteps >= MAX_UNANSWERED_STEPS) return;
+
+    const [sentAt, verdict] = [performance.now(), this.#world.reducers.move_to.attempt(tile)];
+    this.#unansweredSteps++;
+    this.#moveTo(tile);
+
+    const settled = await verdict;
+    this.#unansweredSteps--;
+    this.replyMs = performance.now() - sentAt;
+    if (settled.outcome === "committed") return;
+    complain(settled.error);
+    this.#returnToWorld();
+  }
+
+  /** Takes ore from a vein, or from the nearest that has any. */
+  async gather(vein = this.#nearestVein()) {
+    if (vein) await this.#world.reducers.gather({ vein: vein.id }).catch(complain);
+    else toast("no ore in sight");
+  }
+
+  #nearestVein() {
+    const veins = [...this.#world.tables.vein].filter((vein) => vein.ore_left > 0);
+    return veins.sort((left, right) => distance(left, this.tile) - distance(right, this.tile))[0];
+  }
+
+  craft() {
+    this.#world.reducers.craft().catch(complain);
+  }
+}
