@@ -12,7 +12,7 @@ Usage: ./x COMMAND
   planted       Switch on each planted bug in turn, and see the simulator catch it
   chaos         Fail real nodes under load, and check every promise (--seconds N --seed S)
   fuzz [T] [S]  Run the fuzz target T, or `all`, for S seconds each (60)
-  demo          Run Lanternfall on three nodes, with simulated players (--seconds N ends it)
+  demo          Run Lanternfall on three nodes, and play it in a browser (--seconds N ends it)
   bench NAME    Run a benchmark scenario (./x bench --help lists them)
 END
 }

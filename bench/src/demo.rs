@@ -1,7 +1,8 @@
-//! The demo: Lanternfall at play, with a line of figures each second.
+//! The demo: Lanternfall at play, with a line of figures each second and a page to join in from.
 //!
 //! Ctrl-C needs no handling here, since the cluster is cleared away however this process ends.
 
+use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,12 +10,18 @@ use anyhow::Result;
 use crate::Options;
 use crate::clock;
 use crate::lanternfall::{Game, Replies, Size, USUAL_TOWN};
+use crate::owner::Owner;
 use crate::venue::Venue;
 
 const PLAYERS: u32 = 500;
 const LINES_PER_HEADING: u64 = 20;
 const HEADING: &str =
     "  time  players  actions/s  rows seen/s  reply p50  reply p99  misses   nodes";
+
+/// What people have put up for sale, at a price that a simulated player might have asked.
+const PEOPLES_OFFERS: &str = "SELECT offer.id FROM offer \
+    JOIN player ON player.identity = offer.seller JOIN avatar ON avatar.id = player.id \
+    WHERE offer.price < 50 AND avatar.name NOT BETWEEN 'wanderer0' AND 'wanderer:'";
 
 pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
     let venue = Venue::open(options, "lanternfall")?;
@@ -24,7 +31,13 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
         town: USUAL_TOWN,
     };
     let game = Game::start(&venue, size, seed)?;
-    introduce(&venue)?;
+    let owner = Owner::connect(&venue)?;
+    let page = (venue.cluster).serve_page("lanternfall", &venue.cluster.urls, &venue.world)?;
+    introduce(&venue, &page)?;
+    if options.seconds.is_none() && io::stdout().is_terminal() {
+        // Where there is no browser to open, the URL has been shown.
+        _ = open::that_detached(&page);
+    }
 
     game.take_notes();
     for second in 0..options.seconds.unwrap_or(u64::MAX) {
@@ -50,14 +63,18 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
         );
         let faults = notes.iter().flat_map(|notes| &notes.faults);
         faults.take(1).for_each(|fault| eprintln!("{fault}"));
+
+        let offers = owner.query(PEOPLES_OFFERS).unwrap_or_default();
+        offers.into_iter().for_each(|offer| game.advertise(offer));
     }
     Ok(())
 }
 
-fn introduce(venue: &Venue) -> Result<()> {
+fn introduce(venue: &Venue, page: &str) -> Result<()> {
     let (cluster, world) = (&venue.cluster, &venue.world);
     let reprise = cluster.binary.display();
-    println!("\nLanternfall is running. Ctrl-C stops it. Meanwhile, in another terminal:\n");
+    println!("\nLanternfall is running. Ctrl-C stops it. Play it, in as many tabs as you like:\n");
+    println!("    {page}\n\nMeanwhile, in another terminal:\n");
     if let Some(local) = &venue.local {
         let primary = cluster.primary(world)?;
         let replica = &cluster.urls[(primary + 1) % cluster.urls.len()];

@@ -68,6 +68,8 @@ await walk(bob, "ArrowUp");
 await say(bob, "thank you");
 await shows(ada, "#log li", "Bobthank you");
 
+// The page starts from that node alone.
+await ask("start it again");
 await bob.reload();
 await shows(bob, "#gold", 925);
 assert.equal(await bob.locator("#who").innerText(), "Bob");

@@ -8,6 +8,7 @@ mod cluster;
 mod firewall;
 mod janitor;
 mod local;
+mod page;
 mod servers;
 mod slow_disk;
 mod usage;

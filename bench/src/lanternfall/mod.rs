@@ -144,6 +144,12 @@ impl Game {
         Ok(game)
     }
 
+    /// Tells the players of an offer that none of them made.
+    pub(crate) fn advertise(&self, offer: u64) {
+        self.commons.market.remove(offer);
+        self.commons.market.add(offer);
+    }
+
     pub(crate) fn players_present(&self) -> u32 {
         self.commons.present.load(Ordering::Relaxed)
     }

@@ -202,12 +202,12 @@ export function night(context, centre, radius) {
   });
 }
 
-/** @type {(context: Context, where: Point, text: string, isHero: boolean, nearness: number) => void} */
-export function name(context, where, text, isHero, nearness) {
+/** @type {(context: Context, where: Point, text: string, isHero: boolean, opacity: number) => void} */
+export function name(context, where, text, isHero, opacity) {
   at(context, where, 1 / TEXT_UNITS, () => {
     context.font = `${isHero ? "600 13px" : "11px"} system-ui, sans-serif`;
     context.textAlign = "center";
-    context.globalAlpha = Math.min(nearness * 2, isHero ? 1 : 0.7);
+    context.globalAlpha = opacity;
     context.fillStyle = "#fff4dd";
     context.fillText(text, 0, isHero ? 30 : 24);
   });

@@ -10,8 +10,8 @@ import * as paint from "./paint.js";
 const TILES_ACROSS = 2 * CHUNK_TILES;
 /** How long a figure takes to cover most of the way to where it really is. */
 const [OWN_GLIDE_MS, OTHERS_GLIDE_MS] = [90, 420];
-/** Only those who are this close show their names. */
-const NAME_TILES = 3.5;
+/** Others show their names when they are close, but not so close as to cover the hero's. */
+const NAME_TILES = { from: 1.3, to: 4 };
 
 export class Scene {
   /** @type {Point | undefined} Where the player has clicked. */
@@ -119,8 +119,9 @@ export class Scene {
    */
   #drawWords(id, at) {
     const [name, words] = [this.#world.tables.avatar.get(id)?.name, this.#chat.bubbles.get(id)];
-    const nearness = 1 - distance(at, this.#camera) / NAME_TILES;
-    if (name && nearness > 0) paint.name(this.#context, at, name, id === this.#hero.id, nearness);
+    const [isHero, tiles] = [id === this.#hero.id, distance(at, this.#camera)];
+    const opacity = isHero ? 1 : Math.min(tiles - NAME_TILES.from, NAME_TILES.to - tiles, 0.6);
+    if (name && opacity > 0) paint.name(this.#context, at, name, isHero, opacity);
     if (words) paint.bubble(this.#context, at, words);
   }
 }

@@ -5,6 +5,7 @@
 
 mod backups;
 mod bad_input;
+mod browser;
 mod calls;
 mod commands;
 mod configuration;

@@ -1,0 +1,49 @@
+//! Lanternfall's page, played in Chromium. The story is in `tests/browser/lanternfall.js`.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+
+use serde_json::json;
+
+use crate::rig::{Stage, repository, run};
+
+#[test]
+fn two_people_go_on_playing_in_their_browsers_when_the_primary_is_killed() {
+    const SECOND_US: u64 = 1_000_000;
+
+    let mut stage = Stage::with("lanternfall");
+    // However slow the machine, a held key stays within reach of ore, and an offer lasts.
+    let rules = json!({
+        "max_step": 4, "reach": 100, "vein_ore": 20, "respawn_after": SECOND_US,
+        "rest_every": SECOND_US / 2, "offer_lifetime": 600 * SECOND_US,
+    });
+    stage.run("configure", rules);
+    let primary = stage.leader();
+    let url = stage.serve_page("lanternfall", &stage.urls[primary..=primary], stage.world());
+    let compiler = repository("node_modules/.bin/tsc");
+    run(Command::new(compiler)
+        .arg("-p")
+        .arg(repository("examples/lanternfall/web")));
+
+    let mut story = Command::new("node");
+    story
+        .arg(repository("tests/browser/lanternfall.js"))
+        .arg(url.unwrap());
+    let mut story = (story.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()).unwrap();
+    let mut done = story.stdin.take().unwrap();
+    for fault in BufReader::new(story.stdout.take().unwrap()).lines() {
+        match fault.unwrap().as_str() {
+            "freeze the primary" => stage.pause(primary).unwrap(),
+            "kill it" => stage.kill(primary).unwrap(),
+            "start it again" => stage.restart(primary).unwrap(),
+            other => panic!("cannot {other}"),
+        }
+        writeln!(done, "done").unwrap();
+    }
+    assert!(story.wait().unwrap().success());
+
+    // Each action ran once.
+    let totals = stage.rows("SELECT players, ore_gathered, items_crafted, gold_burned FROM ledger");
+    let expected = json!({"players": 2, "ore_gathered": 3, "items_crafted": 1, "gold_burned": 1});
+    assert_eq!(totals[0], expected);
+}
