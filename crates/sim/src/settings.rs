@@ -114,6 +114,11 @@ impl Settings {
         self.voting_nodes > FOUNDERS.len() as u64
     }
 
+    /// Time enough for an entry to be sent, flushed and acknowledged.
+    pub(crate) fn flush_trip(&self) -> Duration {
+        (self.sync + self.weather.delay) * 4
+    }
+
     pub(crate) fn may_vote(&self, node: NodeId) -> bool {
         node.0 <= self.voting_nodes
     }

@@ -37,6 +37,7 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_disk::{RecordBody, Recovered, WorldLog};
+use reprise_types::probe::planted;
 use reprise_types::roster::Roster;
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_world::directory;
@@ -107,6 +108,8 @@ impl Actor for Replicator {
             ReplicatorEvent::Local(_, ToReplicator::Listed(listing)) => {
                 self.on_listed(listing, now, effects);
             }
+            ReplicatorEvent::Local(_, ToReplicator::Propose(_))
+                if planted("wait-for-directory") && self.directory().primary().is_none() => {}
             ReplicatorEvent::Local(world, message) => {
                 self.with_copy(world, now, effects, |copy, turn| {
                     copy.on_local(message, turn)

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use reprise_types::input::Check;
-use reprise_types::probe::reached;
+use reprise_types::probe::{planted, reached};
 use reprise_types::roster::{Change, Phase, Roster};
 use reprise_types::{LogIndex, Moment, NodeId};
 use reprise_world::directory::{Placement, calls};
@@ -127,7 +127,8 @@ impl Moves {
     ) -> Option<Roster> {
         match phase {
             Phase::Announced => {
-                (group.held_by(joiner) >= self.threshold.1).then(|| roster.advance())
+                let has_caught_up = group.held_by(joiner) >= self.threshold.1;
+                (has_caught_up || planted("vote-before-catching-up")).then(|| roster.advance())
             }
             Phase::Joint if leaver == turn.config().node => {
                 reached("node: a leaver is elected in the middle of its move");

@@ -94,13 +94,13 @@ impl Checker {
             if self.histories[realm].is_new(node, index, entry)? {
                 self.ledger.commit(world, entry.epoch)?;
                 self.histories[realm].extend(entry)?;
-                self.follow_directory();
+                self.follow_directory()?;
             }
         }
         Ok(())
     }
 
-    fn follow_directory(&mut self) {
+    fn follow_directory(&mut self) -> Checked {
         for change in mem::take(&mut self.histories[0].unread) {
             let schema = self.histories[0].tables().schema().clone();
             match (
@@ -112,7 +112,11 @@ impl Checker {
                 ("world", Some(row), None) => self.ledger.delete(unpack::<WorldRow>(&row).id),
                 ("copy", Some(row), None) => {
                     let CopyRow { world, node, .. } = unpack(&row);
-                    self.ledger.remove(node, world);
+                    self.ledger.remove(node, world)?;
+                }
+                ("copy", None, Some(row)) => {
+                    let CopyRow { world, node, .. } = unpack(&row);
+                    self.ledger.place(node, world);
                 }
                 ("placement", None, Some(row)) => {
                     let placement: Placement = unpack(&row);
@@ -121,6 +125,7 @@ impl Checker {
                 _ => {}
             }
         }
+        Ok(())
     }
 
     /// A game is the first world to have its name. One that has it later is another world.

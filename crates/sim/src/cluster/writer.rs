@@ -49,8 +49,8 @@ impl Simulation {
         write: u64,
         mut records: Vec<Record>,
     ) -> Checked {
-        for roster in self.checker.ledger.appended(node, &records)? {
-            self.harass_move(roster);
+        for (world, roster) in self.checker.ledger.appended(node, &records)? {
+            self.harass_move(node, world, roster);
         }
         for Record { world, body } in &records {
             let is_primary = self.checker.ledger.primary(*world) == Some(node);

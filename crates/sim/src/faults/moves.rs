@@ -1,13 +1,15 @@
 //! Faults that only a fleet can have: in the middle of a move, a machine lost for good, and the end of
 //! the directory.
 
+use reprise_node::FleetRequest;
 use reprise_types::roster::Roster;
 use reprise_types::{NodeId, WorldId, probe};
 use reprise_world::directory;
 
 use super::lasting::NEVER;
 use super::{Blow, Fault};
-use crate::cluster::Ending;
+use crate::cluster::{Address, Ending};
+use crate::network::Cut;
 use crate::simulation::Simulation;
 
 /// A disk that forgets is the worst, since it may also forget who the voters are.
@@ -26,8 +28,8 @@ const MID_MOVE: &[(Fault, u32)] = &[
 ];
 
 impl Simulation {
-    /// A primary has just logged a step of a move.
-    pub(crate) fn harass_move(&mut self, roster: Roster) {
+    /// A primary has just logged a step of a move, and has yet to send it.
+    pub(crate) fn harass_move(&mut self, primary: NodeId, world: WorldId, roster: Roster) {
         let mut members: Vec<_> = roster.members().collect();
         members.retain(|node| self.settings.has_machine(*node));
         if self.dice.one_in(3) {
@@ -38,14 +40,45 @@ impl Simulation {
         if self.is_calm() || !self.dice.one_in(self.storm.move_odds) {
             return;
         }
+        match (roster.change, self.dice.within(0..6)) {
+            (Some(change), 0) => self.orphan_roster(primary, change.joiner, &members),
+            (Some(change), 1) => self.countermand(change.joiner, primary, world),
+            _ => self.strike_members(&members),
+        }
+    }
+
+    fn strike_members(&mut self, members: &[NodeId]) {
         probe::reached("sim: a fault strikes in the middle of a move");
-        let round_trip = (self.settings.sync + self.settings.weather.delay) * 2;
         for _ in 0..self.dice.within(1..=3) {
-            let (fault, node) = (*self.dice.weighted(MID_MOVE), *self.dice.pick(&members));
-            let delay = round_trip * self.dice.magnitude(0..=400) as u32 / 100;
+            let (fault, node) = (*self.dice.weighted(MID_MOVE), *self.dice.pick(members));
+            let delay = self.settings.flush_trip() * self.dice.magnitude(0..=200) as u32 / 100;
             let span = self.dice.millis(10..=3000);
             self.plan(fault, node, delay, span);
         }
+    }
+
+    /// The step reaches only the joiner, which then loses power. So the others elect a primary that
+    /// has never heard of it, and the joiner comes back a suspect with a roster that never was.
+    fn orphan_roster(&mut self, primary: NodeId, joiner: NodeId, members: &[NodeId]) {
+        probe::reached("sim: a step of a move reaches only the joiner");
+        let span = self.settings.tuning.peer_timeout * 4;
+        for &member in members.iter().filter(|it| ![primary, joiner].contains(it)) {
+            (self.network).cut(primary, member, Cut::Drops, self.now()..self.soon(span));
+        }
+        self.plan(
+            Fault::Stop(Ending::PowerCut),
+            joiner,
+            self.settings.flush_trip(),
+            span,
+        );
+    }
+
+    /// The move is held up for long enough that the steward orders another in its place.
+    fn countermand(&mut self, joiner: NodeId, primary: NodeId, world: WorldId) {
+        probe::reached("sim: a joiner is drained in the middle of its move");
+        self.give_order(FleetRequest::Drain(joiner.to_string(), true), String::new());
+        let span = self.dice.millis(200..=3000);
+        self.hold_up(primary, |it| it == Address::Executor(world), span);
     }
 
     /// It counts as the one harmed disk, until every world has replaced it.
@@ -61,16 +94,22 @@ impl Simulation {
 
     /// Ends two of the directory's voters, if some game needs only one of them. It must go on serving.
     pub(super) fn fell_directory(&mut self) -> bool {
-        let mut victims = self.voters(WorldId::DIRECTORY);
-        if !self.is_sound() || self.fleet.lost.is_some() || victims.len() != 3 {
+        let voters = self.voters(WorldId::DIRECTORY);
+        if !self.is_sound() || voters.len() != 3 {
             return false;
         }
-        victims.remove(self.dice.within(0..victims.len()));
-        let worlds = self.checker.worlds().map(|(world, _)| world);
-        let stranded: Vec<_> = worlds.filter(|it| !self.can_go_on(*it, &victims)).collect();
-        if self.played_worlds().iter().all(|it| stranded.contains(it)) {
+        let mut choices = voters.iter().map(|spared| {
+            let victims: Vec<_> = voters.iter().copied().filter(|it| it != spared).collect();
+            let worlds = self.checker.worlds().map(|(world, _)| world);
+            let stranded: Vec<_> = worlds.filter(|it| !self.can_go_on(*it, &victims)).collect();
+            (victims, stranded)
+        });
+        let leaves_a_game = |(_, stranded): &(_, Vec<_>)| {
+            self.played_worlds().iter().any(|it| !stranded.contains(it))
+        };
+        let Some((victims, stranded)) = choices.find(leaves_a_game) else {
             return false;
-        }
+        };
 
         probe::reached("sim: the directory is down for good");
         let fault = Fault::Stop(*self.dice.pick(&[Ending::Crash, Ending::PowerCut]));

@@ -22,6 +22,21 @@ impl Simulation {
         self.storm.ends.min(self.now() + wait)
     }
 
+    /// Keeps some of a node's actors from their threads.
+    pub(super) fn hold_up(
+        &mut self,
+        node: NodeId,
+        is_held: impl Fn(Address) -> bool,
+        span: Duration,
+    ) {
+        let until = self.soon(span);
+        if let Some(process) = &mut self.machine(node).process {
+            for address in process.addresses().into_iter().filter(|it| is_held(*it)) {
+                process.schedule(address).busy_until = until;
+            }
+        }
+    }
+
     /// A primary has just sent an entry. One replica alone flushes it and says so, and then loses its
     /// disk and returns, all before the primary's own flush. By then the entry is on one disk.
     pub(crate) fn spring_ambush(&mut self, primary: NodeId, world: WorldId) {
@@ -38,7 +53,7 @@ impl Simulation {
         self.storm.has_ambush = false;
         let replica = others.remove(self.dice.within(0..others.len()));
 
-        let acknowledged = (self.settings.sync + self.settings.weather.delay) * 4;
+        let acknowledged = self.settings.flush_trip();
         let flushed = acknowledged + self.dice.millis(50..=500);
         self.plan(Fault::DiskStall, primary, Duration::ZERO, flushed);
         self.plan(Fault::DiskStall, others[0], Duration::ZERO, flushed * 2);
@@ -52,13 +67,11 @@ impl Simulation {
         let patience = self.dice.millis(50..=500);
         let (player, node) = self.forsake_socket(patience)?;
         let farewell = patience + self.dice.millis(200..=1500);
-        let until = self.soon(farewell * 3 / 2);
-        let process = self.machine(node).process.as_mut()?;
-        for address in process.addresses() {
-            if let Address::Gateway(_) = address {
-                process.schedule(address).busy_until = until;
-            }
-        }
+        self.hold_up(
+            node,
+            |it| matches!(it, Address::Gateway(_)),
+            farewell * 3 / 2,
+        );
         self.plan(Fault::Farewell(player), node, farewell, Duration::ZERO);
         Blow::sudden(
             [node],

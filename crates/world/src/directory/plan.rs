@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_store::Tables;
 use reprise_types::input::Invocation;
+use reprise_types::probe::planted;
 use reprise_types::{NodeId, WorldId};
 
 use super::chart::{Chart, Drawbacks};
@@ -137,7 +138,8 @@ impl Planner<'_> {
 
     fn must_empty(&self, node: NodeId) -> bool {
         let site = self.chart.nodes.get(&node);
-        self.survey.lost.contains(&node) || site.is_none_or(|site| site.row.is_draining)
+        let is_lost = self.survey.lost.contains(&node) && !planted("never-repair");
+        is_lost || site.is_none_or(|site| site.row.is_draining)
     }
 
     /// Least for the world with the fewest voters within reach. Then the directory, which repair

@@ -29,8 +29,8 @@ pub(crate) struct Ledger {
     deleted: BTreeSet<WorldId>,
     primaries: BTreeMap<(WorldId, Epoch), NodeId>,
     votes: BTreeMap<(NodeId, WorldId, Epoch), NodeId>,
-    /// The copies that the directory has taken away, though it may have given them back since.
-    removed: BTreeSet<(NodeId, WorldId)>,
+    /// The copies that the directory has ever taken away, and whether it has given each back.
+    removed: BTreeMap<(NodeId, WorldId), bool>,
     /// The one node whose disk has lost something, until it has caught up.
     harmed: Option<NodeId>,
 }
@@ -84,13 +84,18 @@ impl Copy {
 
 impl Ledger {
     /// A node asks for these to be logged. Returns the rosters among them that no one had yet.
-    pub(crate) fn appended(&mut self, node: NodeId, records: &[Record]) -> Checked<Vec<Roster>> {
+    pub(crate) fn appended(
+        &mut self,
+        node: NodeId,
+        records: &[Record],
+    ) -> Checked<Vec<(WorldId, Roster)>> {
         let mut rosters = Vec::new();
         for &Record { world, ref body } in records {
             match *body {
                 RecordBody::Entries { first, ref entries } => {
                     self.credit_author(node, world, entries)?;
-                    rosters.extend(self.read_rosters(world, first, entries)?);
+                    let news = self.read_rosters(world, first, entries)?;
+                    rosters.extend(news.into_iter().map(|roster| (world, roster)));
                 }
                 RecordBody::Reset {
                     index: LogIndex(0), ..

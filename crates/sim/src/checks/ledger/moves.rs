@@ -25,8 +25,19 @@ impl Ledger {
     }
 
     /// The directory no longer wants a copy that it did.
-    pub(crate) fn remove(&mut self, node: NodeId, world: WorldId) {
-        self.removed.insert((node, world));
+    pub(crate) fn remove(&mut self, node: NodeId, world: WorldId) -> Checked {
+        self.removed.insert((node, world), false);
+        require!(
+            ThreeCopies,
+            !self.open_rosters(world).any(|it| it.is_voter(node)),
+            "the directory takes world {world} from node {node}, which has a vote there"
+        );
+        Ok(())
+    }
+
+    /// The opposite.
+    pub(crate) fn place(&mut self, node: NodeId, world: WorldId) {
+        (self.removed.entry((node, world))).and_modify(|is_back| *is_back = true);
     }
 
     pub(crate) fn is_deleted(&self, world: WorldId) -> bool {
@@ -64,7 +75,7 @@ impl Ledger {
     pub(super) fn begin_drop(&mut self, node: NodeId, world: WorldId) -> Checked {
         require!(
             Survival,
-            self.removed.contains(&(node, world)),
+            self.removed.contains_key(&(node, world)),
             "node {node} empties its log of world {world}, and has not been told to"
         );
         require!(
@@ -108,6 +119,11 @@ impl Ledger {
         );
 
         for joiner in next.voters().filter(|it| !before.is_voter(*it)) {
+            require!(
+                ThreeCopies,
+                self.removed.get(&(joiner, world)) != Some(&false) || self.is_deleted(world),
+                "node {joiner} gets a vote in world {world}, and has been told to drop its copy"
+            );
             let copy = self.copies.get(&(joiner, world));
             let reached = copy.map_or(LogIndex(0), |it| it.last().max(it.owes));
             require!(
