@@ -392,8 +392,10 @@ impl WorldCopy {
         let (log, commit) = (self.stage.entries(), self.stage.commit());
         let mut through =
             (self.poison).advance(log, commit, &mut self.keeper, &mut self.delivery, turn);
+        // A vote that is not committed may be lost, and a motion would then not name this copy.
+        let is_seated = turn.votes() && self.committed_roster().is_voter(turn.config().node);
         // The directory has no input failed, and must run while its voters are away.
-        if !turn.votes() && turn.world != WorldId::DIRECTORY && !planted("serve-ahead-of-voters") {
+        if !is_seated && turn.world != WorldId::DIRECTORY && !planted("serve-ahead-of-voters") {
             let unchallenged = self.poison.docket.last_unchallenged();
             through = (through.min(unchallenged)).min(self.following.leash.allow(commit, turn));
         }
