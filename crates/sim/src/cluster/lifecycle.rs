@@ -145,7 +145,7 @@ impl Simulation {
             true if self.is_involved(node, world) => {
                 self.copy(node, world).is_some() && !ledger.is_suspect(node, world)
             }
-            true => self.life(node).is_some() && !ledger.has_entries(node, world),
+            true => self.life(node).is_some() && self.leftover(node, world).is_none(),
             false => !ledger.members(world).contains(&node),
         };
         if ledger.harmed() == Some(node)

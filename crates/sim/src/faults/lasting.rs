@@ -17,7 +17,7 @@ pub(super) const NEVER: Moment = Moment(1 << 40);
 const VOUCH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Faults that may strike as the storm ends, so that recovering from them meets the lasting one.
-const PARTING: [Fault; 2] = [Fault::Blackout, Fault::Wipe];
+const PARTING: [Fault; 3] = [Fault::Blackout, Fault::Wipe, Fault::Loss];
 
 /// The faults that a cluster must be able to live with.
 const LASTING: [Fault; 9] = [
@@ -57,7 +57,7 @@ impl Simulation {
         for node in self.settings.node_ids().filter(|node| *node != victim) {
             self.start(node)?;
         }
-        if self.settings.is_fleet() && self.dice.one_in(2) && self.fell_directory() {
+        if self.settings.is_fleet() && !self.dice.one_in(4) && self.fell_directory() {
             self.vouch_for_the_stuck()?;
             return self.start(victim);
         }
@@ -67,8 +67,6 @@ impl Simulation {
             && self.dice.one_in(2)
         {
             probe::reached("sim: a fault never heals");
-            self.storm.lasting = Some(fault);
-            self.storm.casualties.push(victim);
             self.inflict(fault, victim, NEVER);
         }
         self.vouch_for_the_stuck()?;

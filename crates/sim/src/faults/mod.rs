@@ -257,6 +257,7 @@ impl Simulation {
 
         let now = self.now();
         if until > self.storm.ends {
+            self.storm.lasting = Some(fault);
             self.storm.casualties.extend(&nodes);
         }
         let (until, span) = match lasts {

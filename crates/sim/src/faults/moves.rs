@@ -84,7 +84,7 @@ impl Simulation {
     /// It counts as the one harmed disk, until every world has replaced it.
     pub(super) fn lose_machine(&mut self, node: NodeId) -> Option<Blow> {
         let is_allowed = self.settings.is_fleet() && self.is_in_service(node) && self.is_sound();
-        (is_allowed && self.fleet.lost.is_none() && self.dice.one_in(2)).then_some(())?;
+        (is_allowed && self.fleet.lost.is_none()).then_some(())?;
         probe::reached("sim: a machine is lost for good");
         self.fleet.lost = Some(node);
         self.stop(node, Ending::PowerCut);
@@ -114,7 +114,6 @@ impl Simulation {
         probe::reached("sim: the directory is down for good");
         let fault = Fault::Stop(*self.dice.pick(&[Ending::Crash, Ending::PowerCut]));
         (self.storm.has_felled_directory, self.storm.stranded) = (true, stranded);
-        self.storm.lasting = Some(fault);
         (victims.into_iter()).for_each(|node| self.inflict(fault, node, NEVER));
         true
     }

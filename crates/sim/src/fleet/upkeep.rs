@@ -43,14 +43,21 @@ impl Simulation {
         let debt = match directory::copy(self.directory(), world, node) {
             Some(copy) if copy.is_ready || !copy.is_read_copy => return None,
             Some(_) => "has not said that it serves",
-            None if self.copy(node, world).is_some() => "still runs",
-            None if self.checker.ledger.has_entries(node, world) => "still has a log of",
-            None => {
-                let listed = snapshot::list(&self.machines[node.0 as usize - 1].disk).ok()?;
-                (listed.contains_key(&world)).then_some("still has a snapshot of")?
-            }
+            None => self.leftover(node, world)?,
         };
         Some(format!("node {node} {debt} world {world}"))
+    }
+
+    /// What a node has yet to remove, of a world that it should not have.
+    pub(crate) fn leftover(&self, node: NodeId, world: WorldId) -> Option<&'static str> {
+        if self.copy(node, world).is_some() {
+            Some("still runs")
+        } else if self.checker.ledger.has_entries(node, world) {
+            Some("still has a log of")
+        } else {
+            let listed = snapshot::list(&self.machines[node.0 as usize - 1].disk).ok()?;
+            (listed.contains_key(&world)).then_some("still has a snapshot of")
+        }
     }
 
     /// Every world is back to three sound voters, if there are three, and the directory knows. A node
