@@ -4,6 +4,10 @@ use std::time::Duration;
 
 /// Inputs that wait for their log entry. More are dropped, and their gateways repeat them.
 pub(crate) const MAX_WAITING_INPUTS: usize = 1 << 16;
+/// A world is busy while its batches follow each other closely, and have this many inputs.
+pub(crate) const BUSY_BATCH_INPUTS: usize = 2;
+/// How many of `Tuning::entry_gap` its next batch may then be late by, if nothing else happens.
+pub(crate) const BUSY_ALARM_GAPS: u32 = 3;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// The messages of entries that may be on their way to a read copy that is far behind.
@@ -136,6 +140,8 @@ pub(crate) const STEADY_ROUNDS: u32 = 10;
 pub(crate) const PLANS_PER_ROUND: u32 = 4;
 /// Over about how many a world's work is averaged.
 pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;
+/// How late a write may be, if nothing wakes its gateway sooner.
+pub(crate) const WRITE_SLACK: Duration = Duration::from_millis(1);
 /// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.
 pub(crate) const QUIET_DELAYS: u32 = 4;
 

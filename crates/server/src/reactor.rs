@@ -117,7 +117,10 @@ impl Alarm {
     fn set(&mut self, deadline: Moment, left: Duration) -> io::Result<Option<Duration>> {
         use rustix::time::{Itimerspec, TimerfdTimerFlags, timerfd_settime};
 
-        if self.set_for.replace(deadline) != Some(deadline) {
+        // Waking early costs less than moving the timer, for a deadline that keeps receding.
+        let now = clock::steady();
+        if !self.set_for.is_some_and(|set| now < set && set <= deadline) {
+            self.set_for = Some(deadline);
             let once = Itimerspec {
                 it_interval: Default::default(),
                 it_value: left.try_into().map_err(io::Error::other)?,

@@ -130,7 +130,7 @@ impl Actor for Gateway {
 
     fn deadline(&self) -> Option<Moment> {
         let farewell_at = self.farewell.as_ref().and_then(|it| it.next_at);
-        [self.sweep_at, self.schedule.deadline(), farewell_at]
+        [self.sweep_at, self.schedule.deadline(self.now), farewell_at]
             .into_iter()
             .flatten()
             .min()

@@ -11,7 +11,7 @@ use reprise_types::protocol::{ServerMessage, delta};
 use reprise_types::{Moment, Position, QueryId, wire};
 
 use crate::Tuning;
-use crate::limits::{CONNECTIONS_AT_FULL_PACE, QUIET_DELAYS};
+use crate::limits::{CONNECTIONS_AT_FULL_PACE, QUIET_DELAYS, WRITE_SLACK};
 
 #[derive(Default)]
 pub(super) struct Outbox {
@@ -161,10 +161,12 @@ impl Schedule {
         (self.lonely.pop_front()).or_else(|| Some(due()?.1))
     }
 
-    pub(super) fn deadline(&self) -> Option<Moment> {
-        match self.lonely.is_empty() {
-            true => self.later.front().map(|&(due, _)| due),
-            false => Some(Moment(0)),
+    /// A busy gateway is woken before this by something else, which saves it a timer.
+    pub(super) fn deadline(&self, now: Moment) -> Option<Moment> {
+        match self.later.front() {
+            _ if !self.lonely.is_empty() => Some(now),
+            Some(&(due, _)) if due > now => Some(due + WRITE_SLACK),
+            next => next.map(|_| now),
         }
     }
 }

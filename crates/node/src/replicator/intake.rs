@@ -12,13 +12,15 @@ use reprise_types::{Moment, wire};
 use super::group::Group;
 use super::message::Message;
 use super::turn::Turn;
-use crate::limits::MAX_WAITING_INPUTS;
+use crate::limits::{BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, MAX_WAITING_INPUTS};
 
 #[derive(Default)]
 pub(super) struct Intake {
     inputs: VecDeque<Input>,
     checks: Vec<Check>,
     next_batch_at: Moment,
+    /// Whether inputs were coming faster than batches, at the last of those.
+    is_busy: bool,
 }
 
 impl Intake {
@@ -43,10 +45,9 @@ impl Intake {
             return self.clear();
         };
         let is_handing_over = group.is_primary() && !group.takes_entries();
-        if self.is_empty() || is_handing_over || !turn.has_come(self.next_batch_at) {
+        if self.is_empty() || is_handing_over || !self.is_due(turn) {
             return;
         }
-        self.next_batch_at = turn.now() + turn.tuning().entry_gap;
 
         while !self.is_empty() {
             let (inputs, checks) = (self.take_batch(turn), std::mem::take(&mut self.checks));
@@ -57,6 +58,22 @@ impl Intake {
                 self.clear();
             }
         }
+    }
+
+    /// Whether the gap since the last batch has passed. If so, the next gap begins.
+    ///
+    /// A timer costs more than a message. A busy world is woken all the time in any case, so its
+    /// alarm is set late, and rings only when it has stopped being busy.
+    fn is_due(&mut self, turn: &mut Turn<'_>) -> bool {
+        let (now, gap) = (turn.now(), turn.tuning().entry_gap);
+        if now < self.next_batch_at {
+            let slack = gap * if self.is_busy { BUSY_ALARM_GAPS } else { 0 };
+            turn.wake_after(self.next_batch_at.since(now) + slack);
+            return false;
+        }
+        self.is_busy = self.inputs.len() >= BUSY_BATCH_INPUTS && now < self.next_batch_at + gap * 2;
+        self.next_batch_at = now + gap;
+        true
     }
 
     fn take_batch(&mut self, turn: &Turn<'_>) -> Vec<Input> {
