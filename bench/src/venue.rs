@@ -7,7 +7,7 @@ use reprise_harness::{Cluster, LocalCluster, STANDARD_FLUSH, Usage};
 use crate::Options;
 
 const STANDARD_NODES: usize = 3;
-const PLAYERS_PER_THREAD: usize = 900;
+const PLAYERS_PER_THREAD: usize = 625;
 
 /// A cluster with a new world on it.
 pub(crate) struct Venue {
