@@ -80,11 +80,12 @@ pub(crate) const MAX_REPORTED_OFFENDERS: usize = 16;
 pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
 /// The module's log lines that a copy remembers.
 pub(crate) const MAX_LOG_LINES: usize = 4096;
-/// The changes and notices that an executor gathers before it tells the gateways, even if it has
-/// more entries waiting. The first actions of a flush have waited longest, and decide the tail.
-pub(crate) const MAX_UNANNOUNCED: usize = 64;
+/// The changes and notices that an executor gathers before it first tells the gateways in a turn...
+pub(crate) const FIRST_UNANNOUNCED: usize = 24;
+/// ...and the most that it ever does.
+pub(crate) const MAX_UNANNOUNCED: usize = 256;
 /// The writes that are merely due which a gateway makes before it looks for calls and replies again.
-pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 8;
+pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 4;
 /// The recent changes that a copy keeps, so that clients can resume their views.
 pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
 /// A resume may read this many times what a query may on the world's own thread, since a player in

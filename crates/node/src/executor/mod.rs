@@ -67,8 +67,7 @@ impl Actor for Executor {
 
     fn poll(&mut self, _now: Now, effects: &mut Vec<Effect>) {
         if let Some(running) = &mut self.running {
-            running.announce(effects);
-            running.resume_views(effects);
+            running.end_turn(effects);
         }
     }
 

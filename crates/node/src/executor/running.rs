@@ -24,7 +24,9 @@ use super::reader::Reader;
 use super::views::Views;
 use super::{Edition, Incarnation, State, ToExecutor};
 use crate::gateway::{Advance, Done, Ticket, ToGateway};
-use crate::limits::{MAX_INLINE_BYTES, MAX_LOG_LINES, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
+use crate::limits::{
+    FIRST_UNANNOUNCED, MAX_INLINE_BYTES, MAX_LOG_LINES, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION,
+};
 use crate::listing::Listing;
 use crate::metrics::CopyMeter;
 use crate::replicator::{Effort, Fault, Progress, ToReplicator};
@@ -39,6 +41,9 @@ pub(super) struct Running {
     /// What the entries after `announced` did.
     output: Output,
     announced: Option<LogIndex>,
+    /// The first actions of a turn have waited longest for the disks, and decide the tail. So they
+    /// are announced soon, and those behind them in larger and cheaper runs.
+    unannounced_limit: usize,
     effort: Effort,
     checks: Checks,
     /// `None` until the world has a module.
@@ -88,6 +93,7 @@ impl Running {
             seed,
             output: Output::default(),
             announced: None,
+            unannounced_limit: FIRST_UNANNOUNCED,
             effort: Effort::default(),
             checks,
             views: None,
@@ -138,7 +144,8 @@ impl Running {
                 self.effort.log_bytes += entry.data.len() as u64;
                 self.run(batch, effects)?;
             }
-            if self.output.changes.len() + self.output.notices.len() > MAX_UNANNOUNCED {
+            if self.output.changes.len() + self.output.notices.len() > self.unannounced_limit {
+                self.unannounced_limit = MAX_UNANNOUNCED.min(self.unannounced_limit * 3);
                 self.announce(effects);
             }
         }
@@ -212,6 +219,14 @@ impl Running {
             through: self.applied.index,
             place: None,
             divergence: Some(Box::new(divergence)),
+        }
+    }
+
+    pub(super) fn end_turn(&mut self, effects: &mut Vec<Effect>) {
+        self.announce(effects);
+        self.unannounced_limit = FIRST_UNANNOUNCED;
+        if let (reader, Some(views)) = self.reader() {
+            views.resume(&reader, effects);
         }
     }
 
@@ -399,13 +414,6 @@ impl Running {
             | ToExecutor::Release { .. } => None,
         };
         effects.extend(effect);
-    }
-
-    /// Everything that has run must have been announced.
-    pub(super) fn resume_views(&mut self, effects: &mut Vec<Effect>) {
-        if let (reader, Some(views)) = self.reader() {
-            views.resume(&reader, effects);
-        }
     }
 
     fn permit(
