@@ -120,6 +120,10 @@ impl Refusal {
     pub(crate) fn is_not_found(&self) -> bool {
         self.status == 404
     }
+
+    pub(crate) fn is_redirect(&self) -> bool {
+        self.location.is_some()
+    }
 }
 
 impl From<Error> for Refusal {

@@ -177,14 +177,15 @@ impl Status {
     /// Fails only if no node answers: one that is down is part of the picture.
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let ask = |url: &String| self.target.send_to(url, Request::get("status"));
-        let mut answers: Vec<_> = self.target.cluster.urls.iter().map(ask).collect();
+        let urls = self.holders();
+        let mut answers: Vec<_> = urls.iter().map(ask).collect();
         if answers.iter().all(Result::is_err) {
             answers.remove(0)?;
         }
 
         let absent =
             |url, refusal: &dyn ToString| json!({"node": url, "refusal": refusal.to_string()});
-        let copies = answers.into_iter().zip(&self.target.cluster.urls);
+        let copies = answers.into_iter().zip(&urls);
         let copies = copies.map(|(answer, url)| answer.unwrap_or_else(|why| absent(url, &why)));
         let copies: Vec<_> = copies.collect();
         if output.json {
@@ -201,6 +202,25 @@ impl Status {
         output.show(&Value::Null, || {
             table(&columns, &copies) + &String::from_iter(alarms)
         })
+    }
+
+    /// The nodes that were named. If one of them has no copy, it is asked which nodes do.
+    fn holders(&self) -> Vec<String> {
+        let (target, named) = (&self.target, &self.target.cluster.urls);
+        let is_elsewhere = |url: &&String| {
+            (target.send_to(url, Request::get("status"))).is_err_and(|it| it.is_redirect())
+        };
+        let guide = named.iter().find(is_elsewhere);
+        let listed = guide.and_then(|url| target.send_to(url, Request::get("copies")).ok());
+        listed.map_or_else(
+            || named.clone(),
+            |it| {
+                list(&it["copies"])
+                    .iter()
+                    .map(|copy| plain(&copy["url"]))
+                    .collect()
+            },
+        )
     }
 }
 

@@ -62,7 +62,7 @@ pub(crate) const USUAL_PARTNERS: usize = 12;
 /// ...and no move that only evens the load gives a node more than this many.
 pub(crate) const MOST_PARTNERS: usize = 24;
 /// A node whose worlds would take more of its memory than this is given no more, if another will do.
-pub(crate) const FULL_PERCENT: i128 = 70;
+pub(crate) const FULL_PERCENT: f64 = 70.0;
 /// What a world is expected to weigh when it is created.
 pub(crate) const NEW_WORLD: Weight = Weight {
     bytes: 64 << 20,

@@ -5,10 +5,13 @@
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 
-use serde_json::Value as Json;
+use reprise_harness::wait_for;
+use serde_json::{Value as Json, json};
 
-use crate::rig::{Crowd, Newcomer, Stage, assert_says, files, find, wait_until};
+use crate::rig::{Crowd, Newcomer, PATIENCE, Stage, assert_says, files, find, wait_until};
 
 const WORLDS: [&str; 4] = ["ash", "birch", "cedar", "elm"];
 const SHORT_GRACE_MS: u32 = 2_000;
@@ -178,6 +181,39 @@ fn a_new_machine_takes_its_share() {
             .filter(|&it| it < 3)
             .collect()
     });
+}
+
+#[test]
+fn two_hot_worlds_are_moved_apart() {
+    let stage = Stage::fleet(6, &WORLDS, &[], NO_REPAIR_MS);
+    let shared = |one, other| {
+        let others = stage.voters(other);
+        stage
+            .voters(one)
+            .iter()
+            .filter(|it| others.contains(it))
+            .count()
+    };
+    let neighbour = WORLDS[1..].iter().find(|it| shared("ash", it) > 0);
+    let (hot, is_over) = (["ash", neighbour.unwrap()], AtomicBool::new(false));
+    let crowd = Crowd::gather_at(&stage, &hot, &[0]);
+
+    thread::scope(|scope| {
+        for world in hot {
+            let (stage, is_over) = (&stage, &is_over);
+            scope.spawn(move || {
+                let turns = stage.running().collect::<Vec<_>>().into_iter().cycle();
+                for node in turns.take_while(|_| !is_over.load(Ordering::SeqCst)) {
+                    _ = stage.call(node, world, "churn", &json!({"rounds": 100_000}), None);
+                }
+            });
+        }
+        let are_apart = || (shared(hot[0], hot[1]) == 0).then_some(());
+        let parted = wait_for("them to part", PATIENCE, are_apart);
+        is_over.store(true, Ordering::SeqCst);
+        parted.unwrap();
+    });
+    disperse(crowd, &stage);
 }
 
 #[test]

@@ -248,6 +248,9 @@ impl Running {
             (self.meter).on_work(self.world.tables().schema(), &self.output, since);
         }
 
+        self.effort.work_us += (self.output.runs.iter())
+            .map(|run| u64::from(run.work_us))
+            .sum::<u64>();
         self.effort.replay_us += self
             .output
             .costs

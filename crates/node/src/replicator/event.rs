@@ -85,6 +85,8 @@ pub struct Progress {
 pub(crate) struct Effort {
     pub replay_us: u64,
     pub log_bytes: u64,
+    /// The reducers' own nominal time, of which `replay_us` counts only the costly.
+    pub work_us: u64,
 }
 
 /// Why a state cannot be trusted or cannot go on.

@@ -13,8 +13,9 @@ use reprise_types::NodeId;
 use super::{Burden, Duty, NodeRow, Placement, Weight};
 use crate::limits::{FULL_PERCENT, NEW_WORLD, USUAL_PARTNERS};
 
-/// One copy counts as much as a hundredth of a machine's memory, or of a core.
-const UNIT: i128 = 10_000;
+/// Copies, hundredths of the machine's memory, and hundredths of a core. Only the four operations
+/// that IEEE 754 fixes exactly are used on these, so every copy of the directory gets the same.
+type Load = [f64; 3];
 
 /// The nodes that can vote, and what they carry.
 pub(super) struct Chart {
@@ -29,14 +30,17 @@ pub(super) struct Site {
 /// Less is better, field by field.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
-    pub(super) is_draining: bool,
-    pub(super) is_down: bool,
+    is_draining: bool,
+    is_down: bool,
     /// How many of the world's other voters are in its zone.
     pub(super) neighbours: usize,
     pub(super) is_full: bool,
     /// How many new partnerships it would take that give a node more than the usual number.
     strains: usize,
-    cost: i128,
+    cost: u64,
+    /// The worlds that it already shares with the others. Equal nodes would otherwise fall into fixed
+    /// threes, and all of a dead node's players and repairs would land on the same two.
+    familiarity: u64,
 }
 
 impl Chart {
@@ -72,13 +76,15 @@ impl Chart {
 
     fn drawbacks(&self, site: &Site, others: &[NodeId], weight: Weight) -> Drawbacks {
         let (load, extra) = (site.load(), site.load_of(1, weight));
+        let cost = squares(load, extra, 1.0) - squares(load, extra, 0.0);
         Drawbacks {
             is_draining: site.row.is_draining,
             is_down: !site.row.sighting.is_up,
             neighbours: self.neighbours(site, others),
-            is_full: load[1] + extra[1] > FULL_PERCENT * UNIT,
+            is_full: site.is_too_full_for(weight),
             strains: self.strains(site, others, USUAL_PARTNERS),
-            cost: squares(load, extra, 1) - squares(load, extra, 0),
+            cost: (cost * 1000.0) as u64,
+            familiarity: others.iter().map(|&it| site.burden.shared_with(it)).sum(),
         }
     }
 
@@ -90,7 +96,7 @@ impl Chart {
     /// Partners ping each other, so a node with a few dozen costs the same in a fleet of any size.
     pub(super) fn strains(&self, site: &Site, others: &[NodeId], most_partners: usize) -> usize {
         let is_crowded = |site: &Site| site.burden.partners.len() >= most_partners;
-        let strangers = (self.sites(others)).filter(|it| !site.burden.has_partner(it.row.id));
+        let strangers = (self.sites(others)).filter(|it| site.burden.shared_with(it.row.id) == 0);
         (strangers.filter(|other| is_crowded(site) || is_crowded(other))).count()
     }
 
@@ -121,36 +127,36 @@ impl Site {
         &self.row.sighting.machine.zone
     }
 
-    fn load(&self) -> [i128; 3] {
+    fn load(&self) -> Load {
         self.load_of(self.burden.copies, self.burden.weight)
     }
 
-    /// Copies, memory and work, in the same unit. The bounds keep squares from overflowing.
-    fn load_of(&self, copies: u64, weight: Weight) -> [i128; 3] {
-        let memory = i128::from(self.row.sighting.machine.memory_bytes.max(1));
-        let load = [
-            i128::from(copies) * UNIT,
-            i128::from(weight.bytes) * 100 * UNIT / memory,
-            i128::from(weight.work_us_per_s) * UNIT / 10_000,
-        ];
-        load.map(|part| part.min(1 << 48))
+    fn load_of(&self, copies: u64, weight: Weight) -> Load {
+        let memory = self.row.sighting.machine.memory_bytes.max(1);
+        [
+            copies as f64,
+            weight.bytes as f64 * 100.0 / memory as f64,
+            weight.work_us_per_s as f64 / 10_000.0,
+        ]
+    }
+
+    pub(super) fn is_too_full_for(&self, weight: Weight) -> bool {
+        self.load()[1] + self.load_of(1, weight)[1] > FULL_PERCENT
     }
 
     /// How much more even the fleet would be if a copy moved from here to `to`, less a margin that
     /// keeps worlds from going to and fro as their weights waver.
-    pub(super) fn gain(&self, to: &Self, weight: Weight) -> i128 {
+    pub(super) fn gain(&self, to: &Self, weight: Weight) -> i64 {
         let (here, leaving) = (self.load(), self.load_of(1, weight));
         let (there, arriving) = (to.load(), to.load_of(1, weight));
-        let relief = squares(here, leaving, 0) - squares(here, leaving, -1);
-        let cost = squares(there, arriving, 1) - squares(there, arriving, 0);
-        relief - cost - squares([0; 3], arriving, 1)
+        let relief = squares(here, leaving, 0.0) - squares(here, leaving, -1.0);
+        let cost = squares(there, arriving, 1.0) - squares(there, arriving, 0.0);
+        ((relief - cost - squares([0.0; 3], arriving, 1.0)) * 1000.0) as i64
     }
 }
 
 /// The sum of the squares of `load` with so many `extra`s.
-fn squares(load: [i128; 3], extra: [i128; 3], times: i128) -> i128 {
-    let parts = load.into_iter().zip(extra);
-    parts
-        .map(|(load, extra)| (load + extra * times).pow(2))
-        .sum()
+fn squares(load: Load, extra: Load, times: f64) -> f64 {
+    let parts = [0, 1, 2].map(|part| load[part] + extra[part] * times);
+    parts.iter().map(|part| part * part).sum()
 }

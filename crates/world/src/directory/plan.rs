@@ -11,7 +11,7 @@ use reprise_types::input::Invocation;
 use reprise_types::probe::planted;
 use reprise_types::{NodeId, WorldId};
 
-use super::chart::{Chart, Drawbacks};
+use super::chart::{Chart, Site};
 use super::{Placement, Weight, calls};
 use crate::limits::{LEAST_NEWS, MOST_PARTNERS, WEIGHINGS_PER_PLAN};
 
@@ -174,35 +174,34 @@ impl Planner<'_> {
                 let (gain, to) = self.best_move(placement, from)?;
                 Some((gain, from, to))
             });
-            if let Some((_, from, to)) = moves.max() {
+            // Making do with the second best, while the best is busy, would only mean moving again.
+            if let Some((_, from, to)) = moves.max()
+                && self.has_room(to)
+            {
                 self.order(placement, from, to);
             }
         }
     }
 
-    fn best_move(&self, placement: &Placement, from: NodeId) -> Option<((bool, i128), NodeId)> {
+    /// Whether the best move of one copy makes its world safer, what it gains, and where it leads.
+    fn best_move(&self, placement: &Placement, from: NodeId) -> Option<((bool, i64), NodeId)> {
         let (chart, others) = (&self.chart, without(&placement.goal, from));
-        let here = chart.nodes.get(&from)?;
+        let (here, weight) = (chart.nodes.get(&from)?, placement.weight);
         let neighbours = chart.neighbours(here, &others);
 
-        let judge = |(drawbacks, to): (Drawbacks, NodeId)| {
-            let there = &chart.nodes[&to];
-            let (is_safer, gain) = (
-                drawbacks.neighbours < neighbours,
-                here.gain(there, placement.weight),
-            );
-            let is_lighter = gain > 0
-                && placement.world != WorldId::DIRECTORY
-                && drawbacks.neighbours == neighbours
-                && chart.strains(there, &others, MOST_PARTNERS) == 0;
-            let can_take =
-                to != from && !drawbacks.is_full && self.is_open(to) && self.has_room(to);
-            (can_take && (is_safer || is_lighter)).then_some(((is_safer, gain), to))
+        let judge = |(&to, there): (&NodeId, &Site)| {
+            let gain = here.gain(there, weight);
+            let is_lighter = gain > 0 && placement.world != WorldId::DIRECTORY;
+            if !is_lighter && neighbours == 0 || placement.goal.contains(&to) {
+                return None;
+            }
+            let zones = chart.neighbours(there, &others).cmp(&neighbours);
+            let is_better = zones.is_lt()
+                || zones.is_eq() && is_lighter && chart.strains(there, &others, MOST_PARTNERS) == 0;
+            let can_take = self.is_open(to) && !there.is_too_full_for(weight);
+            (is_better && can_take).then_some(((zones.is_lt(), gain), to))
         };
-        (chart
-            .candidates(&others, placement.weight)
-            .filter_map(judge))
-        .max()
+        chart.nodes.iter().filter_map(judge).max()
     }
 
     fn spread_primaries(&mut self, placements: &[Placement]) {

@@ -234,7 +234,9 @@ impl Burden {
         self.partners.retain(|&(_, count)| count > 0);
     }
 
-    pub(super) fn has_partner(&self, node: NodeId) -> bool {
-        (self.partners.binary_search_by_key(&node, |it| it.0)).is_ok()
+    /// How many worlds this node and that one both vote in.
+    pub(super) fn shared_with(&self, node: NodeId) -> u64 {
+        let place = self.partners.binary_search_by_key(&node, |it| it.0);
+        place.map_or(0, |place| self.partners[place].1)
     }
 }

@@ -6,6 +6,7 @@ mod history;
 mod importing;
 mod keyed;
 mod mischief;
+mod placement;
 mod publishing;
 mod recorder;
 mod restoring;

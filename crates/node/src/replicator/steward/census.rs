@@ -27,7 +27,7 @@ pub(in crate::replicator) struct Scale {
 impl Scale {
     /// For a copy that serves. One that is replaying its log works harder than its world does.
     pub(in crate::replicator) fn read(&mut self, progress: &Progress, now: Moment) -> Weight {
-        let work_us = progress.effort.replay_us;
+        let work_us = progress.effort.work_us.max(progress.effort.replay_us);
         if let Some((at, before)) = self.last.replace((now, work_us)) {
             let elapsed_ms = (now.since(at).as_millis() as u64).max(1);
             let rate = work_us.saturating_sub(before).saturating_mul(1000) / elapsed_ms;

@@ -1,0 +1,277 @@
+//! Where the directory and the steward's plans put worlds, in a fleet whose moves take no time.
+
+use std::collections::BTreeSet;
+
+use reprise_store::Tables;
+use reprise_types::input::{Action, Invocation};
+use reprise_types::roster::Roster;
+use reprise_types::{BootId, NodeId, WorldId};
+use reprise_world::directory::{
+    self, Duty, Machine, Observed, Placement, Plan, Sighting, Survey, Weight, calls,
+};
+
+use crate::directory::{founded, join};
+use crate::stage::*;
+
+const MOVES_PER_NODE: usize = 4;
+const MEMORY_BYTES: u64 = 64 << 30;
+
+struct Fleet {
+    stage: Stage,
+    zones: u64,
+    survey: Survey,
+}
+
+impl Fleet {
+    fn new(nodes: u64, zones: u64, worlds: u64) -> Self {
+        let survey = Survey {
+            moves_per_node: MOVES_PER_NODE,
+            ..Survey::default()
+        };
+        let stage = founded();
+        let mut fleet = Self {
+            stage,
+            zones,
+            survey,
+        };
+        (1..=nodes).for_each(|node| fleet.add_node(node));
+        for world in 1..=worlds {
+            fleet.call(calls::create_world(&format!("w{world}"), &[]));
+        }
+        for Placement {
+            world,
+            goal,
+            weight,
+            ..
+        } in fleet.placements()
+        {
+            let primary = goal[0];
+            (fleet.survey.worlds).insert(world, Observed { primary, weight });
+        }
+        fleet
+    }
+
+    fn add_node(&mut self, node: u64) {
+        if node > 3 {
+            value(self.stage.ask(join(&format!("n{node}"), Duty::Votes)));
+        }
+        let machine = Machine {
+            zone: format!("z{}", node % self.zones),
+            memory_bytes: MEMORY_BYTES,
+        };
+        let (is_up, boot) = (true, BootId(node));
+        self.call(calls::sight(
+            NodeId(node),
+            Sighting {
+                is_up,
+                boot,
+                machine,
+            },
+        ));
+    }
+
+    fn call(&mut self, invocation: Invocation) {
+        value(self.stage.ask(Action::Invoke(invocation)));
+    }
+
+    fn tables(&self) -> &Tables {
+        self.stage.world.tables()
+    }
+
+    fn placements(&self) -> Vec<Placement> {
+        directory::placements(self.tables()).collect()
+    }
+
+    fn voters(&self, world: u64) -> Vec<NodeId> {
+        directory::placement(self.tables(), WorldId(world))
+            .unwrap()
+            .seating
+            .voters
+    }
+
+    fn lose(&mut self, node: u64) {
+        self.survey.absent.insert(NodeId(node));
+        self.survey.lost.insert(NodeId(node));
+    }
+
+    fn weigh(&mut self, world: u64, bytes: u64, work_us_per_s: u64) {
+        let observed = self.survey.worlds.get_mut(&WorldId(world)).unwrap();
+        observed.weight = Weight {
+            bytes,
+            work_us_per_s,
+        };
+    }
+
+    /// Draws a plan, and has its orders given but not carried out.
+    fn plan(&mut self) -> Plan {
+        let plan = Plan::draw(self.tables(), &self.survey);
+        plan.calls().for_each(|call| self.call(call));
+        plan
+    }
+
+    fn carry_out(
+        &mut self,
+        Placement {
+            world,
+            order,
+            goal,
+            seating,
+            ..
+        }: &Placement,
+    ) {
+        let roster = Roster::stable(seating.version + 4, *order, goal.iter().copied());
+        self.call(calls::seat(*world, roster));
+    }
+
+    /// Plans until there is nothing to do. Returns how many plans and moves that took.
+    fn settle(&mut self) -> (usize, usize) {
+        let mut moves = 0;
+        for plans in 0..1000 {
+            let plan = self.plan();
+            if plan.calls().count() + plan.hand_overs.len() == 0 {
+                return (plans, moves);
+            }
+            moves += plan.orders.len();
+            plan.orders.iter().for_each(|it| self.carry_out(it));
+            for (world, _, heir) in plan.hand_overs {
+                self.survey.worlds.get_mut(&world).unwrap().primary = heir;
+            }
+        }
+        panic!("worlds move for ever");
+    }
+
+    /// The least and the greatest of some measure, among the nodes that are not lost.
+    fn range(&self, measure: impl Fn(NodeId) -> usize) -> (usize, usize) {
+        let nodes = directory::nodes(self.tables()).map(|row| row.id);
+        let measures = nodes
+            .filter(|node| !self.survey.lost.contains(node))
+            .map(measure);
+        let measures: BTreeSet<_> = measures.collect();
+        (*measures.first().unwrap(), *measures.last().unwrap())
+    }
+
+    fn copies(&self) -> (usize, usize) {
+        self.range(|node| directory::copies_on(self.tables(), node).len())
+    }
+
+    fn partners(&self) -> (usize, usize) {
+        self.range(|node| directory::burden(self.tables(), node).partners.len())
+    }
+
+    fn assert_zones_are_distinct(&self) {
+        for placement in self.placements() {
+            let zones = placement.seating.voters.iter().map(|it| it.0 % self.zones);
+            assert_eq!(zones.collect::<BTreeSet<_>>().len(), 3, "{placement:?}");
+        }
+    }
+}
+
+/// `--nocapture` prints the counts in `journal/placement.md`.
+#[test]
+fn a_fleet_of_any_size_is_even_and_gives_each_node_a_few_dozen_partners_at_most() {
+    for (nodes, worlds) in [(12, 400), (100, 4000)] {
+        let mut fleet = Fleet::new(nodes, 3, worlds);
+        let (placed, bytes) = (fleet.copies(), fleet.tables().logical_bytes());
+        let (balancing, partners) = (fleet.settle(), fleet.partners());
+        // The new node will be in the zone of the lost one.
+        let lost = nodes - 2;
+        fleet.lose(lost);
+        let repair = fleet.settle();
+        fleet.add_node(nodes + 1);
+        let growth = fleet.settle();
+        println!(
+            "{nodes} nodes, {bytes} bytes: placed {placed:?}, partners {partners:?}; (plans, moves) \
+             to balance {balancing:?}, repair {repair:?}, grow {growth:?}; then copies {:?}, partners {:?}",
+            fleet.copies(),
+            fleet.partners()
+        );
+
+        let (share, (least, most)) = ((worlds * 3 / nodes) as usize, fleet.copies());
+        assert!(least >= share * 9 / 10 && most <= share * 11 / 10);
+        assert!(partners.0 > 2 && fleet.partners().1 <= 36);
+        assert_eq!(directory::votes_of(fleet.tables(), NodeId(lost)), []);
+        fleet.assert_zones_are_distinct();
+    }
+}
+
+#[test]
+fn repair_waits_out_the_grace_and_takes_a_few_at_a_time_those_most_at_risk_first() {
+    let mut fleet = Fleet::new(6, 6, 100);
+    fleet.call(calls::drain(NodeId(6), true));
+    fleet.survey.absent.insert(NodeId(5));
+    let waiting = Plan::draw(fleet.tables(), &fleet.survey).orders;
+    assert!(waiting.iter().all(|it| !it.goal.contains(&NodeId(6))));
+    let keeps_five = |it: &Placement| it.involves(NodeId(5)) == it.goal.contains(&NodeId(5));
+    assert!(waiting.iter().all(keeps_five));
+
+    fleet.lose(5);
+    let orders = fleet.plan().orders;
+
+    assert_eq!(orders.len(), 4 * MOVES_PER_NODE);
+    assert!(orders.iter().all(|it| it.involves(NodeId(5))));
+    assert_eq!(fleet.plan().orders, []);
+}
+
+#[test]
+fn a_move_whose_joiner_is_lost_is_called_off_and_its_copy_kept_until_the_world_agrees() {
+    let mut fleet = Fleet::new(4, 4, 1);
+    let leaver = fleet.voters(1)[1];
+    fleet.call(calls::drain(leaver, true));
+    let orders = fleet.plan().orders;
+    let first = orders.iter().find(|it| it.world == WorldId(1)).unwrap();
+    let joiner = first.joiners().next().unwrap();
+
+    fleet.call(calls::drain(leaver, false));
+    fleet.lose(joiner.0);
+    let orders = fleet.plan().orders;
+    let second = orders.iter().find(|it| it.world == WorldId(1)).unwrap();
+    assert_eq!(second.goal, fleet.voters(1));
+
+    // The world had not heard, and carries out the first order after all.
+    fleet.carry_out(first);
+    assert_eq!(directory::copies_of(fleet.tables(), WorldId(1)).len(), 4);
+    let moved = directory::placement(fleet.tables(), WorldId(1)).unwrap();
+    fleet.carry_out(&moved);
+    assert_eq!(directory::copy(fleet.tables(), WorldId(1), joiner), None);
+}
+
+#[test]
+fn hot_worlds_part_and_large_ones_do_too() {
+    for (bytes, work_us_per_s) in [(0, 200_000), (20 << 30, 0)] {
+        let mut fleet = Fleet::new(12, 3, 400);
+        let on_one = directory::copies_on(fleet.tables(), NodeId(1));
+        let heavy: Vec<_> = on_one.iter().take(4).map(|copy| copy.world.0).collect();
+        heavy
+            .iter()
+            .for_each(|&it| fleet.weigh(it, bytes, work_us_per_s));
+
+        fleet.settle();
+
+        let hosts: BTreeSet<_> = heavy.iter().flat_map(|&it| fleet.voters(it)).collect();
+        assert_eq!(hosts.len(), 12);
+        fleet.assert_zones_are_distinct();
+    }
+}
+
+#[test]
+fn primaries_are_spread_over_the_nodes_that_have_been_up_for_a_while() {
+    let mut fleet = Fleet::new(12, 3, 400);
+    for placement in fleet.placements() {
+        let observed = fleet.survey.worlds.get_mut(&placement.world).unwrap();
+        observed.primary = *placement.goal.iter().min().unwrap();
+    }
+    assert_eq!(fleet.plan().hand_overs, []);
+
+    fleet.survey.steady = (1..=12).map(NodeId).collect();
+    fleet.settle();
+
+    let games = || {
+        fleet
+            .survey
+            .worlds
+            .range(WorldId(1)..)
+            .map(|(_, it)| it.primary)
+    };
+    let (least, most) = fleet.range(|node| games().filter(|&it| it == node).count());
+    assert!(least >= 32 && most <= 35, "{least} to {most}");
+}
