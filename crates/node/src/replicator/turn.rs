@@ -45,6 +45,13 @@ impl Host {
         !self.is_leaving && !self.writes.is_stalled()
     }
 
+    pub(super) fn is_disk_full(&self, node: NodeId) -> bool {
+        match node == self.process.config.node {
+            true => self.writes.is_full(),
+            false => self.peers.is_disk_full(node),
+        }
+    }
+
     pub(super) fn call_directory(&mut self, invocation: Invocation) {
         // No process has this boot, so no one is sent the answer.
         let origin = Origin {
@@ -111,11 +118,7 @@ impl Turn<'_> {
 
     /// Whether full disks are what keeps a quorum from logging.
     pub(super) fn is_out_of_room(&self) -> bool {
-        let Host { peers, writes, .. } = &*self.host;
-        let is_full = |node| match node == self.config().node {
-            true => writes.is_full(),
-            false => peers.is_disk_full(node),
-        };
+        let (peers, is_full) = (&self.host.peers, |node| self.host.is_disk_full(node));
         self.roster.voters().any(is_full)
             && self.reaches_quorum()
             && !self.roster.is_quorum(|it| peers.is_up(it) && !is_full(it))

@@ -22,6 +22,8 @@ pub struct Survey {
     pub absent: BTreeSet<NodeId>,
     /// Those of them whose grace is over.
     pub lost: BTreeSet<NodeId>,
+    /// The nodes whose disks have no room.
+    pub full: BTreeSet<NodeId>,
     /// The nodes that have been within reach for long enough to be made primary.
     pub steady: BTreeSet<NodeId>,
     /// The worlds that have a primary which serves.
@@ -117,7 +119,13 @@ impl Planner<'_> {
     /// Moves copies off the nodes that are lost or draining. Returns whether any has to go.
     fn evacuate(&mut self, placements: &[Placement]) -> bool {
         let cases = placements.iter().filter_map(|placement| {
-            let must_go = placement.goal.iter().filter(|&&it| self.must_empty(it));
+            // A joiner with a full disk would never catch up.
+            let is_stuck =
+                |node| self.survey.full.contains(&node) && placement.joiners().any(|it| it == node);
+            let must_go = placement
+                .goal
+                .iter()
+                .filter(|&&it| self.must_empty(it) || is_stuck(it));
             let from = must_go.max_by_key(|node| self.survey.lost.contains(node))?;
             Some((placement, *from))
         });
@@ -245,7 +253,8 @@ impl Planner<'_> {
     /// Whether a node may be given a copy, now or when it is less busy.
     fn is_open(&self, node: NodeId) -> bool {
         let is_known = self.chart.nodes[&node].row.sighting.is_up;
-        is_known && !self.survey.absent.contains(&node) && !self.must_empty(node)
+        let is_unfit = self.survey.absent.contains(&node) || self.survey.full.contains(&node);
+        is_known && !is_unfit && !self.must_empty(node)
     }
 
     fn has_room(&self, node: NodeId) -> bool {

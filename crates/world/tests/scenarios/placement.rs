@@ -236,6 +236,21 @@ fn a_move_whose_joiner_is_lost_is_called_off_and_its_copy_kept_until_the_world_a
 }
 
 #[test]
+fn a_repair_is_sent_elsewhere_when_its_joiners_disk_fills() {
+    let mut fleet = Fleet::new(6, 6, 1);
+    let joiner = |fleet: &mut Fleet| {
+        fleet.plan();
+        fleet.placements()[1].joiners().next().unwrap()
+    };
+    fleet.lose(fleet.voters(1)[0].0);
+    let first = joiner(&mut fleet);
+
+    fleet.survey.full.insert(first);
+
+    assert_ne!(joiner(&mut fleet), first);
+}
+
+#[test]
 fn hot_worlds_part_and_large_ones_do_too() {
     for (bytes, work_us_per_s) in [(0, 200_000), (20 << 30, 0)] {
         let mut fleet = Fleet::new(12, 3, 400);

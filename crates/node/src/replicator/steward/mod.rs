@@ -213,6 +213,7 @@ impl Office {
                 let since = host.peers.up_since(id).max(self.since);
                 let is_steady = now >= since + tuning.survey_interval * STEADY_ROUNDS;
                 survey.steady.extend(is_steady.then_some(id));
+                survey.full.extend(host.is_disk_full(id).then_some(id));
             }
         }
         survey
