@@ -14,6 +14,7 @@ mod group;
 mod inquiry;
 mod intake;
 mod keeper;
+mod links;
 mod message;
 mod moves;
 mod pace;
@@ -40,21 +41,19 @@ use reprise_disk::{RecordBody, Recovered, WorldLog};
 use reprise_types::probe::planted;
 use reprise_types::roster::Roster;
 use reprise_types::{Moment, NodeId, WorldId};
-use reprise_world::directory;
 
 pub use self::archivist::Archiving;
 use self::copy::WorldCopy;
 pub use self::event::ReplicatorEvent;
 pub(crate) use self::event::{Effort, Fault, Progress, ToReplicator};
+use self::message::Health;
 pub use self::message::leadership_claimed;
-use self::message::{Body, Health, Message};
 use self::peers::Peers;
 use self::placement::Placement;
 use self::steward::Steward;
 use self::turn::{Host, Turn};
 use self::writes::Writes;
 use crate::alarms::Alarms;
-use crate::gateway::ToGateway;
 use crate::{Actor, Effect, Now, Process, Report};
 
 /// Replicates every world of one node.
@@ -65,6 +64,8 @@ pub struct Replicator {
     copies: BTreeMap<WorldId, WorldCopy>,
     placement: Placement,
     steward: Steward,
+    /// What the shell was last told to dial.
+    dialled: Vec<(NodeId, String)>,
     /// Copies that get a turn at the next poll.
     stirred: BTreeSet<WorldId>,
     /// Copies that get a turn at the next flush.
@@ -171,6 +172,7 @@ impl Replicator {
         Self {
             placement: Placement::new(directory.map(|log| log.commit).unwrap_or_default()),
             steward: Steward::default(),
+            dialled: Vec::new(),
             host: Host {
                 listing: process.empty_listing(),
                 process,
@@ -262,84 +264,6 @@ impl Replicator {
         &self.copies[&WorldId::DIRECTORY]
     }
 
-    fn learn_directory_roster(&mut self, roster: Roster, now: Now, effects: &mut Vec<Effect>) {
-        if roster.version > self.directory().committed_roster().version {
-            self.with_copy(WorldId::DIRECTORY, now, effects, |copy, turn| {
-                copy.learn(roster, turn)
-            });
-        }
-    }
-
-    fn receive(&mut self, bytes: &[u8], now: Now, effects: &mut Vec<Effect>) {
-        let Host { peers, random, .. } = &mut self.host;
-        let links = peers.linked().len();
-        let arrival = peers.receive(bytes, random, now.steady);
-        self.host.are_links_stale |= self.host.peers.linked().len() != links;
-        let Some(arrival) = arrival else {
-            return;
-        };
-        if arrival.is_new_process {
-            self.forget_peer(arrival.from);
-            self.announce_boots(effects);
-        }
-        if arrival.is_news {
-            self.review_links(now, effects);
-            self.stir_all();
-        }
-
-        let from = arrival.from;
-        match arrival.body {
-            Some(Body::World(world, message)) if self.copies.contains_key(&world) => {
-                self.with_copy(world, now, effects, |copy, turn| {
-                    copy.on_message(from, message, turn);
-                });
-            }
-            Some(Body::World(world, message)) => {
-                self.answer_without_copy(from, world, &message, effects)
-            }
-            Some(Body::Ping(ping)) => self.learn_directory_roster(ping.directory, now, effects),
-            Some(Body::Census(census)) => self.steward.on_census(from, census, now.steady),
-            None => {}
-        }
-    }
-
-    fn answer_without_copy(
-        &mut self,
-        from: NodeId,
-        world: WorldId,
-        question: &Message,
-        effects: &mut Vec<Effect>,
-    ) {
-        let listed = directory::placement(self.host.listing.tables(), world);
-        let listed = listed.map(|it| it.roster()).unwrap_or_default();
-        if self.has_replayed_directory()
-            && let Some(answer) = suspect::answer_without_copy(question, listed)
-        {
-            self.host
-                .peers
-                .send(from, Body::World(world, answer), effects);
-        }
-    }
-
-    fn forget_peer(&mut self, peer: NodeId) {
-        (self.copies.values_mut()).for_each(|copy| copy.forget_peer(peer));
-        self.stir_all();
-    }
-
-    fn review_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        for (peer, up) in self.host.peers.review(now.steady) {
-            if !up {
-                (self.copies.values_mut()).for_each(|copy| copy.on_link_down(peer));
-            }
-            if up || self.host.peers.is_wanted(peer) {
-                let peer = self.host.listing.name(peer, &self.host.process.config);
-                effects.push(Effect::Report(Report::Link { peer, up }));
-            }
-            self.steward.on_link_changed(now.steady);
-            self.stir_all();
-        }
-    }
-
     fn review_disk(&mut self, now: Now) {
         let Host {
             process,
@@ -361,16 +285,6 @@ impl Replicator {
             self.is_drained = (self.copies.values()).all(|it| it.is_dispensable(&self.host.peers));
             effects.extend(self.is_drained.then_some(Effect::Report(Report::Drained)));
         }
-    }
-
-    /// The steward lists every node's boot, but a world may be created before it has.
-    fn announce_boots(&self, effects: &mut Vec<Effect>) {
-        let Host { process, peers, .. } = &self.host;
-        let voters = self.directory().roster().voters();
-        let boots: Vec<_> = voters.filter_map(|voter| peers.boot(voter)).collect();
-        process.tell_gateways(WorldId::DIRECTORY, effects, || {
-            ToGateway::Boots(boots.clone())
-        });
     }
 
     fn stir_all(&mut self) {

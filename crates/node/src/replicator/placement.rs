@@ -1,11 +1,8 @@
-//! Making the node's copies and links match the directory.
-
-use std::collections::BTreeSet;
+//! Making the node's copies match the directory.
 
 use reprise_disk::snapshot;
 use reprise_types::probe::{planted, reached};
-use reprise_types::roster::Roster;
-use reprise_types::{LogIndex, NodeId, WorldId};
+use reprise_types::{LogIndex, WorldId};
 use reprise_world::directory;
 
 use super::Replicator;
@@ -24,8 +21,6 @@ pub(super) struct Placement {
     has_retired: bool,
     /// The worlds that had snapshots here when the process started.
     leftovers: Option<Pending<Vec<WorldId>>>,
-    /// What the shell was last told to dial.
-    dialled: Vec<(NodeId, String)>,
 }
 
 impl Placement {
@@ -133,37 +128,6 @@ impl Replicator {
             if copy.on_listed(placement, (is_wanted || is_current).then_some(is_wanted)) {
                 self.stirred.insert(world);
             }
-        }
-    }
-
-    /// A node keeps links to the members of its worlds. The directory's voters keep one to every
-    /// node, since any of them may have to be the steward.
-    pub(super) fn review_wanted_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        if !std::mem::take(&mut self.host.are_links_stale) {
-            return;
-        }
-        let (listing, config) = (&self.host.listing, &self.host.process.config);
-        let rosters = self.copies.values().map(WorldCopy::company);
-        let mut wanted: BTreeSet<_> = rosters.flat_map(Roster::members).collect();
-        if self.directory().company().names(config.node) {
-            wanted.extend(directory::nodes(listing.tables()).map(|node| node.id));
-        }
-        wanted.extend(config.fellow_founders());
-        wanted.retain(|&it| it != config.node && !directory::is_retired(listing.tables(), it));
-        (self.host.peers).want(&wanted, &mut self.host.random, now.steady);
-
-        // Founders always want each other, so it is enough that the later dials the earlier. That
-        // ends when the directory first moves, since a founder may then be retired unawares.
-        let has_moved = self.directory().committed_roster().version > 1;
-        let is_left = |node| {
-            !has_moved && node > config.node && config.fellow_founders().any(|it| it == node)
-        };
-        let linked = self.host.peers.linked().filter(|&node| !is_left(node));
-        let members = linked.filter_map(|node| listing.member(node, config));
-        let addresses: Vec<_> = members.map(|member| (member.id, member.peer)).collect();
-        if addresses != self.placement.dialled {
-            self.placement.dialled.clone_from(&addresses);
-            effects.push(Effect::Dial(addresses));
         }
     }
 

@@ -1,12 +1,14 @@
 //! One world's copy on this node: where its parts meet, in the order that an input passes them.
 
+mod messages;
+mod seat;
+
 use rand::Rng;
 use reprise_disk::WorldLog;
 use reprise_types::probe::{planted, reached};
 use reprise_types::roster::Roster;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, Moment, NodeId, Position, WorldId};
-use reprise_world::directory::{Placement, Weight};
+use reprise_types::{LogIndex, NodeId, WorldId};
 
 use super::archivist::{Archivist, Holdings};
 use super::chores::Chores;
@@ -15,10 +17,8 @@ use super::entries::{Entries, Tip};
 use super::event::{Fault, ToReplicator};
 use super::intake::Intake;
 use super::keeper::{Keeper, Sources};
-use super::message::{FollowMessage, Message};
 use super::moves::Moves;
 use super::pace::Pace;
-use super::peers::Peers;
 use super::poison::Poison;
 use super::read_copies::{Followers, Following, Lead, Tenancy};
 use super::reads::Reads;
@@ -101,59 +101,6 @@ impl WorldCopy {
         turn.discard((stage, keeper));
     }
 
-    /// The directory has changed, and may say whether it wants a copy here. Returns whether the copy
-    /// needs a turn.
-    pub(super) fn on_listed(
-        &mut self,
-        placement: Option<Placement>,
-        is_wanted: Option<bool>,
-    ) -> bool {
-        self.moves.on_listed(placement)
-            | is_wanted.is_some_and(|is_wanted| self.tenancy.want(is_wanted))
-    }
-
-    pub(super) fn roster(&self) -> Roster {
-        self.stage.roster()
-    }
-
-    pub(super) fn committed_roster(&self) -> Roster {
-        self.stage.entries().committed_roster()
-    }
-
-    /// Takes a roster that is committed.
-    pub(super) fn learn(&mut self, roster: Roster, turn: &mut Turn<'_>) {
-        self.stage.learn(roster, turn);
-    }
-
-    /// Those that it needs links to.
-    pub(super) fn company(&self) -> Roster {
-        match self.tenancy.is_following() {
-            true => self.roster(),
-            false => Roster::default(),
-        }
-    }
-
-    pub(super) fn primary(&self) -> Option<NodeId> {
-        self.stage.primary()
-    }
-
-    pub(super) fn executed(&self) -> LogIndex {
-        self.delivery.progress().index
-    }
-
-    /// What it costs, if it serves.
-    pub(super) fn weigh(&mut self, now: Moment) -> Option<Weight> {
-        if !self.is_serving() {
-            self.scale.pause();
-            return None;
-        }
-        Some(self.scale.read(self.delivery.progress(), now))
-    }
-
-    pub(super) fn nominate(&mut self) {
-        self.is_nominated = true;
-    }
-
     pub(super) fn is_vacant(&self) -> bool {
         self.tenancy.is_vacant()
     }
@@ -196,87 +143,6 @@ impl WorldCopy {
         self.keeper.on_fault(fault, &mut self.delivery, turn);
     }
 
-    pub(super) fn on_message(&mut self, from: NodeId, message: Message, turn: &mut Turn<'_>) {
-        let is_heeded = match message {
-            Message::Inquire { .. } | Message::Fetch { .. } => true,
-            Message::Follow(FollowMessage::Quit) => self.tenancy.is_following(),
-            _ if !self.tenancy.is_following() => {
-                return turn.send(from, Message::Follow(FollowMessage::Quit));
-            }
-            Message::Raft(_) | Message::Behind { .. } => turn.votes() || self.following.heeds(from),
-            _ => true,
-        };
-        if !is_heeded {
-            return;
-        }
-        if message.is_from_primary() {
-            self.last_primary = Some(from);
-        }
-        match (message, &mut self.stage) {
-            (Message::Follow(message), _) => self.on_follow(from, message, turn),
-            (Message::Volunteer { order }, _) => self.moves.on_offer(from, order, turn),
-            (Message::Nominate, _) => self.nominate(),
-            (Message::Inquire { nonce }, stage) => turn.send(from, stage.testify(nonce)),
-            (Message::Fetch { nonce, after }, stage) => {
-                let fetched = stage.fetch(nonce, after, turn.tuning().message_bytes);
-                turn.send(from, fetched);
-            }
-            (Message::Behind { base, .. } | Message::Trimmed { base }, stage)
-                if !stage.entries().reaches(base) =>
-            {
-                self.keeper.on_behind(base.index, &mut self.delivery, turn);
-            }
-            (Message::Recall { base }, stage) => {
-                let earlier = stage.entries().ending_at(base, turn.tuning().message_bytes);
-                if let Some((after, entries)) = earlier {
-                    turn.send(from, Message::Recalled { after, entries });
-                }
-            }
-            (Message::Recalled { after, entries }, stage) => {
-                if self.keeper.is_recalling() && stage.prepend(after, entries, turn) {
-                    self.keeper.on_recalled(from, after, turn);
-                }
-            }
-            (Message::Lagging { is_swamped }, _) => self.pace.on_lagging(from, is_swamped, turn),
-            (Message::Snapshot(message), _) => self.keeper.on_message(from, message, turn),
-            (Message::Forward { inputs, checks }, Stage::Member(group)) if group.is_primary() => {
-                self.intake.add(inputs, checks);
-            }
-            (Message::Forward { .. }, _) if !turn.roster.is_voter(from) => {
-                turn.send(from, Message::Leaderless);
-            }
-            // The sender cannot hear the new primary, or it would know.
-            (Message::Forward { .. }, Stage::Member(group))
-                if group.primary().is_some_and(|primary| primary != from) =>
-            {
-                turn.send(from, Message::Leaderless);
-            }
-            (message, Stage::Member(group)) => group.on_message(from, message, turn),
-            (message, Stage::Suspect(suspect)) => suspect.on_message(from, message, turn),
-            (_, Stage::Joining { .. }) => {}
-        }
-    }
-
-    fn on_follow(&mut self, from: NodeId, message: FollowMessage, turn: &mut Turn<'_>) {
-        match message {
-            FollowMessage::HowFar => {
-                if let Some(lead) = self.lead(turn) {
-                    turn.send(from, Message::Follow(FollowMessage::Lead(lead)));
-                }
-            }
-            FollowMessage::Lead(lead) => self.following.leash.on_lead(lead),
-            FollowMessage::Ask(nonce) => {
-                self.followers.on_asked(from, nonce, &mut self.stage, turn)
-            }
-            FollowMessage::Admit(nonce, roster) => {
-                self.following.on_admitted(from, nonce, turn);
-                self.stage.learn(roster, turn);
-            }
-            FollowMessage::Quit if planted("trust-dropped-copy") => {}
-            FollowMessage::Quit => self.followers.forget(from, self.stage.group()),
-        }
-    }
-
     /// How far read copies may follow. A copy that does not serve may have run an input that it has
     /// consented to fail.
     fn lead(&self, turn: &Turn<'_>) -> Option<Lead> {
@@ -284,19 +150,6 @@ impl WorldCopy {
             run: self.delivery.progress().index,
             motions: self.poison.docket.last_motion(),
         })
-    }
-
-    /// The peer's process is a new one, or is gone.
-    pub(super) fn forget_peer(&mut self, peer: NodeId) {
-        self.on_link_down(peer);
-        self.followers.forget(peer, self.stage.group());
-        if let Some(group) = self.stage.group() {
-            group.forget(peer);
-        }
-    }
-
-    pub(super) fn on_link_down(&mut self, peer: NodeId) {
-        self.following.doubt(peer);
     }
 
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
@@ -323,21 +176,6 @@ impl WorldCopy {
             self.followers.lead(lead, turn);
         }
         self.offer_services(turn);
-    }
-
-    /// Only a copy that serves asks for a seat, or to lead.
-    fn offer_services(&mut self, turn: &mut Turn<'_>) {
-        let (is_nominated, node) = (std::mem::take(&mut self.is_nominated), turn.config().node);
-        let Some(primary) = self.primary().filter(|&it| it != node && self.is_serving()) else {
-            return;
-        };
-        let progress = self.delivery.progress();
-        if progress.checks.agreed.is_some() || progress.position == Position(0) {
-            self.moves.volunteer(primary, turn);
-        }
-        if is_nominated {
-            turn.send(primary, Message::Failover(Some(node)));
-        }
     }
 
     fn take_part(&mut self, turn: &mut Turn<'_>) {
@@ -454,15 +292,6 @@ impl WorldCopy {
         match &self.stage {
             Stage::Member(group) => group.awaits_flush(),
             _ => !self.is_vacant(),
-        }
-    }
-
-    /// Whether the world would do as well without this copy.
-    pub(super) fn is_dispensable(&self, peers: &Peers) -> bool {
-        match &self.stage {
-            _ if peers.best_flush_time(self.company()).is_none() => true,
-            Stage::Member(group) => group.primary().is_some() && !group.is_primary(),
-            _ => true,
         }
     }
 }
