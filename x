@@ -113,6 +113,7 @@ prepare_s3() {
 check() {
     prepare_lints
     prepare_promtool
+    have psql || install_packages postgresql-client
     prepare_clients
     prepare_s3
     npm run --silent check

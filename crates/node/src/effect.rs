@@ -1,6 +1,7 @@
 //! The seam between the actors and their shell.
 
 use reprise_disk::Record;
+use reprise_types::protocol::Rows;
 use reprise_types::{Error, Moment, NodeId, RequestId, Timestamp, WorldId};
 
 use crate::{Executor, ExecutorEvent, GatewayEvent, ReplicatorEvent, Report};
@@ -69,6 +70,8 @@ pub enum Effect {
     CloseClient(ConnectionId),
     /// Answers a [`GatewayEvent::Request`]. Only the gateway that took it does this.
     Respond(RequestId, Result<serde_json::Value, Error>),
+    /// Answers it with what a query found. Rows can be many, so the shell puts them in its own form.
+    Found(RequestId, Rows),
     /// Answers it with the URL of a node to ask instead.
     Redirect(RequestId, String),
     /// Tells the operator.

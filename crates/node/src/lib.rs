@@ -49,6 +49,7 @@ pub use gateway::{
 };
 pub use replicator::{Archiving, Replicator, ReplicatorEvent, leadership_claimed};
 pub use report::{ArchiveNews, Report, Severity};
+pub use reprise_query::Outline;
 pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use status::Role;
 pub use verify::{Verified, Verifier, condemned};

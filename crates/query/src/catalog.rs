@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use reprise_types::{Error, ErrorCode, Identity, Schema, Table, TableId, Visibility, probe};
+use reprise_types::{
+    Error, ErrorCode, Field, Identity, Schema, Table, TableId, Type, Visibility, probe,
+};
+use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
 use crate::plan::{Filter, Scope};
@@ -19,6 +22,15 @@ pub struct Catalog {
     /// Live queries that are the same for every player, by their text. Neighbours ask for the same
     /// ones, and when a node is lost its players all ask for their whole views at once.
     shared: RwLock<BTreeMap<Box<str>, LiveQuery>>,
+}
+
+/// The types of a query's arguments and of its results.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// From `$1`.
+    pub parameters: Vec<Type>,
+    /// In order.
+    pub columns: Vec<Field>,
 }
 
 impl Catalog {
@@ -46,9 +58,34 @@ impl Catalog {
 
     /// Plans a query to be run once, over the rows that `viewer` may see.
     pub fn query(&self, sql: &str, viewer: Identity) -> Result<Query, Error> {
-        let select = sql::parse_select(sql)?;
+        self.query_with(sql, &[], viewer)
+    }
+
+    /// The same, with text for `$1`, `$2` and so on. Each is read as its column's type.
+    pub fn query_with(
+        &self,
+        sql: &str,
+        arguments: &[String],
+        viewer: Identity,
+    ) -> Result<Query, Error> {
+        let select = sql::parse_select(sql, Some(arguments))?;
         let (scope, filter) = self.bind(&select, viewer)?;
         Query::plan(&select, &scope, filter)
+    }
+
+    /// What such a query takes and gives.
+    pub fn outline(&self, sql: &str, viewer: Identity) -> Result<Outline, Error> {
+        let select = sql::parse_select(sql, None)?;
+        let (scope, filter) = self.bind(&select, viewer)?;
+        let columns = Query::plan(&select, &scope, filter)?.columns().to_vec();
+
+        // One that meets no column is a number of rows.
+        let mut met = scope.parameters.into_inner();
+        let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
+        Ok(Outline {
+            parameters: parameters.collect(),
+            columns,
+        })
     }
 
     /// Plans a query to be kept up to date, over the rows that `viewer` may see.
@@ -59,7 +96,7 @@ impl Catalog {
         }
         drop(shared);
 
-        let select = LiveQuery::normalize(sql::parse_select(sql)?)?;
+        let select = LiveQuery::normalize(sql::parse_select(sql, Some(&[]))?)?;
         let (scope, filter) = self.bind(&select, viewer)?;
         let query = LiveQuery::plan(&self.schema, &scope, filter)?;
         if sql.len() <= MAX_SHARED_PLAN_TEXT && self.is_impersonal(sql, &select) {

@@ -15,7 +15,7 @@ mod plan;
 mod sql;
 
 pub use budget::Budget;
-pub use catalog::Catalog;
+pub use catalog::{Catalog, Outline};
 pub use live::{FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Past, merge_delta};
 pub use once::Query;
 

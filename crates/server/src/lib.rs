@@ -24,6 +24,7 @@ mod mailbox;
 mod metrics;
 mod peers;
 mod pool;
+mod postgres;
 mod reactor;
 mod router;
 mod settings;

@@ -57,7 +57,8 @@ pub(crate) const CLIENT_UNSENT_BYTES: u32 = 64 << 10;
 /// How long a client that is being closed has to read the reason.
 pub(crate) const CLOSE_LINGER: Duration = Duration::from_secs(1);
 
-/// How long a stranger may take over a TLS handshake, or over a body that will be refused.
+/// How long a stranger may take to say anything, over a TLS handshake or a password, or over a body
+/// that will be refused.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an HTTP connection may take over a request's headers, or sit idle.
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -75,6 +76,18 @@ pub(crate) const MAX_BODY_BYTES_IN_FLIGHT: usize = 64 << 20;
 pub(crate) const SMALL_BODY_BYTES: usize = 16 << 10;
 /// HTTP connections at once, not counting those that have become WebSockets.
 pub(crate) const MAX_HTTP_CONNECTIONS: usize = 8192;
+
+/// The rows that are turned into JSON on a thread that has other requests to serve.
+pub(crate) const MAX_INLINE_JSON_ROWS: usize = 256;
+
+/// The players who may be connected by PostgreSQL's protocol.
+pub(crate) const MAX_POSTGRES_CONNECTIONS: usize = 256;
+pub(crate) const MAX_POSTGRES_MESSAGE_BYTES: usize = 32 << 10;
+/// Of one connection. A portal holds the whole of a query's result.
+pub(crate) const MAX_POSTGRES_STATEMENTS: usize = 512;
+pub(crate) const MAX_POSTGRES_PORTALS: usize = 4;
+pub(crate) const POSTGRES_IDLE_TIMEOUT: Duration = Duration::from_mins(30);
+pub(crate) const POSTGRES_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The arrivals that an address may make at once, as the time that they would take at its rate.
 pub(crate) const ARRIVAL_BURST: Duration = Duration::from_secs(5);

@@ -72,6 +72,7 @@ impl Router {
             | Effect::SendClient(..)
             | Effect::CloseClient(_)
             | Effect::Respond(..)
+            | Effect::Found(..)
             | Effect::Redirect(..) => unreachable!("a thread does its own I/O"),
         }
     }

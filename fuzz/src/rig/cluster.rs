@@ -156,6 +156,10 @@ impl Cluster {
                 assert!(earlier.is_none(), "a request was answered twice");
             }
             Effect::Dial(_) => {}
+            Effect::Found(id, rows) => {
+                let rows = reprise_types::json::from_rows(&rows).expect("rows fit their columns");
+                next.push(Effect::Respond(id, Ok(rows)));
+            }
             Effect::Redirect(..) => unreachable!("every node has a copy of every world"),
             Effect::Report(report) => assert!(report.severity() != Severity::Error, "{report}"),
         }
@@ -177,7 +181,9 @@ impl Process {
             name: member(node.0).name,
             founders: (1..=count).map(member).collect(),
             machine: Machine {
- zone: String::new(), memory_bytes: 1 << 30 },
+                zone: String::new(),
+                memory_bytes: 1 << 30,
+            },
             secret: [1; 32],
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),

@@ -26,7 +26,8 @@ enum Step {
     /// In tens of milliseconds.
     Wait(u8),
     Call(String, String, Option<String>),
-    Sql(String, Freshness),
+    Sql(String, Vec<String>, Freshness),
+    Outline(String),
     Logs(Position),
 }
 
@@ -94,7 +95,12 @@ impl Clients {
                     key,
                 });
             }
-            Step::Sql(sql, freshness) => self.ask(RequestKind::Sql { sql, freshness }),
+            Step::Sql(sql, arguments, freshness) => self.ask(RequestKind::Sql {
+                sql,
+                arguments,
+                freshness,
+            }),
+            Step::Outline(sql) => self.ask(RequestKind::Outline { sql }),
             Step::Logs(after) => self.ask(RequestKind::Logs { after }),
         }
     }
@@ -181,7 +187,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
         seeds.push(script(&[
             Step::Call(reducer.into(), arguments.to_string(), Some("key".into())),
             Step::Wait(1),
-            Step::Sql("SELECT * FROM sample".into(), Freshness::Local),
+            Step::Sql(
+                "SELECT * FROM sample WHERE id = $1".into(),
+                vec!["1".into()],
+                Freshness::Local,
+            ),
+            Step::Outline("SELECT id FROM sample WHERE text IN ($2) LIMIT $1".into()),
             Step::Logs(Position(0)),
         ]));
     }

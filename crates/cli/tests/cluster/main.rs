@@ -20,6 +20,7 @@ mod forgetting;
 mod monitoring;
 #[cfg(debug_assertions)]
 mod poison;
+mod psql;
 mod read_copies;
 mod rig;
 mod runaways;

@@ -1,6 +1,5 @@
 //! The JSON of the HTTP API's answers.
 
-use reprise_types::protocol::Rows;
 use reprise_types::upgrade::{Stage, Standing};
 use reprise_types::{
     Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
@@ -22,10 +21,6 @@ pub(super) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
     // It ran under another module if it does not fit. That it ran matters more than its value.
     let value = json::from_packed(returns, value).unwrap_or_default();
     Ok(json!({"position": outcome.position, "value": value}))
-}
-
-pub(super) fn rows(rows: &Rows) -> Json {
-    json::from_rows(rows).expect("a query's rows fit its columns")
 }
 
 pub(super) fn logs(position: Position, lines: &[LogLine]) -> Json {

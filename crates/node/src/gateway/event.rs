@@ -45,8 +45,8 @@ pub enum GatewayEvent {
     },
     /// Its socket closed.
     Closed { connection: ConnectionId },
-    /// An HTTP request arrived. It gets exactly one [`Effect::Respond`](crate::Effect::Respond) or
-    /// [`Effect::Redirect`](crate::Effect::Redirect).
+    /// An HTTP request arrived. It gets exactly one [`Effect::Respond`](crate::Effect::Respond),
+    /// [`Effect::Found`](crate::Effect::Found) or [`Effect::Redirect`](crate::Effect::Redirect).
     Request {
         id: RequestId,
         request: Box<Request>,
@@ -76,8 +76,14 @@ pub enum RequestKind {
         arguments: serde_json::Value,
         key: Option<String>,
     },
-    /// `{"position", "rows"}`.
-    Sql { sql: String, freshness: Freshness },
+    /// Is answered with rows. The arguments are for `$1`, `$2` and so on.
+    Sql {
+        sql: String,
+        arguments: Vec<String>,
+        freshness: Freshness,
+    },
+    /// The [`Outline`](crate::Outline) of such a query.
+    Outline { sql: String },
     /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
     /// "serving", "refusal", "stopped_at", "overloaded", "refused"}` for this node's copy, and for
     /// the owner `"throttled"` and `"archive"`.

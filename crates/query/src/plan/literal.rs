@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use reprise_types::{Error, Field, Identity, Type};
 
-use super::{Cut, Datum, without_option};
+use super::{Cut, Datum, is_comparable, without_option};
 use crate::bad_query;
 use crate::sql::Literal;
 
@@ -17,7 +17,9 @@ pub(super) fn locate(
 ) -> Result<[Cut; 2], Error> {
     let ty = without_option(&field.ty);
     let span = match (integer_range(ty), literal) {
-        (Some(range), Literal::Number(digits)) => digits
+        // Until its argument comes, any place will do.
+        (_, Literal::Parameter(_, None)) => Some([Cut::FIRST; 2]).filter(|_| is_comparable(ty)),
+        (Some(range), Literal::Number(digits) | Literal::Parameter(_, Some(digits))) => digits
             .parse()
             .ok()
             .map(|number| locate_integer(number, range)),
@@ -52,9 +54,15 @@ fn locate_integer(number: i128, (least, most): (i128, i128)) -> [Cut; 2] {
 }
 
 fn datum(literal: &Literal, ty: &Type, viewer: Identity) -> Option<Datum<'static>> {
-    use Literal::{Bool, Caller, Hex, Number, Text};
+    use Literal::{Bool, Caller, Hex, Number, Parameter, Text};
     Some(match (ty, literal) {
         (Type::Bool, Bool(flag)) => Datum::Number((*flag).into()),
+        (Type::Bool, Parameter(_, Some(text))) => match &*text.to_ascii_lowercase() {
+            "t" | "true" | "1" => Datum::Number(1),
+            "f" | "false" | "0" => Datum::Number(0),
+            _ => return None,
+        },
+        (_, Parameter(_, Some(text))) => return datum(&Text(text.clone()), ty, viewer),
         (Type::F32, Number(text) | Text(text)) => Datum::float(f32::from_str(text).ok()?.into()),
         (Type::F64, Number(text) | Text(text)) => Datum::float(text.parse().ok()?),
         (Type::String, Text(text)) => Datum::Bytes(text.clone().into_bytes().into()),

@@ -1,5 +1,8 @@
 //! The tables that a query names, and the binding of its names and conditions to them.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use reprise_types::{Error, Field, Identity, Table, TableId, Type};
 
 use super::literal::locate;
@@ -24,6 +27,8 @@ pub(crate) struct Scope<'a> {
     viewer: Identity,
     /// While a rule is bound, the only table that can be seen.
     ruled: Option<usize>,
+    /// The type of the column that each parameter has met, by its place.
+    pub(crate) parameters: RefCell<BTreeMap<usize, Type>>,
 }
 
 impl<'a> Scope<'a> {
@@ -32,6 +37,7 @@ impl<'a> Scope<'a> {
             sources: Vec::new(),
             viewer,
             ruled: None,
+            parameters: RefCell::default(),
         }
     }
 
@@ -64,6 +70,7 @@ impl<'a> Scope<'a> {
         let mut sources = self.sources.clone();
         sources[side].name = &source.table.name;
         let filter = Self {
+            parameters: RefCell::default(),
             sources,
             viewer: self.viewer,
             ruled: Some(side),
@@ -157,7 +164,7 @@ impl<'a> Scope<'a> {
             }
             (Operand::Column(name), Operand::Literal(literal)) => {
                 let column = self.column(name)?;
-                let span = locate(literal, self.field(column), self.viewer)?;
+                let span = self.locate(literal, column)?;
                 Ok(Filter::among(column, values_that_compare(comparison, span)))
             }
             (Operand::Literal(_), Operand::Column(_)) => {
@@ -175,8 +182,19 @@ impl<'a> Scope<'a> {
         }
     }
 
+    fn locate(&self, literal: &Literal, column: Column) -> Result<[Cut; 2], Error> {
+        let field = self.field(column);
+        if let Literal::Parameter(place, None) = literal {
+            (self.parameters.borrow_mut()).insert(*place, field.ty.clone());
+        }
+        locate(literal, field, self.viewer)
+    }
+
     /// Lets a rule name someone, as in `:caller = 0x…`.
     fn viewer_against(&self, literal: &Literal) -> Result<std::cmp::Ordering, Error> {
+        if let Literal::Parameter(..) = literal {
+            return Err(needs_a_column(literal));
+        }
         let [cut, _] = locate(literal, &Field::new(":caller", Type::Identity), self.viewer)?;
         Ok(Datum::Number(self.viewer.0).cmp(&cut.datum))
     }
@@ -204,9 +222,7 @@ impl<'a> Scope<'a> {
         wanted: bool,
     ) -> Result<Filter, Error> {
         let column = self.subject(subject)?;
-        let spans = list
-            .iter()
-            .map(|literal| locate(literal, self.field(column), self.viewer));
+        let spans = list.iter().map(|literal| self.locate(literal, column));
         let values = ValueSet::of(spans.collect::<Result<Vec<_>, _>>()?);
         Ok(Filter::among(
             column,

@@ -5,11 +5,12 @@ use reprise_types::Error;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
+use super::cursor::no_parameter;
 use super::{Comparison, Condition, Cursor, Literal, Operand};
 use crate::bad_query;
 use crate::limits::{MAX_COMPARISONS, MAX_LISTED_VALUES, MAX_NESTING};
 
-impl Cursor {
+impl Cursor<'_> {
     pub(super) fn condition(&mut self) -> Result<Condition, Error> {
         self.alternatives(0)
     }
@@ -135,6 +136,9 @@ impl Cursor {
     }
 
     fn take_literal(&mut self) -> Result<Option<Literal>, Error> {
+        if let Some((place, argument)) = self.take_parameter()? {
+            return Ok(Some(Literal::Parameter(place, argument)));
+        }
         let (literal, tokens) = match (self.peek(), self.peek_second()) {
             (Token::Number(digits, false), _) => (Literal::Number(digits.clone()), 1),
             (Token::Minus, Token::Number(digits, false)) => {
@@ -145,11 +149,7 @@ impl Cursor {
             (Token::Word(word), _) if word.keyword == Keyword::TRUE => (Literal::Bool(true), 1),
             (Token::Word(word), _) if word.keyword == Keyword::FALSE => (Literal::Bool(false), 1),
             (Token::Colon, Token::Word(word)) if word.value == "caller" => (Literal::Caller, 2),
-            (Token::Colon | Token::Placeholder(_), _) => {
-                return Err(bad_query(
-                    "the only parameter is `:caller`; write other values out",
-                ));
-            }
+            (Token::Colon, _) => return Err(no_parameter()),
             _ => return Ok(None),
         };
         (0..tokens).for_each(|_| self.parser.advance_token());

@@ -7,8 +7,9 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
-use super::ColumnName;
+use super::{Arguments, ColumnName};
 use crate::bad_query;
+use crate::limits::MAX_LISTED_VALUES;
 
 /// Names are those that a schema allows, and no other database's extensions are on.
 #[derive(Debug)]
@@ -28,22 +29,24 @@ impl Dialect for Plain {
     }
 }
 
-pub(super) struct Cursor {
+pub(super) struct Cursor<'a> {
     pub(super) parser: Parser<'static>,
     pub(super) comparisons: usize,
     pub(super) listed_values: usize,
+    pub(super) parameters: usize,
+    arguments: Arguments<'a>,
+    /// How long the query would be so far with its arguments written out.
+    length: usize,
 }
 
-impl Cursor {
+impl<'a> Cursor<'a> {
     /// Reads the whole of `sql` by one rule of the grammar.
     pub(super) fn parse_all<T>(
         sql: &str,
+        arguments: Arguments<'a>,
         rule: impl FnOnce(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        if sql.len() > MAX_SQL_BYTES {
-            let message = format!("a query may be at most {MAX_SQL_BYTES} bytes");
-            return Err(ErrorCode::TooLarge.because(message));
-        }
+        check_length(sql.len())?;
         let tokens = Tokenizer::new(&Plain, sql).tokenize_with_location();
         let tokens =
             tokens.map_err(|problem| bad_query(format!("{:.200}", problem.to_string())))?;
@@ -51,6 +54,9 @@ impl Cursor {
             parser: Parser::new(&Plain).with_tokens_with_locations(tokens),
             comparisons: 0,
             listed_values: 0,
+            parameters: 0,
+            arguments,
+            length: sql.len(),
         };
 
         let parsed = rule(&mut cursor)?;
@@ -133,6 +139,25 @@ impl Cursor {
         Ok(ColumnName { table, column })
     }
 
+    /// Takes a `$1`, if one is next, and returns its place and its argument.
+    pub(super) fn take_parameter(&mut self) -> Result<Option<(usize, Option<String>)>, Error> {
+        let Token::Placeholder(name) = self.peek() else {
+            return Ok(None);
+        };
+        let given = self.arguments.map_or(MAX_LISTED_VALUES, <[_]>::len);
+        let number = name.strip_prefix('$').and_then(|it| it.parse().ok());
+        let number: usize = number
+            .filter(|it| (1..=given).contains(it))
+            .ok_or_else(no_parameter)?;
+
+        let argument = self.arguments.map(|it| it[number - 1].clone());
+        self.length += argument.as_ref().map_or(0, String::len);
+        check_length(self.length)?;
+        self.parameters = self.parameters.max(number);
+        self.parser.advance_token();
+        Ok(Some((number - 1, argument)))
+    }
+
     /// Says that the next token is not `what`, and what to do about it.
     pub(super) fn expected(&self, what: &str) -> Error {
         let next = self.parser.peek_token_ref();
@@ -146,6 +171,18 @@ impl Cursor {
             start.line, start.column
         ))
     }
+}
+
+fn check_length(length: usize) -> Result<(), Error> {
+    if length > MAX_SQL_BYTES {
+        let message = format!("a query may be at most {MAX_SQL_BYTES} bytes");
+        return Err(ErrorCode::TooLarge.because(message));
+    }
+    Ok(())
+}
+
+pub(super) fn no_parameter() -> Error {
+    bad_query("the only parameter is `:caller`; write other values out")
 }
 
 fn is_reserved(keyword: Keyword) -> bool {

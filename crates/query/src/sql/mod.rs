@@ -15,12 +15,15 @@ use reprise_types::Error;
 
 use cursor::Cursor;
 
-pub(crate) fn parse_select(sql: &str) -> Result<Select, Error> {
-    Cursor::parse_all(sql, Cursor::select)
+/// What `$1`, `$2` and so on stand for, or `None` if that is not yet known.
+pub(crate) type Arguments<'a> = Option<&'a [String]>;
+
+pub(crate) fn parse_select(sql: &str, arguments: Arguments<'_>) -> Result<Select, Error> {
+    Cursor::parse_all(sql, arguments, Cursor::select)
 }
 
 pub(crate) fn parse_condition(sql: &str) -> Result<Condition, Error> {
-    Cursor::parse_all(sql, Cursor::condition)
+    Cursor::parse_all(sql, Some(&[]), Cursor::condition)
 }
 
 #[derive(Debug, Default)]
@@ -32,6 +35,8 @@ pub(crate) struct Select {
     pub(crate) order: Vec<OrderBy>,
     pub(crate) limit: Option<usize>,
     pub(crate) offset: Option<usize>,
+    /// The highest number after a `$`.
+    pub(crate) parameters: usize,
 }
 
 /// One entry of the list after `SELECT`.
@@ -96,6 +101,8 @@ pub(crate) enum Literal {
     Text(String),
     Hex(String),
     Caller,
+    /// Its place from 0, and its argument. That is never read as SQL, whatever it holds.
+    Parameter(usize, Option<String>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -157,6 +164,7 @@ impl fmt::Display for Literal {
             Self::Number(digits) => write!(formatter, "{digits:.64}"),
             Self::Text(text) => write!(formatter, "'{text:.64}'"),
             Self::Hex(digits) => write!(formatter, "0x{digits:.64}"),
+            Self::Parameter(place, _) => write!(formatter, "${}", place + 1),
             Self::Caller => formatter.write_str(":caller"),
         }
     }

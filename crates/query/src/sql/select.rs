@@ -9,7 +9,7 @@ use super::{Cursor, FromTable, Item, OrderBy, Select, Term};
 use crate::bad_query;
 use crate::limits::MAX_JOINED_TABLES;
 
-impl Cursor {
+impl Cursor<'_> {
     pub(super) fn select(&mut self) -> Result<Select, Error> {
         let mut select = Select::default();
         self.require_keyword(Keyword::SELECT)?;
@@ -34,6 +34,7 @@ impl Cursor {
         }
         select.limit = self.row_count(Keyword::LIMIT)?;
         select.offset = self.row_count(Keyword::OFFSET)?;
+        select.parameters = self.parameters;
 
         if select.tables.len() > MAX_JOINED_TABLES {
             return Err(bad_query(format!(
@@ -112,6 +113,10 @@ impl Cursor {
     fn row_count(&mut self, clause: Keyword) -> Result<Option<usize>, Error> {
         if !self.take_keyword(clause) {
             return Ok(None);
+        }
+        if let Some((_, argument)) = self.take_parameter()? {
+            let count = argument.map(|count| count.parse()).transpose();
+            return count.map_err(|_| bad_query(format!("{clause:?} takes a number of rows")));
         }
         let count = match self.peek() {
             Token::Number(digits, false) => digits.parse().ok(),

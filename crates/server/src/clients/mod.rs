@@ -9,6 +9,7 @@ use std::net::TcpStream;
 
 use anyhow::Result;
 use reprise_node::{Actor, Effect, Gateway, GatewayEvent, Request};
+use reprise_types::protocol::Rows;
 use reprise_types::{Bytes, Error, RequestId};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -25,6 +26,7 @@ type Responder = oneshot::Sender<Result<Answer, Error>>;
 /// What a gateway says to an HTTP request that it does not refuse.
 pub(crate) enum Answer {
     Json(serde_json::Value),
+    Rows(Rows),
     /// The URL of a node to ask instead.
     Elsewhere(String),
 }
@@ -109,10 +111,10 @@ impl GatewayThread {
     /// The other threads get their work first, since writing to sockets is the slow part.
     fn carry_out(&mut self) {
         let is_for_others = |effect: &mut Effect| {
-            use Effect::{CloseClient, Redirect, Respond, SendClient};
+            use Effect::{CloseClient, Found, Redirect, Respond, SendClient};
             !matches!(
                 effect,
-                SendClient(..) | CloseClient(_) | Respond(..) | Redirect(..)
+                SendClient(..) | CloseClient(_) | Respond(..) | Found(..) | Redirect(..)
             )
         };
         (self.router).deliver(self.effects.extract_if(.., is_for_others));
@@ -128,6 +130,7 @@ impl GatewayThread {
                 Effect::SendClient(connection, bytes) => self.connections.send(connection, &bytes),
                 Effect::CloseClient(connection) => self.connections.close(connection),
                 Effect::Respond(id, result) => answer(id, result.map(Answer::Json)),
+                Effect::Found(id, rows) => answer(id, Ok(Answer::Rows(rows))),
                 Effect::Redirect(id, url) => answer(id, Ok(Answer::Elsewhere(url))),
                 _ => unreachable!("the router has taken the rest"),
             }

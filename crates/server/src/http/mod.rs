@@ -1,13 +1,14 @@
 //! The public port. Requests go to a gateway, and so do sockets once they are WebSockets.
-//! `docs/HTTP.md` describes the API.
+//! `docs/HTTP.md` describes the API. A client that begins as PostgreSQL's do is passed to [`postgres`].
 
 mod probes;
 mod routes;
 mod seats;
-mod stream;
+pub(crate) mod stream;
 mod upgrade;
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -19,12 +20,14 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use reprise_node::{Bearer, Config, Request};
 use reprise_types::limits::MAX_MODULE_BYTES;
+use reprise_types::protocol::Rows;
 use reprise_types::{Bytes, Error, ErrorCode, Identity};
 use rustls::ServerConfig;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, SemaphorePermit, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::either::Either;
 
 use self::probes::Probe;
 use self::routes::Open;
@@ -34,7 +37,7 @@ use crate::mailbox::Mailbox;
 use crate::metrics::Gauges;
 use crate::router::Addresses;
 use crate::visitors::{Visit, Visitors};
-use crate::{Settings, clock, limits};
+use crate::{Settings, clock, limits, postgres};
 
 type HttpRequest = hyper::Request<Incoming>;
 type HttpResponse = hyper::Response<Full<Bytes>>;
@@ -54,6 +57,8 @@ pub(crate) struct Front {
     door: Arc<RwLock<()>>,
     /// A permit for each byte of a large body.
     room: Semaphore,
+    /// A permit for each player who has signed in by PostgreSQL's protocol.
+    pub(crate) postgres_places: Semaphore,
 }
 
 impl Front {
@@ -72,6 +77,7 @@ impl Front {
             tls: settings.defences.public_tls.clone(),
             visitors: Visitors::new(settings.defences.addresses.clone(), sockets),
             door: Arc::default(),
+            postgres_places: Semaphore::new(limits::MAX_POSTGRES_CONNECTIONS),
             room: Semaphore::new(limits::MAX_BODY_BYTES_IN_FLIGHT),
         })
     }
@@ -82,7 +88,8 @@ impl Front {
             let (stream, visit) = self.visitors.accept(&listener).await;
             let front = self.clone();
             tokio::spawn(async move {
-                front.converse(stream, Arc::new(visit)).await;
+                // A connection that fails is the client's own affair.
+                _ = front.converse(stream, Arc::new(visit)).await;
                 drop(place);
             });
         }
@@ -95,11 +102,22 @@ impl Front {
         self.door.write().await
     }
 
-    /// A connection that fails is the client's own affair, so errors are not reported.
-    async fn converse(self: Arc<Self>, stream: TcpStream, visit: Arc<Visit>) {
-        let Ok(stream) = stream::shake_hands(stream, self.tls.as_ref()).await else {
-            return;
+    pub(crate) fn tls(&self) -> Option<&Arc<ServerConfig>> {
+        self.tls.as_ref()
+    }
+
+    async fn converse(self: Arc<Self>, stream: TcpStream, visit: Arc<Visit>) -> io::Result<()> {
+        let (deadline, mut first) = (Instant::now() + limits::HANDSHAKE_TIMEOUT, [1]);
+        stream.set_nodelay(true)?;
+        timeout_at(deadline, stream.peek(&mut first)).await??;
+        let stream = match (first, &self.tls) {
+            ([postgres::FIRST_BYTE], _) => {
+                return postgres::converse(&self, stream, &visit, deadline).await;
+            }
+            (_, Some(config)) => timeout_at(deadline, stream::secure(stream, config)).await??,
+            (_, None) => Either::Left(stream),
         };
+
         let service = service_fn(|request| async {
             Ok::<_, Infallible>(self.answer(request, &visit).await.unwrap_or_else(refusal))
         });
@@ -108,7 +126,7 @@ impl Front {
         builder.header_read_timeout(limits::HEADER_TIMEOUT);
         builder.max_buf_size(limits::MAX_HEADER_BYTES);
         let connection = builder.serve_connection(TokioIo::new(stream), service);
-        _ = connection.with_upgrades().await;
+        connection.with_upgrades().await.map_err(io::Error::other)
     }
 
     async fn answer(
@@ -143,30 +161,39 @@ impl Front {
         Ok(
             match self.ask(Box::new(Request { world, token, kind })).await? {
                 Answer::Json(json) => respond(200, &json),
+                Answer::Rows(rows) => respond_with_rows(&rows),
                 Answer::Elsewhere(node) => redirect(&node, request.uri()),
             },
         )
     }
 
     /// Comes before the body, so that a stranger takes none of a node's memory or a gateway's time.
-    /// Also returns a token that the gateway can check cheaply.
     async fn authenticate(
         &self,
         request: &mut HttpRequest,
         visit: &Visit,
     ) -> Result<(Bearer, String), Error> {
-        let now = clock::now();
-        let identified = visit.check(now.steady).and_then(|()| {
-            let token = routes::bearer_token(request).inspect_err(|_| visit.charge(now.steady))?;
-            let bearer = self.config.identify(token, now.wall);
-            let mut bearer = bearer.inspect_err(|_| visit.charge(now.steady))?;
-            let token = bearer.new_token.take().unwrap_or_else(|| token.to_owned());
-            Ok((bearer, token))
-        });
+        let identified = self.identify(routes::bearer_token(request), visit);
         if identified.is_err() {
             _ = timeout(limits::HANDSHAKE_TIMEOUT, routes::body(request, 0)).await;
         }
         identified
+    }
+
+    /// Also returns a token that a gateway can check cheaply. A failure counts against the address.
+    pub(crate) fn identify(
+        &self,
+        token: Result<&str, Error>,
+        visit: &Visit,
+    ) -> Result<(Bearer, String), Error> {
+        let now = clock::now();
+        visit.check(now.steady)?;
+        let identified = token.and_then(|token| {
+            let mut bearer = self.config.identify(token, now.wall)?;
+            let token = bearer.new_token.take().unwrap_or_else(|| token.to_owned());
+            Ok((bearer, token))
+        });
+        identified.inspect_err(|_| visit.charge(now.steady))
     }
 
     fn reserve_room(
@@ -185,7 +212,7 @@ impl Front {
         self.room.try_acquire_many(bytes as u32).map_err(refusal)
     }
 
-    async fn ask(&self, request: Box<Request>) -> Result<Answer, Error> {
+    pub(crate) async fn ask(&self, request: Box<Request>) -> Result<Answer, Error> {
         let _in_flight = self.pass()?;
         let (responder, response) = oneshot::channel();
         self.next_gateway()
@@ -212,6 +239,17 @@ fn respond(status: u16, body: &Value) -> HttpResponse {
     let builder = builder.header(CONTENT_TYPE, "application/json");
     let response = builder.body(format!("{body}\n").into());
     response.expect("the status and the header are valid")
+}
+
+fn respond_with_rows(found: &Rows) -> HttpResponse {
+    let write = || {
+        let json = reprise_types::json::from_rows(found);
+        respond(200, &json.expect("a query's rows fit its columns"))
+    };
+    match found.rows.len() <= limits::MAX_INLINE_JSON_ROWS {
+        true => write(),
+        false => tokio::task::block_in_place(write),
+    }
 }
 
 fn redirect(node: &str, uri: &hyper::Uri) -> HttpResponse {

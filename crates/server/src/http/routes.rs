@@ -96,6 +96,7 @@ async fn of_world(
         ("POST", ["sql"]) => RequestKind::Sql {
             sql: String::from_utf8(body(http, MAX_SQL_BYTES).await?)
                 .map_err(|_| malformed("the query is not UTF-8"))?,
+            arguments: Vec::new(),
             freshness: freshness(http)?,
         },
         ("POST", ["publish"]) => {

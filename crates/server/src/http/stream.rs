@@ -8,26 +8,16 @@ use hyper_util::rt::TokioIo;
 use reprise_types::Bytes;
 use rustls::ServerConfig;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
-use crate::limits::HANDSHAKE_TIMEOUT;
 use crate::tls::Tls;
 
-pub(super) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
-pub(super) async fn shake_hands(
-    stream: TcpStream,
-    tls: Option<&Arc<ServerConfig>>,
-) -> io::Result<Stream> {
-    stream.set_nodelay(true)?;
-    let Some(config) = tls else {
-        return Ok(Either::Left(stream));
-    };
-    let handshake = TlsAcceptor::from(config.clone()).accept(stream);
-    let secured = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+pub(crate) async fn secure(stream: TcpStream, config: &Arc<ServerConfig>) -> io::Result<Stream> {
+    let secured = TlsAcceptor::from(config.clone()).accept(stream).await?;
     Ok(Either::Right(Box::new(secured)))
 }
 

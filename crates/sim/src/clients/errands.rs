@@ -68,6 +68,7 @@ impl Errand {
                 key: Some(key),
             },
             Self::Query(asked) => RequestKind::Sql {
+                arguments: Vec::new(),
                 sql: asked.question.sql,
                 freshness: asked.freshness,
             },

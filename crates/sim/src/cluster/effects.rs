@@ -1,7 +1,7 @@
 //! Carrying out what the actors ask for, with the checks looking on.
 
 use reprise_node::{ArchiveNews, Effect, ExecutorEvent, Report, Role};
-use reprise_types::{ErrorCode, NodeId, WorldId};
+use reprise_types::{ErrorCode, NodeId, WorldId, json};
 
 use super::{Address, Internal, Mail};
 use crate::checks::{Checked, Promise, require};
@@ -59,6 +59,10 @@ impl Simulation {
                 self.send_to_player(node, connection, frame)?
             }
             Effect::CloseClient(connection) => self.close_from_node(connection),
+            Effect::Found(request, rows) => {
+                let rows = json::from_rows(&rows).expect("a query's rows fit its columns");
+                self.carry_out(node, sender, Effect::Respond(request, Ok(rows)))?
+            }
             Effect::Respond(MOTION_REQUEST, _) | Effect::Redirect(MOTION_REQUEST, _) => {}
             Effect::Redirect(request, _) if self.administrator.has_sent(request) => {}
             Effect::Respond(request, answer) if self.administrator.has_sent(request) => {

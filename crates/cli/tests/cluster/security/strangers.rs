@@ -47,6 +47,7 @@ fn one_address_has_only_so_many_connections_of_either_kind() {
     let knock = |host| status(&connect_from(host, &stage.urls[0]), "POST /v1/guest", "");
 
     let idle = [(); 2].map(|()| connect_from(2, &stage.urls[0]));
+    (idle.iter()).for_each(|mut stream| stream.write_all(b"GET").unwrap());
     let sockets = [(); 2].map(|()| {
         let stream = connect_from(2, &stage.urls[0]);
         let mut socket = Socket::over(stream, stage.world());

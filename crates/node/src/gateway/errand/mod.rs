@@ -124,7 +124,11 @@ impl Gateway {
             (caller, None),
             String::new(),
             world,
-            RequestKind::Sql { sql, freshness },
+            RequestKind::Sql {
+                sql,
+                arguments: Vec::new(),
+                freshness,
+            },
         );
     }
 
@@ -368,8 +372,10 @@ impl Gateway {
     }
 
     fn respond_with_rows(&mut self, asker: Asker, result: Result<Rows, Error>) {
-        let Asker::Client(ticket, request) = asker else {
-            return self.respond(asker, result.map(|rows| describe::rows(&rows)));
+        let (ticket, request, result) = match (asker, result) {
+            (Asker::Http(id, _), Ok(rows)) => return self.effects.push(Effect::Found(id, rows)),
+            (Asker::Http(..), Err(error)) => return self.respond(asker, Err(error)),
+            (Asker::Client(ticket, request), result) => (ticket, request, result),
         };
         if let Some(slot) = self.slot_of(ticket) {
             if let Err(error) = &result {

@@ -120,6 +120,7 @@ impl Gateway {
                 freshness: Freshness::Latest,
                 ..
             }
+            | RequestKind::Outline { .. }
             | RequestKind::Schema
             | RequestKind::Publish(_)
                 if !is_synced =>
@@ -130,7 +131,13 @@ impl Gateway {
             RequestKind::Call {
                 reducer, arguments, ..
             } => self.call(world, ticket, errand, reducer, arguments),
-            RequestKind::Sql { sql, .. } => self.query(world, ticket, errand, sql),
+            RequestKind::Sql { sql, arguments, .. } => {
+                self.query(world, ticket, errand, sql, arguments)
+            }
+            RequestKind::Outline { sql } => {
+                (self.catalog(world, errand)?.outline(sql, errand.caller))
+                    .map(|outline| Step::Respond(json!(outline)))
+            }
             RequestKind::Schema => Ok(Step::Respond(describe::schema(
                 self.catalog(world, errand)?.schema(),
             ))),
@@ -187,9 +194,19 @@ impl Gateway {
         self.propose(world, ticket, errand, invoke, reducer.returns.clone())
     }
 
-    fn query(&mut self, world: WorldId, ticket: Ticket, errand: &Errand, sql: &str) -> Stepped {
+    fn query(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+        sql: &str,
+        arguments: &[String],
+    ) -> Stepped {
         let viewer = errand.caller;
-        let query = Box::new(self.catalog(world, errand)?.query(sql, viewer)?);
+        let query = Box::new(
+            self.catalog(world, errand)?
+                .query_with(sql, arguments, viewer)?,
+        );
         let edition = self.venues.get(world).edition;
         Ok(self.ask(
             world,
