@@ -41,7 +41,8 @@ pub(super) struct Reader<'a> {
 impl Statement {
     pub(super) fn parse(sql: &str) -> Result<Self, Error> {
         let bare = sql.trim().trim_end_matches(';').to_ascii_uppercase();
-        let words: Vec<_> = bare.split_whitespace().collect();
+        let first = bare.split(';').next().unwrap_or_default();
+        let words: Vec<_> = first.split_whitespace().collect();
         let is_isolated = words.contains(&"SERIALIZABLE") || words.contains(&"REPEATABLE");
         let statement = match words[..] {
             [] => Self::Empty,
