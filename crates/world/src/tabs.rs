@@ -222,7 +222,8 @@ impl Tabs {
         out: &mut Output,
     ) {
         // What the owner loads on purpose is the owner's business.
-        let is_exempt = (party, cause) == (Party::Caller(Identity::OWNER), Cause::Heavy);
+        let is_exempt =
+            matches!((party, cause), (Party::Caller(it), Cause::Heavy) if it.is_owner());
         let Some(ration) = self.ration.filter(|_| !is_exempt) else {
             return;
         };
