@@ -84,6 +84,17 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The disk of {{ $labels.instance }} is nearly full" }
 
+      - alert: ArchiveFailing
+        expr: reprise_world_archive_failing == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} cannot archive {{ $labels.world }}" }
+
+      - alert: ArchiveGap
+        expr: increase(reprise_world_archive_forsaken_total[15m]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has dropped log of {{ $labels.world }} that may not be archived" }
+
       - alert: NearConnectionLimit
         expr: reprise_connections / reprise_connections_limit > 0.8
         for: 5m

@@ -3,6 +3,7 @@
 //! A [`swarm`] of bots plays through the public protocol and only writes down what happened. All
 //! checking and arithmetic is done afterwards, so that it cannot disturb what is measured.
 
+mod backup;
 mod clock;
 mod demo;
 mod findings;
@@ -94,6 +95,9 @@ struct Options {
     /// Has the nodes speak TLS, to the players and to each other
     #[arg(long, global = true, conflicts_with = "url")]
     tls: bool,
+    /// Has the nodes archive the world: to s3://BUCKET/PREFIX, or else to a new folder
+    #[arg(long, global = true, value_name = "PLACE", conflicts_with = "url")]
+    archive: Option<Option<String>>,
     /// The certificate that vouches for the nodes at --url
     #[arg(long, global = true, value_name = "FILE", env = "REPRISE_AUTHORITY")]
     authority: Option<std::path::PathBuf>,

@@ -5,6 +5,7 @@ use reprise_client::Config;
 use reprise_harness::{Cluster, LocalCluster, STANDARD_FLUSH, Usage};
 
 use crate::Options;
+use crate::backup::Backup;
 
 const STANDARD_NODES: usize = 3;
 const PLAYERS_PER_THREAD: usize = 625;
@@ -15,6 +16,8 @@ pub(crate) struct Venue {
     pub(crate) world: String,
     /// The processes, if they are ours.
     pub(crate) local: Option<LocalCluster>,
+    /// Where they archive the world, if they do.
+    pub(crate) backup: Option<Backup>,
     /// For the simulated players.
     pub(crate) threads: usize,
     /// The one node that players may use, if they have no choice.
@@ -47,12 +50,18 @@ impl Venue {
     fn standard(options: &Options, world: String) -> Result<Self> {
         reprise_harness::raise_file_limit()?;
         eprintln!("Starting {STANDARD_NODES} nodes");
-        let tls = Vec::from_iter(options.tls.then_some("--tls"));
-        let local = LocalCluster::up(binary()?, STANDARD_NODES, STANDARD_FLUSH, &tls)?;
+        let backup = options.archive.as_ref();
+        let backup = backup
+            .map(|it| Backup::new(it.as_ref(), &binary()?))
+            .transpose()?;
+        let mut arguments = Vec::from_iter(options.tls.then_some("--tls"));
+        arguments.extend(backup.iter().flat_map(Backup::node_arguments));
+        let local = LocalCluster::up(binary()?, STANDARD_NODES, STANDARD_FLUSH, &arguments)?;
         Ok(Self {
             cluster: Cluster::clone(&local),
             world,
             local: Some(local),
+            backup,
             threads: threads(options),
             only_node: None,
         })
@@ -71,6 +80,7 @@ impl Venue {
             cluster,
             world,
             local: None,
+            backup: None,
             threads: threads(options),
             only_node: None,
         })
@@ -113,6 +123,7 @@ impl Venue {
         let nodes = self.cluster.urls.len();
         let is_secure = self.cluster.urls[0].starts_with("https");
         let machine = machine + if is_secure { ", over TLS" } else { "" };
+        let machine = machine + self.backup.as_ref().map_or("", |_| ", archiving");
         match self.local {
             Some(_) => format!(
                 "{nodes} nodes and the players on {machine}, flushes of {STANDARD_FLUSH:?} or more"

@@ -23,7 +23,11 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
     let costs = game.play(&venue, length)?;
 
     let history = game.finish(&venue)?;
-    Ok(history.report(format!("busy-world: {}", venue.describe()), &costs))
+    let mut report = history.report(format!("busy-world: {}", venue.describe()), &costs);
+    if let Some(backup) = &venue.backup {
+        backup.check(&venue.cluster, &venue.world, &mut report)?;
+    }
+    Ok(report)
 }
 
 pub(super) fn size(options: &Options) -> Size {

@@ -67,4 +67,6 @@ pub(crate) struct ArchiveStatus {
     pub position: Option<Position>,
     /// Why it is failing, if it is.
     pub alarm: Option<String>,
+    /// How often it has had to drop entries that it had not seen archived.
+    pub forsaken: u64,
 }

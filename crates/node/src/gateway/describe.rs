@@ -90,7 +90,7 @@ impl Gateway {
             "refusal": status.refusal.as_ref().map(|error| &error.message),
             "stopped_at": status.stopped_at.and_then(|place| place.position),
             "archive": archive.map(|it| {
-                json!({"life": it.life.to_string(), "position": it.position, "alarm": it.alarm})
+                json!({"life": it.life.to_string(), "position": it.position, "alarm": it.alarm, "forsaken": it.forsaken})
             }),
             "overloaded": status.is_outrun || venue.admission.is_limiting(),
             "refused": self.process.refusals.describe(),

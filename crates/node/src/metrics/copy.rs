@@ -38,6 +38,18 @@ const DISPUTED: Family = Family(
     "reprise_world_disputed",
     "Whether another copy has other hashes, with no majority yet.",
 );
+const ARCHIVED: Family = Family(
+    "reprise_world_archived_position",
+    "The last transaction that this copy has seen archived.",
+);
+const ARCHIVE_FAILING: Family = Family(
+    "reprise_world_archive_failing",
+    "Whether this copy's work for the archive is failing.",
+);
+const ARCHIVE_FORSAKEN: Family = Family(
+    "reprise_world_archive_forsaken_total",
+    "Times that this copy had no room to keep its log for the archive.",
+);
 
 /// Each part has its own lock, so that no actor ever waits for another.
 #[derive(Default)]
@@ -102,6 +114,11 @@ impl CopyMeter {
         page.add(EPOCH, labels, status.epoch);
         page.add_flag(SERVING, labels, status.refusal.is_none());
         page.add_flag(OUT_OF_ROOM, labels, status.is_out_of_room);
+        if let Some(archive) = &status.archive {
+            page.add(ARCHIVED, labels, archive.position.unwrap_or_default());
+            page.add_flag(ARCHIVE_FAILING, labels, archive.alarm.is_some());
+            page.add(ARCHIVE_FORSAKEN, labels, archive.forsaken);
+        }
 
         let headway = *lock(&self.headway);
         let lag = now.since(headway.behind_since.unwrap_or(now));

@@ -54,6 +54,7 @@ pub(super) struct Archivist {
     share: Share,
     /// What the operator was last told is wrong.
     alarm: Option<String>,
+    forsaken: u64,
 }
 
 /// What the archivist needs to know of its copy.
@@ -127,6 +128,7 @@ impl Archivist {
         if is_held && (total > settings.backlog_bytes || turn.host.writes.is_full()) {
             reached("node: the log stops waiting for the archive");
             self.log.forsake(copy.dispensable);
+            self.forsaken += 1;
             self.share.set(0, &turn.host.backlog);
             let news = ArchiveNews::Forsaken(copy.dispensable);
             let world = turn.world;
@@ -158,6 +160,7 @@ impl Archivist {
             life: self.archive.as_ref()?.life(),
             position: self.log.position(),
             alarm: self.alarm.clone(),
+            forsaken: self.forsaken,
         })
     }
 }

@@ -1,0 +1,90 @@
+//! An archive's files: what version 1 wrote must be read for ever, and nothing else may be trusted.
+
+use std::sync::Arc;
+
+use reprise_archive::{Archive, ArchiveError, Bucket, Life, MemoryBucket, Stretch};
+use reprise_disk::Entry;
+use reprise_types::{Bytes, Epoch, LogIndex, Position};
+use xxhash_rust::xxh3::xxh3_128;
+
+const PATH: &str = "ember/0000000000000007/log/00000000000000000002_0";
+const VERSION_1: &[u8] = include_bytes!("segment-v1");
+
+fn archive(bucket: &Arc<MemoryBucket>) -> Archive {
+    Archive::new(bucket.clone(), "ember", Life(7))
+}
+
+fn stretch(after: u64, last: u64) -> Stretch {
+    let entry = |index: u64| Entry {
+        epoch: Epoch(3),
+        data: format!("entry {index}").into(),
+    };
+    Stretch {
+        after: LogIndex(after),
+        entries: (after + 1..=last).map(entry).collect(),
+        condemned: vec![Position(9)],
+    }
+}
+
+fn read_alone(file: &[u8]) -> Result<Stretch, ArchiveError> {
+    let bucket = Arc::new(MemoryBucket::default());
+    bucket.put(PATH, Bytes::copy_from_slice(file)).unwrap();
+    archive(&bucket).stretches(LogIndex(0))?.next().unwrap()
+}
+
+/// The file with one byte changed, and a checksum to match.
+fn forged(place: usize, byte: u8) -> Vec<u8> {
+    let mut covered = VERSION_1[..VERSION_1.len() - 16].to_vec();
+    covered[place] = byte;
+    covered.extend(xxh3_128(&covered).to_be_bytes());
+    covered
+}
+
+#[test]
+fn a_segment_of_version_1_is_read() {
+    let found = read_alone(VERSION_1).unwrap();
+
+    assert_eq!(found.entries, stretch(0, 2).entries);
+    assert_eq!(found.condemned, [Position(9)]);
+}
+
+#[test]
+fn every_flipped_bit_and_every_truncation_is_damage_and_names_the_file() {
+    let flip = |bit: usize| {
+        let mut file = VERSION_1.to_vec();
+        file[bit / 8] ^= 1 << (bit % 8);
+        file
+    };
+    let cuts = (0..VERSION_1.len()).map(|length| VERSION_1[..length].to_vec());
+    for file in (0..VERSION_1.len() * 8).map(flip).chain(cuts) {
+        let error = read_alone(&file).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("{PATH} is damaged")), "{error}");
+    }
+}
+
+#[test]
+fn a_later_version_is_told_from_damage_and_no_forgery_causes_a_panic() {
+    let later = read_alone(&forged(8, 2));
+    assert!(matches!(later, Err(ArchiveError::Newer { version: 2, .. })));
+
+    for place in 0..VERSION_1.len() - 16 {
+        (0..=u8::MAX).for_each(|byte| drop(read_alone(&forged(place, byte))));
+    }
+}
+
+#[test]
+fn overlapping_segments_give_each_entry_once_and_strangers_are_ignored() {
+    let bucket = Arc::new(MemoryBucket::default());
+    let archive = archive(&bucket);
+    for (after, last) in [(0, 4), (2, 3), (3, 9), (4, 6), (9, 10)] {
+        archive.append(&stretch(after, last)).unwrap();
+    }
+    bucket
+        .put(&archive.path("log/notes.txt"), Bytes::new())
+        .unwrap();
+
+    let read = archive.stretches(LogIndex(1)).unwrap();
+    let entries = Vec::from_iter(read.flat_map(|it| it.unwrap().entries));
+
+    assert_eq!(entries, stretch(1, 10).entries);
+}

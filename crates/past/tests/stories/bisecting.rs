@@ -1,0 +1,111 @@
+//! Finding where a condition began to hold.
+
+use reprise_past::{Bisection, Condition, Finding, Point, Span};
+use reprise_types::Position;
+
+use crate::studio::{ALL, Studio};
+
+const RICH: &str = "SELECT id FROM account WHERE balance > 150";
+
+fn condition(sql: &str) -> Condition {
+    Condition {
+        sql: sql.to_owned(),
+        is_change: false,
+        is_thorough: false,
+    }
+}
+
+fn culprit(bisection: &Bisection) -> Option<Position> {
+    match &bisection.finding {
+        Finding::Culprit { deed, .. } => Some(deed.position),
+        Finding::Always | Finding::Never { .. } => None,
+    }
+}
+
+/// Transfers that make nobody rich.
+fn trade(studio: &mut Studio, count: u32) {
+    (0..count).for_each(|turn| _ = studio.transfer(2 + turn % 2, 3 - turn % 2, 1));
+}
+
+#[test]
+fn a_cheap_condition_is_tested_at_every_state_and_so_is_found_though_it_held_for_a_moment() {
+    let mut studio = Studio::bank(10);
+    trade(&mut studio, 20);
+    let windfall = studio.transfer(0, 1, 60);
+    studio.transfer(1, 0, 60);
+
+    let bisection = studio.past().bisect(ALL, &condition(RICH)).unwrap();
+
+    assert_eq!(
+        (culprit(&bisection), bisection.is_exhaustive),
+        (Some(windfall), true)
+    );
+}
+
+#[test]
+fn a_costly_condition_is_tested_far_less_often_and_its_very_transaction_is_still_found() {
+    for before in [300, 317] {
+        let mut studio = Studio::bank(10_000);
+        trade(&mut studio, before);
+        let windfall = studio.transfer(0, 1, 60);
+        trade(&mut studio, 50);
+
+        let bisection = studio.past().bisect(ALL, &condition(RICH)).unwrap();
+
+        assert_eq!(
+            (culprit(&bisection), bisection.is_exhaustive),
+            (Some(windfall), false)
+        );
+        assert!(bisection.tests < 50, "{} tests", bisection.tests);
+    }
+}
+
+#[test]
+fn only_a_thorough_search_is_sure_to_find_a_costly_condition_that_held_for_a_moment() {
+    let mut studio = Studio::bank(10_000);
+    trade(&mut studio, 5);
+    let windfall = studio.transfer(0, 1, 60);
+    studio.transfer(1, 0, 60);
+    let thorough = Condition {
+        is_thorough: true,
+        ..condition(RICH)
+    };
+
+    let hasty = studio.past().bisect(ALL, &condition(RICH)).unwrap();
+    assert_eq!((culprit(&hasty), hasty.is_exhaustive), (None, false));
+    assert_eq!(
+        culprit(&studio.past().bisect(ALL, &thorough).unwrap()),
+        Some(windfall)
+    );
+}
+
+#[test]
+fn a_total_holds_when_it_is_not_zero_or_when_it_changes() {
+    let mut studio = Studio::bank(10);
+    let from = Some(Point::Position(studio.world.position()));
+    let windfall = studio.transfer(0, 1, 60);
+    let minting = studio.call("open", (10u32, 1u32, 5i64));
+    let find = |it: &Condition| culprit(&studio.past().bisect(Span { from, ..ALL }, it).unwrap());
+    let conservation = Condition {
+        is_change: true,
+        ..condition("SELECT sum(balance) FROM account")
+    };
+
+    let count = condition("SELECT count(*) FROM account WHERE balance > 150");
+    assert_eq!(find(&count), Some(windfall));
+    assert_eq!(find(&conservation), Some(minting));
+}
+
+#[test]
+fn a_query_that_never_made_sense_is_an_error() {
+    let error = Studio::bank(1)
+        .past()
+        .bisect(ALL, &condition("SELECT * FROM acount"));
+
+    assert!(
+        error
+            .unwrap_err()
+            .to_string()
+            .contains("try one of: account")
+    );
+}

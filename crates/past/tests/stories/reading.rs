@@ -1,0 +1,134 @@
+//! Looking at one moment, and listing what happened.
+
+use std::time::Duration;
+
+use reprise_past::{Filter, Point, Span};
+use reprise_types::input::{Attestation, Check, Input};
+use reprise_types::{Digest, Identity, NodeId, Position, json};
+use serde_json::{Value as Json, json};
+
+use crate::studio::{ALL, Studio};
+
+fn rows(studio: &Studio, point: Point, sql: &str) -> Json {
+    let state = studio.past().state_at(point).unwrap();
+    json::from_rows(&state.query(sql).unwrap()).unwrap()["rows"].take()
+}
+
+fn refusal(studio: &Studio, point: Point) -> String {
+    studio.past().state_at(point).err().unwrap().to_string()
+}
+
+/// Logs a round, and what each of some copies found: its own state hash, or the true one.
+fn attest(studio: &mut Studio, testimony: &[Option<u128>]) {
+    studio.log(|it| it.checks.push(Check::Round));
+    let (round, hashes) = (studio.last, studio.world.hashes());
+    let attestations = (1..).zip(testimony).map(|(node, state)| {
+        Check::Attest(Attestation {
+            node: NodeId(node),
+            round,
+            state: state.map_or(hashes.state, Digest),
+            receipts: hashes.receipts,
+            tables: Vec::new(),
+        })
+    });
+    studio.log(|it| it.checks.extend(attestations));
+}
+
+#[test]
+fn a_moment_is_named_by_its_position_or_its_time() {
+    let mut studio = Studio::bank(2);
+    let (first, then) = (studio.transfer(0, 1, 10), studio.now);
+    let last = studio.transfer(0, 1, 5);
+    let balance = |point| rows(&studio, point, "SELECT balance FROM account")[0]["balance"].take();
+
+    assert_eq!(balance(Point::Position(Position(first.0 - 1))), 100);
+    assert_eq!(balance(Point::Position(first)), 90);
+    assert_eq!(balance(Point::Time(then)), 90);
+    assert_eq!(balance(Point::End), 85);
+    let beyond = refusal(&studio, Point::Position(Position(last.0 + 1)));
+    assert_eq!(beyond, format!("the recording ends at position {last}"));
+}
+
+#[test]
+fn the_world_can_be_seen_between_two_timers_of_one_tick() {
+    let mut studio = Studio::with("lanternfall");
+    for player in 2..5 {
+        studio.call_as(Identity(player), "enter", ("a".to_owned(), 1u32, 1u32));
+    }
+    let (before, now) = (
+        studio.world.position().0,
+        studio.now + Duration::from_millis(600),
+    );
+    studio.now = now;
+    assert_eq!(studio.log(|it| it.inputs.push(Input::Tick)).0, before + 3);
+
+    let rested = format!("SELECT count(*) AS n FROM rest WHERE due > {}", now.0);
+    for fired in 0..=3 {
+        let point = Point::Position(Position(before + fired));
+        assert_eq!(rows(&studio, point, &rested), json!([{"n": fired}]));
+    }
+}
+
+#[test]
+fn a_gap_matters_only_to_what_comes_after_it() {
+    let mut studio = Studio::bank(2);
+    let [before, _, _] = [(); 3].map(|()| studio.transfer(0, 1, 1));
+    let lost = format!("{:020}_", studio.last.0 - 1);
+    studio
+        .bucket
+        .contents()
+        .retain(|path, _| !path.contains(&lost));
+
+    assert!(studio.past().state_at(Point::Position(before)).is_ok());
+    assert!(refusal(&studio, Point::End).starts_with("the archive is incomplete"));
+}
+
+#[test]
+fn a_replay_is_refused_if_the_copies_agreed_on_other_hashes_but_not_for_one_that_strayed() {
+    let mut studio = Studio::bank(2);
+    attest(&mut studio, &[Some(1), None, None]);
+    let borne_out = studio.past().state_at(Point::End).unwrap().borne_out;
+    assert_eq!(borne_out, Some(studio.world.position()));
+
+    let position = studio.transfer(0, 1, 1);
+    attest(&mut studio, &[Some(1), Some(1)]);
+
+    assert!(
+        refusal(&studio, Point::End).starts_with(&format!("at position {position} the replay"))
+    );
+}
+
+#[test]
+fn history_is_filtered_by_row_outcome_and_time_and_a_misspelling_is_an_error() {
+    let mut studio = Studio::bank(3);
+    let (paid, failed) = (studio.transfer(0, 1, 10), studio.transfer(0, 1, 1000));
+    let (other, last_time) = (studio.transfer(1, 2, 1), studio.now);
+    let list = |span, filter: Filter| {
+        let deeds = studio.past().latest(span, &filter, 2);
+        deeds.map(|deeds| Vec::from_iter(deeds.iter().map(|it| it.position)))
+    };
+    let row = |pattern: &str| Filter {
+        row: Some(pattern.parse().unwrap()),
+        reducer: Some("transfer".into()),
+        ..Filter::default()
+    };
+    let failures = Filter {
+        has_failed: true,
+        ..Filter::default()
+    };
+    let from = Some(Point::Time(last_time));
+
+    assert_eq!(list(ALL, Filter::default()).unwrap(), [failed, other]);
+    assert_eq!(list(ALL, row("account:id=0")).unwrap(), [paid]);
+    assert_eq!(list(ALL, row("account:id=1,balance=109")).unwrap(), [other]);
+    assert_eq!(list(ALL, failures).unwrap(), [failed]);
+    assert_eq!(
+        list(Span { from, ..ALL }, Filter::default()).unwrap(),
+        [other]
+    );
+    let complaint = list(ALL, row("account:di=0")).unwrap_err().to_string();
+    assert_eq!(
+        complaint,
+        "there is no column `di`; try one of: id, balance"
+    );
+}
