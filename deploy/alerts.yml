@@ -100,3 +100,8 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} will soon refuse connections" }
+
+      - alert: CertificateExpiring
+        expr: reprise_certificate_expiry_time_seconds - time() < 14 * 86400
+        labels: { severity: critical }
+        annotations: { summary: "A certificate of {{ $labels.instance }} expires within two weeks" }

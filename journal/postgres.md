@@ -21,3 +21,7 @@ thousand times, so arguments count towards the query's length at each mention.
 
 **A side effect.** Rows for HTTP used to be turned into JSON on the gateway's thread, where a large result held up
 players. This protocol wanted them packed, so now they leave the gateway packed for both.
+
+**One driver is not enough.** `psql` and Rust's driver, which the tests use, passed. Tried by hand, `psycopg2` did
+too, but `psycopg` 3 sends `DEALLOCATE` after a rollback, and `asyncpg`'s pool sends four statements at once when a
+connection is given back. Both are understood now.

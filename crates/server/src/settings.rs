@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use reprise_node::Config;
@@ -38,6 +39,8 @@ pub struct Defences {
     pub public_tls: Option<Arc<ServerConfig>>,
     /// If this is given, peers must, and must show a certificate.
     pub peer_tls: Option<PeerTls>,
+    /// When the first of their certificates expires, since 1970.
+    pub expiry: Option<Duration>,
     /// What one address may take of the public port.
     pub addresses: AddressLimits,
 }

@@ -50,7 +50,7 @@ pub fn run(settings: Settings) -> Result<()> {
         random()?,
         now,
     );
-    let gauges = Arc::new(Gauges::new(node.metrics.clone(), settings.data.clone()));
+    let gauges = Arc::new(Gauges::new(node.metrics.clone(), &settings));
     let (supervisor, reports) = Supervisor::new(gauges.clone());
     let addresses = start_threads(&settings, node, log, private, supervisor, gauges.clone())?;
 

@@ -47,3 +47,65 @@ impl Tls {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reprise_tls::{Authority, CertificateFolder};
+
+    use super::*;
+    use crate::limits::READ_BYTES;
+
+    fn ends() -> [Tls; 2] {
+        let temporary = tempfile::tempdir().unwrap();
+        let folder = CertificateFolder(temporary.path().to_owned());
+        (Authority::open(folder.clone()).unwrap().certify("a", &[])).unwrap();
+        let peers = (folder.read("a").unwrap().for_peers(&folder.authority())).unwrap();
+        let [mut first, mut second] =
+            [true, false].map(|it| Tls::new(peers.connection(it).unwrap()));
+
+        for _ in 0..2 {
+            receive(&mut second, &seal(&mut first, &[]), 100).unwrap();
+            receive(&mut first, &seal(&mut second, &[]), 100).unwrap();
+        }
+        [first, second]
+    }
+
+    fn seal(tls: &mut Tls, bytes: &[u8]) -> Vec<u8> {
+        let mut sealed = Vec::new();
+        tls.seal(bytes, &mut sealed).unwrap();
+        sealed
+    }
+
+    fn receive(tls: &mut Tls, sealed: &[u8], read_bytes: usize) -> io::Result<Vec<u8>> {
+        let mut opened = Vec::new();
+        for read in sealed.chunks(read_bytes) {
+            let mut buffer = [&[0; MAX_RECORD_BYTES], read].concat();
+            let length = tls.open(&mut buffer)?;
+            opened.extend(&buffer[..length]);
+        }
+        Ok(opened)
+    }
+
+    #[test]
+    fn whole_records_come_out_intact_however_they_are_split_between_reads() {
+        let [mut sender, mut receiver] = ends();
+        let message = Vec::from_iter((0..100_000).map(|at| (at % 251) as u8));
+        for read_bytes in [7, 4097, 16_405, 16_407, READ_BYTES - MAX_RECORD_BYTES] {
+            let sealed = seal(&mut sender, &message);
+            assert!(receive(&mut receiver, &sealed, read_bytes).unwrap() == message);
+        }
+    }
+
+    #[test]
+    fn a_record_that_was_changed_or_repeated_ends_the_connection() {
+        let changed = |mut sealed: Vec<u8>| {
+            sealed[10] ^= 1;
+            sealed
+        };
+        for tamper in [changed, |sealed: Vec<u8>| sealed.repeat(2)] {
+            let [mut sender, mut receiver] = ends();
+            let sealed = tamper(seal(&mut sender, b"pay Mallory"));
+            assert!(receive(&mut receiver, &sealed, 100).is_err());
+        }
+    }
+}

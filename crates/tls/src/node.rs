@@ -2,8 +2,9 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{PrivateKeyDer, ServerName};
@@ -13,6 +14,7 @@ use rustls::version::TLS13;
 use rustls::{
     ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection,
 };
+use x509_cert::der::Decode;
 
 use crate::{provider, read_certificates};
 
@@ -21,7 +23,11 @@ use crate::{provider, read_certificates};
 pub(crate) const PEER_NAME: &str = "node.reprise.invalid";
 
 /// A certificate, and its key.
-pub struct Certified(Arc<SingleCertAndKey>);
+pub struct Certified {
+    resolver: Arc<SingleCertAndKey>,
+    /// When it ceases to be valid, since 1970.
+    pub expiry: Duration,
+}
 
 /// Mutual TLS with the other nodes.
 #[derive(Clone)]
@@ -35,11 +41,16 @@ impl Certified {
     pub fn read(certificate: &Path, key: &Path) -> Result<Self> {
         let chain = read_certificates(certificate)?;
         let (certificate_file, key_file) = (certificate.display(), key.display());
+        let parsed = x509_cert::Certificate::from_der(&chain[0])
+            .map_err(|error| anyhow!("cannot understand {certificate_file}: {error}"))?;
         let key = PrivateKeyDer::from_pem_file(key)
             .with_context(|| format!("cannot read the key in {key_file}"))?;
         let certified = CertifiedKey::from_der(chain, key, &provider())
             .with_context(|| format!("{key_file} is not the key of {certificate_file}"))?;
-        Ok(Self(Arc::new(certified.into())))
+        Ok(Self {
+            resolver: Arc::new(certified.into()),
+            expiry: parsed.tbs_certificate.validity.not_after.to_unix_duration(),
+        })
     }
 
     /// For the public port. It speaks TLS 1.2 as well, which is all that Unity's Mono does.
@@ -47,7 +58,7 @@ impl Certified {
         let config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_cert_resolver(self.0.clone());
+            .with_cert_resolver(self.resolver.clone());
         Ok(without_resumption(config))
     }
 
@@ -61,11 +72,11 @@ impl Certified {
         let answering = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier.build()?)
-            .with_cert_resolver(self.0.clone());
+            .with_cert_resolver(self.resolver.clone());
         let mut dialling = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
-            .with_client_cert_resolver(self.0.clone());
+            .with_client_cert_resolver(self.resolver.clone());
         dialling.resumption = Resumption::disabled();
         Ok(PeerTls {
             dialling: Arc::new(dialling),

@@ -106,6 +106,7 @@ impl Security {
         let peers = own.as_ref().zip(self.folder());
         let peers = peers.map(|(own, folder)| own.for_peers(&folder.authority()));
         Ok(Defences {
+            expiry: own.iter().chain(&public).map(|it| it.expiry).min(),
             peer_tls: peers.transpose()?,
             public_tls: public.or(own).map(|it| it.for_clients()).transpose()?,
             addresses: AddressLimits {

@@ -211,7 +211,10 @@ fn a_client_cannot_make_a_node_hold_much_for_it() {
             .err()
     });
     assert_says(complaint(refusal.unwrap()), "at most 512 statements");
-    statements.clear();
+    let reset = "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;";
+    client.batch_execute(reset).unwrap();
+    client.batch_execute("DEALLOCATE ALL").unwrap();
+    client.prepare("SELECT 1").unwrap();
 
     let echoes = format!(
         "SELECT * FROM account WHERE id IN ({})",

@@ -5,15 +5,16 @@ mod process;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use reprise_node::metrics::{Count, Family, Histogram, Metrics, Page};
 use reprise_node::{Report, Severity};
 use reprise_types::{Moment, WorldId};
 
-use crate::clock;
 use crate::router::Addresses;
 use crate::visitors::Visitors;
+use crate::{Settings, clock};
 
 const FLUSHES: Family = Family(
     "reprise_log_flush_seconds",
@@ -36,6 +37,10 @@ const TURNED_AWAY: Family = Family(
     "reprise_connections_refused_total",
     "Connections that were closed unread, for being over a limit.",
 );
+const EXPIRY: Family = Family(
+    "reprise_certificate_expiry_time_seconds",
+    "When the first of this node's certificates expires, in seconds since 1970.",
+);
 const QUEUE: Family = Family(
     "reprise_queue_length",
     "What is waiting for a kind of thread.",
@@ -51,6 +56,7 @@ pub(crate) struct Gauges {
     pub(crate) actors: Arc<Metrics>,
     pub(crate) log: LogGauges,
     data: PathBuf,
+    expiry: Option<Duration>,
     reported: Mutex<Reported>,
 }
 
@@ -87,11 +93,12 @@ impl LogGauges {
 }
 
 impl Gauges {
-    pub(crate) fn new(actors: Arc<Metrics>, data: PathBuf) -> Self {
+    pub(crate) fn new(actors: Arc<Metrics>, settings: &Settings) -> Self {
         Self {
             actors,
             log: LogGauges::default(),
-            data,
+            data: settings.data.clone(),
+            expiry: settings.defences.expiry,
             reported: Mutex::default(),
         }
     }
@@ -112,6 +119,9 @@ impl Gauges {
         self.log.write(&mut page, now);
         self.write_reported(&mut page);
         process::write(&mut page, &self.data);
+        if let Some(expiry) = self.expiry {
+            page.add(EXPIRY, &[], expiry.as_secs());
+        }
 
         let (open, limit, refused) = visitors.census();
         page.add(CONNECTIONS, &[], open);

@@ -259,6 +259,10 @@ impl<'a> Session<'a> {
                 self.is_in_transaction = false;
                 complete(tag)
             }
+            Statement::Deallocate(ref name) => {
+                (self.statements).retain(|it, _| name.is_some() && it != name);
+                complete("DEALLOCATE")
+            }
             Statement::Ignored(tag) => complete(tag),
             _ => complete(&format!("SELECT {count}")),
         });

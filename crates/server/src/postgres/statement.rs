@@ -18,6 +18,8 @@ pub(super) enum Statement {
     /// With the word that acknowledges it, as the next is.
     End(&'static str),
     Ignored(&'static str),
+    /// Forgets the prepared statement of this name, or all of them.
+    Deallocate(Option<String>),
     /// `SELECT 1`, by which a pool tests a connection.
     Ping,
     ShowTables,
@@ -40,12 +42,25 @@ pub(super) struct Reader<'a> {
 
 impl Statement {
     pub(super) fn parse(sql: &str) -> Result<Self, Error> {
-        let bare = sql.trim().trim_end_matches(';').to_ascii_uppercase();
-        let first = bare.split(';').next().unwrap_or_default();
-        let words: Vec<_> = first.split_whitespace().collect();
+        let mut parts = sql.split(';').map(str::trim).filter(|it| !it.is_empty());
+        let Some(first) = parts.next() else {
+            return Ok(Self::Empty);
+        };
+        let Some(statement) = Self::courtesy(first)? else {
+            return Ok(Self::Query(sql.to_owned()));
+        };
+        // A pool resets a connection with several at once. Nothing else may be dropped unseen.
+        match parts.all(|it| matches!(Self::courtesy(it), Ok(Some(Self::Ignored(_))))) {
+            true => Ok(statement),
+            false => Err(ErrorCode::BadQuery.because("send one statement at a time")),
+        }
+    }
+
+    fn courtesy(text: &str) -> Result<Option<Self>, Error> {
+        let capitals = text.to_ascii_uppercase();
+        let words: Vec<_> = capitals.split_whitespace().collect();
         let is_isolated = words.contains(&"SERIALIZABLE") || words.contains(&"REPEATABLE");
-        let statement = match words[..] {
-            [] => Self::Empty,
+        Ok(Some(match words[..] {
             ["BEGIN" | "START" | "SET", ..] if is_isolated => {
                 let advice =
                     "each query sees the world at a position of its own; use READ COMMITTED";
@@ -55,16 +70,17 @@ impl Statement {
             ["COMMIT" | "END", ..] => Self::End("COMMIT"),
             ["ROLLBACK" | "ABORT", ..] => Self::End("ROLLBACK"),
             ["SET", ..] => Self::Ignored("SET"),
-            ["RESET", ..] => Self::Ignored("RESET"),
+            ["RESET" | "UNLISTEN", ..] | ["CLOSE", "ALL"] => Self::Ignored("RESET"),
+            ["SELECT", "PG_ADVISORY_UNLOCK_ALL()"] => Self::Ignored("RESET"),
+            ["DEALLOCATE", .., "ALL"] | ["DISCARD", "ALL"] => Self::Deallocate(None),
+            ["DEALLOCATE", _, ..] => {
+                let name = text.split_whitespace().last();
+                Self::Deallocate(name.map(|name| name.trim_matches('"').to_owned()))
+            }
             ["SELECT", "1"] => Self::Ping,
             ["SHOW", "TABLES"] => Self::ShowTables,
-            _ => return Ok(Self::Query(sql.to_owned())),
-        };
-        // Otherwise what follows a courtesy would be dropped without a word.
-        match bare.contains(';') {
-            true => Err(ErrorCode::BadQuery.because("send one statement at a time")),
-            false => Ok(statement),
-        }
+            _ => return Ok(None),
+        }))
     }
 }
 
