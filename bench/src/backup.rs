@@ -33,8 +33,8 @@ impl Backup {
         })
     }
 
-    pub(crate) fn node_arguments(&self) -> [&str; 4] {
-        ["--", "--archive", &self.place, SNAPSHOT_INTERVAL]
+    pub(crate) fn node_arguments(&self) -> [&str; 3] {
+        ["--archive", &self.place, SNAPSHOT_INTERVAL]
     }
 
     /// Fails unless the archive has no gap, and replays to the hashes that the copies logged.

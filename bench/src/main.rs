@@ -48,6 +48,8 @@ enum Scenario {
     Share(scenarios::share::Plan),
     /// The busy world, while its nodes are killed, paused, cut off, stalled and handed over from
     Failover(scenarios::failover::Plan),
+    /// 400 worlds of every size on 12 nodes, and then the loss of a node
+    Fleet(scenarios::fleet::Plan),
     /// The busy world over 20 GB, through snapshots, a rebuild and a cold start
     LargeWorld,
     /// The busy world, while one reducer after another loops
@@ -119,6 +121,11 @@ fn main() -> ExitCode {
         Scenario::Crowd => measure(scenarios::crowd::run, &options, seed),
         Scenario::Failover(plan) => measure(
             |options, seed| scenarios::failover::run(&plan, options, seed),
+            &options,
+            seed,
+        ),
+        Scenario::Fleet(plan) => measure(
+            |options, seed| scenarios::fleet::run(&plan, options, seed),
             &options,
             seed,
         ),

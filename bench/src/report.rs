@@ -130,7 +130,11 @@ fn rounded(value: Json) -> Json {
     let Some(number) = value.as_f64().filter(|_| value.is_f64()) else {
         return value;
     };
-    let scale = if number.abs() < 1000.0 { 100.0 } else { 1.0 };
+    let scale = match number.abs() {
+        ..0.1 => 10_000.0,
+        ..1000.0 => 100.0,
+        _ => 1.0,
+    };
     json!((number * scale).round() / scale)
 }
 

@@ -22,6 +22,7 @@ pub(crate) struct Venue {
     pub(crate) threads: usize,
     /// The one node that players may use, if they have no choice.
     only_node: Option<usize>,
+    is_one_of_many: bool,
 }
 
 impl Venue {
@@ -29,7 +30,7 @@ impl Venue {
     pub(crate) fn open(options: &Options, example: &str) -> Result<Self> {
         let module = Self::module(options, example)?;
         let mut venue = match options.url.is_empty() {
-            true => Self::standard(options, example.to_owned())?,
+            true => Self::local(options, example.to_owned(), STANDARD_NODES, &[])?,
             false => Self::elsewhere(options, format!("{example}_{:08x}", rand::random::<u32>()))?,
         };
         venue.cluster.publish(&venue.world, &module)?;
@@ -47,16 +48,24 @@ impl Venue {
         }
     }
 
-    fn standard(options: &Options, world: String) -> Result<Self> {
+    /// A world on new nodes, each started with these arguments. It does not exist yet.
+    pub(crate) fn local(
+        options: &Options,
+        world: String,
+        nodes: usize,
+        node_arguments: &[String],
+    ) -> Result<Self> {
         reprise_harness::raise_file_limit()?;
-        eprintln!("Starting {STANDARD_NODES} nodes");
+        eprintln!("Starting {nodes} nodes");
         let backup = options.archive.as_ref();
         let backup = backup
             .map(|it| Backup::new(it.as_ref(), &binary()?))
             .transpose()?;
         let mut arguments = Vec::from_iter(options.tls.then_some("--tls"));
+        arguments.push("--");
+        arguments.extend(node_arguments.iter().map(String::as_str));
         arguments.extend(backup.iter().flat_map(Backup::node_arguments));
-        let local = LocalCluster::up(binary()?, STANDARD_NODES, STANDARD_FLUSH, &arguments)?;
+        let local = LocalCluster::up(binary()?, nodes, STANDARD_FLUSH, &arguments)?;
         Ok(Self {
             cluster: Cluster::clone(&local),
             world,
@@ -64,6 +73,7 @@ impl Venue {
             backup,
             threads: threads(options),
             only_node: None,
+            is_one_of_many: false,
         })
     }
 
@@ -83,7 +93,28 @@ impl Venue {
             backup: None,
             threads: threads(options),
             only_node: None,
+            is_one_of_many: false,
         })
+    }
+
+    /// Another world of the same cluster, for so many players, as it is reached at `urls`.
+    pub(crate) fn beside(&self, world: &str, urls: Vec<String>, players: u32) -> Self {
+        Self {
+            cluster: self.cluster.at(urls),
+            world: world.to_owned(),
+            local: None,
+            threads: (players as usize).div_ceil(PLAYERS_PER_THREAD).max(1),
+            only_node: None,
+            backup: None,
+            is_one_of_many: true,
+        }
+    }
+
+    /// Says what is being done to the world, unless hundreds would say the same.
+    pub(crate) fn announce(&self, step: std::fmt::Arguments<'_>) {
+        if !self.is_one_of_many {
+            eprintln!("{step}");
+        }
     }
 
     /// The processes, for a scenario that cannot do without them.

@@ -60,6 +60,20 @@ impl Cluster {
         command
     }
 
+    /// The same cluster, as it is reached at other URLs.
+    pub fn at(&self, urls: Vec<String>) -> Self {
+        Self {
+            urls,
+            ..self.clone()
+        }
+    }
+
+    /// Whether a node says anything at all in time.
+    pub fn answers_within(&self, node: usize, timeout: Duration) -> bool {
+        let request = self.request_as(&self.token, "GET", node, "health").body(());
+        request.is_ok_and(|request| self.send(request, timeout).is_ok())
+    }
+
     /// Publishes a module, creating the world if it is new.
     pub fn publish(&self, world: &str, module: &[u8]) -> Result<()> {
         let mut file = tempfile::Builder::new().suffix(".wasm").tempfile()?;

@@ -58,6 +58,16 @@ impl Replies {
         replies
     }
 
+    pub(crate) fn sum(parts: &[Self]) -> Self {
+        let mut all = Self::default();
+        for part in parts {
+            all.waits.add(&part.waits);
+            all.lags.add(&part.lags);
+            all.misses += part.misses;
+        }
+        all
+    }
+
     pub(crate) fn answers(&self) -> u64 {
         self.waits.count() - self.misses
     }
@@ -117,6 +127,10 @@ impl History {
         report.add("views_checked", self.notes.samples.len(), "");
         self.report_troubles(&mut report);
         report
+    }
+
+    pub(crate) fn findings(&self) -> &Findings {
+        &self.findings
     }
 
     pub(crate) fn add_findings(&mut self, wrongs: impl IntoIterator<Item = String>) {

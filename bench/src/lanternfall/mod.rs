@@ -97,7 +97,7 @@ impl Game {
     pub(crate) fn build(venue: &Venue, size: Size, seed: u64) -> Result<()> {
         let owner = Owner::connect(venue)?;
         owner.call_all("build_map", Map::of(size).plots())?;
-        load_sleepers(&owner, size.gigabytes, seed)
+        load_sleepers(venue, &owner, size.gigabytes, seed)
     }
 
     /// Fills some of the seats in a world that has been built.
@@ -108,7 +108,7 @@ impl Game {
         seed: u64,
     ) -> Result<Self> {
         let count = seats.len() as u32;
-        eprintln!("Letting {count} players in");
+        venue.announce(format_args!("Letting {count} players in"));
         let commons = Arc::new(Commons {
             config: venue.guest(),
             map: Map::of(size),
@@ -233,7 +233,7 @@ impl Ending {
     }
 
     pub(crate) fn check(self, venue: &Venue) -> Result<History> {
-        eprintln!("Checking {} actions", self.notes.deeds.len());
+        venue.announce(format_args!("Checking {} actions", self.notes.deeds.len()));
         let mut replay = Model::replay(&self.notes);
         let losses = audit::check(venue, &self.commons.map, &self.notes.deeds, &mut replay)?;
         Ok(History {
@@ -247,10 +247,12 @@ impl Ending {
     }
 }
 
-fn load_sleepers(owner: &Owner, gigabytes: f64, seed: u64) -> Result<()> {
+fn load_sleepers(venue: &Venue, owner: &Owner, gigabytes: f64, seed: u64) -> Result<()> {
     let sleepers = (gigabytes * SLEEPERS_PER_GIGABYTE) as u64;
     if sleepers > 0 {
-        eprintln!("Loading {gigabytes} GB of players who are away");
+        venue.announce(format_args!(
+            "Loading {gigabytes} GB of players who are away"
+        ));
     }
     let firsts = (0..sleepers).step_by(SLEEPERS_PER_CALL as usize);
     let count = |first| SLEEPERS_PER_CALL.min(sleepers - first) as u32;

@@ -54,7 +54,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     Ok(report)
 }
 
-fn sleep_until(time: SystemTime) -> Result<()> {
+pub(super) fn sleep_until(time: SystemTime) -> Result<()> {
     std::thread::sleep(time.duration_since(SystemTime::now())?);
     Ok(())
 }
