@@ -8,6 +8,7 @@ mod generate;
 mod node;
 mod output;
 mod past;
+mod quota;
 mod requests;
 mod subscribe;
 mod tokens;
@@ -55,6 +56,8 @@ enum Command {
     Logs(requests::Logs),
     /// Show each node's copy of a world
     Status(requests::Status),
+    /// Show how large a world is, or set how large it may grow
+    Quota(quota::Quota),
     /// Make another copy of a world its primary
     Failover(requests::Failover),
     /// Fail an input that no copy of a world can get past, so that the world goes on without it
@@ -102,6 +105,7 @@ impl Command {
             Self::Subscribe(subscribe) => subscribe.run(output),
             Self::Logs(logs) => logs.run(output),
             Self::Status(status) => status.run(output),
+            Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),
             Self::FailInput(fail) => fail.run(output),
             Self::Verify(verify) => verify.run(output),

@@ -236,6 +236,7 @@ fn draw_ration(dice: &mut Dice) -> Ration {
         crowd,
         long_waste_weight: (LEAST_SHARE / crowd.waste.one_in).min(4) as u8,
         probation: dice.millis(1..=5000),
+        ..Ration::default()
     }
 }
 

@@ -218,6 +218,8 @@ pub enum Action {
     Restore(Restoration),
     /// Writes the owner's rows into a table, all or none.
     Import(Import),
+    /// Gives the world a quota of its own, in bytes, or with `None` goes back to its ration's.
+    SetQuota(Option<u64>),
 }
 
 /// A step of a restore. None does anything to a world that has been opened or published to.

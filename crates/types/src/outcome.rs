@@ -45,7 +45,7 @@ pub enum FailureKind {
     OutOfBudget,
     /// Its calls nested too deeply.
     TooDeep,
-    /// It wanted more memory than a call may have.
+    /// It wanted more memory than a call may have, or than the world's quota leaves.
     OutOfMemory,
     /// It broke a rule of WebAssembly or of the host's interface.
     Trap,

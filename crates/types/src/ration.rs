@@ -1,4 +1,4 @@
-//! How much of a world's time one caller, or one reducer, may take.
+//! How much of a world's time one caller, or one reducer, may take, and how much room the world may.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ pub struct Ration {
     /// Wasted work beyond a call's first millisecond counts this many times on a crowd's tab. One
     /// long wait shows in everyone's latency, where the same time in short ones would not.
     pub long_waste_weight: u8,
+    /// The most that the rows of a world may come to, packed, unless it has a quota of its own.
+    pub quota_bytes: u64,
 }
 
 /// Work that came to nothing is allowed far less than work that was merely heavy.
@@ -50,6 +52,7 @@ impl Default for Ration {
             },
             probation: Duration::from_secs(30),
             long_waste_weight: 4,
+            quota_bytes: 32 << 30,
         }
     }
 }

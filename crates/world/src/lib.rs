@@ -24,6 +24,7 @@ mod world;
 
 pub use frozen::{Frozen, Header, RestoreError};
 pub use game::Candidate;
+pub use game::Room;
 pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Run, Transaction};
 pub use reprise_sandbox::{Event, HostFault};
 pub use tabs::{Bar, Cause, Party};

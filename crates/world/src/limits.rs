@@ -22,6 +22,9 @@ pub const TAB_SWEEP: Duration = Duration::from_secs(1);
 /// The most work that one step of an upgrade can be told to do.
 pub const MAX_SLICE_US: u32 = 10_000;
 
+/// Timers and disconnects may take a world past its quota by one part in this many.
+pub const QUOTA_LEEWAY_DIVISOR: u64 = 8;
+
 /// Sessions in a world, including those that linger only for their receipts.
 pub const MAX_SESSIONS: usize = 1 << 20;
 /// The values and messages in one session's receipts. The call that crosses this is the last.

@@ -67,6 +67,8 @@ pub struct Bar {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Tabs {
     ration: Option<Ration>,
+    /// In place of the ration's.
+    own_quota_bytes: Option<u64>,
     open: BTreeMap<ReducerId, BTreeMap<Party, Tab>>,
     sweep_at: Timestamp,
     /// The time on the latest batch, which may be behind the world's.
@@ -138,6 +140,14 @@ impl Tabs {
         self.ration = Some(ration);
     }
 
+    pub(crate) fn quota_bytes(&self) -> Option<u64> {
+        (self.own_quota_bytes).or(self.ration.as_ref().map(|ration| ration.quota_bytes))
+    }
+
+    pub(crate) fn set_quota(&mut self, bytes: Option<u64>) {
+        self.own_quota_bytes = bytes;
+    }
+
     pub(crate) fn last_regular(&self) -> SessionId {
         self.last_regular
     }
@@ -149,7 +159,7 @@ impl Tabs {
 
     /// There are at most a few thousand tabs, since each stands for recent work, and usually none.
     pub(crate) fn hash(&self) -> u128 {
-        self.ration.map_or(0, |_| xxh3_128(&wire::encode(self)))
+        (self.quota_bytes()).map_or(0, |_| xxh3_128(&wire::encode(self)))
     }
 
     /// Takes a batch's time, before the world does. After the cluster's clocks are put back, the

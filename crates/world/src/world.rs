@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Output;
 use crate::clock::Clock;
+use crate::game::Room;
 use crate::game::{Candidate, Game};
 use crate::keys::Keys;
 use crate::sessions::{LOOK_AHEAD, Sessions};
@@ -134,6 +135,11 @@ impl World {
     /// What the world throttles by, if it has been told.
     pub fn ration(&self) -> Option<Ration> {
         self.game.tabs.ration()
+    }
+
+    /// How much of its quota it has used.
+    pub fn room(&self) -> Room {
+        self.game.room()
     }
 
     /// The sessions up to this one are past their probation.

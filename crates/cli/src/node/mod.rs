@@ -18,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
 use reprise_server::{Secrets, Settings, default_mark_folder, mark_path};
 use reprise_types::NodeId;
+use reprise_types::ration::Ration;
 
 use self::archive::ArchiveFlags;
 pub(crate) use self::file::read_arguments;
@@ -125,6 +126,10 @@ struct Node {
     /// as much is kept for a copy that falls behind [default: 16777216]
     #[arg(long, value_name = "BYTES", env = "REPRISE_SNAPSHOT_LOG_BYTES")]
     snapshot_log_bytes: Option<u64>,
+    /// The most that a world's rows may come to, unless `reprise quota` says otherwise. Give every
+    /// node the same [default: 32768]
+    #[arg(long, value_name = "MB", env = "REPRISE_WORLD_QUOTA_MB")]
+    world_quota_mb: Option<u32>,
     /// How long an update to a client may wait for others to join it. Replies never wait
     /// [default: 19]
     #[arg(long, value_name = "MS", env = "REPRISE_WRITE_DELAY_MS", value_parser = clap::value_parser!(u64).range(..=1000))]
@@ -263,6 +268,11 @@ impl Node {
                 .moves_per_node
                 .map_or(usual.moves_per_node, usize::from),
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
+            ration: Ration {
+                quota_bytes: (self.world_quota_mb)
+                    .map_or(usual.ration.quota_bytes, crate::quota::in_bytes),
+                ..usual.ration
+            },
             ..usual
         }
     }

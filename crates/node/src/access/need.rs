@@ -42,6 +42,8 @@ impl RequestKind {
             Self::Fleet(Nodes | Worlds) => Need::Oversee,
             // Whoever can list a node can have clients sent to it, with their tokens.
             Self::Fleet(_) | Self::Tokens(_) => Need::Own,
+            // It protects other worlds from this one's administrators.
+            Self::SetQuota { .. } => Need::Own,
         })
     }
 }

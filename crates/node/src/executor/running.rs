@@ -352,9 +352,10 @@ impl Running {
             ToExecutor::Freeze(promise) => Some(promise.keep((self.applied, self.world.freeze()))),
             ToExecutor::Lend(promise) => Some(promise.keep(self.world.tables().clone())),
             ToExecutor::Sync(ticket) => Some(ticket.done(world, Done::Synced)),
-            ToExecutor::Inspect(ticket) => {
-                Some(ticket.done(world, Done::Inspected(position, self.world.hashes())))
-            }
+            ToExecutor::Inspect(ticket) => Some(ticket.done(
+                world,
+                Done::Inspected(position, self.world.hashes(), self.world.room()),
+            )),
             ToExecutor::Logs { ticket, after } => {
                 let lines = self
                     .logs

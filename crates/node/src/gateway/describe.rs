@@ -5,7 +5,7 @@ use reprise_types::{
     Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
     WorldId, json,
 };
-use reprise_world::Hashes;
+use reprise_world::{Hashes, Room};
 use serde_json::{Value as Json, json};
 
 use super::Gateway;
@@ -68,21 +68,24 @@ impl Gateway {
         &mut self,
         world: Option<WorldId>,
         asker: Identity,
-        state: Option<(Position, Hashes)>,
+        state: Option<(Position, Hashes, Room)>,
     ) -> Json {
         let venue = &*self.venues.get(world.expect("only a copy is described"));
         let status = (venue.status.as_ref()).expect("only a copy with a status is described");
         let catalog = venue.catalog.as_ref().filter(|_| asker.is_owner());
         // A state hash is a sum over rows, so two of them would let a player test guesses at one.
-        let hashes = state.filter(|_| asker.is_owner()).map(|(_, hashes)| hashes);
         let archive = status.archive.as_ref().filter(|_| asker.is_owner());
+        let shown = state.filter(|_| asker.is_owner());
+        let (hashes, room) = shown.map(|(_, hashes, room)| (hashes, room)).unzip();
         let config = &self.process.config;
         json!({
             "role": status.role.name(),
             "epoch": status.epoch,
-            "position": state.map(|(position, _)| position),
+            "position": state.map(|(position, ..)| position),
             "hash": hashes.map(|hashes| hashes.state.to_string()),
             "receipts_hash": hashes.map(|hashes| hashes.receipts.to_string()),
+            "used_bytes": room.map(|room| room.used_bytes),
+            "quota_bytes": room.and_then(|room| room.quota_bytes),
             "node": config.name,
             "primary": status.primary.map(|primary| self.listing.name(primary, config)),
             "votes": status.votes,

@@ -12,7 +12,7 @@ use reprise_types::{
     WorldId,
 };
 use reprise_world::directory::{Grant, Newcomer};
-use reprise_world::{Bar, Hashes, Notice};
+use reprise_world::{Bar, Hashes, Notice, Room};
 
 use super::{Publication, Switch, Ticket};
 use crate::ConnectionId;
@@ -86,7 +86,7 @@ pub enum RequestKind {
     Outline { sql: String },
     /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
     /// "serving", "refusal", "stopped_at", "overloaded", "refused"}` for this node's copy, and for
-    /// the owner `"throttled"` and `"archive"`.
+    /// the owner `"throttled"`, `"archive"`, `"used_bytes"` and `"quota_bytes"`.
     Status,
     /// `{"tables": [{"name", "columns"}], "reducers": [{"name", "parameters", "returns"}]}`.
     Schema,
@@ -110,6 +110,8 @@ pub enum RequestKind {
     Failover,
     /// Fails the input that every copy is stopped at. `{"position"}` once that is decided.
     FailInput { position: Position },
+    /// Gives the world a quota of its own, or takes that away. `{"position"}`.
+    SetQuota { bytes: Option<u64> },
     /// `{"identity", "token"}` for a new player. Needs no token.
     Guest,
     /// `{"node"}` if this node serves the directory. Needs no token.
@@ -200,7 +202,7 @@ pub enum Done {
     Outdated,
     Queried(Result<Rows, Error>),
     Watching(Result<Watching, Error>),
-    Inspected(Position, Hashes),
+    Inspected(Position, Hashes, Room),
     Logs(Position, Vec<LogLine>),
 }
 

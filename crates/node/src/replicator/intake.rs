@@ -112,6 +112,7 @@ fn payload_bytes(input: &Input) -> usize {
         Input::Keyed(keyed) => match &keyed.action {
             Action::Invoke(invocation) => invocation.arguments.len(),
             Action::Publish { module, .. } => module.len(),
+            Action::SetQuota(_) => 0,
             Action::Restore(Restoration::Begin { module, .. }) => module.len(),
             Action::Restore(Restoration::Open { present, .. }) => size_of_val(&present[..]),
             Action::Restore(Restoration::Rows { rows, .. })

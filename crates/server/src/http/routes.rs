@@ -129,6 +129,13 @@ async fn of_world(
             is_whole: parameter(http, "replace")?.unwrap_or(false),
             key: header(http, "Idempotency-Key")?.map(str::to_owned),
         },
+        ("PUT", ["quota"]) => RequestKind::SetQuota {
+            bytes: Some(
+                parameter(http, "bytes")?
+                    .ok_or_else(|| malformed("say how much, as in `?bytes=1000000`"))?,
+            ),
+        },
+        ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
         ("POST", ["failover"]) => RequestKind::Failover,
         ("POST", ["fail-input"]) => RequestKind::FailInput {
             position: (parameter(http, "position")?.map(Position))

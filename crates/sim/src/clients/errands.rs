@@ -24,6 +24,7 @@ pub(super) enum Errand {
     Status,
     Logs,
     Failover,
+    SetQuota(Option<u64>),
 }
 
 impl Errand {
@@ -33,9 +34,18 @@ impl Errand {
             0 if is_owner => Self::Failover,
             1..3 if is_owner => Self::Logs,
             3..5 if is_owner => Self::Status,
+            5 if is_owner && history.model().game.bears_a_quota() && dice.one_in(3) => {
+                Self::set_quota(history, dice)
+            }
             5..22 => choose_query(caller, history, dice).map_or(Self::Status, Self::Query),
             _ => Self::call(choose_call(caller, history, dice), history, dice),
         }
+    }
+
+    /// Mostly one that the world is about to reach, or is past already.
+    fn set_quota(history: &History, dice: &mut Dice) -> Self {
+        let near = (history.model().state.bytes() + dice.within(0..400)).saturating_sub(100);
+        Self::SetQuota((!dice.one_in(4)).then_some(near))
     }
 
     pub(super) fn call(invocation: Invocation, history: &History, dice: &mut Dice) -> Self {
@@ -74,6 +84,7 @@ impl Errand {
             },
             Self::Status => RequestKind::Status,
             Self::Logs => RequestKind::Logs { after: Position(0) },
+            Self::SetQuota(bytes) => RequestKind::SetQuota { bytes },
             Self::Failover => RequestKind::Failover,
         }
     }

@@ -1,5 +1,6 @@
 //! A world's tables, kept in the plainest way that could work.
 
+use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -22,6 +23,8 @@ struct Contents {
     rows: Rows,
     /// The highest number that the auto-increment column has held.
     counter: i128,
+    /// The size of the rows, if it has been worked out since they last changed.
+    bytes: OnceCell<u64>,
 }
 
 /// Why a write was refused.
@@ -105,11 +108,7 @@ impl State {
     /// Removes the row with this primary key, and says whether there was one.
     pub fn delete(&mut self, table: TableId, key: &[Value]) -> bool {
         let place = self.find(table, key).ok();
-        let remove = |place| {
-            let contents = Rc::make_mut(&mut self.tables[usize::from(table.0)]);
-            contents.rows.remove(place)
-        };
-        place.map(remove).is_some()
+        place.map(|it| self.open(table).rows.remove(it)).is_some()
     }
 
     /// The same rows under another schema. Tables are matched by name.
@@ -120,6 +119,18 @@ impl State {
         };
         let tables = schema.tables.iter().map(carry).collect();
         Self { schema, tables }
+    }
+
+    /// The size of every row, packed.
+    pub fn bytes(&self) -> u64 {
+        let of_table = |(id, contents): (_, &Rc<Contents>)| {
+            let sizes = contents
+                .rows
+                .iter()
+                .map(|row| self.pack(id, row).len() as u64);
+            *contents.bytes.get_or_init(|| sizes.sum())
+        };
+        (0..).map(TableId).zip(&self.tables).map(of_table).sum()
     }
 
     /// A row as the real system would hold it.
@@ -170,10 +181,17 @@ impl State {
         }
     }
 
+    fn open(&mut self, table: TableId) -> &mut Contents {
+        let contents = Rc::make_mut(&mut self.tables[usize::from(table.0)]);
+        contents.bytes.take();
+        contents
+    }
+
     /// Opens a table to put `row` in it.
     fn change(&mut self, table: TableId, row: &[Value]) -> &mut Contents {
-        let contents = Rc::make_mut(&mut self.tables[usize::from(table.0)]);
-        if let Some(column) = self.schema.table(table).auto_increment
+        let numbered = self.schema.table(table).auto_increment;
+        let contents = self.open(table);
+        if let Some(column) = numbered
             && let Value::Integer(number) = row[usize::from(column)]
         {
             contents.counter = contents.counter.max(number);

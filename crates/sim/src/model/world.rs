@@ -33,6 +33,8 @@ pub(crate) struct Model {
     pub(super) sessions: BTreeMap<SessionId, Session>,
     pub(super) step: Step,
     pub(super) bars: Bars,
+    /// The world's own. No run comes near the ration's.
+    quota: Option<u64>,
     seed: [u8; 16],
     receipts: BTreeMap<(Identity, u128), Receipt>,
     pub(crate) modules: Modules,
@@ -127,6 +129,7 @@ impl Model {
             sessions: BTreeMap::new(),
             step: Step::default(),
             bars: Bars::default(),
+            quota: None,
             seed: [0; 16],
             receipts: BTreeMap::new(),
             modules: Modules::default(),
@@ -189,6 +192,7 @@ impl Model {
                 let fate = match &keyed.action {
                     Action::Invoke(it) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
                     Action::Publish { module, .. } => self.publish(module, schema),
+                    &Action::SetQuota(bytes) => self.set_quota(bytes),
                     Action::Restore(_) | Action::Import(_) => unreachable!("no client asks for it"),
                 };
                 let receipt = Receipt {
@@ -203,6 +207,24 @@ impl Model {
             }
         };
         self.step.told.push((keyed.origin, Told::Answered(fate)));
+    }
+
+    fn set_quota(&mut self, bytes: Option<u64>) -> Fate {
+        if self.condemned == Some(self.position) {
+            return Fate::NotRun(ErrorCode::Condemned);
+        }
+        self.quota = bytes;
+        Fate::Ran(self.position, Ok(Bytes::new()))
+    }
+
+    /// Whether a transaction that leads to this state has made the world larger, and too large.
+    fn outgrows_quota(&self, reducer: &Reducer, after: &State) -> bool {
+        let most = |quota| match reducer.trigger {
+            Trigger::Timer | Trigger::Disconnect => quota + quota / 8,
+            Trigger::Migration | Trigger::Upgrade => u64::MAX,
+            _ => quota,
+        };
+        (self.quota.map(most)).is_some_and(|most| after.bytes() > most.max(self.state.bytes()))
     }
 
     pub(super) fn invoke(&mut self, call: &Invocation, caller: Identity, source: Source) -> Fate {
@@ -280,6 +302,13 @@ impl Model {
                 Err(FailureKind::Trap)
             }
             false => self.game.run(&mut transaction, reducer, arguments),
+        };
+        let result = match result {
+            Ok(_) if self.outgrows_quota(reducer, &transaction.state) => {
+                self.game.miss(reducer);
+                Err(FailureKind::OutOfMemory)
+            }
+            result => result,
         };
         let result = result.map(|value| pack_all([&reducer.returns], &[value]).into());
         match result {

@@ -81,6 +81,11 @@ pub trait Game {
         state.migrate(schema)
     }
 
+    /// Whether its invariants are meant to hold in a world that is out of room.
+    fn bears_a_quota(&self) -> bool {
+        true
+    }
+
     /// What the owner calls after the first publish, before the players come.
     fn opening(&self) -> Vec<Move> {
         Vec::new()
@@ -104,7 +109,7 @@ pub trait Game {
         arguments: &[Value],
     ) -> Result<Value, FailureKind>;
 
-    /// An operator has had this timer or hook fail without running.
+    /// This reducer has failed through no fault of the game's: it was condemned, or met the quota.
     fn miss(&mut self, _reducer: &Reducer) {}
 
     /// Checks the game's own rules, after each input.

@@ -253,6 +253,10 @@ impl Game for StudioGame {
         vec![self.wasm.clone()]
     }
 
+    fn bears_a_quota(&self) -> bool {
+        false
+    }
+
     fn choose_move(&self, state: &State, caller: Identity, dice: &mut Dice) -> Move {
         let is_large = tables(state)
             .map(|(id, _)| state.rows(id).len())

@@ -49,7 +49,7 @@ impl Game {
             let written = self.store.upsert(id, row);
             written.map_err(|error| refusal(format!("row {number}: {error}")))?;
         }
-        Ok(())
+        (self.check_quota(None)).map_err(|failure| ErrorCode::TooLarge.because(failure.message))
     }
 
     fn delete_others(&mut self, id: TableId, table: &Table, kept: &[Bytes]) -> Result<(), Error> {

@@ -3,6 +3,7 @@
 
 mod import;
 mod publish;
+mod quota;
 mod rationed;
 mod restoring;
 #[cfg(debug_assertions)]
@@ -24,6 +25,7 @@ use reprise_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::quota::Room;
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;
 use self::upgrade::Upgrades;
@@ -232,7 +234,8 @@ impl Game {
                     seed: clock.seed,
                     budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
                 };
-                (live.instance).call(&mut self.store, context, &mut self.emitted)?
+                let finished = (live.instance).call(&mut self.store, context, &mut self.emitted)?;
+                self.within_quota(reducer, finished)
             }
             Rules::Directory => without_work(directory::run(&mut self.store, reducer, arguments)),
             Rules::Unpublished | Rules::Restoring(_) => unreachable!("a closed world runs nothing"),

@@ -59,6 +59,7 @@ impl World {
                 ref destroy,
             } => game.publish(module, (metering, ceiling_us), destroy, clock, out),
             Action::Restore(ref step) => self.take_restoration(step, out),
+            Action::SetQuota(bytes) => Ok(game.set_quota(bytes, clock)),
             Action::Import(ref import) => Ok(game.import(import, clock, out)),
         }
     }
@@ -74,6 +75,8 @@ fn hash(action: &Action) -> u128 {
         Action::Publish {
             module, ceiling_us, ..
         } => xxh3_128_with_seed(module, ceiling_us.map_or(u64::MAX, u64::from)),
-        Action::Restore(_) | Action::Import(_) => xxh3_128_with_seed(&wire::encode(action), 0),
+        Action::Restore(_) | Action::Import(_) | Action::SetQuota(_) => {
+            xxh3_128_with_seed(&wire::encode(action), 0)
+        }
     }
 }

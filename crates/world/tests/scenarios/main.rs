@@ -8,6 +8,7 @@ mod keyed;
 mod mischief;
 mod placement;
 mod publishing;
+mod quota;
 mod recorder;
 mod restoring;
 mod sessions;

@@ -206,9 +206,9 @@ impl Gateway {
             (Done::Outdated, _) => self.proceed(ticket, errand),
             (Done::Compiled(Err(error)), _) => self.fail(errand.asker, error),
             (Done::Queried(rows), _) => self.respond_with_rows(errand.asker, rows),
-            (Done::Inspected(position, hashes), _) => {
+            (Done::Inspected(position, hashes, room), _) => {
                 let status =
-                    self.describe_copy(errand.world, errand.caller, Some((position, hashes)));
+                    self.describe_copy(errand.world, errand.caller, Some((position, hashes, room)));
                 self.respond(errand.asker, Ok(status));
             }
             (Done::Logs(position, lines), _) => {

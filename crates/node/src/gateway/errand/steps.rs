@@ -150,6 +150,9 @@ impl Gateway {
                 is_whole,
                 ..
             } => self.import(world, ticket, errand, (table, rows, *is_whole)),
+            &RequestKind::SetQuota { bytes } => {
+                self.propose(world, ticket, errand, Action::SetQuota(bytes), Type::UNIT)
+            }
             RequestKind::Failover => Ok(self.fail_over(world, errand)),
             RequestKind::Status
             | RequestKind::FailInput { .. }

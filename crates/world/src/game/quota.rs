@@ -1,0 +1,91 @@
+//! How large a world may grow, so that it cannot take its neighbours' memory.
+//!
+//! Rows are counted as they are packed, and not as they lie in memory, so every copy gives the same
+//! verdict. A transaction is judged as a whole: one that frees as much as it takes always stands.
+
+use reprise_sandbox::Finished;
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Answer, Bytes, Failure, FailureKind, Outcome, ReducerId, Trigger};
+
+use super::{Game, condemned};
+use crate::clock::Clock;
+use crate::limits::QUOTA_LEEWAY_DIVISOR;
+
+/// How much of its quota a world has used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Room {
+    /// The size of all its rows, packed.
+    pub used_bytes: u64,
+    /// It has none until it has been given a ration.
+    pub quota_bytes: Option<u64>,
+}
+
+impl Game {
+    pub(crate) fn room(&self) -> Room {
+        Room {
+            used_bytes: self.tables().logical_bytes(),
+            quota_bytes: self.tabs.quota_bytes(),
+        }
+    }
+
+    pub(crate) fn set_quota(&mut self, bytes: Option<u64>, clock: &Clock) -> Answer {
+        if clock.is_condemned() {
+            return condemned();
+        }
+        self.tabs.set_quota(bytes);
+        let (position, result) = (clock.position, Ok(Bytes::new()));
+        Answer::Ran(Outcome { position, result })
+    }
+
+    /// Turns a call's success into a failure, if the world has no room for what it did.
+    #[inline]
+    pub(super) fn within_quota(&mut self, reducer: ReducerId, mut finished: Finished) -> Finished {
+        if finished.result.is_ok()
+            && let Err(failure) = self.check_quota(Some(reducer))
+        {
+            self.emitted.events.clear();
+            finished.result = Err(failure);
+        }
+        finished
+    }
+
+    /// Fails if the open transaction has made the world larger, and larger than its quota.
+    #[inline]
+    pub(super) fn check_quota(&self, reducer: Option<ReducerId>) -> Result<(), Failure> {
+        let size = |row: Option<&[u8]>| row.map_or(0, |row| row.len() as i64);
+        let changes = self.store.pending().iter();
+        let growth = changes.map(|it| size(it.after.as_deref()) - size(it.before.as_deref()));
+        if growth.sum::<i64>() <= 0 && !planted("refuse-deletes-over-quota") {
+            return Ok(());
+        }
+        let Some(quota) = self.tabs.quota_bytes() else {
+            return Ok(());
+        };
+        let used = self.tables().logical_bytes();
+        match used <= quota || used - quota <= self.leeway(reducer, quota) {
+            true => Ok(()),
+            false => Err(over(quota)),
+        }
+    }
+
+    /// No one can try a timer or a disconnect again, and it may be putting back what a player left
+    /// with it. So these go on for a while after calls have been stopped.
+    fn leeway(&self, reducer: Option<ReducerId>, quota: u64) -> u64 {
+        match reducer.map(|it| self.tables().schema().reducer(it).trigger) {
+            Some(Trigger::Timer | Trigger::Disconnect) => quota / QUOTA_LEEWAY_DIVISOR,
+            _ => 0,
+        }
+    }
+}
+
+#[cold]
+fn over(quota_bytes: u64) -> Failure {
+    reached("world: a transaction would pass the quota");
+    Failure {
+        kind: FailureKind::OutOfMemory,
+        message: format!(
+            "the world's rows would pass its quota of {quota_bytes} bytes; delete some, or raise \
+             it with `reprise quota`"
+        ),
+    }
+}
