@@ -1,5 +1,9 @@
 //! Runs each world's executor on the pool, on one thread at a time and only while it has events.
+//!
+//! When more worlds are busy than there are threads, they take short turns, so a quiet world never
+//! waits for a busy one's whole backlog.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -10,6 +14,7 @@ use reprise_types::{WorldId, whereabouts};
 use rustc_hash::FxHashMap;
 
 use crate::clock;
+use crate::limits::EXECUTOR_SLICE;
 use crate::pool::Pool;
 use crate::router::{Addresses, Router};
 use crate::supervisor::panic_message;
@@ -25,7 +30,7 @@ struct Slot {
 }
 
 struct Inbox {
-    events: Vec<ExecutorEvent>,
+    events: VecDeque<ExecutorEvent>,
     /// Here while it is idle. Whoever takes it runs it.
     idle: Option<Box<Running>>,
     has_ended: bool,
@@ -34,7 +39,7 @@ struct Inbox {
 struct Running {
     executor: Box<Executor>,
     router: Router,
-    events: Vec<ExecutorEvent>,
+    events: VecDeque<ExecutorEvent>,
     effects: Vec<Effect>,
 }
 
@@ -47,12 +52,12 @@ impl Executors {
     pub(crate) fn start(&self, world: WorldId, executor: Box<Executor>, addresses: Arc<Addresses>) {
         let idle = Some(Box::new(Running {
             executor,
-            router: Router::new(addresses),
-            events: Vec::new(),
+            router: Router::of_world(world, addresses),
+            events: VecDeque::new(),
             effects: Vec::new(),
         }));
         let inbox = Mutex::new(Inbox {
-            events: Vec::new(),
+            events: VecDeque::new(),
             idle,
             has_ended: false,
         });
@@ -91,7 +96,9 @@ impl Executors {
 impl Slot {
     /// Returns the executor if it has more to do.
     fn take_turn(&self, mut running: Box<Running>) -> Option<Box<Running>> {
-        mem::swap(&mut self.inbox.lock().events, &mut running.events);
+        if running.events.is_empty() {
+            mem::swap(&mut self.inbox.lock().events, &mut running.events);
+        }
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| running.run())) {
             self.end();
             let (world, reason) = (self.world, panic_message(&*panic));
@@ -108,7 +115,7 @@ impl Slot {
         let mut inbox = self.inbox.lock();
         if inbox.has_ended {
             None
-        } else if inbox.events.is_empty() {
+        } else if inbox.events.is_empty() && running.events.is_empty() {
             inbox.idle = Some(running);
             None
         } else {
@@ -119,20 +126,24 @@ impl Slot {
     fn end(&self) {
         let mut inbox = self.inbox.lock();
         inbox.has_ended = true;
-        inbox.events = Vec::new();
+        inbox.events = VecDeque::new();
     }
 }
 
 impl Running {
     fn run(&mut self) {
-        for event in self.events.drain(..) {
-            self.executor.handle(event, clock::now(), &mut self.effects);
-            // A world that is behind has long turns, and its gateways must hear of that during them.
+        let mut now = clock::now();
+        let end = now.steady + EXECUTOR_SLICE;
+        while now.steady < end
+            && let Some(event) = self.events.pop_front()
+        {
+            self.executor.handle(event, now, &mut self.effects);
             if !self.effects.is_empty() {
                 self.router.deliver(self.effects.drain(..));
             }
+            now = clock::now();
         }
-        self.executor.poll(clock::now(), &mut self.effects);
+        self.executor.poll(now, &mut self.effects);
         self.router.deliver(self.effects.drain(..));
     }
 }

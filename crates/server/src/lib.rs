@@ -19,6 +19,7 @@ mod disk;
 mod executors;
 mod http;
 mod issuer;
+mod jobs;
 mod limits;
 mod mailbox;
 mod metrics;

@@ -108,7 +108,9 @@ pub(crate) const STACK_BYTES: usize = reprise_sandbox::THREAD_STACK_BYTES + (4 <
 /// Executors get a thread for each core, within these bounds. The least leaves room for worlds to
 /// run while others compile a module.
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
-/// The same for jobs.
+/// An executor lets others have its thread after this long, as soon as an entry ends.
+pub(crate) const EXECUTOR_SLICE: Duration = Duration::from_millis(1);
+/// The same bounds for one world's jobs. There is one thread more.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 /// The threads that speak HTTP. They also make every TLS handshake, thousands at once when
 /// another node is lost.

@@ -9,8 +9,8 @@ use rustc_hash::FxHashMap;
 
 use crate::clients::Mail;
 use crate::executors::Executors;
+use crate::jobs::Jobs;
 use crate::mailbox::Mailbox;
-use crate::pool::Pool;
 use crate::supervisor::{Supervisor, panic_message};
 
 /// How to reach every thread.
@@ -18,8 +18,8 @@ pub(crate) struct Addresses {
     pub(crate) replicator: Arc<Mailbox<ReplicatorEvent>>,
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
     pub(crate) executors: Executors,
-    pub(crate) jobs: Pool,
-    pub(crate) remote_jobs: Pool,
+    pub(crate) jobs: Jobs,
+    pub(crate) remote_jobs: Jobs,
     pub(crate) supervisor: Supervisor,
 }
 
@@ -30,6 +30,8 @@ pub(crate) struct Router {
     to_gateways: Vec<Vec<Mail>>,
     to_executors: FxHashMap<WorldId, Vec<ExecutorEvent>>,
     jobs: Vec<Job>,
+    /// The world that the sender runs, if it is an executor.
+    world: Option<WorldId>,
 }
 
 impl Router {
@@ -39,7 +41,15 @@ impl Router {
             to_gateways: addresses.gateways.iter().map(|_| Vec::new()).collect(),
             to_executors: FxHashMap::default(),
             jobs: Vec::new(),
+            world: None,
             addresses,
+        }
+    }
+
+    pub(crate) fn of_world(world: WorldId, addresses: Arc<Addresses>) -> Self {
+        Self {
+            world: Some(world),
+            ..Self::new(addresses)
         }
     }
 
@@ -88,17 +98,12 @@ impl Router {
             }
         }
         for job in self.jobs.drain(..) {
-            let pool = match job.is_remote {
+            let jobs = match job.is_remote {
                 true => &self.addresses.remote_jobs,
                 false => &self.addresses.jobs,
             };
-            let mut work = Some((job, self.addresses.clone()));
-            pool.submit(move || {
-                if let Some((job, addresses)) = work.take() {
-                    run_job(job, addresses);
-                }
-                false
-            });
+            let (world, addresses) = (job.vital_to.or(self.world), self.addresses.clone());
+            jobs.submit(world, move || run_job(job, addresses));
         }
     }
 

@@ -16,6 +16,7 @@ use crate::clients::GatewayThread;
 use crate::disk::{self, CrumbFiles, DataFolder, MarkFile, mark_path};
 use crate::executors::Executors;
 use crate::http::Front;
+use crate::jobs::Jobs;
 use crate::metrics::Gauges;
 use crate::peers::{self, Credentials, Network};
 use crate::pool::Pool;
@@ -95,18 +96,19 @@ fn start_threads(
     supervisor: Supervisor,
     gauges: Arc<Gauges>,
 ) -> io::Result<Arc<Addresses>> {
-    let pool = |name, bounds| Pool::start(name, threads(bounds), limits::STACK_BYTES);
+    let pool = |name, threads| Pool::start(name, threads, limits::STACK_BYTES);
+    let jobs = |name, width| pool(name, width + 1).map(|pool| Jobs::new(pool, width));
     let reactor = Reactor::new()?;
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
     let addresses = Arc::new(Addresses {
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
-        executors: Executors::new(pool("executor", limits::EXECUTOR_THREADS)?),
-        jobs: pool("job", limits::JOB_THREADS)?,
+        executors: Executors::new(pool("executor", threads(limits::EXECUTOR_THREADS))?),
+        jobs: jobs("job", threads(limits::JOB_THREADS))?,
         remote_jobs: match settings.config.archiving {
-            Some(_) => pool("archive", limits::ARCHIVE_THREADS)?,
-            None => Pool::default(),
+            Some(_) => jobs("archive", threads(limits::ARCHIVE_THREADS))?,
+            None => Jobs::new(Pool::default(), 0),
         },
         supervisor: supervisor.clone(),
     });

@@ -19,6 +19,7 @@ mod folders;
 mod forgetting;
 mod monitoring;
 #[cfg(debug_assertions)]
+mod neighbours;
 mod poison;
 mod psql;
 mod read_copies;

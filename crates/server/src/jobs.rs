@@ -1,0 +1,94 @@
+//! Runs jobs so that no world's can keep another's waiting for long.
+//!
+//! One world may have hundreds of queries to run, or a large snapshot to load. It gets all the threads
+//! but one, and the rest of its jobs wait in a lane of its own and not in the pool's queue.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use reprise_types::WorldId;
+use rustc_hash::FxHashMap;
+
+use crate::pool::Pool;
+
+type Work = Box<dyn FnOnce() + Send>;
+/// By world. What is done for no world in particular shares a lane.
+type Lanes = FxHashMap<Option<WorldId>, Lane>;
+
+pub(crate) struct Jobs {
+    pool: Pool,
+    /// How many of one lane's jobs may be in the pool.
+    width: usize,
+    lanes: Arc<Mutex<Lanes>>,
+}
+
+#[derive(Default)]
+struct Lane {
+    in_pool: usize,
+    waiting: VecDeque<Work>,
+}
+
+impl Jobs {
+    /// The pool must have more threads than `width`.
+    pub(crate) fn new(pool: Pool, width: usize) -> Self {
+        let lanes = Arc::default();
+        Self { pool, width, lanes }
+    }
+
+    pub(crate) fn submit(&self, world: Option<WorldId>, work: impl FnOnce() + Send + 'static) {
+        let work: Work = Box::new(work);
+        let mut lanes = self.lanes.lock();
+        let lane = lanes.entry(world).or_default();
+        if lane.in_pool == self.width {
+            return lane.waiting.push_back(work);
+        }
+        lane.in_pool += 1;
+        drop(lanes);
+
+        let (lanes, mut next) = (self.lanes.clone(), Some(work));
+        self.pool.submit(move || {
+            next.take().into_iter().for_each(|work| work());
+            next = successor(&mut lanes.lock(), world);
+            next.is_some()
+        });
+    }
+}
+
+/// The job that takes the place of one that has ended.
+fn successor(lanes: &mut Lanes, world: Option<WorldId>) -> Option<Work> {
+    let lane = lanes.get_mut(&world)?;
+    let next = lane.waiting.pop_front();
+    lane.in_pool -= usize::from(next.is_none());
+    if lane.in_pool == 0 {
+        lanes.remove(&world);
+    }
+    next
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_world_whose_jobs_are_stuck_holds_up_no_other_and_loses_none() {
+        let jobs = Jobs::new(Pool::start("test", 3, 1 << 20).unwrap(), 2);
+        let (gate, (sender, ended)) = (Arc::new(Mutex::new(())), mpsc::channel());
+        let shut = gate.lock();
+        for _ in 0..100 {
+            let (gate, sender) = (gate.clone(), sender.clone());
+            jobs.submit(Some(WorldId(1)), move || {
+                drop(gate.lock());
+                sender.send("stuck").unwrap();
+            });
+        }
+
+        jobs.submit(Some(WorldId(2)), move || sender.send("other").unwrap());
+        assert_eq!(ended.recv_timeout(Duration::from_secs(60)), Ok("other"));
+        drop(shut);
+        assert_eq!(ended.iter().count(), 100);
+    }
+}
