@@ -45,6 +45,11 @@ change, the run is the same to the byte until a second into the calm, and then h
 Seed 9593 was not run again at its commit. Its cause was that a log could not be extended backwards. A new fault, which takes
 all of a node's snapshots and is often aimed at a voter during a poison input, needs just that: `never-recall-entries`.
 
+## What the simulator said
+
+One seed in the first 30,000 failed (26957). A copy whose snapshots were all damaged recalled its whole log and replayed it, and so counted as repaired,
+while those entries had yet to be flushed. A state now waits for that flush.
+
 ## Read copies and poison
 
 A read copy with a fixed binary could run and show an input, and be removed before it could object to failing it. We thought of

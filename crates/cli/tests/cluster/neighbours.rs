@@ -14,31 +14,37 @@ fn a_world_at_its_quota_refuses_growth_on_every_copy_and_its_neighbour_grows_on(
             .args(arguments);
         serde_json::from_str(&output(&mut command).unwrap()).unwrap()
     };
-    let note = json!({"text": "x".repeat(300_000)});
-    assert_eq!(quota(&stage, "crowded", &["1"])["quota_bytes"], 1 << 20);
+    let notes = json!({"count": 1000});
+    let used = quota(&stage, "crowded", &[])["used_bytes"]
+        .as_u64()
+        .unwrap();
+    let path = format!("worlds/crowded/quota?bytes={}", used + 20_000);
+    stage.insist([0], |node| {
+        stage.http(node, "PUT", &path, &stage.token, &[])
+    });
 
-    for _ in 0..3 {
-        stage.run("write", note.clone());
-    }
-    let refusal = stage.attempt("write", note.clone());
-    assert_says(refusal.body, "would pass its quota of 1048576 bytes");
+    stage.run("fill", notes.clone());
+    assert_says(
+        stage.attempt("fill", notes.clone()).body,
+        "would pass its quota",
+    );
 
     assert_eq!(quota(&stage, "roomy", &[])["quota_bytes"], 50 << 20);
-    for key in ["a", "b", "c", "d"] {
-        let write = |node| stage.call(node, "roomy", "write", &note, Some(key));
-        assert_eq!(stage.insist([0], write).status, 200);
+    for key in ["a", "b", "c"] {
+        let fill = |node| stage.call(node, "roomy", "fill", &notes, Some(key));
+        assert_eq!(stage.insist([0], fill).status, 200);
     }
 
+    assert_eq!(quota(&stage, "crowded", &["0"])["quota_bytes"], 0);
     stage.kill_together(&[0, 1, 2]);
     stage.restart_all(&[0, 1, 2]);
-    assert_eq!(stage.attempt("write", note.clone()).status, 422);
+    assert_eq!(stage.attempt("write", json!({"text": "more"})).status, 422);
     stage.run("erase", json!({"id": 1}));
-    stage.run("write", note.clone());
 
     assert_eq!(
         quota(&stage, "crowded", &["--default"])["quota_bytes"],
         50 << 20
     );
-    stage.run("write", note);
+    stage.run("fill", notes);
     stage.settle();
 }

@@ -166,20 +166,23 @@ impl Stage {
         }
     }
 
-    /// Makes the log begin earlier, if these entries end where it begins now.
-    pub(super) fn prepend(&mut self, after: Tip, entries: Vec<Entry>, turn: &mut Turn<'_>) -> bool {
+    /// Makes the log begin earlier, if these entries end where it begins now. Returns the write.
+    pub(super) fn prepend(
+        &mut self,
+        after: Tip,
+        entries: Vec<Entry>,
+        turn: &mut Turn<'_>,
+    ) -> Option<u64> {
         let log = match self {
             Self::Suspect(suspect) => suspect.entries_mut(),
             Self::Joining { ledger, .. } => &mut ledger.entries,
             Self::Member(group) => group.entries_mut(),
         };
-        let fits = log.prepend(after, &entries);
-        if fits {
+        log.prepend(after, &entries).then(|| {
             reached("node: a log is made to begin earlier");
             let base = (after.index, after.epoch);
-            turn.write(RecordBody::Earlier { base, entries });
-        }
-        fits
+            turn.write(RecordBody::Earlier { base, entries })
+        })
     }
 
     /// Answers a suspect.

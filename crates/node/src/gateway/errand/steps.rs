@@ -42,10 +42,6 @@ impl Gateway {
                 }
                 _ => {}
             },
-            // The motion must name every read copy.
-            RequestKind::FailInput { .. } if errand.synced.is_none() => {
-                return Ok(self.sync(WorldId::DIRECTORY, ticket));
-            }
             RequestKind::Fleet(request) => return self.manage(ticket, errand, request),
             RequestKind::Tokens(request) => return self.manage_tokens(ticket, errand, request),
             _ => {}

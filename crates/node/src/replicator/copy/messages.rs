@@ -51,8 +51,10 @@ impl WorldCopy {
                 }
             }
             (Message::Recalled { after, entries }, stage) => {
-                if self.keeper.is_recalling() && stage.prepend(after, entries, turn) {
-                    self.keeper.on_recalled(from, after, turn);
+                if self.keeper.is_recalling()
+                    && let Some(write) = stage.prepend(after, entries, turn)
+                {
+                    self.keeper.on_recalled(from, after, write, turn);
                 }
             }
             (Message::Lagging { is_swamped }, _) => self.pace.on_lagging(from, is_swamped, turn),

@@ -290,7 +290,7 @@ impl WorldCopy {
 
     pub(super) fn awaits_flush(&self) -> bool {
         match &self.stage {
-            Stage::Member(group) => group.awaits_flush(),
+            Stage::Member(group) => group.awaits_flush() || self.keeper.awaits_flush(),
             _ => !self.is_vacant(),
         }
     }

@@ -51,6 +51,8 @@ pub(super) struct Keeper {
     /// The input that it stopped at, if failing that might help.
     stopped_at: Option<Place>,
     suspicion: Option<Divergence>,
+    /// The write of the latest entries to be put back in the log, until it is durable.
+    recalled: Option<u64>,
 }
 
 /// What a copy that needs a state has to go by.
@@ -74,6 +76,7 @@ impl Keeper {
             stopped: None,
             stopped_at: None,
             suspicion: None,
+            recalled: None,
         }
     }
 
@@ -126,10 +129,15 @@ impl Keeper {
     }
 
     /// A peer has sent some, and the log now begins after `base`.
-    pub(super) fn on_recalled(&mut self, peer: NodeId, base: Tip, turn: &mut Turn<'_>) {
+    pub(super) fn on_recalled(&mut self, peer: NodeId, base: Tip, write: u64, turn: &mut Turn<'_>) {
+        self.recalled = Some(write);
         if let Some(restore) = &mut self.restore {
             restore.on_recalled(peer, base, turn);
         }
+    }
+
+    pub(super) fn awaits_flush(&self) -> bool {
+        self.recalled.is_some()
     }
 
     /// The state is wrong or lost. The first remedy is this node's own snapshot and log. If that
@@ -281,8 +289,10 @@ impl Keeper {
             }
             return None;
         };
-        // The saver's last job may still be writing or removing files.
-        if self.saver.is_busy() {
+        // The saver's last job may still be writing or removing files. And a copy that has a state
+        // counts as repaired, so the log that leads to it must outlive a power cut.
+        self.recalled.take_if(|write| turn.is_flushed(*write));
+        if self.saver.is_busy() || self.recalled.is_some() {
             return None;
         }
 
