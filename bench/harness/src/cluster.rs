@@ -12,7 +12,7 @@ use ureq::http::Request;
 use ureq::http::request::Builder;
 use ureq::{Agent, AsSendBody};
 
-use crate::{run, wait_for};
+use crate::{Usage, run, wait_for};
 
 /// Longer than a node takes to answer that it does not know.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -131,6 +131,12 @@ impl Cluster {
     ) -> Result<Response> {
         let request = self.request_as(token, method, node, path);
         self.send(request.body(body)?, REQUEST_TIMEOUT)
+    }
+
+    /// What the nodes at its URLs say that they have used, together.
+    pub fn reported_usage(&self) -> Result<Usage> {
+        let of_node = |node| Usage::from_metrics(&self.metrics(node, &self.token)?);
+        (0..self.urls.len()).map(of_node).sum()
     }
 
     /// Waits for a node to call itself primary. If several do, it is the one of the latest epoch.

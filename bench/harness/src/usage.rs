@@ -27,6 +27,19 @@ impl Usage {
             resident_bytes: field(24)? * rustix::param::page_size() as u64,
         })
     }
+
+    /// Reads it from what a node serves at `/metrics`.
+    pub(crate) fn from_metrics(text: &str) -> Result<Self> {
+        let value = |name: &str| {
+            let mut values = text.lines().filter_map(|line| line.strip_prefix(name));
+            let value = values.find_map(|value| value.trim().parse::<f64>().ok());
+            value.with_context(|| format!("the metrics have no {name}"))
+        };
+        Ok(Self {
+            cpu: Duration::try_from_secs_f64(value("process_cpu_seconds_total")?)?,
+            resident_bytes: value("process_resident_memory_bytes")? as u64,
+        })
+    }
 }
 
 impl Sum for Usage {

@@ -22,7 +22,7 @@ pub(super) struct Record<'a> {
     pub(super) idle_costs: Option<IdleCosts>,
     /// The stretch before the loss, and what the nodes had used at its two ends.
     pub(super) healthy: Window,
-    pub(super) usage: Option<(Usage, Usage)>,
+    pub(super) usage: (Usage, Usage),
     pub(super) loss: Option<Loss>,
 }
 
@@ -76,9 +76,10 @@ impl Record<'_> {
             "until it was sent",
         );
 
-        let cores = (self.usage).map(|(start, end)| (end.cpu - start.cpu).as_secs_f64() / seconds);
+        let (start, end) = self.usage;
+        let cores = end.cpu.saturating_sub(start.cpu).as_secs_f64() / seconds;
         report.add("server_cores", cores, "all nodes together");
-        let gigabytes = self.usage.map(|(_, end)| end.resident_bytes as f64 / 1e9);
+        let gigabytes = end.resident_bytes as f64 / 1e9;
         report.add("server_memory_gb", gigabytes, "all nodes together");
     }
 

@@ -29,9 +29,15 @@ pub(super) struct IdleCosts {
     pub(super) fleet: Upkeep,
 }
 
-/// Makes the worlds, and measures them if the nodes are ours to look at.
-pub(super) fn add(venue: &Venue, realms: &[Realm], module: &[u8]) -> Result<Option<IdleCosts>> {
-    let before = watch(venue)?;
+/// Makes the worlds. What they cost is known only if no other generator is making worlds too.
+pub(super) fn add(
+    venue: &Venue,
+    realms: &[Realm],
+    module: &[u8],
+    is_alone: bool,
+) -> Result<Option<IdleCosts>> {
+    let watch = || is_alone.then(|| watch(venue)).transpose();
+    let before = watch()?;
     eprintln!("Making {} worlds that stay idle", realms.len());
     each(realms, WORLDS_AT_ONCE, |realm| {
         venue.cluster.publish(&realm.name, module)?;
@@ -39,7 +45,7 @@ pub(super) fn add(venue: &Venue, realms: &[Realm], module: &[u8]) -> Result<Opti
     })?;
 
     let copies = (realms.len() * COPIES_PER_WORLD) as f64;
-    Ok(before.zip(watch(venue)?).map(|(before, fleet)| IdleCosts {
+    Ok(before.zip(watch()?).map(|(before, fleet)| IdleCosts {
         copy: Upkeep {
             megabytes: (fleet.megabytes - before.megabytes) / copies,
             core_percent: (fleet.core_percent - before.core_percent) / copies,
@@ -48,17 +54,14 @@ pub(super) fn add(venue: &Venue, realms: &[Realm], module: &[u8]) -> Result<Opti
     }))
 }
 
-fn watch(venue: &Venue) -> Result<Option<Upkeep>> {
-    let Some(nodes) = &venue.local else {
-        return Ok(None);
-    };
-    Atlas::settled(nodes)?;
+fn watch(venue: &Venue) -> Result<Upkeep> {
+    let nodes = venue.cluster.at(Atlas::settled(&venue.cluster)?.urls());
     std::thread::sleep(SETTLING);
-    let start = nodes.usage()?;
+    let start = nodes.reported_usage()?;
     std::thread::sleep(WATCH);
-    let end = nodes.usage()?;
-    Ok(Some(Upkeep {
+    let end = nodes.reported_usage()?;
+    Ok(Upkeep {
         megabytes: end.resident_bytes as f64 / 1e6,
-        core_percent: 100.0 * (end.cpu - start.cpu).div_duration_f64(WATCH),
-    }))
+        core_percent: 100.0 * end.cpu.saturating_sub(start.cpu).div_duration_f64(WATCH),
+    })
 }

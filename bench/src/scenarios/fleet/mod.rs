@@ -71,16 +71,17 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     each(&busy, WORLDS_AT_ONCE, |it| {
         venue.cluster.publish(&it.name, &module)
     })?;
-    let idle_costs = idle::add(&venue, &idle, &module)?;
+    let idle_costs = idle::add(&venue, &idle, &module, plan.of == 1)?;
     eprintln!("Loading the worlds that will have players");
     each(&busy, WORLDS_AT_ONCE, |it| it.build(&venue))?;
 
     let games = open(plan, &busy, &venue)?;
     let length = busy_world::length(options);
     eprintln!("Measuring for {length:?}");
-    let (began, before) = (clock::now(), venue.usage()?);
+    let nodes = venue.cluster.at(Atlas::read(&venue.cluster)?.urls());
+    let (before, began) = (nodes.reported_usage()?, clock::now());
     std::thread::sleep(length);
-    let (healthy, usage) = (began..clock::now(), before.zip(venue.usage()?));
+    let (healthy, usage) = (began..clock::now(), (before, nodes.reported_usage()?));
 
     let patience = Duration::from_secs(plan.await_loss);
     let loss = loss::suffer(&mut venue, &busy, &idle, patience)?;
