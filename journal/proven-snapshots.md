@@ -48,7 +48,8 @@ all of a node's snapshots and is often aimed at a voter during a poison input, n
 ## What the simulator said
 
 One seed in the first 30,000 failed (26957). A copy whose snapshots were all damaged recalled its whole log and replayed it, and so counted as repaired,
-while those entries had yet to be flushed. A state now waits for that flush.
+while those entries had yet to be flushed. A state now waits for that flush. Seed 671, once there was a fleet, found a copy starting its log
+again from its own proven snapshot before it had read the packs, one of which was missing. That now waits for the load.
 
 ## Read copies and poison
 

@@ -36,6 +36,12 @@ impl Jobs {
         Self { pool, width, lanes }
     }
 
+    /// How many have yet to begin.
+    pub(crate) fn waiting(&self) -> usize {
+        let lanes = self.lanes.lock();
+        self.pool.waiting() + lanes.values().map(|it| it.waiting.len()).sum::<usize>()
+    }
+
     pub(crate) fn submit(&self, world: Option<WorldId>, work: impl FnOnce() + Send + 'static) {
         let work: Work = Box::new(work);
         let mut lanes = self.lanes.lock();

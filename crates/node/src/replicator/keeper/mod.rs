@@ -298,7 +298,7 @@ impl Keeper {
 
         match restore.advance(sources, turn)? {
             Restored::Listed(proven) => self.shelf.take_stock(proven, sources.log.base().index),
-            Restored::Found(snapshot) => return Some(snapshot),
+            Restored::Fetched(snapshot) => return Some(snapshot),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
                 delivery.restore(
@@ -311,6 +311,7 @@ impl Keeper {
                 self.saver = Saver::from(snapshot.clone());
                 self.shelf.start_from(snapshot);
                 (self.restore, self.stopped, self.stopped_at) = (None, None, None);
+                return at;
             }
         }
         None

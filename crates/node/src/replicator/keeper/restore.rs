@@ -49,8 +49,9 @@ struct Stock {
 pub(super) enum Restored {
     /// The folder has been looked through. This is the newest snapshot there that is proven.
     Listed(Option<Snapshot>),
-    /// This snapshot is durable here, and is being loaded.
-    Found(Label),
+    /// This snapshot has come from a peer, and is being loaded. The log can go on from it meanwhile.
+    /// One that was here already may yet turn out to be damaged.
+    Fetched(Label),
     /// Without a snapshot, the world is the empty one that the log starts from.
     Loaded(Box<World>, Option<Snapshot>),
 }
@@ -79,7 +80,11 @@ impl Restore {
     ///
     /// A transfer always does: even if it falls short, most of what it brings need not come again.
     pub(super) fn aim_at(&mut self, base: LogIndex) -> bool {
-        let is_fetching = matches!(self.step, Step::Fetching(_));
+        let is_on_course = match self.step {
+            Step::Fetching(_) => true,
+            Step::Reading(index, ..) | Step::Assembling(index, _) => index >= base,
+            _ => false,
+        };
         match &mut self.need.goal {
             // Following either peer's log will do, and one of them may be unable to lend.
             Goal::CatchUp(first) if *first > base && !planted("insist-on-one-log") => {
@@ -87,8 +92,8 @@ impl Restore {
                 *first = base;
                 true
             }
-            Goal::CatchUp(first) | Goal::Pass(first) => is_fetching || *first >= base,
-            Goal::Resume => is_fetching,
+            Goal::CatchUp(first) | Goal::Pass(first) => is_on_course || *first >= base,
+            Goal::Resume => is_on_course,
         }
     }
 
@@ -144,7 +149,7 @@ impl Restore {
                 return self.begin(chosen, terms, turn);
             }
             Step::Fetching(fetch) => match fetch.advance(terms, turn) {
-                Some(snapshot) => return Some(self.load(snapshot, turn)),
+                Some(snapshot) => return Some(Restored::Fetched(self.load(snapshot, turn))),
                 None if fetch.is_in_vain() => self.think_again(turn),
                 None => {}
             },
@@ -205,7 +210,10 @@ impl Restore {
         turn: &mut Turn<'_>,
     ) -> Option<Restored> {
         match own {
-            Some(snapshot) => Some(self.load(snapshot, turn)),
+            Some(snapshot) => {
+                self.load(snapshot, turn);
+                None
+            }
             None if terms.first == LogIndex(0) => {
                 let world = crate::empty_world(turn.world, &turn.host.process.runtime);
                 Some(Restored::Loaded(Box::new(world), None))
@@ -231,13 +239,13 @@ impl Restore {
         turn.again();
     }
 
-    fn load(&mut self, snapshot: Snapshot, turn: &mut Turn<'_>) -> Restored {
+    fn load(&mut self, snapshot: Snapshot, turn: &mut Turn<'_>) -> Label {
         reached("node: a snapshot is loaded");
         let label = snapshot.label();
         let (load, jobs) = Load::new(turn.folder(), snapshot);
         self.step = Step::Reading(label.index, Some(Box::new(load)), Shards::new(jobs));
         turn.again();
-        Restored::Found(label)
+        label
     }
 
     fn fail(&mut self, index: Option<LogIndex>, problem: String, turn: &mut Turn<'_>) {
