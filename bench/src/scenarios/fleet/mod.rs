@@ -65,6 +65,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         )?,
         false => Venue::elsewhere(options, String::new())?,
     };
+    let title = format!("fleet: {}", venue.describe());
     let (busy, idle): (Vec<_>, Vec<_>) = (plan.realms(options, seed)).partition(Realm::has_players);
 
     eprintln!("Publishing {} worlds for players", busy.len());
@@ -106,7 +107,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         usage,
         loss,
     };
-    Ok(record.report(format!("fleet: {}", venue.describe()), seed))
+    Ok(record.report(title, seed))
 }
 
 impl Plan {

@@ -352,10 +352,7 @@ impl Running {
             ToExecutor::Freeze(promise) => Some(promise.keep((self.applied, self.world.freeze()))),
             ToExecutor::Lend(promise) => Some(promise.keep(self.world.tables().clone())),
             ToExecutor::Sync(ticket) => Some(ticket.done(world, Done::Synced)),
-            ToExecutor::Inspect(ticket) => Some(ticket.done(
-                world,
-                Done::Inspected(position, self.world.hashes(), self.world.room()),
-            )),
+            ToExecutor::Inspect(ticket) => Some(ticket.done(world, self.inspect())),
             ToExecutor::Logs { ticket, after } => {
                 let lines = self
                     .logs
@@ -418,6 +415,11 @@ impl Running {
             | ToExecutor::Release { .. } => None,
         };
         effects.extend(effect);
+    }
+
+    fn inspect(&self) -> Done {
+        let world = &self.world;
+        Done::Inspected(world.position(), world.hashes(), world.room())
     }
 
     fn permit(
