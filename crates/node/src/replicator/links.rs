@@ -85,8 +85,7 @@ impl Replicator {
         question: &Message,
         effects: &mut Vec<Effect>,
     ) {
-        let listed = directory::placement(self.host.listing.tables(), world);
-        let listed = listed.map(|it| it.roster()).unwrap_or_default();
+        let listed = self.host.listing.roster(world);
         if self.has_replayed_directory()
             && let Some(answer) = suspect::answer_without_copy(question, listed)
         {

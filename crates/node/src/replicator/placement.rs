@@ -123,6 +123,11 @@ impl Replicator {
     fn tell_copies(&mut self, is_current: bool) {
         let (listing, config) = (&self.host.listing, &self.host.process.config);
         for (&world, copy) in &mut self.copies {
+            // Even an old listing is right about that. Copies that lingered could found it again.
+            if directory::is_deleted(listing.tables(), world) {
+                self.stirred.extend(copy.on_deleted().then_some(world));
+                continue;
+            }
             let placement = directory::placement(listing.tables(), world);
             let is_wanted = listing.is_here(world, config);
             if copy.on_listed(placement, (is_wanted || is_current).then_some(is_wanted)) {

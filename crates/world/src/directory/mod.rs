@@ -45,6 +45,11 @@ pub fn world(tables: &Tables, id: WorldId) -> Option<WorldRow> {
     get(tables, WORLDS, id.0)
 }
 
+/// Whether a world was once listed, and never will be again.
+pub fn is_deleted(tables: &Tables, id: WorldId) -> bool {
+    (1..=tables.counter(WORLDS)).contains(&id.0) && tables.get(WORLDS, &key(&id.0)).is_none()
+}
+
 /// The world with this name.
 pub fn find(tables: &Tables, name: &str) -> Option<WorldRow> {
     tables.get_by(WORLDS, BY_NAME, &key(name)).map(unpack)

@@ -91,11 +91,7 @@ impl WorldCopy {
         (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
         (self.following, self.followers) = (Following::new(turn), Followers::default());
 
-        let mut stage = self.stage.emptied(turn);
-        if self.moves.listed_roster().is_none() {
-            reached("node: a world has been deleted");
-            stage.learn(Roster::DISBANDED, turn);
-        }
+        let stage = self.stage.emptied(turn);
         let stage = std::mem::replace(&mut self.stage, stage);
         let keeper = std::mem::replace(&mut self.keeper, Keeper::new());
         turn.discard((stage, keeper));
@@ -158,6 +154,10 @@ impl WorldCopy {
         }
         if self.tenancy.advance(turn) {
             self.vacate(turn);
+        }
+        if self.tenancy.is_deleted() && !self.tenancy.is_following() {
+            reached("node: a world has been deleted");
+            self.stage.learn(Roster::DISBANDED, turn);
         }
         if self.tenancy.is_following() && self.committed_roster().is_known() {
             self.take_part(turn);

@@ -23,6 +23,11 @@ impl WorldCopy {
             | is_wanted.is_some_and(|is_wanted| self.tenancy.want(is_wanted))
     }
 
+    /// Returns whether the copy needs a turn.
+    pub(in crate::replicator) fn on_deleted(&mut self) -> bool {
+        self.tenancy.on_deleted()
+    }
+
     pub(in crate::replicator) fn roster(&self) -> Roster {
         self.stage.roster()
     }

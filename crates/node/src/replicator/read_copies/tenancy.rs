@@ -16,6 +16,7 @@ use crate::replicator::turn::Turn;
 
 pub(in crate::replicator) struct Tenancy {
     is_wanted: bool,
+    is_deleted: bool,
     step: Step,
 }
 
@@ -35,6 +36,7 @@ impl Tenancy {
     pub(in crate::replicator) fn new(is_held: bool, now: Moment) -> Self {
         Self {
             is_wanted: is_held,
+            is_deleted: false,
             step: if is_held {
                 Step::Held
             } else {
@@ -46,6 +48,16 @@ impl Tenancy {
     /// Returns whether that is news.
     pub(in crate::replicator) fn want(&mut self, is_wanted: bool) -> bool {
         std::mem::replace(&mut self.is_wanted, is_wanted) != is_wanted
+    }
+
+    /// The world is no more, so there is nothing to wait for. Returns whether that is news.
+    pub(in crate::replicator) fn on_deleted(&mut self) -> bool {
+        self.is_wanted = false;
+        !std::mem::replace(&mut self.is_deleted, true)
+    }
+
+    pub(in crate::replicator) fn is_deleted(&self) -> bool {
+        self.is_deleted
     }
 
     /// Whether the copy has a part in its world.
@@ -82,7 +94,7 @@ impl Tenancy {
                 reached("node: a read copy is wanted again");
                 Some(Step::Held)
             }
-            Step::Leaving(until) => turn.has_come(until).then(|| {
+            Step::Leaving(until) => (self.is_deleted || turn.has_come(until)).then(|| {
                 let (index, epoch) = Default::default();
                 Step::Erasing(turn.write(RecordBody::Reset { index, epoch }))
             }),
