@@ -86,7 +86,7 @@ impl Replicator {
         effects: &mut Vec<Effect>,
     ) {
         let listed = self.host.listing.roster(world);
-        if self.has_replayed_directory()
+        if self.can_testify_without_copy(world)
             && let Some(answer) = suspect::answer_without_copy(question, listed)
         {
             self.host

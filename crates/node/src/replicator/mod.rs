@@ -167,10 +167,9 @@ impl Replicator {
         random: ChaCha12Rng,
         now: Now,
     ) -> Self {
-        let directory = recovered.worlds.get(&WorldId::DIRECTORY);
         let peers = Peers::new(process.clone(), now.steady);
         Self {
-            placement: Placement::new(directory.map(|log| log.commit).unwrap_or_default()),
+            placement: Placement::new(&recovered),
             steward: Steward::default(),
             dialled: Vec::new(),
             host: Host {

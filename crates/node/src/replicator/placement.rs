@@ -1,6 +1,6 @@
 //! Making the node's copies match the directory.
 
-use reprise_disk::snapshot;
+use reprise_disk::{RecordBody, Recovered, snapshot};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, WorldId};
 use reprise_world::directory;
@@ -18,15 +18,19 @@ pub(super) struct Placement {
     owes_removals: bool,
     /// How much of the directory's log was committed when the process started.
     recovered: LogIndex,
+    /// The newest world that the log then had a record of.
+    horizon: WorldId,
     has_retired: bool,
     /// The worlds that had snapshots here when the process started.
     leftovers: Option<Pending<Vec<WorldId>>>,
 }
 
 impl Placement {
-    pub(super) fn new(recovered: LogIndex) -> Self {
+    pub(super) fn new(recovered: &Recovered) -> Self {
+        let directory = recovered.worlds.get(&WorldId::DIRECTORY);
         Self {
-            recovered,
+            recovered: directory.map(|log| log.commit).unwrap_or_default(),
+            horizon: recovered.worlds.keys().copied().max().unwrap_or_default(),
             ..Self::default()
         }
     }
@@ -41,8 +45,25 @@ impl Replicator {
         self.obey_listing(now, effects);
     }
 
+    /// Whether this node can be believed about a world of which its log says nothing. It may have
+    /// lost a tombstone along with an earlier disk, and then only the directory knows better.
+    pub(super) fn can_testify_without_copy(&mut self, world: WorldId) -> bool {
+        world > self.placement.horizon || self.has_replayed_directory()
+    }
+
+    /// Leaves a tombstone for the newest world. Any lost one is for that world or an older one, so
+    /// the next run can speak of newer worlds even if its disk stalls before it has a directory.
+    fn mark_horizon(&mut self) {
+        let newest = directory::newest_world(self.host.listing.tables());
+        if !self.copies.contains_key(&newest) {
+            self.begin_log(newest, true);
+            let roster = self.host.listing.roster(newest);
+            self.host.writes.push(newest, RecordBody::Roster(roster));
+        }
+    }
+
     /// Whether the listing has all that it had before the process last ended.
-    pub(super) fn has_replayed_directory(&mut self) -> bool {
+    fn has_replayed_directory(&mut self) -> bool {
         if self.directory().executed() >= self.placement.recovered {
             self.placement.recovered = LogIndex(0);
         }
@@ -80,6 +101,7 @@ impl Replicator {
                 self.placement.has_news = true;
             }
         }
+        self.mark_horizon();
     }
 
     /// An old listing can be trusted to add a copy, which at worst is dropped again. Only one that

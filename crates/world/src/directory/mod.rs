@@ -45,9 +45,14 @@ pub fn world(tables: &Tables, id: WorldId) -> Option<WorldRow> {
     get(tables, WORLDS, id.0)
 }
 
+/// The world that was created last, or the directory if there has been none.
+pub fn newest_world(tables: &Tables) -> WorldId {
+    WorldId(tables.counter(WORLDS))
+}
+
 /// Whether a world was once listed, and never will be again.
 pub fn is_deleted(tables: &Tables, id: WorldId) -> bool {
-    (1..=tables.counter(WORLDS)).contains(&id.0) && tables.get(WORLDS, &key(&id.0)).is_none()
+    (WorldId(1)..=newest_world(tables)).contains(&id) && tables.get(WORLDS, &key(&id.0)).is_none()
 }
 
 /// The world with this name.
