@@ -118,14 +118,15 @@ pub fn copy(tables: &Tables, world: WorldId, node: NodeId) -> Option<CopyRow> {
     tables.get(COPIES, &copy_key(world, node)).map(unpack)
 }
 
-/// The worlds in which a node has a vote, or may yet be given one. The directory counts.
-pub fn votes_of(tables: &Tables, node: NodeId) -> Vec<WorldId> {
-    let is_bound = |it: &Placement| it.involves(node) || !it.is_settled();
-    let worlds = copies_on(tables, node).into_iter().map(|copy| copy.world);
-    let own = placement(tables, WorldId::DIRECTORY).filter(|it| it.involves(node));
-    let others = worlds.filter_map(|world| placement(tables, world));
-    let all = own.into_iter().chain(others.filter(is_bound));
-    all.map(|placement| placement.world).collect()
+/// The worlds in which a node has a vote, or may yet be given one by an order that was countermanded.
+/// The directory counts, and every node has a copy of that.
+pub fn votes_of(tables: &Tables, id: NodeId) -> Vec<WorldId> {
+    let can_vote = node(tables, id).is_some_and(|row| row.duty == Duty::Votes);
+    let copies = copies_on(tables, id).into_iter().map(|copy| copy.world);
+    let worlds = [WorldId::DIRECTORY].into_iter().chain(copies);
+    let is_bound = |it: &Placement| it.involves(id) || can_vote && !it.is_settled();
+    let placements = worlds.filter_map(|world| placement(tables, world));
+    placements.filter(is_bound).map(|it| it.world).collect()
 }
 
 fn copies_by(tables: &Tables, index: IndexId, id: u64) -> Vec<CopyRow> {

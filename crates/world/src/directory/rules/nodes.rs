@@ -99,7 +99,7 @@ pub(super) fn retire(store: &mut Store, node: NodeId) -> Ruled {
         return Ok(());
     };
     let votes = directory::votes_of(store.tables(), node).len();
-    if votes > 0 && row.duty == Duty::Votes {
+    if votes > 0 {
         return Err(Refusal(format!(
             "node `{0}` votes in {votes} worlds, the directory included; run `reprise node drain {0}`",
             row.name
