@@ -227,7 +227,8 @@ fn exchange(
     request: http::request::Builder,
     body: &[u8],
 ) -> Result<Value, Refusal> {
-    let trust = Trust::new(authority);
+    // The variable may be left over from another cluster, which is no reason to refuse this one.
+    let trust = Trust::new(authority.filter(|_| url.starts_with("https")));
     let trust = trust.map_err(|error| ErrorCode::Malformed.because(format!("{error:#}")))?;
     let config = Agent::config_builder()
         .tls_config(trust.for_http(url))

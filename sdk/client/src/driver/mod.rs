@@ -8,7 +8,7 @@ mod task;
 
 use std::time::Duration;
 
-use reprise_tls::Trust;
+use reprise_tls::{Address, Trust};
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::{Data, Error, ErrorCode, Field, Position, Schema, Type, json};
@@ -32,7 +32,9 @@ impl Client {
     /// Connects to a world, on the current Tokio runtime.
     pub async fn connect(config: Config, world: &str) -> Result<Self, Error> {
         config.nodes.iter().try_for_each(|url| socket::check(url))?;
-        let trust = Trust::new(config.authority.as_deref());
+        let is_secure = |url: &String| Address::parse(url).is_some_and(|it| it.tls_name.is_some());
+        let authority = config.authority.as_deref();
+        let trust = Trust::new(authority.filter(|_| config.nodes.iter().any(is_secure)));
         let trust = trust.map_err(|error| ErrorCode::Malformed.because(format!("{error:#}")))?;
         let nodes = config.nodes.join(", ");
         let (commands, inbox) = mpsc::unbounded_channel();
