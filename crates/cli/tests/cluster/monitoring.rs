@@ -37,7 +37,10 @@ fn metrics_named_in(text: &str) -> impl Iterator<Item = &str> {
 
 #[test]
 fn the_metrics_count_what_players_did_and_name_the_one_who_abuses_a_reducer() {
-    let stage = Stage::secure("mischief");
+    // With TLS and an archive, a node has every metric that there is.
+    let archive = tempfile::tempdir().unwrap();
+    let archiving = format!("--archive={}", archive.path().display());
+    let stage = Stage::up("mischief", &["mischief"], &["--tls", "--", &archiving]);
     let (vandal, honest) = (Player::bound_to(&stage, 1), Player::bound_to(&stage, 1));
     (0..7).for_each(|_| _ = honest.run::<u64>("bump", &("rent".to_owned(),)));
     honest.call("erase", &(9_u64,));

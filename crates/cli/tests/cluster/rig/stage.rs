@@ -41,7 +41,7 @@ impl Stage {
         Self::up(module, &[module], &["--tls"])
     }
 
-    pub(super) fn up(module: &str, worlds: &[&'static str], arguments: &[&str]) -> Self {
+    pub(crate) fn up(module: &str, worlds: &[&'static str], arguments: &[&str]) -> Self {
         let stage = Self::of_size(NODES.len(), module, worlds, arguments);
         stage.settle();
         stage
