@@ -83,7 +83,7 @@ prepare_lints() {
 # What the TypeScript and C# clients, and the pages, are checked and tested with.
 prepare_clients() {
     have node && have npm || install_packages nodejs npm
-    have mcs && have monodis || install_packages mono-devel mono-utils
+    have mcs && have monodis && have cert-sync || install_packages mono-devel mono-utils ca-certificates-mono
     have chromium || install_packages chromium fonts-dejavu-core
     [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --no-audit --no-fund
 }

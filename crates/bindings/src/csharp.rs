@@ -28,6 +28,19 @@ impl Dialect for CSharp<'_> {
         ]
     }
 
+    fn reserved_members(&self) -> &'static [&'static str] {
+        &[
+            "Tables",
+            "Events",
+            "Reducers",
+            "Packing",
+            "Equals",
+            "GetHashCode",
+            "GetType",
+            "ToString",
+        ]
+    }
+
     fn identifier(&self, name: &str, role: Role) -> String {
         let name = match role {
             Role::Parameter => lettered(name.to_lower_camel_case(), "item"),

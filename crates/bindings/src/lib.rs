@@ -64,6 +64,11 @@ trait Dialect {
     /// Names that a generated type may not take.
     fn reserved_types(&self) -> &'static [&'static str];
 
+    /// Names that a table, a reducer or a field may not take.
+    fn reserved_members(&self) -> &'static [&'static str] {
+        &[]
+    }
+
     /// What something that the module calls `name` is called in this role.
     fn identifier(&self, name: &str, role: Role) -> String;
 

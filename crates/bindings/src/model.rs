@@ -171,7 +171,7 @@ impl Speller<'_> {
                 places.map(|place| members[place].clone()).collect()
             };
             Lookup {
-                identifier: self.dialect.identifier(&name, Role::Method),
+                identifier: self.method(&name),
                 is_unique: index.unique,
                 parameters: pick(&parameters),
                 columns: pick(&columns),
@@ -179,7 +179,7 @@ impl Speller<'_> {
         };
         TableModel {
             name: table.name.clone(),
-            identifier: self.dialect.identifier(&table.name, Role::Method),
+            identifier: self.method(&table.name),
             lookups: table.indexes.iter().enumerate().map(lookup).collect(),
             handle: self.names.scope.claim(format!("{title}Table")),
             columns_type: self.names.scope.claim(format!("{title}Columns")),
@@ -192,16 +192,25 @@ impl Speller<'_> {
         let returns = Field::new("value", reducer.returns.clone());
         ReducerModel {
             name: reducer.name.clone(),
-            identifier: self.dialect.identifier(&reducer.name, Role::Method),
+            identifier: self.method(&reducer.name),
             parameters: self.members(&reducer.parameters, Role::Parameter, ""),
             returns: self.member(&returns, Role::Field, returns.name.clone()),
             signature: reducer.signature(),
         }
     }
 
-    /// C# lets no member share the name of its `owner`, and two names may differ only in case.
+    fn method(&self, name: &str) -> String {
+        let identifier = self.dialect.identifier(name, Role::Method);
+        Scope::without(self.dialect.reserved_members()).claim(identifier)
+    }
+
+    /// C# lets no member of a class share the name of its `owner`, and two names may differ only in case.
     fn members(&self, fields: &[Field], role: Role, owner: &str) -> Vec<Member> {
-        let mut scope = Scope::without(&[owner]);
+        let is_plain_enum = role == Role::Variant && fields.iter().all(|it| it.ty == Type::UNIT);
+        let mut scope = match is_plain_enum {
+            true => Scope::without(&[]),
+            false => Scope::without(&[self.dialect.reserved_members(), &[owner]].concat()),
+        };
         let mut identifier = |name| scope.claim(self.dialect.identifier(name, role));
         (fields
             .iter()

@@ -15,7 +15,14 @@ pub(crate) struct TypeScript;
 
 impl Dialect for TypeScript {
     fn reserved_types(&self) -> &'static [&'static str] {
-        &["World", "Promise", "Record", "Uint8Array"]
+        &[
+            "World",
+            "CallError",
+            "RepriseError",
+            "Promise",
+            "Record",
+            "Uint8Array",
+        ]
     }
 
     fn identifier(&self, name: &str, role: Role) -> String {

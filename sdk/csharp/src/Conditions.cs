@@ -50,11 +50,9 @@ namespace Reprise
             if (value is Duration) return Literal(((Duration)value).Microseconds);
             if (value is byte[]) return $"X'{BitConverter.ToString((byte[])value).Replace("-", "")}'";
             if (value is float || value is double) return Literal(Convert.ToDouble(value));
-            if (value is string) return $"'{((string)value).Replace("'", "''")}'";
-            if (value is Identity || value is Enum) return $"'{value}'";
             if (value.GetType().IsPrimitive) return Convert.ToString(value, CultureInfo.InvariantCulture);
-            // The class of a variant has the variant's name.
-            return $"'{value.GetType().Name}'";
+            // Text, an identity, or the name of a variant.
+            return $"'{value.ToString().Replace("'", "''")}'";
         }
 
         private static string Literal(double value)

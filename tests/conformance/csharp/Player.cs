@@ -5,6 +5,7 @@
 using System;
 using System.Collections.Concurrent;
 using System.Collections.Generic;
+using System.Diagnostics;
 using System.Linq;
 using System.Text.RegularExpressions;
 using System.Threading;
@@ -71,6 +72,7 @@ internal static class Player
         Func<int, uint> number = place => uint.Parse(words[place]);
         switch (command)
         {
+            case "trust": Process.Start("cert-sync", $"--quiet --user {words[0]}").WaitForExit(); break;
             case "connect": return await Connect(words[0], words[1], words[2], words[3] == "patient");
             case "view": await world.SetView(words.Select(Query).ToArray()); break;
             case "subscribe": await world.Subscribe(words.Select(Query).ToArray()); break;

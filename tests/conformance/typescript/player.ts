@@ -1,5 +1,6 @@
 // The TypeScript client's player for the conformance suite. See ../README.md.
 
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import WebSocket from "ws";
 import { CALLER, CallError, type Piece, RepriseError, type Sample, World } from "bindings/world.js";
@@ -32,6 +33,13 @@ const INVENTION: Sample = {
 };
 
 let world: World;
+let authority: Buffer | undefined;
+
+class TrustingSocket extends WebSocket {
+  constructor(url: string) {
+    super(url, { ca: authority });
+  }
+}
 
 const show = (piece?: Piece) => (piece ? `${piece.tag}/${piece.zone}/${piece.worth}` : "-");
 const byTag = <Row extends { tag: number }>(rows: Iterable<Row>) =>
@@ -43,7 +51,7 @@ async function connect(url: string, name: string, token: string, patience: strin
     world: name,
     token: token === "-" ? undefined : token,
     patience: patience === "patient" ? PATIENT : {},
-    WebSocket,
+    WebSocket: TrustingSocket,
   });
   world.tables.piece.onInsert((row) => console.log(`insert ${show(row)}`));
   world.tables.piece.onUpdate((row, before) => console.log(`update ${show(before)} ${show(row)}`));
@@ -111,6 +119,8 @@ async function match(id: number) {
 async function obey(command: string, words: string[]): Promise<unknown[] | void> {
   const [first = 0, second = Infinity] = words.map(Number);
   switch (command) {
+    case "trust":
+      return void (authority = readFileSync(words.join(" ")));
     case "connect":
       return connect(...(words as [string, string, string, string]));
     case "view":

@@ -1,5 +1,7 @@
 //! `gamut` without a piece's worth, and with a `place` whose arguments take as many bytes as before.
 
+#[path = "../../gamut/src/awkward.rs"]
+mod awkward;
 #[path = "../../gamut/src/lasting.rs"]
 mod lasting;
 

@@ -1,5 +1,7 @@
 //! `gamut` with a new table and reducer that renumber the others, and a column in mid-row.
 
+#[path = "../../gamut/src/awkward.rs"]
+mod awkward;
 #[path = "../../gamut/src/lasting.rs"]
 mod lasting;
 

@@ -1,5 +1,6 @@
 //! What every client is tested against: see `tests/conformance`.
 
+mod awkward;
 mod lasting;
 
 use reprise_module::prelude::*;

@@ -6,6 +6,8 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::{env, thread};
 
+use tempfile::TempDir;
+
 use super::{builds, rust_player};
 use crate::rig::{PATIENCE, Stage, wait_until};
 
@@ -16,7 +18,8 @@ pub(super) struct Player {
     name: &'static str,
     commands: Box<dyn Write + Send>,
     lines: Receiver<String>,
-    process: Option<Child>,
+    /// With a folder for its settings, such as whom it trusts.
+    process: Option<(Child, TempDir)>,
     /// What its callbacks have printed.
     pub(super) reports: Vec<String>,
     /// The pieces that it would hold if it went by its callbacks alone.
@@ -42,15 +45,14 @@ impl Player {
     /// One for each client, connected as guests to one node, and watching these queries.
     pub(super) fn all_at(stage: &Stage, node: usize, queries: &str) -> Vec<Self> {
         let mut players = Self::all();
-        for player in &mut players {
-            player.ask(&format!(
-                "connect {} {} - usual",
-                stage.urls[node],
-                stage.world()
-            ));
-            player.ask(&format!("view {queries}"));
-        }
+        (players.iter_mut()).for_each(|player| player.join(stage, node, queries));
         players
+    }
+
+    pub(super) fn join(&mut self, stage: &Stage, node: usize, queries: &str) {
+        let (url, world) = (&stage.urls[node], stage.world());
+        self.ask(&format!("connect {url} {world} - usual"));
+        self.ask(&format!("view {queries}"));
     }
 
     fn in_rust() -> Self {
@@ -61,6 +63,8 @@ impl Player {
     }
 
     fn spawn(name: &'static str, mut command: Command) -> Self {
+        let settings = TempDir::new().unwrap();
+        command.env("XDG_CONFIG_HOME", settings.path());
         let spawned = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let mut process = spawned.expect("`./x test` installs what the players need");
         let output = BufReader::new(process.stdout.take().unwrap());
@@ -73,7 +77,7 @@ impl Player {
         });
 
         let mut player = Self::new(name, Box::new(process.stdin.take().unwrap()), lines);
-        player.process = Some(process);
+        player.process = Some((process, settings));
         player
     }
 
@@ -192,7 +196,7 @@ impl Drop for Player {
             let latest = &self.reports[self.reports.len().saturating_sub(12)..];
             eprintln!("--- {}, in the end, reported {latest:?}", self.name);
         }
-        if let Some(process) = &mut self.process {
+        if let Some((process, _)) = &mut self.process {
             _ = process.kill();
             _ = process.wait();
         }

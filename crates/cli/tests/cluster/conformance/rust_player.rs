@@ -8,7 +8,10 @@ use reprise_client::typed::CallError;
 use reprise_client::{Config, Event, Patience, RowChange, ViewChange};
 use reprise_types::{Blob, Data, Error, Identity, Timestamp};
 
-use super::world::*;
+use super::world::{
+    Label, Piece, Sample, SampleFigure, SampleFigurePath, SampleMood, SamplePair, Tally, Tick,
+    World,
+};
 
 /// What follows `error` in an answer.
 struct Trouble(String);
@@ -35,12 +38,17 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
     // One worker, so that tasks run in the order in which they are woken.
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(1).enable_all().build().unwrap();
-    let mut player = None;
+    let (mut player, mut authority) = (None, None);
     for line in commands.lines().map_while(Result::ok) {
         let answer = runtime.block_on(async {
             match (&line.split(' ').collect::<Vec<_>>()[..], &player) {
+                (&["trust", file], _) => {
+                    authority = Some(file.into());
+                    Ok(Vec::new())
+                }
                 (&["connect", url, name, token, patience], _) => {
-                    let config = config(url, token, patience);
+                    let mut config = config(url, token, patience);
+                    config.authority.clone_from(&authority);
                     let connected = Player::connect(config, name, say.clone()).await?;
                     player.insert(connected).credentials().await
                 }

@@ -10,10 +10,13 @@ pub type World = typed::World<Tables>;
 
 #[derive(Default)]
 pub struct Tables {
+    pub from: FromTable,
     pub label: LabelTable,
     pub piece: PieceTable,
     pub sample: SampleTable,
+    pub tables: TablesTable,
     pub tally: TallyTable,
+    pub world: WorldTable,
 }
 
 impl typed::Bindings for Tables {
@@ -21,25 +24,34 @@ impl typed::Bindings for Tables {
 
     const EXPECTED: reprise_client::Expected = reprise_client::Expected {
         tables: &[
+            <From as typed::Row>::SHAPE,
             <Label as typed::Row>::SHAPE,
             <Piece as typed::Row>::SHAPE,
             <Sample as typed::Row>::SHAPE,
+            <Tables_ as typed::Row>::SHAPE,
             <Tally as typed::Row>::SHAPE,
+            <World_ as typed::Row>::SHAPE,
+            <Packing as typed::Row>::SHAPE,
             <Tick as typed::Row>::SHAPE,
         ],
         reducers: &[
             ("bump", "{} -> u64"),
             ("place", "{tag: u32, zone: u32, worth: i64} -> {}"),
+            ("reducers", "{new: option<(Value: u8 | Packing: {task: option<{}>} | WorldValue)>, client: list<u8>, in} -> option<(Value: u8 | Packing: {task: option<{}>} | WorldValue)>"),
             ("store", "{id: u32, sample: {id: u32, class: bool, byte: u8, short: u16, long: u64, tiny: i8, small: i16, int: i32, large: i64, float: f32, double: f64, type: string, blob: bytes, sample: identity, time: timestamp, span: duration, maybe: option<u32>, note: option<string>, mood: (Calm | Wild), figure: (Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>), pair: {0: u8, 1: option<(Calm | Wild)>}, grid: list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)>>>}} -> {id: u32, class: bool, byte: u8, short: u16, long: u64, tiny: i8, small: i16, int: i32, large: i64, float: f32, double: f64, type: string, blob: bytes, sample: identity, time: timestamp, span: duration, maybe: option<u32>, note: option<string>, mood: (Calm | Wild), figure: (Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>), pair: {0: u8, 1: option<(Calm | Wild)>}, grid: list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)>>>}"),
             ("stumble", "{excuse: string} -> {}"),
         ],
     };
 
     fn follow(&mut self, update: &mut typed::Update<'_>) {
+        update.write_to(&mut self.from.0);
         update.write_to(&mut self.label.0);
         update.write_to(&mut self.piece.0);
         update.write_to(&mut self.sample.0);
+        update.write_to(&mut self.tables.0);
         update.write_to(&mut self.tally.0);
+        update.write_to(&mut self.world.0);
+        update.note_events::<Packing>();
         update.note_events::<Tick>();
     }
 }
@@ -47,7 +59,7 @@ impl typed::Bindings for Tables {
 #[derive(Clone)]
 pub struct Reducers(typed::Caller);
 
-impl From<typed::Caller> for Reducers {
+impl std::convert::From<typed::Caller> for Reducers {
     fn from(caller: typed::Caller) -> Self {
         Self(caller)
     }
@@ -62,12 +74,33 @@ impl Reducers {
         self.0.call("place", &[&tag, &zone, &worth])
     }
 
+    pub fn reducers(&self, new: Option<WorldValue>, client: Vec<u8>, r#in: ()) -> typed::Call<Option<WorldValue>> {
+        self.0.call("reducers", &[&new, &client, &r#in])
+    }
+
     pub fn store(&self, id: u32, sample: Sample) -> typed::Call<Sample> {
         self.0.call("store", &[&id, &sample])
     }
 
     pub fn stumble(&self, excuse: String) -> typed::Call<()> {
         self.0.call("stumble", &[&excuse])
+    }
+}
+
+#[derive(Default)]
+pub struct FromTable(typed::Table<From>);
+
+impl std::ops::Deref for FromTable {
+    type Target = typed::Table<From>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl FromTable {
+    pub fn get(&self, row: u8) -> Option<&From> {
+        self.0.matching(0, typed::key(&[&row])).next()
     }
 }
 
@@ -131,6 +164,23 @@ impl SampleTable {
 }
 
 #[derive(Default)]
+pub struct TablesTable(typed::Table<Tables_>);
+
+impl std::ops::Deref for TablesTable {
+    type Target = typed::Table<Tables_>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl TablesTable {
+    pub fn get(&self, default: u8) -> Option<&Tables_> {
+        self.0.matching(0, typed::key(&[&default])).next()
+    }
+}
+
+#[derive(Default)]
 pub struct TallyTable(typed::Table<Tally>);
 
 impl std::ops::Deref for TallyTable {
@@ -144,6 +194,48 @@ impl std::ops::Deref for TallyTable {
 impl TallyTable {
     pub fn get(&self, owner: types::Identity) -> Option<&Tally> {
         self.0.matching(0, typed::key(&[&owner])).next()
+    }
+}
+
+#[derive(Default)]
+pub struct WorldTable(typed::Table<World_>);
+
+impl std::ops::Deref for WorldTable {
+    type Target = typed::Table<World_>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl WorldTable {
+    pub fn get(&self, world: u32) -> Option<&World_> {
+        self.0.matching(0, typed::key(&[&world])).next()
+    }
+
+    pub fn by_class(&self, function: u32, params: u32) -> impl std::iter::Iterator<Item = &World_> {
+        self.0.matching(1, typed::key(&[&function, &params]))
+    }
+}
+
+impl typed::Row for From {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "from",
+        columns: &[
+            ("row", "u8"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.row]),
+    ];
+}
+
+impl From {
+    pub const ROW: typed::Column<Self, u8> = typed::Column::new("row");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
     }
 }
 
@@ -262,6 +354,27 @@ impl Sample {
     }
 }
 
+impl typed::Row for Tables_ {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "tables",
+        columns: &[
+            ("default", "u8"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.default]),
+    ];
+}
+
+impl Tables_ {
+    pub const DEFAULT: typed::Column<Self, u8> = typed::Column::new("default");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
 impl typed::Row for Tally {
     const SHAPE: reprise_client::Shape = reprise_client::Shape {
         table: "tally",
@@ -279,6 +392,57 @@ impl typed::Row for Tally {
 impl Tally {
     pub const OWNER: typed::Column<Self, types::Identity> = typed::Column::new("owner");
     pub const COUNT: typed::Column<Self, u64> = typed::Column::new("count");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
+impl typed::Row for World_ {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "world",
+        columns: &[
+            ("world", "u32"),
+            ("function", "u32"),
+            ("params", "u32"),
+            ("to_string", "u32"),
+            ("keys", "u32"),
+            ("value", "(Value: u8 | Packing: {task: option<{}>} | WorldValue)"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+        |row| typed::key(&[&row.world]),
+        |row| typed::key(&[&row.function, &row.params]),
+    ];
+}
+
+impl World_ {
+    pub const WORLD: typed::Column<Self, u32> = typed::Column::new("world");
+    pub const FUNCTION: typed::Column<Self, u32> = typed::Column::new("function");
+    pub const PARAMS: typed::Column<Self, u32> = typed::Column::new("params");
+    pub const TO_STRING: typed::Column<Self, u32> = typed::Column::new("to_string");
+    pub const KEYS: typed::Column<Self, u32> = typed::Column::new("keys");
+    pub const VALUE: typed::Column<Self, WorldValue> = typed::Column::new("value");
+
+    pub fn all() -> typed::Query<Self> {
+        typed::Query::default()
+    }
+}
+
+impl typed::Row for Packing {
+    const SHAPE: reprise_client::Shape = reprise_client::Shape {
+        table: "packing",
+        columns: &[
+            ("task", "option<{}>"),
+        ],
+    };
+
+    const KEYS: &[fn(&Self) -> Vec<u8>] = &[
+    ];
+}
+
+impl Packing {
 
     pub fn all() -> typed::Query<Self> {
         typed::Query::default()
@@ -309,9 +473,21 @@ impl Tick {
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
+pub struct From {
+    pub row: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
 pub struct Label {
     pub tag: u32,
     pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct Packing {
+    pub task: Option<()>,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
@@ -353,6 +529,12 @@ pub struct Sample {
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
 #[data(crate = types)]
+pub struct Tables_ {
+    pub default: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
 pub struct Tally {
     pub owner: types::Identity,
     pub count: u64,
@@ -363,6 +545,17 @@ pub struct Tally {
 pub struct Tick {
     pub owner: types::Identity,
     pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct World_ {
+    pub world: u32,
+    pub function: u32,
+    pub params: u32,
+    pub to_string: u32,
+    pub keys: u32,
+    pub value: WorldValue,
 }
 
 #[derive(Clone, Debug, PartialEq, typed::Data)]
@@ -409,6 +602,24 @@ impl typed::Literal for SampleFigure {
             Self::Nothing => "Nothing",
             Self::Circle(_) => "Circle",
             Self::Path(_) => "Path",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub enum WorldValue {
+    Value(u8),
+    Packing(Packing),
+    WorldValue_,
+}
+
+impl typed::Literal for WorldValue {
+    fn sql(&self) -> String {
+        typed::Literal::sql(match self {
+            Self::Value(_) => "Value",
+            Self::Packing(_) => "Packing",
+            Self::WorldValue_ => "WorldValue",
         })
     }
 }

@@ -47,7 +47,7 @@ impl Stage {
         stage
     }
 
-    pub(super) fn of_size(
+    pub(crate) fn of_size(
         nodes: usize,
         module: &str,
         worlds: &[&'static str],

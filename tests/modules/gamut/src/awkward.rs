@@ -1,0 +1,49 @@
+//! Names that collide with a language's words, or with the bindings' own. They only have to compile.
+
+use reprise_module::prelude::*;
+
+#[table(public, index(class(function, params)))]
+struct World {
+    #[key]
+    world: u32,
+    function: u32,
+    params: u32,
+    to_string: u32,
+    keys: u32,
+    value: Choice,
+}
+
+#[table(public)]
+struct Tables {
+    #[key]
+    default: u8,
+}
+
+#[table(public, name = "from")]
+struct Origin {
+    #[key]
+    row: u8,
+}
+
+#[event(public)]
+struct Packing {
+    task: Option<()>,
+}
+
+#[derive(Data)]
+enum Choice {
+    Value(u8),
+    Packing(Packing),
+    WorldValue,
+}
+
+#[reducer]
+fn reducers(
+    _tx: &mut Tx,
+    new: Option<Choice>,
+    client: Vec<u8>,
+    r#in: (),
+) -> Result<Option<Choice>> {
+    _ = (client, r#in);
+    Ok(new)
+}
