@@ -122,7 +122,8 @@ impl Feeds {
         let mut ended = Vec::new();
         for (id, mut feed) in moving {
             if let Some(query) = passage.carry(&feed.query) {
-                (feed.anchors, feed.query) = (self.choose_anchors(&query), query);
+                let anchors = self.choose_anchors(&query);
+                feed.replan(query, anchors);
                 self.register(id, &feed);
                 self.by_query.insert(feed.query.clone(), id);
             } else {

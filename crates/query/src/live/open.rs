@@ -51,27 +51,39 @@ impl FeedId {
     }
 }
 
+impl Shortcut {
+    fn for_sides_of(query: &LiveQuery) -> [Self; 2] {
+        let mut shortcuts = [Self::None; 2];
+        for (shortcut, side) in shortcuts.iter_mut().zip(query.sides()) {
+            *shortcut = match side.filter.as_point() {
+                Some((place, number)) => Self::Equals { place, number },
+                None if side.filter == Filter::ALWAYS => Self::Always,
+                None => Self::None,
+            };
+        }
+        shortcuts
+    }
+}
+
 impl Feed {
     pub(super) fn new(query: LiveQuery, anchors: Option<Anchors>) -> Self {
         let comparisons = query.sides().map(|side| side.filter.comparisons()).sum();
-        let mut shortcuts = [Shortcut::None; 2];
-        for (shortcut, side) in shortcuts.iter_mut().zip(query.sides()) {
-            *shortcut = match side.filter.as_point() {
-                Some((place, number)) => Shortcut::Equals { place, number },
-                None if side.filter == Filter::ALWAYS => Shortcut::Always,
-                None => Shortcut::None,
-            };
-        }
         Self {
             // A whole table has none, so it can always be watched.
             unindexed_comparisons: if anchors.is_some() { 0 } else { comparisons },
-            shortcuts,
+            shortcuts: Shortcut::for_sides_of(&query),
             query,
             anchors,
             holders: 1,
             has_ended: false,
             comparisons,
         }
+    }
+
+    /// Takes the same query under a new schema, in which its columns may have moved.
+    pub(super) fn replan(&mut self, query: LiveQuery, anchors: Option<Anchors>) {
+        self.shortcuts = Shortcut::for_sides_of(&query);
+        (self.query, self.anchors) = (query, anchors);
     }
 
     /// It never changes, so what was charged for the feed is what is given back.
