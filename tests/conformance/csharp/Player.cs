@@ -93,9 +93,9 @@ internal static class Player
         return new string[0];
     }
 
-    private static async Task<string[]> Connect(string url, string name, string token, bool isPatient)
+    private static async Task<string[]> Connect(string urls, string name, string token, bool isPatient)
     {
-        var options = new Options(name, url) { Token = token == "-" ? null : token };
+        var options = new Options(name, urls.Split(',')) { Token = token == "-" ? null : token };
         if (isPatient) options.PingAfterMs = options.LeaveAfterMs = options.IdleMs = 600000;
         world = new World(options);
         var welcome = new TaskCompletionSource<string>();

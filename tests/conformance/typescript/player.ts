@@ -45,9 +45,9 @@ const show = (piece?: Piece) => (piece ? `${piece.tag}/${piece.zone}/${piece.wor
 const byTag = <Row extends { tag: number }>(rows: Iterable<Row>) =>
   [...rows].sort((left, right) => left.tag - right.tag);
 
-async function connect(url: string, name: string, token: string, patience: string) {
+async function connect(urls: string, name: string, token: string, patience: string) {
   world = await World.connect({
-    nodes: [url],
+    nodes: urls.split(","),
     world: name,
     token: token === "-" ? undefined : token,
     patience: patience === "patient" ? PATIENT : {},

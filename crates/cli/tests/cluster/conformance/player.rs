@@ -45,13 +45,12 @@ impl Player {
     /// One for each client, connected as guests to one node, and watching these queries.
     pub(super) fn all_at(stage: &Stage, node: usize, queries: &str) -> Vec<Self> {
         let mut players = Self::all();
-        (players.iter_mut()).for_each(|player| player.join(stage, node, queries));
+        (players.iter_mut()).for_each(|player| player.join(stage, &stage.urls[node], queries));
         players
     }
 
-    pub(super) fn join(&mut self, stage: &Stage, node: usize, queries: &str) {
-        let (url, world) = (&stage.urls[node], stage.world());
-        self.ask(&format!("connect {url} {world} - usual"));
+    pub(super) fn join(&mut self, stage: &Stage, urls: &str, queries: &str) {
+        self.ask(&format!("connect {urls} {} - usual", stage.world()));
         self.ask(&format!("view {queries}"));
     }
 

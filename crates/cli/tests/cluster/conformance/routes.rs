@@ -1,23 +1,29 @@
 //! Finding a world: over TLS, and in a fleet where it moves.
 
 use super::player::Player;
-use crate::rig::{Stage, wait_until};
+use crate::rig::{NODES, Stage, wait_until};
 
 #[test]
-fn a_client_plays_over_tls_through_a_failover() {
+fn a_client_plays_over_tls_through_failovers() {
     let mut stage = Stage::secure("gamut");
-    let (authority, primary) = (stage.authority.clone().unwrap(), stage.leader());
+    let authority = stage.authority.clone().unwrap();
+    // Mono checks a certificate's host names, but not its addresses.
+    let urls = stage.urls.join(",").replace("127.0.0.1", "localhost");
     let mut players = Player::all();
     for player in &mut players {
         player.ask(&format!("trust {}", authority.display()));
-        player.join(&stage, primary, "zone:1");
+        player.join(&stage, &urls, "zone:1");
     }
 
-    stage.kill(primary).unwrap();
-
-    for (tag, player) in (1..).zip(&mut players) {
-        player.ask(&format!("place {tag} 1 0"));
-        assert_eq!(player.ask("pieces").split(' ').count(), tag);
+    // Whichever node a player is on, it loses it.
+    for node in NODES {
+        stage.kill(node).unwrap();
+        for player in &mut players {
+            player.ask(&format!("place 1 1 {node}"));
+            player.comes_to_hold(&format!("1/1/{node}"));
+        }
+        stage.restart(node).unwrap();
+        stage.wait_to_serve(node);
     }
 }
 

@@ -46,8 +46,8 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
                     authority = Some(file.into());
                     Ok(Vec::new())
                 }
-                (&["connect", url, name, token, patience], _) => {
-                    let mut config = config(url, token, patience);
+                (&["connect", urls, name, token, patience], _) => {
+                    let mut config = config(urls, token, patience);
                     config.authority.clone_from(&authority);
                     let connected = Player::connect(config, name, say.clone()).await?;
                     player.insert(connected).credentials().await
@@ -63,8 +63,8 @@ pub(super) fn play(commands: impl BufRead, say: Sender<String>) {
     }
 }
 
-fn config(url: &str, token: &str, patience: &str) -> Config {
-    let mut config = Config::new([url]);
+fn config(urls: &str, token: &str, patience: &str) -> Config {
+    let mut config = Config::new(urls.split(','));
     config.token = (token != "-").then(|| token.to_owned());
     if patience == "patient" {
         let long = Duration::from_secs(600);
