@@ -45,8 +45,8 @@ impl Passage {
             let old_key = old_key.iter().map(|&it| places[usize::from(it)]);
             let is_same = (&old.name, &old.visibility) == (&new.name, &new.visibility)
                 && old_key.eq(key(new).unwrap_or_default().into_iter().map(Some))
-                && (descent.function.is_none() || probe::planted("carry-converted-view"))
-                && !is_written(id);
+                && descent.function.is_none()
+                && (!is_written(id) || probe::planted("carry-written-view"));
             // Every client is told the sources, so they may not give away a private default.
             let is_secret = new.visibility == Visibility::Private && !descent.keeps_rows;
             let sources = (descent.columns.clone().into_iter()).filter(|_| !descent.keeps_rows);

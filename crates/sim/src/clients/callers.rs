@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind};
+use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind, Until};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId};
 use serde_json::Value as Json;
 
@@ -31,6 +31,8 @@ pub(crate) struct Caller {
     modules: VecDeque<Bytes>,
     opening: VecDeque<Move>,
     has_published: bool,
+    /// Whether the last module is to be published without waiting for the one before.
+    is_hasty: bool,
     task: Option<Task>,
     /// Where a node without a copy has sent it.
     sent_to: Option<NodeId>,
@@ -79,6 +81,7 @@ impl Caller {
             modules: game.map(|it| it.modules()).unwrap_or_default().into(),
             opening: game.map(|it| it.opening()).unwrap_or_default().into(),
             has_published: false,
+            is_hasty: false,
             task: None,
             sent_to: None,
             keyed: KeyedCalls::default(),
@@ -102,11 +105,17 @@ impl Caller {
         let Some((identity, _)) = self.credentials else {
             return Some(Errand::SignUp);
         };
-        let may_upgrade = self.opening.is_empty() && !is_calm && dice.one_in(10);
+        let may_upgrade = self.opening.is_empty() && !is_calm && (self.is_hasty || dice.one_in(10));
         if (!self.has_published || may_upgrade)
             && let Some(module) = self.modules.pop_front()
         {
-            return Some(Errand::Publish(module, dice.number()));
+            self.is_hasty = self.has_published && self.modules.len() == 1 && dice.one_in(4);
+            let until = if self.is_hasty {
+                Until::Begun
+            } else {
+                Until::Live
+            };
+            return Some(Errand::Publish(module, dice.number(), until));
         }
         if !history.model().is_published() || self.has_got_through {
             return None;
@@ -175,7 +184,7 @@ impl Caller {
         match &mut task.errand {
             Errand::Query(_) if !may_lag => excuse(error, history).map(|()| true),
             // Unless the rows were to blame, it is tried afresh.
-            Errand::Publish(module, key)
+            Errand::Publish(module, key, _)
                 if matches!(error.code, ErrorCode::BadModule | ErrorCode::Superseded)
                     && let Some(is_unfit) = history.model().modules.failure_of(module) =>
             {

@@ -1,6 +1,6 @@
 //! What a caller can ask for over HTTP, and what each answer must be like.
 
-use reprise_node::{Publication, RequestKind};
+use reprise_node::{Publication, RequestKind, Until};
 use reprise_types::input::Invocation;
 use reprise_types::{Bytes, Identity, Position, Type, json};
 
@@ -13,8 +13,8 @@ use crate::dice::Dice;
 pub(super) enum Errand {
     /// Gets a guest's token.
     SignUp,
-    /// A module, and the number that is its idempotency key.
-    Publish(Bytes, u64),
+    /// A module, the number that is its idempotency key, and when to be answered.
+    Publish(Bytes, u64, Until),
     Call {
         invocation: Invocation,
         key: String,
@@ -64,11 +64,12 @@ impl Errand {
     pub(super) fn request(&self, history: &History) -> RequestKind {
         match self.clone() {
             Self::SignUp => RequestKind::Guest,
-            Self::Publish(module, key) => RequestKind::Publish(Publication {
+            Self::Publish(module, key, until) => RequestKind::Publish(Publication {
+                until,
                 key: Some(key.to_string()),
                 module,
                 destroy: history.model().game.losses(),
-                ..Publication::default()
+                ceiling_us: None,
             }),
             Self::Call {
                 invocation, key, ..

@@ -3,6 +3,7 @@
 //! Columns come, go, move and change type, so the model finds each by its name in whatever schema is
 //! live, and says for itself what every upgrade does to a row.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -150,9 +151,10 @@ impl OrchardGame {
                     dice.pick(columns).name.clone(),
                     dice.magnitude(1..=self.trees as u64),
                 );
-                let sql = format!("SELECT * FROM tree WHERE {column} < {bound}");
+                let (sign, order) = *dice.pick(&[("<", Ordering::Less), ("=", Ordering::Equal)]);
+                let sql = format!("SELECT * FROM tree WHERE {column} {sign} {bound}");
                 let wants = move |state: &State, tree: &[Value]| {
-                    read(state, tree, &column).is_some_and(|it| it < bound.into())
+                    read(state, tree, &column).is_some_and(|it| it.cmp(&bound.into()) == order)
                 };
                 watch(sql, "tree", wants)
             }
