@@ -39,7 +39,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Scenario {
     /// Lanternfall: 5,000 players at 6 actions a second each, over 1 GB of state
-    BusyWorld,
+    BusyWorld(scenarios::busy_world::Plan),
     /// The busy world with more and more players, until it is no longer prompt
     Capacity(scenarios::capacity::Search),
     /// The busy world with 1,000 of its players in one place
@@ -112,7 +112,11 @@ fn main() -> ExitCode {
     let Arguments { scenario, options } = Arguments::parse();
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let result = match scenario {
-        Scenario::BusyWorld => measure(scenarios::busy_world::run, &options, seed),
+        Scenario::BusyWorld(plan) => measure(
+            |options, seed| scenarios::busy_world::run(&plan, options, seed),
+            &options,
+            seed,
+        ),
         Scenario::Capacity(search) => measure(
             |options, seed| scenarios::capacity::run(&search, options, seed),
             &options,

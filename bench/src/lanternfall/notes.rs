@@ -1,7 +1,7 @@
 //! What the players write down as they play.
 
 use reprise_client::{Cache, Verdict};
-use reprise_types::{Data, Error, FailureKind, Identity, Malformed, Moment, Position};
+use reprise_types::{Data, Error, FailureKind, Identity, Malformed, Moment, Position, Reader};
 
 use super::action::Action;
 use super::map::Chunk;
@@ -117,9 +117,10 @@ pub(super) type ItemRow = (u64, Identity, u32, String);
 
 impl Rows {
     pub(super) fn read(cache: &Cache) -> Result<Self, Malformed> {
+        // An upgrade may have added columns after those that are checked.
         fn read<T: Data>(cache: &Cache, table: &str) -> Result<Vec<T>, Malformed> {
             let table = cache.table(table).ok_or(Malformed("a table is missing"))?;
-            table.rows()
+            (table.packed().map(|row| T::unpack(&mut Reader::new(row)))).collect()
         }
 
         Ok(Self {

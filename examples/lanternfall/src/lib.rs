@@ -9,6 +9,7 @@ pub mod crafting;
 pub mod map;
 pub mod market;
 pub mod mining;
+pub mod people;
 pub mod players;
 pub mod sleepers;
 pub mod tables;

@@ -41,17 +41,8 @@ fn welcome(tx: &mut Tx, name: String) -> Result<u64> {
     })?;
     let (id, owner) = (ledger.players, tx.caller());
 
-    tx.player().insert(Player {
-        id,
-        identity: owner,
-        days_away: 0,
-        story: String::new(),
-    })?;
-    tx.avatar().insert(Avatar {
-        id,
-        name,
-        crafted: 0,
-    })?;
+    tx.player().insert(Player::new(id, owner, String::new()))?;
+    tx.avatar().insert(Avatar::new(id, name))?;
     tx.vitals().insert(Vitals {
         owner,
         stamina: MAX_STAMINA,

@@ -51,12 +51,11 @@ pub fn load_sleepers(tx: &mut Tx, first: u64, count: u32, seed: u64) -> Result {
 fn load_sleeper(tx: &mut Tx, number: u64, noise: &mut Noise) -> Result {
     // As scattered as real identities are, so that sleepers lie among the living in every index.
     let identity = Identity(u128::from(noise.next()) << 64 | u128::from(number));
-    tx.player().insert(Player {
-        id: FIRST_SLEEPER_ID + number,
+    tx.player().insert(Player::new(
+        FIRST_SLEEPER_ID + number,
         identity,
-        days_away: 0,
-        story: noise.text(),
-    })?;
+        noise.text(),
+    ))?;
     for id in ids(number, ITEMS_EACH) {
         tx.item().insert(Item {
             id,

@@ -7,6 +7,8 @@
 
 use reprise_module::prelude::*;
 
+pub use crate::people::*;
+
 /// The key of a table that has one row.
 pub const ONLY_ROW: u8 = 0;
 
@@ -51,28 +53,6 @@ pub struct Terrain {
     pub growth: u32,
     /// The stamina that each tile costs, row by row.
     pub tiles: Blob,
-}
-
-/// Ties a player's identity, which is their own business, to the id that others know them by.
-#[table]
-#[derive(Clone, Debug, PartialEq)]
-pub struct Player {
-    #[key]
-    pub id: u64,
-    #[unique]
-    pub identity: Identity,
-    pub days_away: u32,
-    pub story: String,
-}
-
-/// How a player looks to others.
-#[table(public)]
-#[derive(Clone, Debug, PartialEq)]
-pub struct Avatar {
-    #[key]
-    pub id: u64,
-    pub name: String,
-    pub crafted: u32,
 }
 
 /// Where a player stands, while they are in the world.

@@ -291,7 +291,7 @@ impl Bot for Player {
             }
             Event::Updated { missed_events, .. } => {
                 self.guest.chats_heard.take_if(|_| missed_events);
-                if std::mem::take(&mut self.guest.is_adrift) {
+                if std::mem::take(&mut self.guest.is_adrift) || missed_events {
                     notes.restorations.push(Restoration {
                         visit: self.guest.visit,
                         at: now,
