@@ -19,7 +19,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A world of a cluster.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub(crate) struct Target {
     /// The world's name
     #[arg(long, short, env = "REPRISE_WORLD", value_parser = path_step)]
@@ -29,7 +29,7 @@ pub(crate) struct Target {
 }
 
 /// Where, and as whom.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub(crate) struct Cluster {
     /// A node's URL, or several separated by commas
     #[arg(long = "url", value_name = "URL", env = "REPRISE_URL")]

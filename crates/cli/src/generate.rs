@@ -1,14 +1,17 @@
 //! `reprise generate`: typed bindings for a module, in a game's own language.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use reprise_bindings::{Audience, Language};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use serde_json::json;
 
 use crate::output::Output;
+use crate::project::write_if_changed;
+use crate::publish::read_module;
+
+pub(crate) const USUAL_NAMESPACE: &str = "Bindings";
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -28,12 +31,12 @@ pub(crate) struct Generate {
     #[arg(long)]
     owner: bool,
     /// For C#, where the bindings are declared
-    #[arg(long, default_value = "Bindings")]
+    #[arg(long, default_value = USUAL_NAMESPACE)]
     namespace: String,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum LanguageName {
+pub(crate) enum LanguageName {
     /// Also for JavaScript: it needs no package and no build step
     #[value(alias = "ts", alias = "javascript", alias = "js")]
     Typescript,
@@ -44,20 +47,25 @@ enum LanguageName {
     Rust,
 }
 
+impl LanguageName {
+    /// Only C# has a use for the namespace.
+    pub(crate) fn in_namespace(self, namespace: &str) -> Language<'_> {
+        match self {
+            Self::Typescript => Language::TypeScript,
+            Self::Csharp => Language::CSharp { namespace },
+            Self::Rust => Language::Rust,
+        }
+    }
+}
+
 impl Generate {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let language = match self.language {
-            LanguageName::Typescript => Language::TypeScript,
-            LanguageName::Csharp => Language::CSharp {
-                namespace: &self.namespace,
-            },
-            LanguageName::Rust => Language::Rust,
-        };
+        let language = self.language.in_namespace(&self.namespace);
         let audience = match self.owner {
             true => Audience::Owner,
             false => Audience::Players,
         };
-        let module = crate::requests::read_module(&self.path)?;
+        let module = read_module(&self.path, output)?;
         let files = write_bindings(&module, language, audience, &self.out)?;
         output.show(&json!({ "files": files }), || {
             format!("wrote the bindings to {}", self.out.display())
@@ -75,12 +83,7 @@ pub(crate) fn write_bindings(
     let module = Runtime::new(Compilation::Parallel)?.load(module, METERING_VERSION)?;
     let write = |file: reprise_bindings::File| {
         let path = folder.join(file.path);
-        if !fs::read_to_string(&path).is_ok_and(|old| old == file.text) {
-            let written = fs::create_dir_all(path.parent().unwrap_or(folder))
-                .and_then(|()| fs::write(&path, file.text));
-            written.with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        Ok(path)
+        write_if_changed(&path, &file.text).map(|()| path)
     };
     let files = reprise_bindings::generate(module.schema(), language, audience);
     files.into_iter().map(write).collect()

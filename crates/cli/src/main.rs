@@ -3,13 +3,17 @@
 mod api;
 mod backup;
 mod cluster;
+mod completions;
 mod fleet;
 mod generate;
 mod node;
 mod output;
 mod past;
+mod project;
+mod publish;
 mod quota;
 mod requests;
+mod sql;
 mod subscribe;
 mod tokens;
 mod verify;
@@ -27,6 +31,10 @@ static ALLOCATOR: reprise_heap::Allocator = reprise_heap::Allocator;
 /// A replicated database for persistent game worlds.
 #[derive(Parser)]
 #[command(name = "reprise", version)]
+#[command(after_help = "To start:
+  reprise new meadow
+
+Each command's --help has examples.")]
 struct Arguments {
     /// Print results and errors as JSON, one object to a line
     #[arg(long, global = true, display_order = 100)]
@@ -37,19 +45,23 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Make a project: a module, its tests and a page that plays it
+    New(project::New),
+    /// Run a project on this machine, and publish it again whenever it is saved
+    Dev(project::Dev),
     /// Run one node in the foreground, or list, drain or retire nodes
     Node(Box<node::Command>),
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
-    /// Build a module and publish it, creating the world if it is new
-    Publish(requests::Publish),
+    /// Build a module, and create a world with it or upgrade worlds that are being played
+    Publish(publish::Publish),
     /// Write typed bindings for a module, and the client that they need
     Generate(generate::Generate),
     /// Run a reducer once
     Call(requests::Call),
-    /// Run a query once
-    Sql(requests::Sql),
+    /// Run a query, or a shell of them
+    Sql(sql::Sql),
     /// Watch live queries until interrupted
     Subscribe(subscribe::Subscribe),
     /// Show what a world's module has logged
@@ -91,11 +103,15 @@ enum Command {
     Token(tokens::Tokens),
     /// Run whole clusters through faults in simulated time, and check every promise
     Sim(reprise_sim::Command),
+    /// Print a script that has a shell complete these commands
+    Completions(completions::Completions),
 }
 
 impl Command {
     fn run(self, output: Output) -> Result<()> {
         match self {
+            Self::New(new) => new.run(output),
+            Self::Dev(dev) => dev.run(output),
             Self::Node(node) => node.run(output),
             Self::Cluster(command) => command.run(output),
             Self::Publish(publish) => publish.run(output),
@@ -121,12 +137,14 @@ impl Command {
             Self::Copy(command) => command.run(output),
             Self::Token(command) => command.run(output),
             Self::Sim(sim) => sim.run(output.json),
+            Self::Completions(completions) => completions.run(Arguments::command()),
         }
     }
 }
 
 fn main() -> ExitCode {
-    let matches = node::read_arguments(Arguments::command());
+    let grammar = project::local::default_to_running_project(Arguments::command());
+    let matches = node::read_arguments(grammar);
     let Arguments { json, command } =
         match matches.and_then(|it| Ok(Arguments::from_arg_matches(&it)?)) {
             Ok(arguments) => arguments,
@@ -140,5 +158,36 @@ fn main() -> ExitCode {
         Err(error) if error.is::<verify::Unsound>() => ExitCode::FAILURE,
         Err(error) if error.is::<past::Differs>() => ExitCode::FAILURE,
         Err(error) => output.fail(&error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn examples(command: &clap::Command) -> Vec<String> {
+        let help = command.get_after_help().map(ToString::to_string);
+        let help = help.unwrap_or_default().replace("\\\n", " ");
+        let own = help.lines().filter(|line| line.starts_with("  reprise "));
+        let nested = command.get_subcommands().flat_map(examples);
+        own.map(str::to_owned).chain(nested).collect()
+    }
+
+    #[test]
+    fn every_example_in_the_help_is_a_valid_command() {
+        let variables = [
+            ("REPRISE_URL", "http://localhost"),
+            ("REPRISE_WORLD", "meadow"),
+        ];
+        let variables = variables
+            .map(|(name, value)| (name.into(), value.into()))
+            .into();
+        let grammar = project::local::with_defaults(Arguments::command(), &variables);
+        for line in examples(&Arguments::command()) {
+            let words = shlex::split(&line).unwrap().into_iter();
+            let words = words.take_while(|word| !["<", ">", "|"].contains(&word.as_str()));
+            let parsed = grammar.clone().try_get_matches_from(words);
+            parsed.unwrap_or_else(|error| panic!("{line}: {error}"));
+        }
     }
 }

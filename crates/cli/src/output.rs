@@ -2,13 +2,17 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use comfy_table::{Table, presets};
+use indicatif::{ProgressBar, ProgressStyle};
 use reprise_types::Error;
 use serde_json::{Value, json};
 
 use crate::api::Refusal;
+
+const SPINNER_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Output {
@@ -22,6 +26,23 @@ impl Output {
             false => for_people(),
         };
         Ok(writeln!(io::stdout(), "{text}")?)
+    }
+
+    /// Shows that something is going on, on a terminal, until it is dropped.
+    pub(crate) fn spinner(self, activity: &'static str) -> ProgressBar {
+        if self.json {
+            return ProgressBar::hidden();
+        }
+        let spinner = ProgressBar::new_spinner().with_style(style("{spinner} {msg} {elapsed}"));
+        spinner.enable_steady_tick(SPINNER_INTERVAL);
+        spinner.with_message(activity)
+    }
+
+    /// The same, for work that can be counted.
+    pub(crate) fn bar(self, activity: &'static str, total: u64) -> ProgressBar {
+        let bar = self.spinner(activity);
+        count_up(&bar, activity, 0, total);
+        bar
     }
 
     pub(crate) fn fail(self, error: &anyhow::Error) -> ExitCode {
@@ -45,6 +66,20 @@ impl Output {
         }
         ExitCode::FAILURE
     }
+}
+
+/// Makes a spinner a bar, if it is not one, and says how far it has come.
+pub(crate) fn count_up(bar: &ProgressBar, activity: &'static str, done: u64, total: u64) {
+    bar.set_style(style(
+        "{spinner} {msg} {bar:30} {human_pos} of {human_len}, {eta} left",
+    ));
+    bar.set_message(activity);
+    bar.set_length(total);
+    bar.set_position(done);
+}
+
+fn style(template: &str) -> ProgressStyle {
+    ProgressStyle::with_template(template).expect("the template is well formed")
 }
 
 /// A value without the quotes that JSON puts around a string.

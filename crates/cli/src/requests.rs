@@ -1,54 +1,20 @@
 //! The commands that are HTTP requests.
 
-use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use anyhow::{Context, Result};
-use reprise_past::Point;
 use serde_json::{Map, Value, json};
 
 use crate::api::{Request, Target, path_step};
-use crate::output::{Output, list, plain, rows_table, table};
-use crate::past::{Namesakes, Source, point, show};
+use crate::output::{Output, list, plain, table};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
-pub(crate) struct Publish {
-    /// The module's folder, or a built `.wasm` file
-    path: PathBuf,
-    /// The most work that a reducer may declare, in microseconds
-    #[arg(long)]
-    ceiling_us: Option<u32>,
-    #[command(flatten)]
-    target: Target,
-}
-
-impl Publish {
-    pub(crate) fn run(self, output: Output) -> Result<()> {
-        let module = read_module(&self.path)?;
-        let path = match self.ceiling_us {
-            Some(ceiling) => format!("publish?ceiling_us={ceiling}"),
-            None => "publish".to_owned(),
-        };
-        let answer = self.target.send(Request::post(path, module))?;
-        let (world, position) = (self.target.world, &answer["position"]);
-        output.show(&answer, || {
-            format!("published to {world} at position {position}")
-        })
-    }
-}
-
-/// Builds a module's folder, or reads one that is built.
-pub(crate) fn read_module(path: &Path) -> Result<Vec<u8>> {
-    match path.is_dir() {
-        true => reprise_builder::build_module(path),
-        false => fs::read(path).with_context(|| format!("cannot read {}", path.display())),
-    }
-}
-
-#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  reprise call transfer from=1 to=2 amount=50 --world bank
+  reprise call grant name=ann --key welcome-gift-ann")]
 pub(crate) struct Call {
     /// The reducer's name
     #[arg(value_parser = path_step)]
@@ -95,46 +61,8 @@ fn arguments(words: &[String]) -> Result<Value> {
 }
 
 #[derive(clap::Args)]
-#[command(mut_arg("urls", |it| it.required(false).required_unless_present("at")))]
-pub(crate) struct Sql {
-    /// A SELECT
-    query: String,
-    /// Read the node's own copy as it is, which may lack the latest writes
-    #[arg(long)]
-    local: bool,
-    /// Ask the past instead of the cluster: a position, `latest`, a time in UTC, or an age (`15m ago`)
-    #[arg(long, value_name = "POINT", value_parser = point, conflicts_with = "local")]
-    at: Option<Point>,
-    #[command(flatten)]
-    target: Target,
-    #[command(flatten)]
-    source: Source,
-}
-
-impl Sql {
-    pub(crate) fn run(self, output: Output) -> Result<()> {
-        let answer = if let Some(point) = self.at {
-            let past = self
-                .source
-                .open(&self.target.world, Namesakes::TakeLatest)?;
-            reprise_types::json::from_rows(&past.state_at(point)?.query(&self.query)?)?
-        } else {
-            let freshness = if self.local { "local" } else { "latest" };
-            let request = Request::post(format!("sql?freshness={freshness}"), self.query);
-            self.target.send(request.repeatable())?
-        };
-        output.show(&answer, || {
-            let (rows, position) = (list(&answer["rows"]), &answer["position"]);
-            let Some(table) = rows_table(rows) else {
-                return format!("no rows at position {position}");
-            };
-            let count = show::count(rows.len() as u64, "row");
-            format!("{table}\n{count} at position {position}")
-        })
-    }
-}
-
-#[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise logs --world meadow --follow")]
 pub(crate) struct Logs {
     /// Leave out lines from this position and before
     #[arg(long, default_value_t = 0)]
@@ -149,25 +77,31 @@ pub(crate) struct Logs {
 impl Logs {
     pub(crate) fn run(mut self, output: Output) -> Result<()> {
         loop {
-            let request = Request::get(format!("logs?after={}", self.after));
-            let answer = self.target.send(request)?;
-            for line in list(&answer["lines"]) {
-                output.show(line, || {
-                    let fields = ["position", "level", "reducer", "message"];
-                    let [position, level, reducer, message] = fields.map(|it| plain(&line[it]));
-                    format!("{position:>8} {level:<5} {reducer}: {message}")
-                })?;
-            }
+            self.after = show_logs(&self.target, self.after, output)?;
             if !self.follow {
                 return Ok(());
             }
-            self.after = self.after.max(answer["position"].as_u64().unwrap_or(0));
             thread::sleep(FOLLOW_INTERVAL);
         }
     }
 }
 
+/// Shows the lines after a position, and returns the position to go on from.
+pub(crate) fn show_logs(target: &Target, after: u64, output: Output) -> Result<u64> {
+    let answer = target.send(Request::get(format!("logs?after={after}")))?;
+    for line in list(&answer["lines"]) {
+        output.show(line, || {
+            let fields = ["position", "level", "reducer", "message"];
+            let [position, level, reducer, message] = fields.map(|it| plain(&line[it]));
+            format!("{position:>8} {level:<5} {reducer}: {message}")
+        })?;
+    }
+    Ok(after.max(answer["position"].as_u64().unwrap_or(0)))
+}
+
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise status --world meadow")]
 pub(crate) struct Status {
     #[command(flatten)]
     target: Target,
@@ -225,6 +159,8 @@ impl Status {
 }
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise failover --world meadow")]
 pub(crate) struct Failover {
     #[command(flatten)]
     target: Target,
@@ -241,6 +177,8 @@ impl Failover {
 }
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise fail-input 1207 --world meadow")]
 pub(crate) struct FailInput {
     /// The position that `reprise status` says the copies are stopped at
     position: u64,

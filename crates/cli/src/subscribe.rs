@@ -10,6 +10,8 @@ use crate::api::Target;
 use crate::output::Output;
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise subscribe 'SELECT * FROM account WHERE id < 10' --world bank")]
 pub(crate) struct Subscribe {
     /// One or more SELECTs
     #[arg(required = true)]

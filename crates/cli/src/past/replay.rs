@@ -9,7 +9,7 @@ use serde_json::{Value as Json, json};
 use super::Passage;
 use super::show::{self, FAINT, GOOD, STRONG, count, indent, paint, thousands};
 use crate::output::{Output, rows_table};
-use crate::requests::read_module;
+use crate::publish::read_module;
 
 /// The differences that are shown in full. `--json` has one of each kind for every reducer.
 const DIFFERENCES_SHOWN: usize = 3;
@@ -37,7 +37,7 @@ pub(crate) struct Differs;
 
 impl Replay {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let module = read_module(&self.module)?.into();
+        let module = read_module(&self.module, output)?.into();
         let (past, span) = self.passage.open()?;
         let rehearsal = past.rehearse(span, &module, self.isolate)?;
         output.show(&json!(rehearsal), || describe(&rehearsal, self.isolate))?;

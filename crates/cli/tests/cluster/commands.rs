@@ -1,7 +1,7 @@
 //! The binary as a person uses it.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Seek, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -46,6 +46,15 @@ fn call_sql_logs_status_and_failover_speak_to_people_and_to_programs() {
         json(&query)[0]["rows"],
         json!([{"text": "hello"}, {"text": "again"}])
     );
+
+    let mut shell = reprise(&stage, &["sql"]);
+    let mut script = tempfile::tempfile().unwrap();
+    write!(script, ".tables\nSELECT COUNT(*) FROM note;\n").unwrap();
+    script.rewind().unwrap();
+    let printed = output(shell.stdin(script)).unwrap();
+    assert_says(&printed, "text: string");
+    assert_says(&printed, "1 row at position");
+    assert_says(text(&["completions", "bash"]).unwrap(), "--destroy");
 
     stage.run("mutter", json!({"text": "rhubarb"}));
     stage.settle();

@@ -29,6 +29,8 @@ mod security;
 mod snapshots;
 mod throttling;
 mod time_travel;
+mod tutorial;
+mod upgrades;
 mod verify;
 mod views;
 mod visibility;

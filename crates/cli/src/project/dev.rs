@@ -1,0 +1,135 @@
+//! `reprise dev`: a local cluster that follows a project's source.
+//!
+//! It publishes just as `reprise publish` does, so an upgrade that works here has been through the
+//! same plan, the same conversion and the same switch as it will in production.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use reprise_bindings::Audience;
+use reprise_site::Site;
+use serde_json::json;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use walkdir::WalkDir;
+
+use super::local::LocalCluster;
+use super::name_of;
+use crate::api::Target;
+use crate::generate::{LanguageName, USUAL_NAMESPACE, write_bindings};
+use crate::output::Output;
+use crate::publish::{Plan, Release, read_module};
+use crate::requests::show_logs;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(150);
+const PAGE_FOLDER: &str = "web";
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  reprise dev
+  reprise dev --port 3000 --destroy")]
+pub(crate) struct Dev {
+    /// The module's folder
+    #[arg(default_value = ".")]
+    folder: PathBuf,
+    /// Where to serve the folder `web`, if there is one. With 0, any free port
+    #[arg(long, env = "REPRISE_DEV_PORT", default_value_t = 8000)]
+    port: u16,
+    /// Let a save drop tables and columns, and their data
+    #[arg(long)]
+    destroy: bool,
+    /// The language of the bindings
+    #[arg(long, short, default_value = "typescript")]
+    language: LanguageName,
+    /// The folder to write them to [default: web/bindings, if there is a folder `web`]
+    #[arg(long, short)]
+    out: Option<PathBuf>,
+}
+
+impl Dev {
+    pub(crate) fn run(mut self, output: Output) -> Result<()> {
+        let folder = self.folder.display();
+        let is_module = self.folder.join("Cargo.toml").is_file();
+        ensure!(
+            is_module,
+            "{folder} has no Cargo.toml; `reprise new` makes a project"
+        );
+        let page = Some(self.folder.join(PAGE_FOLDER)).filter(|it| it.is_dir());
+        let site = page.as_ref().map(|_| Site::listen(self.port)).transpose()?;
+        self.out = self.out.or(page.as_ref().map(|it| it.join("bindings")));
+
+        let is_stopped = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM, SIGHUP] {
+            signal_hook::flag::register(signal, is_stopped.clone())?;
+        }
+        let starting = output.spinner("starting three nodes");
+        let (_cluster, target) = LocalCluster::start(&self.folder, name_of(&self.folder)?)?;
+        drop(starting);
+        let url = site
+            .zip(page)
+            .map(|(site, page)| site.serve(page, &target.cluster.urls, &target.world));
+
+        let (mut built, mut logged) = (Vec::new(), None);
+        while !is_stopped.load(Ordering::Relaxed) {
+            let sources = sources(&self.folder);
+            if sources != built {
+                built = sources;
+                match self.publish(&target, url.as_deref(), output) {
+                    Ok(position) => _ = logged.get_or_insert(position.saturating_sub(1)),
+                    Err(error) => _ = output.fail(&error),
+                }
+            }
+            logged = logged.map(|after| show_logs(&target, after, output).unwrap_or(after));
+            thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// If it fails, the world and the bindings stay as they were until the next save.
+    fn publish(&self, target: &Target, url: Option<&str>, output: Output) -> Result<u64> {
+        let release = Release {
+            module: read_module(&self.folder, output)?,
+            ceiling_us: None,
+        };
+        let plan = Plan::ask(target.clone(), &release)?;
+        plan.check_consent(self.destroy)?;
+        let position = release.carry_out(&plan, &output.spinner("publishing"))?;
+        if let Some(out) = &self.out {
+            write_bindings(
+                &release.module,
+                self.language.in_namespace(USUAL_NAMESPACE),
+                Audience::Players,
+                out,
+            )?;
+        }
+
+        let (world, nodes) = (&target.world, &target.cluster.urls);
+        let json = json!({"world": world, "position": position, "page": url, "nodes": nodes});
+        output.show(&json, || {
+            let (steps, place) = (plan.describe(), url.unwrap_or(&nodes[0]));
+            format!("published to {world} at position {position}\n{steps}\nready at {place}")
+        })?;
+        Ok(position)
+    }
+}
+
+/// Each file that the module is built from, and when it was saved.
+fn sources(folder: &Path) -> Vec<(PathBuf, Option<SystemTime>)> {
+    let walks = ["Cargo.toml", "src"].map(|it| WalkDir::new(folder.join(it)).sort_by_file_name());
+    let is_source = |path: &Path| {
+        path.extension()
+            .is_some_and(|it| it == "rs" || it == "toml")
+    };
+    let files = walks
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter(|it| is_source(it.path()));
+    let saved = |file: &walkdir::DirEntry| file.metadata().ok()?.modified().ok();
+    files
+        .map(|file| (file.path().to_owned(), saved(&file)))
+        .collect()
+}

@@ -1,0 +1,118 @@
+//! A project's own cluster, and how other commands that are run in the project's folder find it.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use anyhow::{Result, ensure};
+use clap::builder::Resettable;
+use serde_json::Value;
+
+use crate::api::{Cluster, Target};
+use crate::output::{list, plain};
+
+const DATA_FOLDER: &str = ".reprise/cluster";
+/// The environment that reaches the project's world. It is there only while `reprise dev` runs.
+const VARIABLES_FILE: &str = ".reprise/dev.json";
+
+/// The nodes run until this is dropped. Their data stays for the next time.
+pub(super) struct LocalCluster {
+    project: PathBuf,
+    /// Held against a second `reprise dev`, whose end would stop the first one's nodes.
+    _lock: fs::File,
+}
+
+impl LocalCluster {
+    pub(super) fn start(project: &Path, world: String) -> Result<(Self, Target)> {
+        fs::create_dir_all(project.join(DATA_FOLDER))?;
+        let lock = fs::File::create(project.join(DATA_FOLDER).with_extension("lock"))?;
+        ensure!(
+            lock.try_lock().is_ok(),
+            "`reprise dev` is already running in {}",
+            project.display()
+        );
+        let local = Self {
+            project: project.to_owned(),
+            _lock: lock,
+        };
+
+        let manifest = local.command("up")?;
+        let urls = list(&manifest["nodes"]).iter().map(|it| plain(&it["url"]));
+        let (urls, token) = (Vec::from_iter(urls), plain(&manifest["token"]));
+        let variables = BTreeMap::from([
+            ("REPRISE_URL", urls.join(",")),
+            ("REPRISE_TOKEN", token.clone()),
+            ("REPRISE_WORLD", world.clone()),
+        ]);
+        let mut options = fs::OpenOptions::new();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        (options.open(project.join(VARIABLES_FILE))?)
+            .write_all(&serde_json::to_vec(&variables)?)?;
+
+        let cluster = Cluster {
+            urls,
+            token: Some(token),
+            authority: None,
+        };
+        Ok((local, Target { world, cluster }))
+    }
+
+    fn command(&self, verb: &str) -> Result<Value> {
+        let mut command = Command::new(env::current_exe()?);
+        command.args(["cluster", verb, "--json", "--data"]);
+        let ended = command.arg(self.project.join(DATA_FOLDER)).output()?;
+        let answer: Value = serde_json::from_slice(&ended.stdout).unwrap_or_default();
+        let problem = plain(&answer["error"]["message"]);
+        ensure!(ended.status.success(), "`cluster {verb}` failed: {problem}");
+        Ok(answer)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        _ = fs::remove_file(self.project.join(VARIABLES_FILE));
+        if let Err(error) = self.command("down") {
+            eprintln!("error: {error:#}");
+        }
+    }
+}
+
+/// Makes commands speak to the world that `reprise dev` is running in this folder or one above.
+///
+/// It stands aside if the user names any cluster or token, so that the two are never mixed.
+pub(crate) fn default_to_running_project(command: clap::Command) -> clap::Command {
+    let is_choice = |word: &str| ["--url", "--token"].iter().any(|it| word.starts_with(it));
+    let has_chosen = ["REPRISE_URL", "REPRISE_TOKEN"]
+        .iter()
+        .any(|it| env::var_os(it).is_some())
+        || env::args_os().any(|word| is_choice(&word.to_string_lossy()));
+
+    let here = env::current_dir().unwrap_or_default();
+    let file = (here.ancestors()).find_map(|folder| fs::read(folder.join(VARIABLES_FILE)).ok());
+    match file.and_then(|bytes| serde_json::from_slice(&bytes).ok()) {
+        Some(variables) if !has_chosen => with_defaults(command, &variables),
+        _ => command,
+    }
+}
+
+/// Has a command behave as if these variables were set.
+pub(crate) fn with_defaults(
+    command: clap::Command,
+    variables: &BTreeMap<String, String>,
+) -> clap::Command {
+    let command = command.mut_args(|argument| {
+        let name = argument.get_env().and_then(|name| name.to_str());
+        match name.and_then(|name| variables.get(name)) {
+            Some(value) => argument
+                .required(false)
+                .required_unless_present(Resettable::Reset)
+                .default_value(value)
+                .hide_default_value(true),
+            None => argument,
+        }
+    });
+    command.mut_subcommands(|it| with_defaults(it, variables))
+}

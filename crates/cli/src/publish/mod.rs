@@ -1,0 +1,138 @@
+//! `reprise publish`: a module goes to one world, or to many in stages.
+
+mod plan;
+mod stages;
+mod upgrade;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+
+pub(crate) use self::plan::Plan;
+use self::stages::Rollout;
+pub(crate) use self::upgrade::Release;
+use crate::api::{Cluster, Request, Target, path_step};
+use crate::output::{Output, list, plain};
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  reprise publish . --world meadow
+  reprise publish . --world meadow --plan
+  reprise publish game.wasm --world 'canary,eu-*' --stages 1,10,50 --soak 60")]
+pub(crate) struct Publish {
+    /// The module's folder, or a built `.wasm` file
+    path: PathBuf,
+    /// The world's name. With several, or a pattern such as 'eu-*', they are taken in stages
+    #[arg(long = "world", short, value_name = "WORLD", env = "REPRISE_WORLD")]
+    #[arg(value_delimiter = ',', required = true, value_parser = pattern)]
+    worlds: Vec<String>,
+    /// Show what would change, and change nothing
+    #[arg(long)]
+    plan: bool,
+    /// Go ahead although the plan drops tables or columns, and their data
+    #[arg(long)]
+    destroy: bool,
+    /// The most work that a reducer may declare, in microseconds
+    #[arg(long)]
+    ceiling_us: Option<u32>,
+    /// How many worlds each stage takes at once. The last size repeats
+    #[arg(
+        long,
+        value_name = "SIZES",
+        value_delimiter = ',',
+        default_value = "1,4,16"
+    )]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
+    stages: Vec<u16>,
+    /// How long a stage's worlds must run without logging an error before the next stage begins
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    soak: u64,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+impl Publish {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let release = Release {
+            module: read_module(&self.path, output)?,
+            ceiling_us: self.ceiling_us,
+        };
+        let targets = self.targets()?;
+
+        // Every plan is seen and agreed to before any world is touched.
+        let bar = output.bar("planning", targets.len() as u64);
+        let plans = bar
+            .wrap_iter(targets.into_iter())
+            .map(|it| Plan::ask(it, &release));
+        let plans = plans.collect::<Result<Vec<_>>>()?;
+        bar.finish_and_clear();
+        if self.plan || !output.json {
+            plan::show(&plans, output)?;
+        }
+        if self.plan {
+            return Ok(());
+        }
+        plans
+            .iter()
+            .try_for_each(|plan| plan.check_consent(self.destroy))?;
+
+        if let [only] = &plans[..] {
+            let position = release.carry_out(only, &output.spinner("publishing"))?;
+            let summary = || format!("published to {} at position {position}", only.target.world);
+            return output.show(&json!({"position": position, "steps": only.steps}), summary);
+        }
+        let rollout = Rollout {
+            release: &release,
+            sizes: &self.stages,
+            soak: Duration::from_secs(self.soak),
+            output,
+        };
+        rollout.run(&plans)
+    }
+
+    /// In the order given, so that the first can be a canary.
+    fn targets(&self) -> Result<Vec<Target>> {
+        let mut names: Vec<String> = Vec::new();
+        for pattern in &self.worlds {
+            let mut found = self.matching(pattern)?;
+            found.retain(|name| !names.contains(name));
+            names.extend(found);
+        }
+        let target = |world| Target {
+            world,
+            cluster: self.cluster.clone(),
+        };
+        Ok(names.into_iter().map(target).collect())
+    }
+
+    fn matching(&self, pattern: &str) -> Result<Vec<String>> {
+        let Some((start, end)) = pattern.split_once('*') else {
+            return Ok(vec![pattern.to_owned()]);
+        };
+        let answer = self.cluster.send(&Request::get("worlds"))?;
+        let names = list(&answer["worlds"]).iter().map(|it| plain(&it["name"]));
+        let matches = |name: &String| name.strip_prefix(start).is_some_and(|it| it.ends_with(end));
+        let mut found: Vec<_> = names.filter(matches).collect();
+        ensure!(!found.is_empty(), "no world's name is like `{pattern}`");
+        found.sort();
+        Ok(found)
+    }
+}
+
+/// A name, in which one `*` may stand for anything.
+fn pattern(text: &str) -> Result<String, &'static str> {
+    path_step(&text.replacen('*', "_", 1)).map(|_| text.to_owned())
+}
+
+/// Builds a module's folder, or reads one that is built.
+pub(crate) fn read_module(path: &Path, output: Output) -> Result<Vec<u8>> {
+    if !path.is_dir() {
+        return fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    }
+    let _spinner = output.spinner("building the module");
+    crate::project::refresh_sdk(path)?;
+    reprise_builder::build_module(path)
+}

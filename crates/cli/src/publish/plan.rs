@@ -1,0 +1,93 @@
+//! What a publish would do to a world, as the world's own node works it out.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::Release;
+use crate::api::Target;
+use crate::output::Output;
+
+/// How many worlds are named over a plan that they share.
+const NAMES_SHOWN: usize = 8;
+
+pub(crate) struct Plan {
+    pub(super) target: Target,
+    is_new: bool,
+    pub(super) steps: Vec<Step>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Step {
+    text: String,
+    destroys: Option<String>,
+    breaks_clients: bool,
+}
+
+impl Plan {
+    pub(crate) fn ask(target: Target, release: &Release) -> Result<Self> {
+        let answer = target.send(release.request("until=planned").repeatable());
+        let mut answer = answer.with_context(|| format!("cannot publish to {}", target.world))?;
+        Ok(Self {
+            is_new: answer["is_new"] == true,
+            steps: serde_json::from_value(answer["steps"].take())?,
+            target,
+        })
+    }
+
+    /// The tables and columns whose data would be destroyed.
+    pub(super) fn losses(&self) -> Vec<&str> {
+        (self
+            .steps
+            .iter()
+            .filter_map(|step| step.destroys.as_deref()))
+        .collect()
+    }
+
+    pub(crate) fn check_consent(&self, may_destroy: bool) -> Result<()> {
+        let (world, losses) = (&self.target.world, self.losses().join("`, `"));
+        ensure!(
+            may_destroy || losses.is_empty(),
+            "this would destroy the data in `{losses}` of {world}. If a table or a column has only \
+             been renamed, say what it `was`; if the loss is meant, add --destroy"
+        );
+        Ok(())
+    }
+
+    /// A line for each step.
+    pub(crate) fn describe(&self) -> String {
+        let line = |step: &Step| match (&step.destroys, step.breaks_clients) {
+            (Some(_), _) => format!("  - {}  (DESTROYS DATA)", step.text),
+            (None, true) => format!("  - {}  (clients that use it need rebuilding)", step.text),
+            (None, false) => format!("  - {}", step.text),
+        };
+        match (self.is_new, &self.steps[..]) {
+            (true, _) => "  - create the world".to_owned(),
+            (false, []) => "  - replace the code, and keep the schema".to_owned(),
+            (false, steps) => Vec::from_iter(steps.iter().map(line)).join("\n"),
+        }
+    }
+}
+
+/// Worlds that have the same plan are shown together.
+pub(super) fn show(plans: &[Plan], output: Output) -> Result<()> {
+    let mut rest: Vec<&Plan> = plans.iter().collect();
+    while let Some(&plan) = rest.first() {
+        let alike = rest.extract_if(.., |it| {
+            (it.is_new, &it.steps) == (plan.is_new, &plan.steps)
+        });
+        let worlds: Vec<_> = alike.map(|it| it.target.world.as_str()).collect();
+        let json = json!({"worlds": worlds, "is_new": plan.is_new, "steps": plan.steps});
+        output.show(&json, || {
+            format!("plan for {}:\n{}", some_of(&worlds), plan.describe())
+        })?;
+    }
+    Ok(())
+}
+
+pub(super) fn some_of(worlds: &[&str]) -> String {
+    match worlds.split_at(worlds.len().min(NAMES_SHOWN)) {
+        (shown, []) => shown.join(", "),
+        (shown, rest) => format!("{} and {} more", shown.join(", "), rest.len()),
+    }
+}

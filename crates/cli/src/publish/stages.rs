@@ -1,0 +1,100 @@
+//! Publishing to many worlds: a few first, then more at a time, and none after the first failure.
+//!
+//! Nothing is remembered between runs. A world that has the module already is left alone, so the
+//! same command carries on from where it stopped.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use indicatif::ProgressBar;
+use serde_json::json;
+
+use super::plan::some_of;
+use super::{Plan, Release};
+use crate::api::Request;
+use crate::output::{Output, list, plain};
+
+pub(super) struct Rollout<'a> {
+    pub(super) release: &'a Release,
+    pub(super) sizes: &'a [u16],
+    pub(super) soak: Duration,
+    pub(super) output: Output,
+}
+
+impl Rollout<'_> {
+    pub(super) fn run(&self, plans: &[Plan]) -> Result<()> {
+        let bar = self.output.bar("publishing", plans.len() as u64);
+        let mut rest = plans;
+        for number in 0.. {
+            let size = self.sizes[number.min(self.sizes.len() - 1)];
+            let stage;
+            (stage, rest) = rest.split_at(rest.len().min(size.into()));
+
+            let soak = (!rest.is_empty()).then_some(self.soak);
+            self.run_stage(stage, soak, &bar).with_context(|| {
+                let untouched: Vec<_> = rest.iter().map(|it| it.target.world.as_str()).collect();
+                match &untouched[..] {
+                    [] => "the last stage failed".to_owned(),
+                    worlds => format!(
+                        "stopped at stage {}, before {}",
+                        number + 1,
+                        some_of(worlds)
+                    ),
+                }
+            })?;
+            if rest.is_empty() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn run_stage(&self, stage: &[Plan], soak: Option<Duration>, bar: &ProgressBar) -> Result<()> {
+        let publish = |plan: &Plan| {
+            let (world, quiet) = (&plan.target.world, ProgressBar::hidden());
+            let position = self.release.carry_out(plan, &quiet)?;
+            let json = json!({"world": world, "position": position});
+            let summary = || format!("published to {world} at position {position}");
+            bar.suspend(|| self.output.show(&json, summary))?;
+            bar.inc(1);
+            soak.map_or(Ok(()), |soak| check_health(plan, position, soak))
+        };
+        let results: Vec<Result<()>> = thread::scope(|scope| {
+            let threads: Vec<_> = stage.iter().map(|it| scope.spawn(|| publish(it))).collect();
+            let ended = threads.into_iter().map(|thread| thread.join());
+            ended
+                .map(|it| it.expect("publishing does not panic"))
+                .collect()
+        });
+
+        let failures = stage.iter().zip(results).filter_map(|(plan, result)| {
+            Some(format!("{}: {:#}", plan.target.world, result.err()?))
+        });
+        match Vec::from_iter(failures).join("\n") {
+            failures if failures.is_empty() => Ok(()),
+            failures => bail!(failures),
+        }
+    }
+}
+
+/// The world must still answer, and no reducer may have panicked, trapped or run out of budget.
+fn check_health(plan: &Plan, switched_at: u64, soak: Duration) -> Result<()> {
+    thread::sleep(soak);
+    plan.target.send(Request::get("schema"))?;
+
+    let after = switched_at.saturating_sub(1);
+    let logs = plan
+        .target
+        .send(Request::get(format!("logs?after={after}")))?;
+    match list(&logs["lines"])
+        .iter()
+        .find(|line| line["level"] == "error")
+    {
+        Some(line) => {
+            let (reducer, message) = (plain(&line["reducer"]), plain(&line["message"]));
+            bail!("it has the new module, and `{reducer}` has logged an error: {message}")
+        }
+        None => Ok(()),
+    }
+}

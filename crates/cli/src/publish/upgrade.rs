@@ -1,0 +1,73 @@
+//! Publishing to one world, and following its upgrade to the switch.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::ProgressBar;
+use reprise_types::ErrorCode;
+use serde_json::Value;
+
+use super::Plan;
+use crate::api::{Refusal, Request, Target};
+use crate::output::{count_up, plain};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A module, on its way to some worlds.
+pub(crate) struct Release {
+    pub(crate) module: Vec<u8>,
+    pub(crate) ceiling_us: Option<u32>,
+}
+
+impl Release {
+    pub(super) fn request(&self, parameters: &str) -> Request {
+        let ceiling = self.ceiling_us.map(|it| format!("&ceiling_us={it}"));
+        let path = format!("publish?{parameters}{}", ceiling.unwrap_or_default());
+        Request::post(path, self.module.clone())
+    }
+
+    /// Returns the position from which the module is live. The world is told what this plan
+    /// destroys, and so will refuse to destroy anything that has been added since.
+    pub(crate) fn carry_out(&self, plan: &Plan, bar: &ProgressBar) -> Result<u64> {
+        let request = self.request(&format!("until=begun&destroy={}", plan.losses().join(",")));
+        let key = format!("{:032x}", rand::random::<u128>());
+        let mut answer = plan.target.send(request.once_for(key))?;
+        match answer["position"].as_u64() {
+            Some(position) => Ok(position),
+            None => Ok(follow(plan.target.clone(), answer["upgrade"].take(), bar)?),
+        }
+    }
+}
+
+/// The upgrade goes on by itself if this is interrupted.
+fn follow(mut target: Target, mut upgrade: Value, bar: &ProgressBar) -> Result<u64, Refusal> {
+    let began = upgrade["began"].as_u64();
+    loop {
+        let number = |name: &str| upgrade[name].as_u64().unwrap_or_default();
+        match upgrade["stage"]
+            .as_str()
+            .filter(|_| upgrade["began"].as_u64() >= began)
+        {
+            Some(_) if upgrade["began"].as_u64() > began => {
+                let problem = "a later publish has taken the place of this one";
+                return Err(ErrorCode::Superseded.because(problem).into());
+            }
+            Some("live") => return Ok(number("position")),
+            Some("failed") => {
+                let problem = plain(&upgrade["problem"]);
+                let problem = format!("the upgrade failed, and changed nothing: {problem}");
+                return Err(ErrorCode::BadModule.because(problem).into());
+            }
+            Some("converting") => count_up(bar, "converting rows", number("done"), number("total")),
+            _ => bar.set_message("compiling on every copy"),
+        }
+        thread::sleep(POLL_INTERVAL);
+
+        let mut status = target.send(Request::get("status"))?;
+        if status["serving"] != true {
+            target.cluster.urls.rotate_left(1);
+        }
+        upgrade = status["upgrade"].take();
+    }
+}

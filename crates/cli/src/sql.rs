@@ -1,0 +1,181 @@
+//! `reprise sql`: one query, or a shell with history, completion and the world's tables.
+
+use std::collections::BTreeSet;
+use std::io::{self, IsTerminal};
+use std::{env, fs};
+
+use anyhow::{Result, bail};
+use rustyline::completion::{Completer, extract_word};
+use rustyline::error::ReadlineError;
+use rustyline::history::FileHistory;
+use rustyline::{Context, Editor, Helper, Highlighter, Hinter, Validator};
+use serde_json::{Value, json};
+
+use crate::api::{Request, Target};
+use crate::output::{Output, list, plain, rows_table, table};
+use crate::past::{Namesakes, Source, point, show};
+use reprise_past::Point;
+
+const HELP: &str = "Type a SELECT on one line, or:
+  .tables      list the tables and their columns
+  .reducers    list the reducers
+  .quit        leave, as Ctrl-D does";
+const KEYWORDS: &str = "SELECT FROM WHERE JOIN ON AND OR NOT IN BETWEEN ORDER BY DESC LIMIT OFFSET \
+                        COUNT SUM .tables .reducers .quit .help";
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  reprise sql 'SELECT COUNT(*) FROM player' --world meadow
+  reprise sql --world meadow
+  reprise sql 'SELECT * FROM player' --at '15m ago' --archive backups
+  reprise sql --json < queries.sql")]
+#[command(mut_arg("urls", |it| it.required(false).required_unless_present("at")))]
+pub(crate) struct Sql {
+    /// A SELECT. Without one, this is a shell
+    query: Option<String>,
+    /// Read the node's own copy as it is, which may lack the latest writes
+    #[arg(long)]
+    local: bool,
+    /// Ask the past instead of the cluster: a position, `latest`, a time in UTC, or an age (`15m ago`)
+    #[arg(long, value_name = "POINT", value_parser = point, conflicts_with = "local")]
+    #[arg(requires = "query")]
+    at: Option<Point>,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    source: Source,
+}
+
+/// What Tab can complete: the keywords, and the names of tables and columns.
+#[derive(Helper, Highlighter, Hinter, Validator)]
+struct Words(BTreeSet<String>);
+
+impl Sql {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        match &self.query {
+            Some(query) => self.select(query, output),
+            None if io::stdin().is_terminal() => self.converse(output),
+            // A script stops at its first mistake.
+            None => (io::stdin().lines()).try_for_each(|line| self.obey(&line?, output)),
+        }
+    }
+
+    fn converse(&self, output: Output) -> Result<()> {
+        let mut editor = Editor::<Words, FileHistory>::new()?;
+        editor.set_helper(Some(Words::of(&self.schema()?)));
+        let history = env::home_dir().map(|home| home.join(".local/state/reprise/sql_history"));
+        // A shell without a history is still of use.
+        if let Some(path) = &history {
+            _ = path.parent().map(fs::create_dir_all);
+            _ = editor.load_history(path);
+        }
+
+        println!("{HELP}");
+        loop {
+            let line = match editor.readline(&format!("{}> ", self.target.world)) {
+                Err(ReadlineError::Interrupted) => continue,
+                Err(ReadlineError::Eof) => return Ok(()),
+                line => line?,
+            };
+            if line.trim() == ".quit" {
+                return Ok(());
+            }
+            editor.add_history_entry(&line)?;
+            _ = history.as_ref().map(|path| editor.append_history(path));
+            _ = self
+                .obey(&line, output)
+                .map_err(|error| output.fail(&error));
+        }
+    }
+
+    fn obey(&self, line: &str, output: Output) -> Result<()> {
+        match line.trim().trim_end_matches(';') {
+            "" | ".quit" => Ok(()),
+            ".help" => output.show(&json!(HELP), || HELP.to_owned()),
+            ".tables" => self.describe("tables", &["name", "columns"], output),
+            ".reducers" => self.describe(
+                "reducers",
+                &["name", "trigger", "parameters", "returns"],
+                output,
+            ),
+            word if word.starts_with('.') => bail!("there is no `{word}`; try `.help`"),
+            query => self.select(query, output),
+        }
+    }
+
+    fn select(&self, query: &str, output: Output) -> Result<()> {
+        let answer = if let Some(point) = self.at {
+            let past = (self.source).open(&self.target.world, Namesakes::TakeLatest)?;
+            reprise_types::json::from_rows(&past.state_at(point)?.query(query)?)?
+        } else {
+            let freshness = if self.local { "local" } else { "latest" };
+            let request = Request::post(format!("sql?freshness={freshness}"), query);
+            self.target.send(request.repeatable())?
+        };
+        output.show(&answer, || {
+            let (rows, position) = (list(&answer["rows"]), &answer["position"]);
+            let Some(table) = rows_table(rows) else {
+                return format!("no rows at position {position}");
+            };
+            let count = show::count(rows.len() as u64, "row");
+            format!("{table}\n{count} at position {position}")
+        })
+    }
+
+    fn schema(&self) -> Result<Value> {
+        Ok(self.target.send(Request::get("schema"))?)
+    }
+
+    fn describe(&self, part: &str, columns: &[&str], output: Output) -> Result<()> {
+        let items = self.schema()?[part].take();
+        output.show(&items, || {
+            let row = |item: &Value| columns.iter().map(|&it| (it, cell(&item[it]))).collect();
+            table(columns, &Vec::from_iter(list(&items).iter().map(row)))
+        })
+    }
+}
+
+/// Shows an object of names and types as a list.
+fn cell(value: &Value) -> String {
+    let Some(fields) = value.as_object() else {
+        return plain(value);
+    };
+    let fields = fields
+        .iter()
+        .map(|(name, ty)| format!("{name}: {}", plain(ty)));
+    Vec::from_iter(fields).join(", ")
+}
+
+impl Words {
+    fn of(schema: &Value) -> Self {
+        let mut words: BTreeSet<_> = KEYWORDS.split_whitespace().map(str::to_owned).collect();
+        for table in list(&schema["tables"]) {
+            words.insert(plain(&table["name"]));
+            words.extend(
+                table["columns"]
+                    .as_object()
+                    .into_iter()
+                    .flat_map(|it| it.keys().cloned()),
+            );
+        }
+        Self(words)
+    }
+}
+
+impl Completer for Words {
+    type Candidate = String;
+
+    fn complete(
+        &self,
+        line: &str,
+        end: usize,
+        _: &Context<'_>,
+    ) -> rustyline::Result<(usize, Vec<String>)> {
+        let (start, typed) = match line.starts_with('.') {
+            true => (0, &line[..end]),
+            false => extract_word(line, end, None, |it| !it.is_alphanumeric() && it != '_'),
+        };
+        let fits = |word: &&String| word.to_lowercase().starts_with(&typed.to_lowercase());
+        Ok((start, self.0.iter().filter(fits).cloned().collect()))
+    }
+}

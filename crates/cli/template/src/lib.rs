@@ -1,0 +1,50 @@
+//! The game's tables and rules. Each reducer runs as one transaction: if it fails, nothing happened.
+
+use reprise_module::prelude::*;
+
+/// The width and the height of the field.
+const SIZE: u32 = 100;
+
+/// Everyone who has ever come. The table is public, so every player may watch it.
+#[table(public)]
+#[derive(Debug, PartialEq)]
+pub struct Player {
+    #[key]
+    pub identity: Identity,
+    pub is_here: bool,
+    pub hue: u32,
+    pub x: u32,
+    pub y: u32,
+}
+
+#[reducer(connect)]
+pub fn arrive(tx: &mut Tx) -> Result {
+    let mut player = tx.player().get(tx.caller()).unwrap_or_else(|| Player {
+        identity: tx.caller(),
+        is_here: true,
+        hue: tx.rng().random_range(0..360),
+        x: tx.rng().random_range(0..SIZE),
+        y: tx.rng().random_range(0..SIZE),
+    });
+    player.is_here = true;
+    Ok(tx.player().upsert(&player)?)
+}
+
+#[reducer(disconnect)]
+pub fn leave(tx: &mut Tx) -> Result {
+    let mut player = me(tx)?;
+    player.is_here = false;
+    Ok(tx.player().update(&player)?)
+}
+
+#[reducer]
+pub fn walk(tx: &mut Tx, x: u32, y: u32) -> Result {
+    ensure!(x < SIZE && y < SIZE, "that is outside the field");
+    let mut player = me(tx)?;
+    (player.x, player.y) = (x, y);
+    Ok(tx.player().update(&player)?)
+}
+
+fn me(tx: &Tx) -> Result<Player> {
+    Ok(tx.player().get(tx.caller()).ok_or("you are not here")?)
+}
