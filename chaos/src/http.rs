@@ -7,17 +7,21 @@ use reprise_types::{Bytes, Data, Identity};
 use serde_json::{Value as Json, json};
 use ureq::Agent;
 use ureq::http::Request;
+use ureq::http::request::Builder;
 
 use crate::record::{Role, Status, now};
 
 /// After this an attempt's outcome is unknown, and the caller moves on.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+const VOTERS: usize = 3;
 
 /// The cluster under test.
 #[derive(Clone, Debug)]
 pub(crate) struct Target {
     pub urls: Vec<String>,
     pub token: String,
+    /// Whether each world is on just three of the nodes, and may move.
+    pub is_fleet: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +57,7 @@ impl Http {
     pub(crate) fn new(target: &Target, world: &str, patience: Duration) -> Self {
         let config = Agent::config_builder()
             .http_status_as_error(false)
+            .max_redirects(0)
             .proxy(None)
             .timeout_global(Some(patience));
         Self {
@@ -64,6 +69,15 @@ impl Http {
 
     pub(crate) fn nodes(&self) -> usize {
         self.target.urls.len()
+    }
+
+    pub(crate) fn name(&self) -> &str {
+        &self.world
+    }
+
+    /// A request that is not about the world. The path is what follows `/v1/`.
+    pub(crate) fn ask_cluster(&self, method: &str, node: usize, path: &str) -> Response {
+        self.send(self.request_to(method, node, path), &[][..] as &[u8])
     }
 
     pub(crate) fn get(&self, node: usize, path: &str) -> Response {
@@ -90,7 +104,7 @@ impl Http {
             .as_u64()
     }
 
-    /// A copy's status, and whether it says that it serves.
+    /// A copy's status, and whether it says that it serves and votes.
     pub(crate) fn status(&self, node: usize) -> Option<(Status, bool)> {
         let asked = now();
         let body = self.get(node, "status").done()?;
@@ -103,28 +117,37 @@ impl Http {
             position: body["position"].as_u64()?,
             hashes: (hash("hash")?, hash("receipts_hash")?),
         };
-        Some((status, body["serving"] == true))
+        Some((status, body["serving"] == true && body["votes"] == true))
     }
 
-    /// Whether every copy serves, and has reached a position.
+    /// Whether all three voters serve, and have reached a position.
     pub(crate) fn is_whole_at(&self, position: u64) -> bool {
-        (0..self.nodes()).all(|node| {
-            self.status(node).is_some_and(|(status, is_serving)| {
+        let is_whole = |node: &usize| {
+            self.status(*node).is_some_and(|(status, is_serving)| {
                 let is_sound = matches!(status.role, Role::Primary | Role::Replica);
                 is_sound && is_serving && status.position >= position
             })
-        })
+        };
+        let owed = if self.target.is_fleet {
+            VOTERS
+        } else {
+            self.nodes()
+        };
+        (0..self.nodes()).filter(is_whole).count() >= owed
     }
 
-    fn request(&self, method: &str, node: usize, path: &str) -> ureq::http::request::Builder {
-        let (url, world) = (&self.target.urls[node], &self.world);
+    fn request(&self, method: &str, node: usize, path: &str) -> Builder {
+        self.request_to(method, node, &format!("worlds/{}/{path}", self.world))
+    }
+
+    fn request_to(&self, method: &str, node: usize, path: &str) -> Builder {
         Request::builder()
             .method(method)
-            .uri(format!("{url}/v1/worlds/{world}/{path}"))
+            .uri(format!("{}/v1/{path}", self.target.urls[node]))
             .header("Authorization", format!("Bearer {}", self.target.token))
     }
 
-    fn send(&self, request: ureq::http::request::Builder, body: impl ureq::AsSendBody) -> Response {
+    fn send(&self, request: Builder, body: impl ureq::AsSendBody) -> Response {
         let exchange = || -> Result<(u16, Vec<u8>)> {
             let mut response = self.agent.run(request.body(body)?)?;
             Ok((
@@ -139,6 +162,7 @@ impl Http {
             (200, Ok(body)) => Response::Done(body),
             (422, Ok(_)) => Response::Failed,
             (429 | 503, Ok(_)) => Response::Refused,
+            (307, _) if self.target.is_fleet => Response::Refused,
             (404, Ok(body)) if body["error"]["code"] == "unknown_world" => Response::Refused,
             (504, Ok(_)) => Response::Unknown,
             _ => Response::Nonsense(format!("{status}: {}", String::from_utf8_lossy(&body))),

@@ -18,7 +18,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser};
 
 use clients::Load;
-use faults::{Nemesis, Network, Nodes};
+use faults::{Links, Nemesis, Network, Nodes};
 use http::Target;
 use record::{FAULTS_FILE, Log, Recorder};
 
@@ -88,6 +88,9 @@ struct Work {
     /// Calls a second over sockets, in all worlds together
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u64).range(1..))]
     rate: u64,
+    /// Ten worlds on six nodes, which are lost, drained and replaced. For `record`: on any fleet
+    #[arg(long)]
+    fleet: bool,
     /// The module, from the `module` command [default: build it]
     #[arg(long)]
     module: Option<PathBuf>,
@@ -103,7 +106,16 @@ fn main() -> Result<ExitCode> {
             token,
             out,
             work,
-        }) => record(&Target { urls, token }, &out, &work).map(|()| true)?,
+        }) => record(
+            &Target {
+                urls,
+                token,
+                is_fleet: work.fleet,
+            },
+            &out,
+            &work,
+        )
+        .map(|()| true)?,
         Some(Command::Show { file }) => show(&file).map(|()| true)?,
         Some(Command::Module { out }) => fs::write(out, build_module()?).map(|()| true)?,
     };
@@ -126,9 +138,13 @@ fn run(run: Run) -> Result<bool> {
     let (work, module) = (&run.work, run.work.module()?);
     let recorder = begin_record(&folder)?;
 
-    let network = Network::build(run.proxy)?;
+    let network = Network::build(match (work.fleet, run.proxy) {
+        (true, _) => Links::Direct,
+        (false, true) => Links::Proxied,
+        (false, false) => Links::Filtered,
+    })?;
     println!(
-        "Recording to {}. Links are cut by {}.",
+        "Recording to {}. Links are {}.",
         folder.display(),
         network.describe()
     );

@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Instant;
@@ -16,6 +17,11 @@ use serde::{Deserialize, Serialize};
 use crate::watch::Watch;
 
 pub(crate) const FAULTS_FILE: &str = "faults";
+
+/// The folder of a world's clients' files.
+pub(crate) fn world_folder(number: usize) -> String {
+    format!("world-{number}")
+}
 
 /// Microseconds since the recording began.
 pub(crate) type Time = u64;
@@ -85,6 +91,11 @@ pub(crate) enum Note {
     Ended {
         node: usize,
         complaint: Option<String>,
+    },
+    /// Two of the voters of a fleet's world, which is named by its folder's number, could not flush.
+    Blackout {
+        world: usize,
+        span: Range<Time>,
     },
 }
 

@@ -63,7 +63,11 @@ impl Copies {
         };
         let outages: Vec<_> = faults.iter().filter_map(outage).collect();
 
-        let mut blackouts = Vec::new();
+        let noted = faults.iter().filter_map(|line| match &line.note {
+            Note::Blackout { span, .. } => Some(span.clone()),
+            _ => None,
+        });
+        let mut blackouts: Vec<_> = noted.collect();
         for (node, span) in &outages {
             for (_, other) in outages.iter().filter(|(other, _)| other > node) {
                 blackouts.push(span.start.max(other.start)..span.end.min(other.end));

@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::record::{FAULTS_FILE, Line, Log, Note, Time};
+use crate::record::{FAULTS_FILE, Line, Log, Note, Time, world_folder};
 use client::World;
 use copies::Copies;
 use frontier::Frontier;
@@ -34,6 +34,11 @@ pub(crate) fn check(folder: &Path) -> Result<Report> {
     for world in worlds {
         let logs = list(&world, "")?.into_iter().map(|file| Log::read(&file));
         report.source = world.display().to_string();
+        let mut faults = faults.clone();
+        faults.retain(|line| match line.note {
+            Note::Blackout { world: number, .. } => world.ends_with(world_folder(number)),
+            _ => true,
+        });
         check_world(&logs.collect::<Result<Vec<_>>>()?, &faults, &mut report);
     }
     Ok(report)

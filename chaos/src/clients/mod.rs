@@ -28,10 +28,12 @@ use reprise_types::{Data, Outcome};
 
 use crate::http::{Http, PATIENCE, Target};
 use crate::limits::RECOVERY;
-use crate::record::{Answer, Note, Recorder, Time, now};
+use crate::record::{Answer, Note, Recorder, Time, now, world_folder};
 
 /// Besides these there is a quiet one, which is often idle when a fault strikes.
 const BUSY_WORLDS: usize = 3;
+/// A fleet has more of those, so that there is something to balance.
+const QUIET_WORLDS_IN_FLEET: usize = 7;
 /// Of each of the two kinds, in a busy world.
 const SOCKET_PLAYERS: usize = 4;
 const QUIET_PAUSE: Time = 4_000_000;
@@ -78,7 +80,12 @@ impl Load {
         seed: u64,
     ) -> Result<Self> {
         let run = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
-        let worlds: Vec<_> = (0..=BUSY_WORLDS)
+        let quiet = if target.is_fleet {
+            QUIET_WORLDS_IN_FLEET
+        } else {
+            1
+        };
+        let worlds: Vec<_> = (0..BUSY_WORLDS + quiet)
             .map(|it| format!("chaos{run}-{it}"))
             .collect();
         for world in &worlds {
@@ -107,7 +114,7 @@ impl Load {
         random: &mut ChaCha8Rng,
     ) -> Result<()> {
         let (world, is_busy) = (&self.worlds[index], index < BUSY_WORLDS);
-        let folder = folder.join(format!("world-{index}"));
+        let folder = folder.join(world_folder(index));
         fs::create_dir(&folder)?;
         let busy_pause = 1_000_000 * (BUSY_WORLDS * SOCKET_PLAYERS * 2) as u64 / rate;
 

@@ -6,14 +6,14 @@ use anyhow::Result;
 use rand::Rng;
 
 use super::network::CLIENTS;
-use super::{NODES, Nemesis, folders, others};
+use super::{FOUNDERS, Nemesis, folders, others};
 use crate::record::Note;
 
-type Episode = fn(&mut Nemesis<'_>) -> Result<()>;
+pub(super) type Episode = fn(&mut Nemesis<'_>) -> Result<()>;
 
-const ALL: [usize; NODES] = [0, 1, 2];
+const ALL: [usize; FOUNDERS] = [0, 1, 2];
 
-pub(super) const EPISODES: [(&str, Episode); 26] = [
+pub(super) const EPISODES: &[(&str, Episode)] = &[
     ("kill one", kill_one),
     ("kill two", kill_two),
     ("kill all", kill_all),
@@ -46,7 +46,7 @@ pub(super) const EPISODES: [(&str, Episode); 26] = [
     ("storm", storm),
 ];
 
-fn kill_one(it: &mut Nemesis<'_>) -> Result<()> {
+pub(super) fn kill_one(it: &mut Nemesis<'_>) -> Result<()> {
     let node = it.victim();
     it.nodes.kill(&[node])?;
     it.endure(node);
@@ -80,7 +80,7 @@ fn rolling_restart(it: &mut Nemesis<'_>) -> Result<()> {
     Ok(())
 }
 
-fn reboot_one(it: &mut Nemesis<'_>) -> Result<()> {
+pub(super) fn reboot_one(it: &mut Nemesis<'_>) -> Result<()> {
     let node = it.victim();
     it.reboot(&[node])?;
     it.endure(node);
@@ -96,7 +96,7 @@ fn reboot_all(it: &mut Nemesis<'_>) -> Result<()> {
     Ok(())
 }
 
-fn pause_one(it: &mut Nemesis<'_>) -> Result<()> {
+pub(super) fn pause_one(it: &mut Nemesis<'_>) -> Result<()> {
     let node = it.victim();
     it.nodes.pause(node)?;
     it.endure(node);
@@ -109,7 +109,7 @@ fn pause_two(it: &mut Nemesis<'_>) -> Result<()> {
     Ok(())
 }
 
-fn stall_primary(it: &mut Nemesis<'_>) -> Result<()> {
+pub(super) fn stall_primary(it: &mut Nemesis<'_>) -> Result<()> {
     let node = it.primary();
     it.nodes.stall(node)?;
     it.endure(node);
@@ -128,7 +128,7 @@ fn stall_and_kill(it: &mut Nemesis<'_>) -> Result<()> {
     it.nodes.kill(&ALL)
 }
 
-fn wipe(it: &mut Nemesis<'_>) -> Result<()> {
+pub(super) fn wipe(it: &mut Nemesis<'_>) -> Result<()> {
     let node = it.victim();
     it.kill_or_reboot(node)?;
     it.replace_data(node, None)?;
@@ -136,7 +136,7 @@ fn wipe(it: &mut Nemesis<'_>) -> Result<()> {
     Ok(())
 }
 
-fn roll_back(it: &mut Nemesis<'_>) -> Result<()> {
+pub(super) fn roll_back(it: &mut Nemesis<'_>) -> Result<()> {
     let node = it.victim();
     let image = it.take_image(node)?;
     it.hold(500..3000);
@@ -229,7 +229,7 @@ fn cut_every_link(it: &mut Nemesis<'_>) -> Result<()> {
     Ok(())
 }
 
-fn request_failovers(it: &mut Nemesis<'_>) -> Result<()> {
+pub(super) fn request_failovers(it: &mut Nemesis<'_>) -> Result<()> {
     for _ in 0..12 {
         it.any_world().post(it.any_node(), "failover", &[]);
         it.hold(0..150);
@@ -265,12 +265,12 @@ fn storm(it: &mut Nemesis<'_>) -> Result<()> {
 }
 
 impl Nemesis<'_> {
-    fn reboot(&mut self, nodes: &[usize]) -> Result<()> {
+    pub(super) fn reboot(&mut self, nodes: &[usize]) -> Result<()> {
         self.nodes.kill(nodes)?;
         Ok((nodes.iter()).try_for_each(|node| folders::erase(&self.nodes.memory(*node)))?)
     }
 
-    fn kill_or_reboot(&mut self, node: usize) -> Result<()> {
+    pub(super) fn kill_or_reboot(&mut self, node: usize) -> Result<()> {
         if self.random.random() {
             self.reboot(&[node])
         } else {

@@ -4,11 +4,13 @@
 //! both the test of liveness and what keeps it inside the fault model, in which only one copy at a
 //! time has lost anything.
 
+mod directory;
 mod episodes;
 mod folders;
 mod network;
 mod nodes;
 mod proxy;
+mod upheavals;
 
 use std::ops::Range;
 use std::thread;
@@ -24,10 +26,13 @@ use crate::http::{Http, PATIENCE};
 use crate::limits::{PROGRESS, RECOVERY};
 use crate::record::{Note, Role, now};
 use episodes::EPISODES;
-pub(crate) use network::Network;
+pub(crate) use network::{Links, Network};
 pub(crate) use nodes::Nodes;
+use upheavals::UPHEAVALS;
 
-const NODES: usize = 3;
+const FOUNDERS: usize = 3;
+/// With those that join them.
+const FLEET: usize = 6;
 
 pub(crate) struct Nemesis<'a> {
     nodes: Nodes,
@@ -54,7 +59,12 @@ impl<'a> Nemesis<'a> {
     pub(crate) fn rage(&mut self, duration: Duration, only: &str) -> Result<()> {
         let started = Instant::now();
         let mut dealer = self.random.clone();
-        let mut deck: Vec<_> = EPISODES.iter().filter(|it| it.0.contains(only)).collect();
+        let episodes = if self.nodes.target.is_fleet {
+            UPHEAVALS
+        } else {
+            EPISODES
+        };
+        let mut deck: Vec<_> = episodes.iter().filter(|it| it.0.contains(only)).collect();
         anyhow::ensure!(!deck.is_empty(), "no episode's name contains `{only}`");
         loop {
             deck.shuffle(&mut dealer);
@@ -75,15 +85,20 @@ impl<'a> Nemesis<'a> {
 
     /// Ends the nodes, and the record of faults.
     pub(crate) fn finish(mut self) -> Result<()> {
-        self.nodes.kill(&[0, 1, 2])
+        self.nodes.kill(&Vec::from_iter(0..self.nodes.count()))
     }
 
     /// Mends everything, and returns whether every copy then caught up.
     fn recover(&mut self) -> Result<bool> {
         self.nodes.network.heal()?;
-        (0..NODES).try_for_each(|node| self.nodes.revive(node))?;
+        (0..self.nodes.count()).try_for_each(|node| self.nodes.revive(node))?;
+        let directory = self.nodes.target.is_fleet.then(|| self.directory());
         let came = self.await_each("every copy to catch up after", RECOVERY, |world| {
-            let position = world.forget(rand::random_range(0..NODES), 0)?;
+            directory
+                .as_ref()
+                .is_none_or(|it| it.is_at_rest())
+                .then_some(())?;
+            let position = world.forget(rand::random_range(0..world.nodes()), 0)?;
             let is_whole = || world.is_whole_at(position).then_some(());
             wait_for("the copies", PATIENCE, is_whole).ok()
         });
@@ -93,7 +108,8 @@ impl<'a> Nemesis<'a> {
 
     /// Two sound copies can talk, so every world must commit, and then the fault lasts a while.
     fn endure(&mut self, faulty: usize) {
-        let sound = others(faulty);
+        let count = self.nodes.count();
+        let sound: Vec<_> = (1..count).map(|step| (faulty + step) % count).collect();
         self.await_each("a commit during", PROGRESS, |world| {
             sound
                 .iter()
@@ -129,7 +145,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn any_node(&mut self) -> usize {
-        self.random.random_range(0..NODES)
+        self.random.random_range(0..self.nodes.count())
     }
 
     fn any_world(&mut self) -> Http {
@@ -147,7 +163,7 @@ impl<'a> Nemesis<'a> {
                 .status(*node)
                 .is_some_and(|it| it.0.role == Role::Primary)
         };
-        (0..NODES).find(is_primary).unwrap_or(fallback)
+        (0..world.nodes()).find(is_primary).unwrap_or(fallback)
     }
 
     /// More often than not, a primary.
@@ -161,5 +177,5 @@ impl<'a> Nemesis<'a> {
 }
 
 fn others(node: usize) -> [usize; 2] {
-    [(node + 1) % NODES, (node + 2) % NODES]
+    [(node + 1) % FOUNDERS, (node + 2) % FOUNDERS]
 }

@@ -3,6 +3,8 @@
 //! Every link has a loopback address of its own, at which one end dials the other. Where it can, the
 //! test moves into a network namespace that ends with it, and has nftables drop a cut link's
 //! packets. Elsewhere a proxy stands at each link's address, and holds a cut link's bytes.
+//!
+//! A fleet's nodes learn one address for each peer, so its links cannot be told apart, or cut.
 
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -11,11 +13,11 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use super::NODES;
 use super::proxy::{self, Cuts};
+use super::{FLEET, FOUNDERS};
 
 /// Stands for all the clients, as one end of a link.
-pub(super) const CLIENTS: usize = NODES;
+pub(super) const CLIENTS: usize = FLEET;
 
 /// Below the ports that the system hands out, so that none is taken while its node is down.
 const PUBLIC_PORT: u16 = 17_001;
@@ -24,20 +26,32 @@ const PEER_PORT: u16 = 17_101;
 pub(crate) struct Network {
     /// Makes the addresses differ from those of any other run.
     run: u16,
-    has_nftables: bool,
+    links: Links,
     cuts: Cuts,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Links {
+    /// Or through proxies, if that cannot be.
+    Filtered,
+    Proxied,
+    Direct,
 }
 
 impl Network {
     /// Only this thread, and whatever it starts from now on, is on the network.
-    pub(crate) fn build(must_proxy: bool) -> Result<Self> {
+    pub(crate) fn build(links: Links) -> Result<Self> {
         let network = Self {
             run: rand::random_range(256..u16::MAX),
-            has_nftables: !must_proxy && enter_namespace()?,
+            links: match links {
+                Links::Filtered if !enter_namespace()? => Links::Proxied,
+                links => links,
+            },
             cuts: Cuts::default(),
         };
-        if !network.has_nftables {
-            for (from, to) in (0..=CLIENTS).flat_map(|from| (0..from).map(move |to| (from, to))) {
+        if network.links == Links::Proxied {
+            let earlier = |from: usize| (0..from.min(FOUNDERS)).map(move |to| (from, to));
+            for (from, to) in (0..FOUNDERS).chain([CLIENTS]).flat_map(earlier) {
                 let (front, back) = (network.dialled(from, to), network.listening(from, to));
                 proxy::start(front, back, (from, to), &network.cuts)?;
             }
@@ -46,11 +60,15 @@ impl Network {
     }
 
     pub(crate) fn describe(&self) -> &'static str {
-        if self.has_nftables {
-            "nftables in a network namespace"
-        } else {
-            "TCP proxies"
+        match self.links {
+            Links::Filtered => "cut by nftables in a network namespace",
+            Links::Proxied => "cut by TCP proxies",
+            Links::Direct => "not cut",
         }
+    }
+
+    pub(super) fn is_for_fleet(&self) -> bool {
+        self.links == Links::Direct
     }
 
     /// Where `from` reaches `to`.
@@ -60,13 +78,16 @@ impl Network {
         } else {
             PEER_PORT
         };
-        let host = self.host(10 * (from + 1) + to);
+        let host = match self.links {
+            Links::Direct => self.host(1),
+            _ => self.host(10 * (from + 1) + to),
+        };
         (host, first_port + to as u16).into()
     }
 
     /// Where `to` listens for the likes of `from`.
     pub(super) fn listening(&self, from: usize, to: usize) -> SocketAddr {
-        let host = if self.has_nftables {
+        let host = if self.links == Links::Filtered {
             Ipv4Addr::UNSPECIFIED
         } else {
             self.host(1)
@@ -94,7 +115,7 @@ impl Network {
     }
 
     fn nft(&self, script: &str) -> Result<()> {
-        if self.has_nftables {
+        if self.links == Links::Filtered {
             nft(script)
         } else {
             Ok(())

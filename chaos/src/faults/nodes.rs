@@ -1,4 +1,4 @@
-//! Three node processes, and what can be done to a process. Whenever one cannot start a flush, the
+//! The node processes, and what can be done to a process. Whenever one cannot start a flush, the
 //! record says so, which is what makes promise 1 visible from outside.
 
 use std::fs::{self, File};
@@ -10,13 +10,16 @@ use anyhow::{Context, Result, ensure};
 use reprise_harness::{STANDARD_FLUSH, SlowDisk, wait_for};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use super::NODES;
+use super::directory::Directory;
 use super::network::{CLIENTS, Network};
+use super::{FLEET, FOUNDERS};
 use crate::http::Target;
 use crate::limits::RECOVERY;
 use crate::record::{Note, Recorder, Time, now};
 
-const NAMES: [&str; NODES] = ["a", "b", "c"];
+pub(super) const NAMES: [&str; FLEET] = ["a", "b", "c", "d", "e", "f"];
+/// So that a repair begins within an episode.
+const HASTY_UPKEEP: [&str; 2] = ["--repair-grace-ms=2000", "--survey-interval-ms=200"];
 /// So that snapshots, trimming and transfers are under way whenever a fault strikes.
 const FREQUENT_SNAPSHOTS: [(&str, &str); 2] = [
     ("REPRISE_SNAPSHOT_REPLAY_MS", "50"),
@@ -31,7 +34,7 @@ pub(crate) struct Nodes {
     arguments: Vec<String>,
     folder: PathBuf,
     disk: SlowDisk,
-    nodes: [Node; NODES],
+    nodes: Vec<Node>,
 }
 
 #[derive(Default)]
@@ -53,10 +56,16 @@ impl Nodes {
     ) -> Result<Self> {
         fs::create_dir(folder)?;
         let folder = folder.canonicalize()?;
+        let count = if network.is_for_fleet() {
+            FLEET
+        } else {
+            FOUNDERS
+        };
         let mut nodes = Self {
             recorder,
             target: Target {
-                urls: (0..NODES).map(|node| url(&network, node)).collect(),
+                is_fleet: network.is_for_fleet(),
+                urls: (0..count).map(|node| url(&network, node)).collect(),
                 token: make_secrets(binary, &folder.join("secrets.json"))?,
             },
             network,
@@ -64,10 +73,20 @@ impl Nodes {
             arguments,
             disk: SlowDisk::build(&folder, STANDARD_FLUSH)?,
             folder,
-            nodes: Default::default(),
+            nodes: (0..count).map(|_| Node::default()).collect(),
         };
-        (0..NODES).try_for_each(|node| nodes.revive(node))?;
+        (0..FOUNDERS).try_for_each(|node| nodes.revive(node))?;
+        for node in FOUNDERS..count {
+            let directory = Directory::new(&nodes.target);
+            directory.read(Directory::machines)?;
+            nodes.revive(node)?;
+            directory.await_arrival(node)?;
+        }
         Ok(nodes)
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.nodes.len()
     }
 
     pub(super) fn data(&self, node: usize) -> PathBuf {
@@ -136,7 +155,12 @@ impl Nodes {
 
     /// Starts, resumes or unstalls a node: whichever it needs.
     pub(super) fn revive(&mut self, node: usize) -> Result<()> {
-        if let Some(since) = self.nodes[node].out_since.take() {
+        // In a fleet an outage does not say which worlds it stops.
+        if let Some(since) = self.nodes[node]
+            .out_since
+            .take()
+            .filter(|_| !self.target.is_fleet)
+        {
             self.recorder.note(Note::Outage { node, since });
         }
         self.unstall(node)?;
@@ -151,7 +175,7 @@ impl Nodes {
 
     /// Notes the nodes that have ended without being told to.
     pub(super) fn bury_the_dead(&mut self) -> Result<()> {
-        for node in 0..NODES {
+        for node in 0..self.count() {
             if let Some(process) = &mut self.nodes[node].process
                 && let Some(status) = process.try_wait()?
             {
@@ -189,6 +213,30 @@ impl Nodes {
             .map_or(Ok(()), |pid| kill_process(pid, signal))?)
     }
 
+    /// The arguments that tell a node which cluster it belongs to.
+    fn introduction(&self, node: usize) -> Vec<String> {
+        let (urls, network) = (&self.target.urls, &self.network);
+        let founder = |peer: usize| {
+            format!(
+                "--member={},{},{}",
+                NAMES[peer],
+                urls[peer],
+                network.dialled(node, peer)
+            )
+        };
+        match node < FOUNDERS {
+            true => (0..FOUNDERS).map(founder).collect(),
+            false => vec![
+                format!(
+                    "--join={}",
+                    urls[(0..FOUNDERS).find(|it| self.is_sound(*it)).unwrap_or(0)]
+                ),
+                format!("--url={}", urls[node]),
+                format!("--peer={}", network.dialled(node, node)),
+            ],
+        }
+    }
+
     fn command(&self, node: usize) -> Result<Command> {
         let mut command = Command::new(&self.binary);
         command.args(["node", "--insecure", "--name", NAMES[node]]);
@@ -205,10 +253,8 @@ impl Nodes {
             "--peer-listen={}",
             self.network.listening(node, node)
         ));
-        for (peer, name) in NAMES.iter().enumerate() {
-            let (url, address) = (url(&self.network, peer), self.network.dialled(node, peer));
-            command.arg(format!("--member={name},{url},{address}"));
-        }
+        command.args(self.introduction(node));
+        command.args(HASTY_UPKEEP.iter().filter(|_| self.target.is_fleet));
         command.envs(FREQUENT_SNAPSHOTS).args(&self.arguments);
 
         let log = self.data(node).with_extension("log");

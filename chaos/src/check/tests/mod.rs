@@ -50,6 +50,14 @@ fn a_reply_while_the_primary_is_stalled_and_still_followed_is_caught() {
 }
 
 #[test]
+fn a_reply_while_two_voters_of_a_fleets_world_are_paused_is_caught() {
+    is_caught(Check::DurableFirst, |story| {
+        let span = 0..1000 * SECOND;
+        story.fault(Note::Blackout { world: 0, span })
+    });
+}
+
+#[test]
 fn a_reply_while_one_replica_is_stalled_is_fine() {
     let mut story = Story::honest();
     story.fault(Note::Outage { node: 1, since: 0 });
