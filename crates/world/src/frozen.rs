@@ -37,7 +37,7 @@ pub struct Header {
     /// Its hashes there, which [`World::restore`] must arrive at too.
     pub hashes: Hashes,
     rules: FrozenRules,
-    sessions: Vec<Arc<Session>>,
+    sessions: Vec<triomphe::Arc<Session>>,
     tabs: Tabs,
     upgrades: FrozenUpgrades,
 }

@@ -1,10 +1,10 @@
 //! Recent changes, kept so that a client can carry on from where it was.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use reprise_store::Change;
 use reprise_types::{Position, TableId};
+use triomphe::Arc;
 
 use super::past::Past;
 use super::segment::Segment;
@@ -104,7 +104,7 @@ impl History {
         let segments = self.tables.entry(step.table).or_default();
         // One that is being read is copied only while it is small.
         let is_closed = |last: &Arc<Segment>| {
-            let is_read = Arc::strong_count(last) > 1;
+            let is_read = !last.is_unique();
             last.is_full(segment_bytes) || is_read && last.len() >= MIN_SEGMENT_CHANGES
         };
         if segments.back().is_none_or(is_closed) {

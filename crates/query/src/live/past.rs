@@ -6,10 +6,10 @@
 //! look at twice: a form that matters has both the change that made it and the one that ended it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use reprise_store::Tables;
 use reprise_types::{Bytes, Error, Position, TableId, probe};
+use triomphe::Arc;
 
 use super::anchor::{Anchor, Detail};
 use super::query::{OUTPUT, PARTNER};

@@ -8,13 +8,13 @@ mod session;
 mod trails;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use reprise_store::{Trail, prefetch};
 use reprise_types::input::Call;
 use reprise_types::{BootId, Identity, NodeId, SessionId, Timestamp};
 use rustc_hash::FxHashMap;
+use triomphe::Arc;
 
 pub(crate) use receipts::{Receipts, Turn};
 pub(crate) use session::{Presence, Session};
