@@ -1,7 +1,9 @@
 //! Safe forms of the host's calls, in terms of bytes.
 //!
-//! Nothing here is generic, so each is compiled once however many tables a module has.
+//! Little here is generic, so most is compiled once however many tables a module has.
 
+use std::borrow::Cow;
+use std::mem::MaybeUninit;
 use std::ops::Bound;
 
 #[cfg(target_arch = "wasm32")]
@@ -49,21 +51,47 @@ pub(crate) fn seed() -> [u8; abi::SEED_BYTES] {
     seed
 }
 
-pub(crate) fn get(table: &TableDeclaration, index: u32, key: &[u8]) -> Option<Vec<u8>> {
-    let (id, key, key_length) = (table.id(), key.as_ptr(), key.len() as u32);
-    let mut row = buffer();
-    loop {
-        let (out, room) = (row.as_mut_ptr(), row.capacity() as u32);
-        // SAFETY: each pointer is good for its length.
-        let found = unsafe { imports::get(id, index, key, key_length, out, room) };
-        let length = usize::try_from(found).ok()?;
-        if length <= row.capacity() {
-            // SAFETY: the host wrote the row, since it fits.
-            unsafe { row.set_len(length) };
-            return Some(row);
-        }
-        row = Vec::with_capacity(length);
+/// Room for most rows. What the host does not write costs nothing, and a row that does not fit has
+/// to be looked up twice.
+pub(crate) type Room = [MaybeUninit<u8>; 1024];
+
+/// The row, in `room` if it fits there.
+#[inline]
+pub(crate) fn get<'a>(
+    table: &TableDeclaration,
+    index: u32,
+    key: &[u8],
+    room: &'a mut Room,
+) -> Option<Cow<'a, [u8]>> {
+    let length = get_into(table, index, key, room)?;
+    match room.get(..length) {
+        // SAFETY: the host wrote the row, since it fits.
+        Some(row) => Some(Cow::Borrowed(unsafe { row.assume_init_ref() })),
+        None => get_large(table, index, key, length).map(Cow::Owned),
     }
+}
+
+#[cold]
+fn get_large(table: &TableDeclaration, index: u32, key: &[u8], length: usize) -> Option<Vec<u8>> {
+    let mut row = Vec::with_capacity(length);
+    get_into(table, index, key, row.spare_capacity_mut())?;
+    // SAFETY: nothing has been written since the row had that length.
+    unsafe { row.set_len(length) };
+    Some(row)
+}
+
+/// Returns the row's length, whether or not it fits.
+#[inline]
+fn get_into(
+    table: &TableDeclaration,
+    index: u32,
+    key: &[u8],
+    out: &mut [MaybeUninit<u8>],
+) -> Option<usize> {
+    let (id, key, key_length) = (table.id(), key.as_ptr(), key.len() as u32);
+    let (out, room) = (out.as_mut_ptr().cast(), out.len() as u32);
+    // SAFETY: each pointer is good for its length.
+    usize::try_from(unsafe { imports::get(id, index, key, key_length, out, room) }).ok()
 }
 
 /// Fills the spare room of `out`, which is empty, with the rows that follow `after`.

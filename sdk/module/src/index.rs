@@ -1,6 +1,7 @@
 //! Searching an index, one column at a time.
 
 use std::marker::PhantomData;
+use std::mem::MaybeUninit;
 use std::ops::{Bound, RangeBounds};
 
 use crate::host::{self, Range};
@@ -40,9 +41,11 @@ impl<R: Row, Columns> Index<R, Columns> {
     }
 
     /// The first row with these values in the remaining columns: in a unique index, the only one.
+    #[inline(never)] // Or the room for the row would be in the frame of a caller that may recurse.
     pub fn get(mut self, key: impl Key<Columns>) -> Option<R> {
         key.pack_into(&mut self.prefix);
-        let row = host::get(R::declaration(), self.number, &self.prefix)?;
+        let mut room = [MaybeUninit::uninit(); _];
+        let row = host::get(R::declaration(), self.number, &self.prefix, &mut room)?;
         Some(host::unpacked(&row))
     }
 

@@ -10,7 +10,8 @@ use reprise_types::abi::SCAN_LENGTH_BYTES;
 use crate::Row;
 use crate::host::{self, Range};
 
-const FIRST_BATCH_ROWS: u32 = 4;
+/// Resuming a scan costs about as much as this many rows.
+const FIRST_BATCH_ROWS: u32 = 8;
 const LARGEST_BATCH_ROWS: u32 = 64;
 const BATCH_BYTES: usize = 4096;
 
