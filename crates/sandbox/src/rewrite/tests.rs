@@ -68,11 +68,15 @@ fn run_plain(wasm: &[u8], argument: u32) -> (bool, Vec<u8>) {
     (has_returned, memory.data(&store).to_vec())
 }
 
-/// Returns whether the call wrote to memory.
-fn check(wasm: &[u8], argument: u32) -> bool {
+fn start(wasm: &[u8]) -> Machine {
     let linker = host::linker(&engine()).unwrap();
     let compiled = wasmtime::Module::new(linker.engine(), rewrite(wasm).unwrap()).unwrap();
-    let mut machine = Machine::new(&linker.instantiate_pre(&compiled).unwrap()).unwrap();
+    Machine::new(&linker.instantiate_pre(&compiled).unwrap()).unwrap()
+}
+
+/// Returns whether the call wrote to memory.
+fn check(wasm: &[u8], argument: u32) -> bool {
+    let mut machine = start(wasm);
     let image = machine.capture();
 
     let ran = machine
@@ -112,6 +116,45 @@ fn generated_modules_do_what_they_did_and_are_reset_exactly() {
         ));
     }
     assert!(writers > 60, "only {writers} modules wrote anything");
+}
+
+/// A call that pays in every way that an instruction can, and then ends as `reducer` says.
+const SPENDER: &str = r#"(module
+    (memory 1 4)
+    (table funcref (elem $count))
+    (func $count (param $left i32)
+        (loop (br_if 0 (local.tee $left (i32.sub (local.get $left) (i32.const 1))))))
+    (func $dive (call $dive))
+    (func (export "reprise_describe"))
+    (func (export "reprise_call") (param $reducer i32) (param i32)
+        (call $count (i32.const 10))
+        (memory.fill (i32.const 0) (i32.const 7) (i32.const 1000))
+        (call_indirect (param i32) (i32.const 20) (i32.const 0))
+        (if (local.get $reducer) (then (drop (memory.grow (i32.const 1)))))
+        (block (block (block (block (block (br_table 4 4 0 1 2 3 (local.get $reducer)))
+            (drop (i32.load (i32.const -1))))
+            (call $count (i32.const 0)))
+            (call $dive))
+            (drop (memory.grow (i32.const 9))))))"#;
+
+/// These figures are version 1 of the metering rules. However the pass counts, they must not change.
+#[test]
+fn the_fuel_that_is_left_is_exact_however_a_call_ends() {
+    use FailureKind::*;
+    let wasm = wat::parse_str(SPENDER).unwrap();
+    let ends = [0, 1, 2, 3, 4, 5].map(|reducer| {
+        let (result, fuel) = start(&wasm).run_reducer(reducer, 1_000_000).unwrap();
+        (result.err().map(|failure| failure.kind), fuel)
+    });
+    let expected = [
+        (None, 998_370),
+        (None, 518_304),
+        (Some(Trap), 518_299),
+        (Some(OutOfBudget), -9),
+        (Some(TooDeep), 387_264),
+        (Some(OutOfMemory), 518_238),
+    ];
+    assert_eq!(ends, expected);
 }
 
 proptest! {
