@@ -5,6 +5,7 @@
 
 mod backup;
 mod clock;
+mod console;
 mod demo;
 mod findings;
 mod lanternfall;
@@ -100,6 +101,9 @@ struct Options {
     /// Has the nodes archive the world: to s3://BUCKET/PREFIX, or else to a new folder
     #[arg(long, global = true, value_name = "PLACE", conflicts_with = "url")]
     archive: Option<Option<String>>,
+    /// In the busy world, makes the requests that an open console does
+    #[arg(long, global = true)]
+    console: bool,
     /// The certificate that vouches for the nodes at --url
     #[arg(long, global = true, value_name = "FILE", env = "REPRISE_AUTHORITY")]
     authority: Option<std::path::PathBuf>,

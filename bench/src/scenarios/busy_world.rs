@@ -9,6 +9,8 @@ use reprise_builder::bundled_module;
 use crate::Options;
 use crate::clock::{self, Window};
 use crate::lanternfall::{Game, History, Size, USUAL_TOWN};
+use crate::console::Console;
+use crate::lanternfall::{Game, Size, USUAL_TOWN};
 use crate::report::Report;
 use crate::venue::Venue;
 
@@ -46,6 +48,9 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         sleep(end.since(clock::now()));
         Ok(())
     })?;
+    let console = options.console.then(|| Console::open(&venue));
+    let costs = game.play(&venue, length)?;
+    console.map(Console::close).transpose()?;
 
     let history = game.finish(&venue)?;
     let mut report = history.report(format!("busy-world: {}", venue.describe()), &costs);

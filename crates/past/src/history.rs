@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use reprise_types::{Identity, Schema, TableId, json, row};
+use reprise_types::{Identity, Position, Schema, TableId, json, row};
 use serde_json::Value as Json;
 
 use crate::{Deed, Origin, Past, Point, Span};
@@ -77,6 +77,23 @@ impl Past {
             span.to = Point::Position(origin.position);
         }
         sieve.finish().map(|()| found)
+    }
+
+    /// The same, but no further back than one snapshot. Also says where the page before this one ends.
+    pub fn page(
+        &self,
+        to: Point,
+        filter: &Filter,
+        count: usize,
+    ) -> Result<(Vec<Deed>, Option<Position>)> {
+        let origins = self.origins(Span::until(to.just_before()))?;
+        let start = origins[origins.len() - 1].position;
+        let from = Some(Point::Position(Position(start.0 + 1)));
+        let deeds = self.latest(Span { from, to }, filter, count)?;
+
+        let unshown = deeds.first().filter(|_| deeds.len() == count);
+        let end = unshown.map_or(start, |first| Position(first.position.0 - 1));
+        Ok((deeds, (end > origins[0].position).then_some(end)))
     }
 
     /// A span of deeds includes the one that it begins at.

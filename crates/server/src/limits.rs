@@ -120,6 +120,9 @@ pub(crate) const ARCHIVE_THREADS: (usize, usize) = (8, 16);
 /// How often, and for how long, a request to an object store is repeated before it counts as failed.
 pub(crate) const ARCHIVE_RETRIES: usize = 3;
 pub(crate) const ARCHIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// What a node reads of the archive for one page of history, and the transactions on that page.
+pub(crate) const MAX_HISTORY_PAGE_BYTES: u64 = 128 << 20;
+pub(crate) const HISTORY_PAGE_TRANSACTIONS: usize = 40;
 /// The largest file that is read from an archive: a manifest, and a little more.
 pub(crate) const MAX_ARCHIVE_FILE_BYTES: u64 = 257 << 20;
 

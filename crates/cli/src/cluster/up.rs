@@ -74,7 +74,9 @@ impl Up {
             let authority = manifest.authority.as_ref();
             let trust = authority.map(|it| format!("\nexport REPRISE_AUTHORITY={}", it.display()));
             format!(
-                "# Serving from {folder}\nexport REPRISE_URL={urls}\nexport REPRISE_TOKEN={token}{}",
+                "# Serving from {folder}, with a console at {}/console/\n\
+                 export REPRISE_URL={urls}\nexport REPRISE_TOKEN={token}{}",
+                manifest.nodes[0].url,
                 trust.unwrap_or_default()
             )
         })

@@ -8,6 +8,7 @@ mod bad_input;
 mod browser;
 mod calls;
 mod commands;
+mod console;
 mod configuration;
 mod conformance;
 #[cfg(debug_assertions)]

@@ -291,7 +291,7 @@ impl Venues {
     }
 }
 
-fn unknown_world(name: &str) -> Error {
+pub(crate) fn unknown_world(name: &str) -> Error {
     ErrorCode::UnknownWorld.because(format!(
         "there is no world `{name:.64}`; create it with `reprise publish PATH --world {name:.64}`"
     ))

@@ -12,6 +12,7 @@ mod work;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+use reprise_archive::Life;
 use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
 use reprise_world::directory;
 
@@ -20,6 +21,7 @@ pub(crate) use self::copy::{CopyMeter, Headway};
 pub use self::page::{Family, Page};
 pub(crate) use self::traffic::Traffic;
 use crate::access::Need;
+use crate::gateway::unknown_world;
 use crate::listing::Listing;
 use crate::{Bearer, Config};
 
@@ -61,6 +63,16 @@ impl Metrics {
             None if bearer.identity == Identity::OWNER => Ok(()),
             None => Err(starting()),
         }
+    }
+
+    /// Which of the archive's worlds of this name is the present one, if the bearer may inspect it.
+    pub fn life(&self, bearer: &Bearer, name: &str) -> Result<Life, Error> {
+        let listing = self.listing().ok_or_else(starting)?;
+        bearer.check(Need::Inspect, name, &listing)?;
+        let known = listing.world(name).and_then(|it| listing.name_and_life(it));
+        known
+            .map(|(_, life)| life)
+            .ok_or_else(|| unknown_world(name))
     }
 
     /// Fails unless every copy that this node should have is serving.

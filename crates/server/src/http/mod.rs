@@ -1,6 +1,7 @@
 //! The public port. Requests go to a gateway, and so do sockets once they are WebSockets.
 //! `docs/HTTP.md` describes the API. A client that begins as PostgreSQL's do is passed to [`postgres`].
 
+mod console;
 mod probes;
 mod routes;
 mod seats;
@@ -29,6 +30,7 @@ use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, SemaphorePermit, ones
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::either::Either;
 
+use self::console::Historian;
 use self::probes::Probe;
 use self::routes::Open;
 pub(crate) use self::seats::{Seat, Seats};
@@ -57,6 +59,7 @@ pub(crate) struct Front {
     door: Arc<RwLock<()>>,
     /// A permit for each byte of a large body.
     room: Semaphore,
+    historian: Historian,
     /// A permit for each player who has signed in by PostgreSQL's protocol.
     pub(crate) postgres_places: Semaphore,
 }
@@ -79,6 +82,7 @@ impl Front {
             door: Arc::default(),
             postgres_places: Semaphore::new(limits::MAX_POSTGRES_CONNECTIONS),
             room: Semaphore::new(limits::MAX_BODY_BYTES_IN_FLIGHT),
+            historian: Historian::default(),
         })
     }
 
@@ -118,8 +122,10 @@ impl Front {
             (_, None) => Either::Left(stream),
         };
 
-        let service = service_fn(|request| async {
-            Ok::<_, Infallible>(self.answer(request, &visit).await.unwrap_or_else(refusal))
+        let service = service_fn(|request: HttpRequest| async {
+            let method = request.method().clone();
+            let response = self.answer(request, &visit).await.unwrap_or_else(refusal);
+            Ok::<_, Infallible>(console::share(&method, response))
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new());
@@ -136,6 +142,12 @@ impl Front {
     ) -> Result<HttpResponse, Error> {
         if let Some(probe) = Probe::of(&request) {
             return self.probe(probe, &mut request, visit).await;
+        }
+        if let Some(response) = console::serve(&request) {
+            return Ok(response);
+        }
+        if let Some(world) = Historian::subject(&request) {
+            return self.history(&world, &mut request, visit).await;
         }
         let (world, token, kind, _room) = match routes::read_open(&request) {
             Some(Open::Connect(world)) => {

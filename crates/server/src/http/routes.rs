@@ -166,7 +166,7 @@ pub(super) fn bearer_token(http: &HttpRequest) -> Result<&str, Error> {
     }
 }
 
-fn parameter<T: FromStr>(http: &HttpRequest, name: &str) -> Result<Option<T>, Error> {
+pub(super) fn parameter<T: FromStr>(http: &HttpRequest, name: &str) -> Result<Option<T>, Error> {
     let mut pairs = form_urlencoded::parse(http.uri().query().unwrap_or("").as_bytes());
     let Some((_, text)) = pairs.find(|(key, _)| key == name) else {
         return Ok(None);

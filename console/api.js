@@ -1,0 +1,60 @@
+// Asking the nodes. Everything here only reads.
+
+const TOKEN = "reprise-token";
+const PATIENCE_MS = 3000;
+
+/** It lasts as long as the tab does, and is sent to no one but the nodes that the cluster lists. */
+export const token = {
+  get: () => sessionStorage.getItem(TOKEN),
+  set: (text) => sessionStorage.setItem(TOKEN, text),
+  forget: () => sessionStorage.removeItem(TOKEN),
+};
+
+/** What a node said in place of an answer. */
+export class Refusal extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+async function get(url, patienceMs = PATIENCE_MS) {
+  const headers = { Authorization: `Bearer ${token.get()}` };
+  const response = await fetch(url, { headers, signal: AbortSignal.timeout(patienceMs) });
+  if (response.ok) return response;
+  throw new Refusal(response.status, (await response.json()).error.message);
+}
+
+/** A 64-bit number that JavaScript would round is kept whole. */
+function exact(_, value, context) {
+  const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+  return isRounded && /^-?\d+$/.test(context?.source) ? BigInt(context.source) : value;
+}
+
+export async function ask(node, path, patienceMs) {
+  return JSON.parse(await (await get(`${node}/v1/${path}`, patienceMs)).text(), exact);
+}
+
+/** The first answer from some nodes, tried in turn. */
+export async function askAny(nodes, path, patienceMs) {
+  let failure = new Error("no node has a copy");
+  for (const node of nodes) {
+    try {
+      return await ask(node, path, patienceMs);
+    } catch (error) {
+      if (error.status < 500) throw error;
+      failure = error;
+    }
+  }
+  throw failure;
+}
+
+/** A node's metrics, as a list of `{ name, labels, value }`. */
+export async function scrape(node) {
+  const lines = (await (await get(`${node}/metrics`)).text()).matchAll(/^(\w+)(\{.*\})? (\S+)$/gm);
+  return [...lines].map(([, name, labels = "", value]) => ({
+    name: name.replace(/^reprise_/, ""),
+    labels: Object.fromEntries([...labels.matchAll(/(\w+)="([^"]*)"/g)].map((it) => it.slice(1))),
+    value: Number(value),
+  }));
+}

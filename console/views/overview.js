@@ -1,0 +1,93 @@
+// The whole cluster at a glance: its worlds, with the worst off first, and its nodes.
+
+import { badge, card, figure, make, meter, refresh, table } from "../dom.js";
+import * as format from "../format.js";
+import { sparkline } from "../plot.js";
+
+const MOST_WORLDS_SHOWN = 200;
+
+export function overview(pulse) {
+  const [figures, worlds, nodes] = [make("div.figures"), make("div.scroll"), make("div.scroll")];
+  const search = make("input", { type: "search", placeholder: "Find a world", oninput: update });
+
+  function update() {
+    const total = (key) =>
+      pulse.worlds.reduce((sum, it) => sum + (pulse.latest(it.name)[key] || 0), 0);
+    const up = pulse.nodes.filter((node) => isUp(pulse, node));
+    refresh(
+      figures,
+      figure("worlds", format.whole(pulse.worlds.length)),
+      figure("nodes up", `${up.length} of ${pulse.nodes.length}`),
+      figure("players", format.whole(total("players"))),
+      figure("transactions a second", format.whole(total("rate"))),
+    );
+    const found = pulse.worlds.filter((it) => it.name.includes(search.value));
+    refresh(worlds, worldTable(pulse, found));
+    refresh(nodes, nodeTable(pulse));
+  }
+
+  const element = [figures, card(["Worlds", search], worlds), card("Nodes", nodes)];
+  return { element, update };
+}
+
+function isUp(pulse, node) {
+  return pulse.readings.has(node.name) ? pulse.readings.get(node.name) !== null : node.up;
+}
+
+/** How urgent it is, a tone, and some words. */
+function health(pulse, { name, voters }) {
+  const readings = voters.map((voter) => pulse.readings.get(voter));
+  const any = (metric) => readings.some((it) => it?.value(metric, name) === 1);
+  const serving = readings.filter((it) => it?.value("world_serving", name) === 1).length;
+  if (readings.includes(undefined)) return [0, "faint", "not asked"];
+  if (serving === 0) return [3, "bad", "down"];
+  if (any("world_disputed")) return [3, "bad", "copies differ"];
+  if (serving < voters.length) return [2, "warm", `${serving} of ${voters.length} copies`];
+  return any("world_archive_failing") ? [1, "warm", "archive failing"] : [0, "good", "healthy"];
+}
+
+function copies(pulse, world) {
+  return pulse.holders(world).map(({ name }) => {
+    const reading = pulse.readings.get(name);
+    const role = reading?.role(world.name);
+    const isOut = reading === null || reading?.value("world_serving", world.name) === 0;
+    const tone = isOut ? "bad" : role === "primary" ? "warm" : "plain";
+    return make(`span.chip.${tone}`, { title: role }, name);
+  });
+}
+
+function worldTable(pulse, worlds) {
+  const rows = worlds.map((it) => ({ ...it, ...pulse.latest(it.name), health: health(pulse, it) }));
+  rows.sort((a, b) => b.health[0] - a.health[0] || a.name.localeCompare(b.name));
+  const columns = {
+    World: (it) => make("a", { href: `#/${it.name}/` }, it.name),
+    Health: (it) => badge(...it.health.slice(1)),
+    Copies: (it) => copies(pulse, it),
+    "Players#": (it) => format.whole(it.players),
+    "Transactions/s#": (it) => format.whole(it.rate),
+    "": (it) => sparkline((pulse.trails.get(it.name) ?? []).map((beat) => beat.rate)),
+    "p99#": (it) => format.span(it.tail),
+    "Size#": (it) => format.weight(it.bytes),
+  };
+  return table(columns, rows.slice(0, MOST_WORLDS_SHOWN), "No worlds. Try `reprise publish`.");
+}
+
+function nodeTable(pulse) {
+  const value = (node, name) => pulse.readings.get(node.name)?.value(name);
+  const state = (node) => {
+    if (!isUp(pulse, node)) return badge("bad", "down");
+    return node.draining ? badge("warm", "draining") : badge("good", "up");
+  };
+  const columns = {
+    Node: (it) => make("b", it.name),
+    State: state,
+    Address: (it) => make("span.faint", it.url, it.zone && ` · ${it.zone}`),
+    "Copies#": (it) => format.whole(it.copies),
+    "Connections#": (it) => format.whole(value(it, "connections")),
+    "Cores#": (it) => format.rate(pulse.readings.get(it.name)?.rate("process_cpu_seconds_total")),
+    "Memory#": (it) => format.bytes(value(it, "process_resident_memory_bytes")),
+    "Disk free#": (it) => format.bytes(value(it, "disk_free_bytes")),
+    "Disk used": (it) => meter(1 - value(it, "disk_free_bytes") / value(it, "disk_size_bytes")),
+  };
+  return table(columns, pulse.nodes, "No node has answered.");
+}

@@ -1,0 +1,121 @@
+// One world: how busy it is, how each of its copies stands, and what its time goes on.
+
+import { ask } from "../api.js";
+import { badge, card, figure, make, meter, refresh, table } from "../dom.js";
+import * as format from "../format.js";
+import { plot } from "../plot.js";
+
+/** How much of a reducer's rate is the last beat's, which keeps the rows from jumping about. */
+const SMOOTHING = 0.3;
+
+export function world(pulse, name) {
+  const figures = make("div.figures");
+  const [rate, latency] = [make("div"), make("div")];
+  const [copies, reducers] = [make("div.scroll"), make("div.scroll")];
+  const [statuses, usage] = [new Map(), new Map()];
+
+  function draw() {
+    const [trail, now] = [pulse.trails.get(name) ?? [], pulse.latest(name)];
+    const line = (label, tone, key) => ({ label, tone, values: trail.map((it) => it[key]) });
+    const listed = pulse.worlds.find((it) => it.name === name);
+    refresh(
+      figures,
+      figure("players", format.whole(now.players)),
+      figure("transactions a second", format.whole(now.rate)),
+      figure("of a core, in reducers", format.percent(now.work)),
+      figure("of rows and indexes", format.weight(listed?.bytes)),
+    );
+    refresh(rate, plot([line("a second", "warm", "rate")], format.rate));
+    const quantiles = [line("p99", "cool", "tail"), line("median", "good", "median")];
+    refresh(latency, plot(quantiles, format.span));
+    refresh(copies, copyTable(pulse, name, listed ? pulse.holders(listed) : [], statuses));
+    refresh(reducers, reducerTable(name, usage));
+  }
+
+  function update() {
+    const listed = pulse.worlds.find((it) => it.name === name);
+    for (const node of listed ? pulse.holders(listed) : []) {
+      const status = ask(node.url, `worlds/${name}/status`);
+      const note = (it) => statuses.set(node.name, it);
+      status.then(note, () => note({ refusal: "it does not answer" })).then(draw);
+    }
+    measure(usage, pulse.serving(name)[0], name);
+    draw();
+  }
+
+  const plots = make(
+    "div.pair",
+    card("Transactions", rate),
+    card("Time to answer a call", latency),
+  );
+  const element = [figures, plots, card("Copies", copies), card("Costliest reducers", reducers)];
+  return { element, update };
+}
+
+function copyTable(pulse, world, nodes, statuses) {
+  const rows = nodes.map(({ name }) => ({
+    ...statuses.get(name),
+    name,
+    metric: (metric) => pulse.readings.get(name)?.value(`world_${metric}`, world),
+  }));
+  const role = ({ role, votes, refusal }) => {
+    if (refusal) return [badge("bad", role ?? "down"), make("small", refusal)];
+    return role && badge(role === "primary" ? "warm" : "plain", votes ? role : "read copy");
+  };
+  const agreement = ({ metric }) => {
+    if (metric("disputed")) return badge("bad", "disputed");
+    const agreed = metric("agreed_position");
+    return agreed ? [badge("good", "agreed"), make("span.faint", ` at ${agreed}`)] : "–";
+  };
+  const archived = ({ archive }) =>
+    archive?.alarm
+      ? [badge("bad", "failing"), make("small", archive.alarm)]
+      : format.position(archive?.position);
+  const columns = {
+    Node: (it) => make("b", it.name),
+    Role: role,
+    "Epoch#": (it) => format.whole(it.epoch),
+    "Position#": (it) => format.position(it.position),
+    "Hash there": (it) => make("code.faint", { title: it.hash }, it.hash?.slice(0, 8)),
+    "Last compared": agreement,
+    "Lag#": (it) => format.span(it.metric("lag_seconds")),
+    "Seen archived#": archived,
+  };
+  return table(columns, rows, "There is no such world.");
+}
+
+/** Brings each reducer's smoothed rates up to date. */
+function measure(usage, reading, world) {
+  const all = reading?.all("reducer_calls_total", world) ?? [];
+  for (const { labels, value } of all) {
+    const before = usage.get(labels.reducer);
+    const smooth = (key, metric) => {
+      const now = reading.rate(`reducer_${metric}_total`, world, labels);
+      const then = Number.isFinite(before?.[key]) ? before[key] : now;
+      return Number.isFinite(now) ? then + (now - then) * SMOOTHING : then;
+    };
+    usage.set(labels.reducer, {
+      name: labels.reducer,
+      calls: smooth("calls", "calls"),
+      work: smooth("work", "work_seconds"),
+      each: reading.value("reducer_work_seconds_total", world, labels) / value,
+      failing: reading.value("reducer_failures_total", world, labels) / value,
+      bars: reading.value("reducer_throttles_total", world, labels),
+    });
+  }
+}
+
+function reducerTable(world, usage) {
+  const rows = [...usage.values()].sort((a, b) => b.work - a.work || b.each - a.each);
+  const total = rows.reduce((sum, it) => sum + (it.work || 0), 0);
+  const link = ({ name }) => make("a", { href: `#/${world}/history?reducer=${name}` }, name);
+  const columns = {
+    Reducer: (it) => [link(it), " ", it.bars > 0 && badge("bad", `throttled ${it.bars} times`)],
+    "Calls/s#": (it) => format.whole(it.calls),
+    "Work each#": (it) => format.span(it.each),
+    "Failed#": (it) => format.percent(it.failing),
+    "Share of the work#": (it) => format.percent(it.work / total),
+    "": (it) => meter(it.work / total),
+  };
+  return table(columns, rows, "No reducer has run since the last publish.");
+}
