@@ -4,7 +4,7 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use reprise_harness::Cluster;
 
 use crate::venue::Venue;
@@ -38,11 +38,14 @@ impl Console {
 }
 
 fn beat(cluster: &Cluster, world: &str) -> Result<()> {
-    let status = format!("worlds/{world}/status");
-    let of_each = (0..cluster.urls.len()).flat_map(|node| [(node, "metrics"), (node, &status)]);
-    for (node, path) in [(0, "nodes"), (0, "worlds")].into_iter().chain(of_each) {
-        let status = cluster.http(node, "GET", path, &cluster.token, &[])?.status;
-        ensure!(status == 200, "the console's request for {path} got {status}");
+    for list in ["nodes", "worlds"] {
+        cluster
+            .http(0, "GET", list, &cluster.token, &[])?
+            .success()?;
+    }
+    for node in 0..cluster.urls.len() {
+        cluster.metrics(node, &cluster.token)?;
+        cluster.status(node, world)?;
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 // Starts the Chromium that is on the path, for tests that drive a page.
 
 import { execSync } from "node:child_process";
+import { once } from "node:events";
 import { chromium } from "playwright-core";
 
 /** Only a test that is going to fail waits this long. */
@@ -20,4 +21,10 @@ export async function open(browser, url, viewport = { width: 960, height: 640 })
   });
   await page.goto(url);
   return page;
+}
+
+/** Has the test that started this story do something to the cluster. */
+export async function ask(wish) {
+  console.log(wish);
+  await once(process.stdin, "data");
 }

@@ -3,8 +3,7 @@
 // `crates/cli/tests/cluster/browser.rs` gives this the page's URL, and deals the faults that it asks for.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { launch, open } from "./chromium.js";
+import { ask, launch, open } from "./chromium.js";
 
 const browser = await launch();
 
@@ -31,11 +30,6 @@ async function walk(page, key) {
 async function say(page, words) {
   await page.getByLabel("Chat").fill(words);
   await page.keyboard.press("Enter");
-}
-
-async function ask(fault) {
-  console.log(fault);
-  await once(process.stdin, "data");
 }
 
 const [ada, bob] = [await arrive("Ada"), await arrive("Bob")];

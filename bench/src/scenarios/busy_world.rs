@@ -8,9 +8,8 @@ use reprise_builder::bundled_module;
 
 use crate::Options;
 use crate::clock::{self, Window};
-use crate::lanternfall::{Game, History, Size, USUAL_TOWN};
 use crate::console::Console;
-use crate::lanternfall::{Game, Size, USUAL_TOWN};
+use crate::lanternfall::{Game, History, Size, USUAL_TOWN};
 use crate::report::Report;
 use crate::venue::Venue;
 
@@ -35,6 +34,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
 
     let (length, mut upgrade) = (length(options), None);
     eprintln!("Measuring for {length:?}");
+    let console = options.console.then(|| Console::open(&venue));
     let costs = game.play_while(&venue, || {
         let end = clock::now() + length;
         if let Some(module) = &next {
@@ -48,8 +48,6 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         sleep(end.since(clock::now()));
         Ok(())
     })?;
-    let console = options.console.then(|| Console::open(&venue));
-    let costs = game.play(&venue, length)?;
     console.map(Console::close).transpose()?;
 
     let history = game.finish(&venue)?;

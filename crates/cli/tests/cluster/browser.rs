@@ -1,11 +1,10 @@
 //! Lanternfall's page, played in Chromium. The story is in `tests/browser/lanternfall.js`.
 
-use std::io::{BufRead, BufReader, Write};
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use serde_json::json;
 
-use crate::rig::{Stage, repository, run};
+use crate::rig::{Stage, browse, repository, run};
 
 #[test]
 fn two_people_go_on_playing_in_their_browsers_when_the_primary_is_killed() {
@@ -25,22 +24,12 @@ fn two_people_go_on_playing_in_their_browsers_when_the_primary_is_killed() {
         .arg("-p")
         .arg(repository("examples/lanternfall/web")));
 
-    let mut story = Command::new("node");
-    story
-        .arg(repository("tests/browser/lanternfall.js"))
-        .arg(url.unwrap());
-    let mut story = (story.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()).unwrap();
-    let mut done = story.stdin.take().unwrap();
-    for fault in BufReader::new(story.stdout.take().unwrap()).lines() {
-        match fault.unwrap().as_str() {
-            "freeze the primary" => stage.pause(primary).unwrap(),
-            "kill it" => stage.kill(primary).unwrap(),
-            "start it again" => stage.restart(primary).unwrap(),
-            other => panic!("cannot {other}"),
-        }
-        writeln!(done, "done").unwrap();
-    }
-    assert!(story.wait().unwrap().success());
+    browse("lanternfall.js", &[&url.unwrap()], |fault| match fault {
+        "freeze the primary" => stage.pause(primary).unwrap(),
+        "kill it" => stage.kill(primary).unwrap(),
+        "start it again" => stage.restart(primary).unwrap(),
+        other => panic!("cannot {other}"),
+    });
 
     // Each action ran once.
     let totals = stage.rows("SELECT players, ore_gathered, items_crafted, gold_burned FROM ledger");

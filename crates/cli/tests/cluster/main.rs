@@ -8,9 +8,9 @@ mod bad_input;
 mod browser;
 mod calls;
 mod commands;
-mod console;
 mod configuration;
 mod conformance;
+mod console;
 #[cfg(debug_assertions)]
 mod divergence;
 mod durability;

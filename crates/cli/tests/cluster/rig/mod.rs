@@ -1,5 +1,6 @@
 //! What the tests share: a cluster, and the clients that reach it.
 
+mod browser;
 mod crowd;
 pub(crate) mod files;
 mod fleet;
@@ -15,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+pub(crate) use browser::browse;
 pub(crate) use crowd::Crowd;
 pub(crate) use newcomer::Newcomer;
 pub(crate) use operator::Operator;
