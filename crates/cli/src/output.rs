@@ -38,7 +38,15 @@ impl Output {
         spinner.with_message(activity)
     }
 
-    /// The same, for work that can be counted.
+    /// Does some work under a spinner.
+    pub(crate) fn during<T>(self, activity: &'static str, work: impl FnOnce() -> T) -> T {
+        let spinner = self.spinner(activity);
+        let result = work();
+        spinner.finish_and_clear();
+        result
+    }
+
+    /// Shows how far some work that can be counted has come.
     pub(crate) fn bar(self, activity: &'static str, total: u64) -> ProgressBar {
         let bar = self.spinner(activity);
         count_up(&bar, activity, 0, total);

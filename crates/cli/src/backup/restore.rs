@@ -45,10 +45,8 @@ impl Restore {
         let Target { world, cluster } = self.target;
         let name = self.name.unwrap_or_else(|| world.clone());
         let new = (!self.dry_run).then(|| vacant(name, cluster)).transpose()?;
-        let state = self
-            .source
-            .open(&world, Namesakes::Refuse)?
-            .state_at(self.at)?;
+        let past = self.source.open(&world, Namesakes::Refuse)?;
+        let state = output.during("replaying", || past.state_at(self.at))?;
         deliver(&world, &state, new, output)
     }
 }
@@ -78,7 +76,8 @@ impl Fork {
 
         let give_up_at = Instant::now() + CATCH_UP_TIMEOUT;
         let state = loop {
-            match self.source.open(&world, Namesakes::Refuse)?.state_at(point) {
+            let past = self.source.open(&world, Namesakes::Refuse)?;
+            match output.during("replaying", || past.state_at(point)) {
                 Err(error) if error.is::<Unrecorded>() && Instant::now() < give_up_at => {}
                 state => break state?,
             }
@@ -116,7 +115,10 @@ fn vacant(world: String, cluster: Cluster) -> Result<Target> {
 }
 
 fn deliver(old: &str, state: &State, new: Option<Target>, output: Output) -> Result<()> {
-    let opened = new.as_ref().map(|new| send(state, new)).transpose()?;
+    let opened = new
+        .as_ref()
+        .map(|new| send(state, new, output))
+        .transpose()?;
     let (world, tables) = (&state.world, state.world.tables());
     let ids = (0..tables.schema().tables.len() as u16).map(TableId);
     let rows: u64 = ids.map(|table| tables.len(table)).sum();
@@ -148,7 +150,9 @@ fn deliver(old: &str, state: &State, new: Option<Target>, output: Output) -> Res
 }
 
 /// Returns the position that the new world opens at.
-fn send(state: &State, new: &Target) -> Result<Json> {
+fn send(state: &State, new: &Target, output: Output) -> Result<Json> {
+    let bytes = state.world.tables().logical_bytes();
+    let bar = output.bar("restoring", bytes / STEP_BYTES as u64 + 2);
     let steps = state.world.restoration(STEP_BYTES);
     let attempt: u128 = rand::random();
     let take = |number: u64, step: Restoration| {
@@ -161,6 +165,7 @@ fn send(state: &State, new: &Target) -> Result<Json> {
     thread::scope(|scope| {
         let (mut in_flight, mut answer) = (VecDeque::new(), Json::Null);
         for (number, step) in (0..).zip(steps.context("the world had no module")?) {
+            bar.inc(1);
             // Rows may overtake each other, but not the first step or the last.
             if matches!(step, Restoration::Rows { .. }) {
                 let excess = in_flight.len().saturating_sub(STEPS_IN_FLIGHT - 1);

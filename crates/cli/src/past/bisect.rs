@@ -31,7 +31,7 @@ impl Bisect {
             is_change: self.changes,
             is_thorough: self.thorough,
         };
-        let bisection = past.bisect(span, &condition)?;
+        let bisection = output.during("searching", || past.bisect(span, &condition))?;
         let from = bisection.from;
         match &bisection.finding {
             Finding::Culprit { deed, answer } => {

@@ -55,7 +55,8 @@ impl History {
         if span.from.is_some() {
             past.history(span, &filter, print)?;
         } else {
-            let latest = past.latest(span, &filter, limit.unwrap_or(USUAL_LIMIT))?;
+            let count = limit.unwrap_or(USUAL_LIMIT);
+            let latest = output.during("replaying", || past.latest(span, &filter, count))?;
             latest
                 .into_iter()
                 .try_for_each(|deed| print(deed).map(drop))?;

@@ -39,7 +39,8 @@ impl Replay {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let module = read_module(&self.module, output)?.into();
         let (past, span) = self.passage.open()?;
-        let rehearsal = past.rehearse(span, &module, self.isolate)?;
+        let rehearsal =
+            output.during("replaying", || past.rehearse(span, &module, self.isolate))?;
         output.show(&json!(rehearsal), || describe(&rehearsal, self.isolate))?;
         match self.expect_same && rehearsal.differs() {
             true => Err(Differs.into()),

@@ -72,7 +72,9 @@ impl Game {
         let written = rows
             .iter()
             .try_for_each(|row| self.store.put_back(table, row));
-        self.settle(written.map_err(|error| error.to_string()))
+        let written = written.map_err(|error| error.to_string());
+        let allowed = written.and_then(|()| self.check_quota(None).map_err(|it| it.message));
+        self.settle(allowed)
     }
 
     pub(crate) fn open(&mut self, counters: &[u64], state: Digest) -> Result<(), String> {

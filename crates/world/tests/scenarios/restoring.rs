@@ -95,3 +95,17 @@ fn a_step_without_a_beginning_is_refused() {
         assert_eq!(never_runs(stage.ask(step)), ErrorCode::BadArguments);
     }
 }
+
+#[test]
+fn a_restore_keeps_to_the_new_worlds_quota() {
+    let mut stage = Stage::unpublished();
+    value(stage.ask(Action::SetQuota(Some(1))));
+    let mut steps = steps(&original()).into_iter();
+
+    value(stage.ask(steps.next().unwrap()));
+
+    assert_eq!(
+        never_runs(stage.ask(steps.next().unwrap())),
+        ErrorCode::BadArguments
+    );
+}
