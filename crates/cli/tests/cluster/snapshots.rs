@@ -96,6 +96,34 @@ fn a_damaged_snapshot_is_replaced_from_a_peer() {
 }
 
 #[test]
+fn a_snapshot_that_no_majority_has_seen_is_lent_only_on_an_operators_word() {
+    let (behind, lender, gone) = (0, 1, 2);
+    let mut stage = Stage::start("mischief", &["amber"], OFTEN);
+    let crowd = Crowd::gather(&stage);
+    stage.kill(behind).unwrap();
+    outrun_the_log(&stage, &crowd);
+    stage.kill(gone).unwrap();
+    let says = |stage: &Stage, node, words: &str| stage.log(node).unwrap().contains(words);
+    wait_until("the lender to be alone", || {
+        says(&stage, lender, "cannot reach its peers")
+    });
+    for pack in snapshot_files(&stage, lender, "pack") {
+        std::fs::remove_file(pack).unwrap();
+    }
+
+    stage.restart(behind).unwrap();
+    wait_until("the copy to say why it waits", || {
+        says(&stage, behind, "that two copies have borne out")
+    });
+    assert_eq!(stage.copy(behind, "amber")["serving"], false);
+
+    stage.kill(lender).unwrap();
+    stage.restart_with(lender, &["--vouch"]).unwrap();
+    stage.wait_to_serve(behind);
+    crowd.disperse().assert_kept_by(&stage, &[behind, lender]);
+}
+
+#[test]
 fn all_three_nodes_come_back_from_their_snapshots() {
     let mut stage = Stage::start("mischief", &["amber", "basalt", "cinder"], OFTEN);
     let crowd = Crowd::gather(&stage);
