@@ -148,3 +148,53 @@ fn unwrap(bytes: &[u8]) -> Result<(u32, &[u8]), Malformed> {
     let (version, body) = rest.split_first_chunk().ok_or(SHORT)?;
     Ok((u32::from_be_bytes(*version), body))
 }
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::{Epoch, LogIndex, WorldId};
+
+    use super::*;
+
+    /// Whether a manifest is accepted whose module is in blocks of these offsets and raw sizes.
+    fn is_accepted(blocks: [(u64, u32); 2]) -> bool {
+        let block = |(offset, raw_bytes)| Block {
+            pack: PackId(1),
+            offset,
+            stored_bytes: 100,
+            raw_bytes,
+            checksum: 0,
+        };
+        let store = || StoreRecord {
+            schema: Schema::default(),
+            tables: Vec::new(),
+        };
+        let manifest = Manifest {
+            label: Label {
+                world: WorldId(1),
+                index: LogIndex(1),
+                epoch: Epoch(1),
+                roster: Default::default(),
+            },
+            position: Position(1),
+            hashes: Hashes {
+                state: Digest(0),
+                receipts: Digest(0),
+            },
+            header: Vec::new(),
+            module: blocks.map(block).into(),
+            module_hash: Digest(0),
+            stores: [store(), store()],
+            packs: [(PackId(1), 200)].into(),
+            patch_bytes: 0,
+        };
+        Manifest::decode("a forgery", &manifest.encode()).is_ok()
+    }
+
+    #[test]
+    fn a_forgery_cannot_claim_far_more_than_its_files_hold() {
+        assert!(is_accepted([(0, 6400), (100, 6400)]));
+        assert!(!is_accepted([(0, 6400), (100, 6401)]));
+        assert!(!is_accepted([(0, 6400), (0, 6400)]));
+        assert!(!is_accepted([(0, 6400), (99, 6400)]));
+    }
+}

@@ -3,6 +3,7 @@
 #[path = "../log/disk.rs"]
 mod disk;
 mod faults;
+mod fixture;
 mod model;
 mod rig;
 mod stories;

@@ -162,3 +162,19 @@ fn a_peer_fetches_a_kept_snapshot_while_newer_ones_come_and_then_only_the_differ
     assert!(transfer(&newest, &rig.disk, &peer).unwrap() < newest.piece_count() * 3 / 4);
     assert_same(&load_newest(&peer).unwrap().unwrap().0, rig.store.tables());
 }
+
+#[test]
+fn a_world_of_zeros_takes_a_sixty_fourth_of_its_size_on_disk_and_comes_back() {
+    let disk = Disk::default();
+    let frozen = reprise_world::Frozen {
+        module: vec![0; 4 << 20].into(),
+        ..World::new(runtime()).freeze()
+    };
+    let options = SnapshotOptions::default();
+    let writer = Writer::new(folder(&disk), label(1), frozen, None, 0, options);
+    let snapshot = writer.run().unwrap();
+
+    assert!(snapshot.disk_bytes() >= (4 << 20) / 64);
+    let (frozen, _) = Load::run(folder(&disk), snapshot).unwrap();
+    assert!(frozen.module == vec![0; 4 << 20]);
+}
