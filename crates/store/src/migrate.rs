@@ -75,6 +75,15 @@ impl Migration {
         (done, drafts.map(|it| tables.len(it.from)).sum())
     }
 
+    /// The size of the new tables' rows, leaving out those that are still to be converted.
+    pub fn logical_bytes(&self, tables: &Tables) -> u64 {
+        let bytes = |(id, descent): (TableId, &Descent)| match self.drafts.get(&id) {
+            Some(draft) => draft.totals().bytes,
+            None => tables.table_bytes(descent.from),
+        };
+        self.plan.descents().map(bytes).sum()
+    }
+
     /// The hash of the converted rows.
     pub fn hash(&self) -> u128 {
         let hashes = self.drafts.values().map(|draft| draft.totals().hashes);

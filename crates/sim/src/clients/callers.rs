@@ -14,6 +14,7 @@ use super::{choose_call, excuse, pack};
 use crate::checks::{Checked, History, KeyedCalls, Promise, Realm, require};
 use crate::cluster::Mail;
 use crate::dice::Dice;
+use crate::model::Blame;
 use crate::settings::{ADMIN_TOKEN, node_at};
 use crate::simulation::{Event, Simulation};
 use crate::workloads::Move;
@@ -183,13 +184,14 @@ impl Caller {
         task.is_in_doubt |= error.code == ErrorCode::Unknown;
         match &mut task.errand {
             Errand::Query(_) if !may_lag => excuse(error, history).map(|()| true),
-            // Unless the rows were to blame, it is tried afresh.
+            // After a mishap it is tried afresh. A world that is out of room stays as it is.
             Errand::Publish(module, key, _)
                 if matches!(error.code, ErrorCode::BadModule | ErrorCode::Superseded)
-                    && let Some(is_unfit) = history.model().modules.failure_of(module) =>
+                    && let Some(blame) = history.model().modules.failure_of(module) =>
             {
                 *key = key.wrapping_add(1);
-                Ok(is_unfit)
+                self.modules.retain(|_| blame != Blame::Quota);
+                Ok(blame != Blame::Mishap)
             }
             Errand::Publish(..) | Errand::SignUp => {
                 require!(

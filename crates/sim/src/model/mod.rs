@@ -17,6 +17,7 @@ use reprise_types::{Identity, Position, TableId, Timestamp, Value};
 
 pub use rows::Rows;
 pub use state::{Conflict, State, pack_all};
+pub(crate) use upgrades::Blame;
 pub(crate) use world::{Fate, Hints, Model, Run, Source, Told};
 
 /// One value for each column.

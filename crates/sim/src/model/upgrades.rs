@@ -16,15 +16,24 @@ pub(crate) struct Modules {
     pending: Option<(Position, Bytes)>,
     /// The last to be published, whatever came of it.
     latest: Option<Bytes>,
-    /// Those whose upgrades have failed, and whether the rows were to blame.
-    failed: Vec<(Bytes, bool)>,
+    /// Those whose upgrades have failed.
+    failed: Vec<(Bytes, Blame)>,
+}
+
+/// Why an upgrade may fail.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Blame {
+    /// An operator had a step fail, or a late retry got in the way.
+    Mishap,
+    Rows,
+    Quota,
 }
 
 impl Modules {
-    /// Whether an upgrade to this module has failed and, if so, ever because of the rows.
-    pub(crate) fn failure_of(&self, module: &Bytes) -> Option<bool> {
+    /// The most lasting reason for which an upgrade to this module has failed, if one has.
+    pub(crate) fn failure_of(&self, module: &Bytes) -> Option<Blame> {
         let failures = self.failed.iter().filter(|(failed, _)| failed == module);
-        failures.map(|(_, is_unfit)| *is_unfit).max()
+        failures.map(|(_, blame)| *blame).max()
     }
 }
 
@@ -41,7 +50,7 @@ impl Model {
         let earlier = latest.replace(module.clone()).filter(|it| it != module);
         let all = self.game.modules();
         let is_overtaken = |earlier: &Bytes| rank(&all, Some(earlier)) > rank(&all, Some(module));
-        failed.extend(earlier.filter(is_overtaken).map(|it| (it, false)));
+        failed.extend(earlier.filter(is_overtaken).map(|it| (it, Blame::Mishap)));
 
         let began = match (&live, schema) {
             (None, None) => return Fate::NotRun(ErrorCode::BadModule),
@@ -71,25 +80,45 @@ impl Model {
                 .1,
         );
         self.upgrades += u32::from(schema != *self.state.schema());
-        self.state = self.game.upgrade(&self.state, schema);
+        let upgraded = self.game.upgrade(&self.state, schema);
+        assert!(
+            !self.has_no_room_for(upgraded.bytes()),
+            "an upgrade has passed the quota"
+        );
+        self.state = upgraded;
         self.bars.lift_all();
         self.hook(Trigger::Upgrade, Identity::OWNER);
+    }
+
+    fn blame(&self, module: &Bytes) -> Option<Blame> {
+        let all = self.game.modules();
+        let is_stale = rank(&all, Some(module)) < rank(&all, self.modules.live.as_ref());
+        let growth = self.game.greatest_growth(&self.state);
+        if is_stale || self.condemned == Some(self.position) {
+            Some(Blame::Mishap)
+        } else if self.game.is_unfit_for(&self.state, module) {
+            Some(Blame::Rows)
+        } else {
+            self.has_no_room_for(self.state.bytes() + growth)
+                .then_some(Blame::Quota)
+        }
+    }
+
+    fn has_no_room_for(&self, bytes: u64) -> bool {
+        (self.quota).is_some_and(|quota| bytes > quota.max(self.state.bytes()))
     }
 
     /// After each input, compares how the real upgrade stands.
     pub(crate) fn follow_upgrade(&mut self, real: Option<&Standing>) -> Checked {
         let has_failed = real.is_some_and(|it| matches!(it.stage, Stage::Failed(_)));
         if let Some((_, module)) = self.modules.pending.take_if(|_| has_failed) {
-            let all = self.game.modules();
-            let is_stale = rank(&all, Some(&module)) < rank(&all, self.modules.live.as_ref());
-            let is_unfit = self.game.is_unfit_for(&self.state, &module);
-            require!(
-                Promise::SerialOrder,
-                is_unfit || is_stale || self.condemned == Some(self.position),
-                "an upgrade fails at position {} without a reason: {real:?}",
-                self.position
-            );
-            self.modules.failed.push((module, is_unfit));
+            let position = self.position;
+            let unfair =
+                || format!("an upgrade fails at position {position} without a reason: {real:?}");
+            let blame = self
+                .blame(&module)
+                .ok_or_else(|| Promise::SerialOrder.broken(unfair()))?;
+            self.modules.failed.push((module, blame));
         }
 
         let is_open =

@@ -34,7 +34,7 @@ pub(crate) struct Model {
     pub(super) step: Step,
     pub(super) bars: Bars,
     /// The world's own. No run comes near the ration's.
-    quota: Option<u64>,
+    pub(super) quota: Option<u64>,
     seed: [u8; 16],
     receipts: BTreeMap<(Identity, u128), Receipt>,
     pub(crate) modules: Modules,

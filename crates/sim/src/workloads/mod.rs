@@ -76,6 +76,11 @@ pub trait Game {
         false
     }
 
+    /// The most bytes that an upgrade may add to these rows.
+    fn greatest_growth(&self, _state: &State) -> u64 {
+        0
+    }
+
     /// What an upgrade makes of the tables.
     fn upgrade(&self, state: &State, schema: Arc<Schema>) -> State {
         state.migrate(schema)

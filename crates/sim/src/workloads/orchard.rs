@@ -177,6 +177,11 @@ impl Game for OrchardGame {
         *module == self.modules[THIRD] && tags.len() < trees.len()
     }
 
+    /// The fourth version widens a tree by seven bytes, and an upgrade reducer adds one small row.
+    fn greatest_growth(&self, state: &State) -> u64 {
+        7 * state.rows(state.table("tree")).len() as u64 + 8
+    }
+
     fn upgrade(&self, old: &State, schema: Arc<Schema>) -> State {
         let mut new = State::default().migrate(schema.clone());
         for table in &schema.tables {

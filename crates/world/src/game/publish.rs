@@ -82,6 +82,7 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<(), LoadError> {
+        next.tabs.set_quota(self.tabs.quota_bytes());
         let transcript = out.transcript.take();
         let mut first = Output {
             transcript,

@@ -68,6 +68,13 @@ impl Game {
         }
     }
 
+    /// Fails if an upgrade's tables are already larger than the world, and than its quota.
+    pub(super) fn check_room_for(&self, converted_bytes: u64) -> Result<(), String> {
+        let is_passed = |quota: &u64| converted_bytes > self.tables().logical_bytes().max(*quota);
+        let passed = self.tabs.quota_bytes().filter(is_passed);
+        passed.map_or(Ok(()), |quota| Err(over(quota).message))
+    }
+
     /// No one can try a timer or a disconnect again, and it may be putting back what a player left
     /// with it. So these go on for a while after calls have been stopped.
     fn leeway(&self, reducer: Option<ReducerId>, quota: u64) -> u64 {

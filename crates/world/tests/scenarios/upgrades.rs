@@ -218,3 +218,26 @@ fn publishing_again_joins_replaces_or_cancels() {
         "the live module was published again"
     );
 }
+
+#[test]
+fn an_upgrade_that_would_pass_the_quota_fails() {
+    let mut stage = orchard(&[]);
+    let used = stage.world.tables().logical_bytes();
+    let mut attempt = |room: u32| {
+        value(stage.ask(Action::SetQuota(Some(used + u64::from(room)))));
+        stage.upgrade(version(2), None)
+    };
+
+    // Each tree grows by a byte, and then the upgrade reducer writes eight.
+    assert!(
+        attempt(TREES - 1)
+            .unwrap_err()
+            .starts_with("the world's rows would pass its quota")
+    );
+    assert!(
+        attempt(TREES)
+            .unwrap_err()
+            .starts_with("the upgrade reducer failed")
+    );
+    attempt(TREES + 8).unwrap();
+}

@@ -228,7 +228,9 @@ impl Game {
             Some(conversion) => conversion,
             none => none.insert(pending.candidate.convert(&self.runtime, self.tables())?),
         };
-        if !conversion.advance(budget_us, self.tables())? {
+        let is_done = conversion.advance(budget_us, self.tables())?;
+        self.check_room_for(conversion.migration.logical_bytes(self.tables()))?;
+        if !is_done {
             let (done, total) = conversion.migration.progress(self.tables());
             return Ok(Stage::Converting { done, total });
         }
