@@ -51,6 +51,14 @@ pub fn build_module(folder: impl AsRef<Path>) -> Result<Vec<u8>> {
     fs::read(&wasm).with_context(|| format!("cannot read {}", wasm.display()))
 }
 
+/// Builds a module's folder, or reads a file that is built.
+pub fn read_module(path: &Path) -> Result<Vec<u8>> {
+    match path.is_dir() {
+        true => build_module(path),
+        false => fs::read(path).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
 /// Builds one of this repository's modules, such as `bank`, at most once in a process.
 ///
 /// On a machine that cannot compile, `REPRISE_MODULES` names a folder of ones built elsewhere.

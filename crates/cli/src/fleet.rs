@@ -104,6 +104,10 @@ fn await_empty(Named { name, cluster }: &Named) -> Result<Value> {
 }
 
 #[derive(clap::Subcommand)]
+#[command(after_help = "Examples:
+  reprise world list
+  reprise world create eu-7
+  reprise world delete eu-7")]
 pub(crate) enum Worlds {
     /// Create a world, unless it exists, and show where it was placed
     Create(Named),
@@ -159,6 +163,9 @@ fn confirm_deletion(name: &str) -> Result<()> {
 }
 
 #[derive(clap::Subcommand)]
+#[command(after_help = "Examples:
+  reprise copy add d --world meadow
+  reprise copy list --world meadow")]
 pub(crate) enum Copies {
     /// Show the nodes that hold a world
     List(Target),

@@ -9,6 +9,9 @@ use crate::output::Output;
 const BYTES_PER_MEGABYTE: u64 = 1 << 20;
 
 #[derive(clap::Args)]
+#[command(after_help = "Examples:
+  reprise quota --world meadow
+  reprise quota 2000 --world meadow")]
 pub(crate) struct Quota {
     /// The most that the world's rows may come to from now on, packed
     #[arg(value_name = "MB")]

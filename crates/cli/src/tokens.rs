@@ -7,6 +7,9 @@ use crate::api::{Cluster, Request, path_step};
 use crate::output::{Output, list, plain, table};
 
 #[derive(clap::Subcommand)]
+#[command(after_help = "Examples:
+  reprise token list
+  reprise token revoke support")]
 pub(crate) enum Tokens {
     /// Make a token, and print it. It cannot be shown again
     #[command(after_help = "Examples:

@@ -9,6 +9,8 @@ use serde_json::json;
 use crate::output::{Output, table};
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise verify --data /var/lib/reprise --world meadow")]
 pub(crate) struct Verify {
     /// The node's data folder, which is only read
     #[arg(long, value_name = "DIR")]
@@ -25,7 +27,8 @@ pub(crate) struct Unsound;
 
 impl Verify {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let verification = reprise_server::verify(&self.data, self.world.as_deref())?;
+        let verify = || reprise_server::verify(&self.data, self.world.as_deref());
+        let verification = output.during("replaying", verify)?;
         let problems = problems(&verification);
         let Verification { damage, worlds } = verification;
         let rows: Vec<_> = worlds.iter().map(|world| json!(world)).collect();

@@ -22,6 +22,10 @@ const FAILURES_IN_FULL: usize = 3;
 
 /// The arguments of `reprise sim`.
 #[derive(Args, Debug)]
+#[command(after_help = "Examples:
+  reprise sim --seeds 0..10000
+  reprise sim --module .
+  reprise sim --seed 42 --trace trace.html")]
 pub struct Command {
     /// Run this one seed
     #[arg(long, conflicts_with = "seeds")]

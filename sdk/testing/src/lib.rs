@@ -13,10 +13,12 @@ use std::time::Duration;
 use reprise_module::{Event, Row};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::input::{Action, Attach, Batch, Claim, Input, Invocation, Keyed, Origin};
+use reprise_types::upgrade::Stage;
 use reprise_types::{
     Answer, BootId, Bytes, Data, Error, LogLine, NodeId, SessionId, TableId, Timestamp, Trigger,
 };
 pub use reprise_types::{Failure, FailureKind, Identity, LogLevel};
+use reprise_world::limits::MAX_SLICE_US;
 use reprise_world::{NoticeBody, Output, World};
 
 /// When every test world begins.
@@ -43,10 +45,9 @@ pub struct TestWorld {
 }
 
 impl TestWorld {
-    /// Builds the module in a folder, usually `env!("CARGO_MANIFEST_DIR")`, and publishes it.
-    pub fn new(folder: impl AsRef<Path>) -> Self {
-        let module = reprise_builder::build_module(folder);
-        let module = module.unwrap_or_else(|error| panic!("{error:#}"));
+    /// Builds the module in a folder, usually `env!("CARGO_MANIFEST_DIR")`, and publishes it. It may
+    /// also be a `.wasm` file, such as the release that an upgrade is to start from.
+    pub fn new(module: impl AsRef<Path>) -> Self {
         let mut world = Self {
             world: World::new(Arc::clone(&RUNTIME)),
             now: START,
@@ -54,15 +55,24 @@ impl TestWorld {
             output: Output::default(),
             sessions: BTreeMap::new(),
         };
-        let publish = Action::Publish {
-            module: module.into(),
-            metering: METERING_VERSION,
-            ceiling_us: None,
-            destroy: Vec::new(),
-        };
-        let published = world.ask(Identity::OWNER, publish);
-        published.unwrap_or_else(|failure| panic!("cannot publish: {}", failure.message));
+        world.publish(module.as_ref(), &[]);
         world
+    }
+
+    /// Upgrades the world to another module, or says why that failed. It may destroy the tables and
+    /// the `table.column`s that are named.
+    pub fn upgrade(&mut self, module: impl AsRef<Path>, destroy: &[&str]) -> Result<(), String> {
+        self.publish(module.as_ref(), destroy);
+        let upgrade = self.world.position();
+        while self.world.candidate().is_some() {
+            let budget_us = MAX_SLICE_US;
+            self.apply(Input::Upgrade { upgrade, budget_us });
+        }
+        let standing = self.world.upgrade().filter(|it| it.began == upgrade);
+        match standing.map(|it| &it.stage) {
+            Some(Stage::Failed(problem)) => Err(problem.clone()),
+            _ => Ok(()),
+        }
     }
 
     /// Calls a reducer that should succeed, with a tuple of its arguments or with its only one.
@@ -178,6 +188,18 @@ impl TestWorld {
     /// The world itself, for its schema, position and hashes.
     pub fn state(&self) -> &World {
         &self.world
+    }
+
+    fn publish(&mut self, module: &Path, destroy: &[&str]) {
+        let module = reprise_builder::read_module(module);
+        let publish = Action::Publish {
+            module: module.unwrap_or_else(|error| panic!("{error:#}")).into(),
+            metering: METERING_VERSION,
+            ceiling_us: None,
+            destroy: destroy.iter().map(|&name| name.to_owned()).collect(),
+        };
+        let published = self.ask(Identity::OWNER, publish);
+        published.unwrap_or_else(|failure| panic!("cannot publish: {}", failure.message));
     }
 
     fn table(&self, name: &str) -> TableId {

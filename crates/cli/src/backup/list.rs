@@ -11,6 +11,8 @@ use crate::output::{Output, rows_table};
 use crate::past::show;
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise backups --archive s3://studio/reprise")]
 pub(crate) struct Backups {
     /// The archive: a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE", env = "REPRISE_ARCHIVE")]

@@ -24,6 +24,8 @@ const CATCH_UP_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("dry_run")))]
+#[command(after_help = "Example:
+  reprise restore --world meadow --at '15m ago' --as mended --archive backups")]
 pub(crate) struct Restore {
     /// The last moment to keep: a position, a time in UTC (2027-01-04T13:00:00Z), or an age (`15m ago`)
     #[arg(long, value_name = "POINT", value_parser = point, default_value = "latest")]
@@ -52,6 +54,8 @@ impl Restore {
 }
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise fork --world meadow --as rehearsal --archive backups")]
 pub(crate) struct Fork {
     /// The copy's name
     #[arg(long = "as", value_name = "NAME", value_parser = path_step)]

@@ -18,6 +18,8 @@ const TRANSACTION_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |it| it.required(false).required_unless_present("at")))]
+#[command(after_help = "Example:
+  reprise export recipe --world meadow > recipes.jsonl")]
 pub(crate) struct Export {
     /// The table
     #[arg(value_parser = path_step)]
@@ -57,6 +59,8 @@ impl Export {
 }
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise import recipe recipes.jsonl --replace --world meadow")]
 pub(crate) struct Import {
     /// The table. A row takes the place of any that has its primary key
     #[arg(value_parser = path_step)]

@@ -14,6 +14,9 @@ use serde_json::json;
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
+#[command(after_help = "Examples:
+  reprise cluster up --nodes 3 --data /tmp/reprise
+  reprise cluster down --data /tmp/reprise")]
 pub(crate) enum Command {
     /// Start nodes on free loopback ports, and leave them running once they serve
     Up(up::Up),

@@ -61,7 +61,8 @@ impl Up {
 
         let mut manifest = self.plan()?;
         let mut started = Vec::new();
-        if let Err(error) = self.start(&mut manifest, &mut started) {
+        let start = || self.start(&mut manifest, &mut started);
+        if let Err(error) = output.during("starting the nodes", start) {
             for (_, mut process) in started {
                 _ = process.kill().and_then(|()| process.wait());
             }

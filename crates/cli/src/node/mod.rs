@@ -34,6 +34,11 @@ const CORES_PER_GATEWAY: usize = 8;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+#[command(after_help = "Examples:
+  reprise node --name d --data /var/lib/reprise --secrets secrets.json --join http://10.0.0.1:7001 \\
+    --url http://10.0.0.4:7001 --peer 10.0.0.4:7002 --insecure
+  reprise node list
+  reprise node drain d")]
 pub(crate) struct Command {
     #[command(subcommand)]
     order: Option<Nodes>,

@@ -9,6 +9,8 @@ use super::show::{self, FAINT, STRONG, count, indent, paint};
 use crate::output::{Output, rows_table};
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise bisect --until 'SELECT * FROM purse WHERE gold > 1000000' --world meadow --archive backups")]
 pub(crate) struct Bisect {
     /// The condition: a SELECT that finds a row, or whose count or sum is not zero
     #[arg(long, value_name = "SQL")]

@@ -12,6 +12,8 @@ use crate::output::Output;
 const USUAL_LIMIT: usize = 20;
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise history --world meadow --row item:id=7 --from '1h ago' --archive backups")]
 pub(crate) struct History {
     /// Only those of this identity, or of `owner` or `timer`
     #[arg(long, value_name = "IDENTITY", value_parser = identity)]

@@ -15,6 +15,8 @@ use crate::publish::read_module;
 const DIFFERENCES_SHOWN: usize = 3;
 
 #[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise replay --module . --from '1h ago' --expect-same --world meadow --archive backups")]
 pub(crate) struct Replay {
     /// The candidate: a module's folder, or a built `.wasm` file
     #[arg(long, value_name = "PATH")]

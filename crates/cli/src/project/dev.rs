@@ -65,9 +65,8 @@ impl Dev {
         for signal in [SIGINT, SIGTERM, SIGHUP] {
             signal_hook::flag::register(signal, is_stopped.clone())?;
         }
-        let starting = output.spinner("starting three nodes");
-        let (_cluster, target) = LocalCluster::start(&self.folder, name_of(&self.folder)?)?;
-        drop(starting);
+        let start = || LocalCluster::start(&self.folder, name_of(&self.folder)?);
+        let (_cluster, target) = output.during("starting three nodes", start)?;
         let url = site
             .zip(page)
             .map(|(site, page)| site.serve(page, &target.cluster.urls, &target.world));

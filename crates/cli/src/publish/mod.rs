@@ -4,11 +4,10 @@ mod plan;
 mod stages;
 mod upgrade;
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde_json::json;
 
 pub(crate) use self::plan::Plan;
@@ -127,12 +126,8 @@ fn pattern(text: &str) -> Result<String, &'static str> {
     path_step(&text.replacen('*', "_", 1)).map(|_| text.to_owned())
 }
 
-/// Builds a module's folder, or reads one that is built.
+/// Builds a module's folder with this release's SDK, or reads one that is built.
 pub(crate) fn read_module(path: &Path, output: Output) -> Result<Vec<u8>> {
-    if !path.is_dir() {
-        return fs::read(path).with_context(|| format!("cannot read {}", path.display()));
-    }
-    let _spinner = output.spinner("building the module");
     crate::project::refresh_sdk(path)?;
-    reprise_builder::build_module(path)
+    output.during("building the module", || reprise_builder::read_module(path))
 }

@@ -5,4 +5,5 @@ mod game;
 mod refusals;
 mod resuming;
 mod selecting;
+mod upgrades;
 mod visibility;

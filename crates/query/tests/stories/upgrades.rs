@@ -1,0 +1,77 @@
+//! Which feeds carry on when the schema changes, and which end.
+
+use std::sync::Arc;
+
+use reprise_query::{Catalog, FeedId, Passage};
+use reprise_types::upgrade::Plan;
+use reprise_types::{Field, Reducer, Schema, Table, Trigger, Type, Visibility};
+use serde_json::json;
+
+use crate::game::{ANN, Game, schema, told};
+
+const NEIGHBOURS: &str =
+    "SELECT a.* FROM avatar a JOIN location l ON l.entity = a.entity WHERE l.chunk = 1";
+
+fn table<'a>(schema: &'a mut Schema, name: &str) -> &'a mut Table {
+    let mut tables = schema.tables.iter_mut();
+    tables.find(|table| table.name == name).unwrap()
+}
+
+/// Returns the feeds that end.
+fn carry_over(game: &mut Game, new: Schema) -> Vec<FeedId> {
+    let plan = Plan::new(Arc::new(schema()), Arc::new(new), &[]).unwrap();
+    game.feeds.carry_over(&Passage::new(&plan, |_| false))
+}
+
+#[test]
+fn a_join_keeps_its_feed_though_its_tables_columns_and_indexes_all_move() {
+    let mut game = Game::with_crowd(30);
+    let feed = game.watch(ANN, NEIGHBOURS);
+    game.commit();
+    let mut new = schema();
+    new.tables.reverse();
+    let location = table(&mut new, "location");
+    location.columns.insert(0, Field::new("floor", Type::U32));
+    let places = location.indexes.iter_mut().flat_map(|it| &mut it.columns);
+    places.for_each(|place| *place += 1);
+
+    assert_eq!(carry_over(&mut game, new.clone()), []);
+    game.store.migrate(Arc::new(new.clone())).unwrap();
+    game.catalog = Catalog::new(Arc::new(new)).unwrap();
+
+    game.put("location", json!([1, 10, 2, 0, 0]));
+    assert_eq!(told(&game.advance(), feed), ["remove 10"]);
+    assert_eq!(game.watch(ANN, NEIGHBOURS), feed);
+}
+
+#[test]
+fn a_feed_ends_if_its_rows_or_who_may_see_them_might_differ() {
+    let changes: [fn(&mut Schema); 4] = [
+        |new| table(new, "location").visibility = Visibility::Private,
+        |new| table(new, "location").columns[1].name = "zone".into(),
+        |new| table(new, "avatar").indexes[0].columns = vec![1],
+        |new| {
+            let old = Type::Struct(table(new, "avatar").columns.clone());
+            let columns = &mut table(new, "avatar").columns;
+            columns.push(Field::new("initial", Type::U8));
+            let returns = Type::Struct(columns.clone());
+            new.reducers.push(Reducer {
+                name: "initial".into(),
+                trigger: Trigger::Migration,
+                parameters: vec![Field::new("avatar", old)],
+                returns,
+                budget_us: None,
+            });
+        },
+    ];
+    for change in changes {
+        let (mut game, mut new) = (Game::with_crowd(30), schema());
+        let feed = game.watch(ANN, NEIGHBOURS);
+        game.watch(ANN, "SELECT * FROM item");
+        change(&mut new);
+
+        assert_eq!(carry_over(&mut game, new), [feed]);
+        game.feeds.close(feed);
+        assert_eq!(game.feeds.len(), 1);
+    }
+}
