@@ -146,6 +146,9 @@ does when one cannot be restored, and then gives them out.
 peer that could lend had one. Trying its own again when none comes, switched on only in the calm, mends all three
 storms; the keeper was being rewritten at the time, and does that.
 
+**A late retry of one publish cancelled the next** (355 and 360, before live upgrades were first committed). Publishes
+now take an idempotency key: see [upgrades.md](upgrades.md).
+
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 

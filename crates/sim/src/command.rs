@@ -4,7 +4,7 @@ use std::fmt::Write as _;
 use std::io::{self, Write as _};
 use std::num::NonZero;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 use std::{fs, thread};
@@ -104,7 +104,7 @@ impl Command {
 
     fn workloads(&self, runtime: &Runtime) -> Result<Vec<Arc<dyn Workload>>> {
         if let Some(path) = &self.module {
-            let studio = Studio::new(runtime, read_module(path)?.into())?;
+            let studio = Studio::new(runtime, reprise_builder::read_module(path)?.into())?;
             return Ok(vec![Arc::new(studio)]);
         }
         let is_wanted = |name: &&str| self.workload.as_ref().is_none_or(|it| it == name);
@@ -243,11 +243,4 @@ fn measure_fleet(simulator: &Simulator, nodes: u64, worlds: usize, in_json: bool
         false => report.to_string(),
     };
     Ok(writeln!(io::stdout(), "{text}")?)
-}
-
-fn read_module(path: &Path) -> Result<Vec<u8>> {
-    match path.is_dir() {
-        true => reprise_builder::build_module(path),
-        false => fs::read(path).with_context(|| format!("cannot read {}", path.display())),
-    }
 }
