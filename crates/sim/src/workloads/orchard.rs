@@ -145,6 +145,7 @@ impl OrchardGame {
                 let table = &dice.pick(&stored).name;
                 watch(format!("SELECT * FROM {table}"), table, |_, _| true)
             }
+            2 | 3 => watch("SELECT * FROM plot".into(), "plot", |_, _| true),
             _ => {
                 let columns = &state.schema().table(state.table("tree")).columns;
                 let (column, bound) = (
@@ -252,7 +253,7 @@ impl Game for OrchardGame {
                 let trees = state.rows(state.table("tree")).len() as i128;
                 upsert(state, "basket", vec![Value::Integer(trees)])?;
             }
-            "open_the_gate" => upsert(state, "plot", vec![Value::Integer(0), Value::Bool(true)])?,
+            "open_the_gate" => upsert(state, "plot", vec![Value::Integer(9), Value::Bool(true)])?,
             "fence" => upsert(state, "plot", arguments.into())?,
             "plant" => (0..number(1)).try_for_each(|it| plant(state, number(0) + it, number(2)))?,
             "fell" => ensure(state.delete(state.table("tree"), arguments))?,

@@ -83,5 +83,5 @@ pub fn from_third(old: ThirdTree) -> Result<Tree> {
 
 #[reducer(upgrade)]
 pub fn open_the_gate(tx: &mut Tx) -> Result<()> {
-    fence(tx, 0, true)
+    fence(tx, 9, true)
 }
