@@ -64,6 +64,8 @@ bytes each. At that rate a week of a full busy world, about 3 billion transactio
 
 - **The first S3 server was wrong.** s3rver leaves out a common prefix that has no file directly in it, so the
   archive seemed to have no worlds. The tests now use moto ("Test against moto, whose listings are S3's…").
+- **The leap of positions looked free.** The executor counts positions as work, and the steward places worlds by that
+  count, so a restored world seemed to have done two centuries of it in a second. It was found by reading, before any run showed it.
 - **A world's id was to name its folder.** A cluster founded again with the same secrets counts from 1 again, and
   that is precisely the disaster that backups are for. A *life* is a hash of the id and of the boot ids that the
   directory recorded at the world's birth.

@@ -152,6 +152,10 @@ now take an idempotency key: see [upgrades.md](upgrades.md).
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 
+**A replay that halted at a position skipped the rest of that tick's bookkeeping** (seed 234, at "Restore worlds
+in the simulator's storms…"). The tables were right, but sessions that the same tick expired were still there, so the
+receipts' hash was not the one that the copies had. It now stops only before a step that would take a position.
+
 ## In the simulator
 
 Each of these was a check or a generator that asked for more than is promised.

@@ -33,6 +33,15 @@ impl Stretch {
     /// As many bytes of entries as are worth giving to [`Archive::append`] at once.
     pub const BYTES: usize = SEGMENT_BYTES;
 
+    /// No entries yet.
+    pub fn after(after: LogIndex) -> Self {
+        Self {
+            after,
+            entries: Vec::new(),
+            condemned: Vec::new(),
+        }
+    }
+
     /// Its last entry.
     pub fn last(&self) -> LogIndex {
         LogIndex(self.after.0.saturating_add(self.entries.len() as u64))

@@ -68,6 +68,8 @@ pub(crate) enum Event {
     Fault(FaultEvent),
     /// The operator may give an order.
     Operate,
+    /// Another may begin a restore, or repeat a step of it.
+    Restore,
     /// A token may be issued, used or revoked.
     Administer,
     /// See whether the run is over.
@@ -181,6 +183,7 @@ impl Simulation {
             Event::Caller(caller, event) => self.caller_event(caller, event)?,
             Event::Fault(event) => self.fault_event(event)?,
             Event::Operate => self.operate()?,
+            Event::Restore => self.restore(),
             Event::Administer => self.administer(),
             Event::Review => return Ok(true),
         }
@@ -212,6 +215,9 @@ impl Simulation {
         }
         if self.dice.one_in(4) {
             self.agenda.at(Moment(0), Event::Administer);
+        }
+        if self.backups.is_some() && self.dice.one_in(3) {
+            (self.agenda).after(self.dice.millis(1000..=10_000), Event::Restore);
         }
         self.agenda.at(self.storm.ends, Event::Review);
     }

@@ -7,8 +7,9 @@ use humantime::parse_duration;
 use reprise_archive::Policy;
 use reprise_node::Archiving;
 
+const ENTRIES_PER_TURN: usize = 512;
 /// Each is 1 MiB at most.
-const PIECES_PER_JOB: usize = 16;
+const PIECES_PER_JOB: usize = 4;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Backups")]
@@ -42,6 +43,7 @@ impl ArchiveFlags {
                 retention: self.archive_retention,
             },
             backlog_bytes: self.archive_backlog_bytes,
+            entries_per_turn: ENTRIES_PER_TURN,
             pieces_per_job: PIECES_PER_JOB,
         }))
     }

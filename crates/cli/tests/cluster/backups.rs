@@ -136,6 +136,30 @@ fn a_fork_has_every_acknowledged_write_and_goes_its_own_way() {
 }
 
 #[test]
+fn a_player_who_waits_while_a_world_is_put_back_sees_its_past_at_a_higher_position() {
+    let (_folder, operator, stage) = with_folder("bank");
+    let player = Player::starting_at(&stage, 0);
+    player.watch(&["SELECT * FROM account"]);
+    stage.run("open", json!({"first": 1, "count": 2, "balance": 10}));
+    let good = stage.attempt("transfer", json!({"from": 1, "to": 2, "amount": 1}));
+    let good = good.success().unwrap()["position"].to_string();
+    player.run::<()>("transfer", &(1u32, 2u32, 9i64));
+    stage.wait_for_archive();
+
+    operator
+        .reads(&["world", "delete", "bank", "--yes"])
+        .unwrap();
+    operator.reads(&["restore", "--at", &good]).unwrap();
+
+    wait_until("the view of the restored world", || {
+        player.sees::<(u32, i64)>("account") == [(1, 9), (2, 11)]
+    });
+    player.run::<()>("transfer", &(1u32, 2u32, 2i64));
+    assert_eq!(player.sees::<(u32, i64)>("account"), [(1, 7), (2, 13)]);
+    player.assert_never_went_back();
+}
+
+#[test]
 fn a_restore_never_overwrites_a_live_world() {
     let (_folder, operator, stage) = with_folder("bank");
     stage.wait_for_archive();

@@ -159,7 +159,13 @@ impl Running {
             .apply(&batch, &mut self.output)
             .map_err(|fault| self.fault(fault))?;
         let to = self.world.position();
-        self.effort.replay_us += (to.0 - from.0) * REPLAY_US_PER_POSITION;
+        // A restored world opens with a leap of positions, which is no work.
+        let positions = if self.output.published {
+            1
+        } else {
+            to.0 - from.0
+        };
+        self.effort.replay_us += positions * REPLAY_US_PER_POSITION;
 
         if std::mem::take(&mut self.output.published) {
             let plan = self

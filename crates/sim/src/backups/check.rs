@@ -21,7 +21,7 @@ const STEP_BYTES: usize = 256;
 
 impl Backups {
     /// A world of a run has only one life.
-    fn archive_of(&self, history: &History) -> Option<Archive> {
+    pub(super) fn archive_of(&self, history: &History) -> Option<Archive> {
         let bucket: Arc<dyn Bucket> = self.store.files.clone();
         Archive::lives(&bucket, &history.name).ok()?.pop()
     }
@@ -118,11 +118,13 @@ impl Simulation {
         Ok(())
     }
 
-    fn backups(&mut self) -> &mut Backups {
-        self.backups.as_mut().expect("only an archive is checked")
+    pub(super) fn backups(&mut self) -> &mut Backups {
+        self.backups
+            .as_mut()
+            .expect("only a run with an archive comes here")
     }
 
-    fn past(&self, archive: Archive) -> Past {
+    pub(super) fn past(&self, archive: Archive) -> Past {
         Past {
             recording: Box::new(archive),
             runtime: self.runtime.clone(),

@@ -1,6 +1,7 @@
 //! The archive in a simulated run: a store that has its own bad weather, and what is owed to it.
 
 mod check;
+mod restorer;
 mod store;
 
 use std::collections::BTreeSet;
@@ -13,6 +14,8 @@ use reprise_node::Archiving;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 
+use self::restorer::Restorer;
+pub(crate) use self::restorer::is_restorers;
 use self::store::Store;
 use crate::dice::Dice;
 use crate::settings::FOUNDERS;
@@ -25,6 +28,7 @@ pub(crate) struct Backups {
     /// The copies that may have dropped entries without seeing them archived: by a harmed disk, by
     /// skipping to a snapshot, for want of room, or while they had no vote.
     forgetful: BTreeSet<(NodeId, WorldId)>,
+    restorer: Option<Restorer>,
     dice: Dice,
 }
 
@@ -52,6 +56,7 @@ impl Backups {
                 retention: dice.millis(500..=60_000),
             },
             backlog_bytes: dice.magnitude(1 << 10..=1 << 30),
+            entries_per_turn: dice.magnitude(1..=512) as usize,
             pieces_per_job: dice.magnitude(1..=16) as usize,
         };
         let outages = (0..dice.within(0..=4)).map(|_| {
@@ -65,6 +70,7 @@ impl Backups {
         Some(Self {
             outages: outages.collect(),
             forgetful: BTreeSet::new(),
+            restorer: None,
             store,
             settings,
             dice,

@@ -11,6 +11,7 @@ use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
 use reprise_types::input::{Batch, Input, Origin};
+use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
     Answer, ErrorCode, Identity, LogIndex, NodeId, Position, Sequence, SessionId, Timestamp, wire,
 };
@@ -123,6 +124,20 @@ impl History {
     pub(crate) fn position_after(&self, index: LogIndex) -> Position {
         let entries = &self.entries[..self.entries.len().min(index.0 as usize)];
         entries.last().map_or(Position(0), |(_, end)| *end)
+    }
+
+    pub(crate) fn hashes_at(&self, position: Position) -> Option<Hashes> {
+        Some(self.checkpoints.get(&position)?.hashes)
+    }
+
+    /// Whether the receipt of its first request may have expired.
+    pub(crate) fn has_outlived_receipts(&self) -> bool {
+        let mut batches = self
+            .entries
+            .iter()
+            .map(|(it, _)| wire::decode::<Batch>(&it.data));
+        let first = batches.find_map(|batch| batch.ok().filter(|it| !it.inputs.is_empty()));
+        first.is_some_and(|first| self.time().since(first.time) >= RECEIPT_LIFETIME)
     }
 
     pub(crate) fn is_published_at(&self, position: Position) -> bool {

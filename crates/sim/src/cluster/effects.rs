@@ -4,6 +4,7 @@ use reprise_node::{ArchiveNews, Effect, ExecutorEvent, Report, Role};
 use reprise_types::{ErrorCode, NodeId, WorldId, json};
 
 use super::{Address, Internal, Mail};
+use crate::backups::is_restorers;
 use crate::checks::{Checked, Promise, require};
 use crate::faults::{Cue, MOTION_REQUEST};
 use crate::fleet::OPERATOR;
@@ -67,6 +68,10 @@ impl Simulation {
             Effect::Redirect(request, _) if self.administrator.has_sent(request) => {}
             Effect::Respond(request, answer) if self.administrator.has_sent(request) => {
                 self.administered(request, answer)?
+            }
+            Effect::Redirect(request, _) if is_restorers(request) => {}
+            Effect::Respond(request, answer) if is_restorers(request) => {
+                self.step_answered(request, answer)?
             }
             Effect::Respond(OPERATOR, Ok(_)) => {}
             Effect::Respond(OPERATOR, Err(error)) => self.order_refused(&error)?,

@@ -24,9 +24,6 @@ impl World {
     fn repeat(&mut self, step: Step, out: &mut Output) -> Result<(), HostFault> {
         let (mut steps, mut work_us) = (0, 0);
         while steps < MAX_TICK_STEPS && work_us < MAX_TICK_WORK_US {
-            if self.clock.has_halted() {
-                return Ok(());
-            }
             let Some(step_us) = step(self, out)? else {
                 return Ok(());
             };
@@ -38,6 +35,9 @@ impl World {
     }
 
     fn fire_timer(&mut self, out: &mut Output) -> Result<Option<u32>, HostFault> {
+        if self.clock.has_halted() {
+            return Ok(None);
+        }
         let ran = self.game.fire_timer(&mut self.clock, out)?;
         out.timers_fired += u32::from(ran.is_some());
         Ok(ran.map(|ran| ran.work_us))
@@ -45,9 +45,20 @@ impl World {
 
     fn expire_session(&mut self, out: &mut Output) -> Result<Option<u32>, HostFault> {
         match self.sessions.next_deadline() {
+            Some((_, id)) if self.clock.has_halted() && self.would_disconnect(id) => Ok(None),
             Some((deadline, id)) if deadline <= self.clock.time => self.move_on(id, out).map(Some),
             _ => Ok(None),
         }
+    }
+
+    /// Whether moving a session on would run a reducer, and so take a position.
+    fn would_disconnect(&self, id: SessionId) -> bool {
+        let has_reducer = self
+            .tables()
+            .schema()
+            .reducer_for(Trigger::Disconnect)
+            .is_some();
+        has_reducer && (self.sessions.get(id)).is_some_and(|it| it.presence.is_present())
     }
 
     /// Takes a session to its next stage. The player leaves whatever the reducer makes of it.

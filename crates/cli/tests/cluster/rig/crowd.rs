@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use mischief::people::Tally;
-use reprise_client::{Client, Core, Event};
+use reprise_client::{Client, Core};
 use serde_json::json;
 use tokio::task::JoinHandle;
 
@@ -101,12 +101,7 @@ impl Member {
     fn leave(self) -> (&'static str, String, u64) {
         finish(self.work.into_inner()).unwrap();
         finish(self.player.client.close());
-
-        let positions = self.player.events().into_iter().filter_map(|it| match it {
-            Event::Updated { position, .. } => Some(position),
-            _ => None,
-        });
-        assert!(positions.is_sorted(), "a view went back");
+        self.player.assert_never_went_back();
         (self.world, self.name, self.acknowledged.load(SeqCst))
     }
 }

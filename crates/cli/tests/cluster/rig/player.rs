@@ -128,6 +128,15 @@ impl Player {
         release
     }
 
+    #[track_caller]
+    pub(crate) fn assert_never_went_back(&self) {
+        let positions = self.events().into_iter().filter_map(|it| match it {
+            Event::Updated { position, .. } => Some(position),
+            _ => None,
+        });
+        assert!(positions.is_sorted(), "a view went back");
+    }
+
     /// Everything that the client has reported since it connected.
     pub(crate) fn events(&self) -> Vec<Event> {
         self.events.so_far()

@@ -26,6 +26,8 @@ pub(super) struct LogSender {
     /// Where the last round got to.
     position: Option<Position>,
     round: Round,
+    /// The next segment so far, and its bytes.
+    gathered: Option<(Stretch, usize)>,
     errand: Errand<Done>,
 }
 
@@ -111,42 +113,54 @@ impl LogSender {
     }
 
     fn pursue(&mut self, (goal, position): Mark, brief: &Brief<'_>, turn: &mut Turn<'_>) {
-        let (archive, after) = (brief.archive.clone(), self.settled);
+        let after = self.settled;
         match self.lacking {
             Some(_) if after >= goal => {
                 (self.round, self.errand.problem) = (Round::Idle, None);
                 self.position = Some(position);
                 turn.again();
             }
-            Some(lacking) if lacking > after => {
-                if !brief.copy.is_primary {
-                    reached("node: a replica archives what the primary has not");
-                }
-                let entries = brief
-                    .copy
-                    .log
-                    .between(after, goal.min(lacking), Stretch::BYTES);
-                let stretch = Stretch {
-                    after,
-                    entries: entries.cloned().collect(),
-                    condemned: brief.copy.condemned(),
-                };
-                self.errand.send("archive the log", turn, move || {
-                    let sent = archive.append(&stretch);
-                    let sent = sent.or_else(|it| {
-                        if planted("archive-ignores-failure") {
-                            Ok(())
-                        } else {
-                            Err(it)
-                        }
-                    });
-                    sent.map(|()| Done::Sent(stretch.last()))
-                });
-            }
+            Some(lacking) if lacking > after => self.gather(goal.min(lacking), brief, turn),
             _ => {
+                let archive = brief.archive.clone();
                 let look = move || archive.coverage(after).map(Done::Looked);
                 self.errand.send("look at the archive", turn, look);
             }
         }
+    }
+
+    /// Copies a few more entries, since all of an interval's would hold up the replicator, and sends
+    /// them once there are enough.
+    fn gather(&mut self, last: LogIndex, brief: &Brief<'_>, turn: &mut Turn<'_>) {
+        let after = self.settled;
+        let gathered = self
+            .gathered
+            .take()
+            .filter(|(it, _)| it.after == after && it.last() < last);
+        let (mut stretch, mut bytes) = gathered.unwrap_or((Stretch::after(after), 0));
+        let room = Stretch::BYTES - bytes;
+        for entry in (brief.copy.log.between(stretch.last(), last, room))
+            .take(brief.settings.entries_per_turn)
+        {
+            bytes += entry.data.len();
+            stretch.entries.push(entry.clone());
+        }
+        if stretch.last() < last && bytes < Stretch::BYTES {
+            reached("node: a segment takes several turns to gather");
+            self.gathered = Some((stretch, bytes));
+            return turn.again();
+        }
+
+        if !brief.copy.is_primary {
+            reached("node: a replica archives what the primary has not");
+        }
+        stretch.condemned = brief.copy.condemned();
+        let archive = brief.archive.clone();
+        self.errand.send("archive the log", turn, move || {
+            match archive.append(&stretch) {
+                Err(error) if !planted("archive-ignores-failure") => Err(error),
+                _ => Ok(Done::Sent(stretch.last())),
+            }
+        });
     }
 }

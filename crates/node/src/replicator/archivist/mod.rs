@@ -41,6 +41,8 @@ pub struct Archiving {
     /// The logs that wait for the archive, of all the node's worlds, may take this much memory and
     /// disk. Beyond it they are trimmed all the same, and the archive gets a gap.
     pub backlog_bytes: u64,
+    /// The entries that a copy gathers in one turn.
+    pub entries_per_turn: usize,
     /// The pieces of a snapshot that one job sends.
     pub pieces_per_job: usize,
 }

@@ -14,6 +14,9 @@ pub(super) struct SnapshotSender {
     /// The last snapshot that was taken or found needless, and the one that is being offered.
     done: LogIndex,
     offered: LogIndex,
+    /// An upload between two of its jobs, and when the last job began.
+    resting: Option<Upload>,
+    sent_at: Moment,
     rest_until: Option<Moment>,
     errand: Errand<Option<Upload>>,
     pub damage: Option<(LogIndex, String)>,
@@ -28,40 +31,52 @@ impl SnapshotSender {
     pub(super) fn advance(&mut self, brief: &Brief<'_>, settled: LogIndex, turn: &mut Turn<'_>) {
         let proven = brief.copy.proven.filter(|_| brief.copy.is_primary);
         let index = proven.map(|it| it.label().index);
-        match self.errand.take(turn) {
-            None => {}
-            Some(Ok(None)) => (self.done, self.errand.problem) = (self.offered, None),
-            Some(Ok(Some(upload))) if brief.copy.is_primary => {
-                let pieces = brief.settings.pieces_per_job;
-                (self.errand).send("archive a snapshot", turn, move || upload.step(pieces));
-            }
-            Some(Ok(Some(_))) => reached("node: a deposed primary leaves an upload unfinished"),
-            Some(Err(ArchiveError::Snapshot(_))) if index != Some(self.offered) => {
-                reached("node: a snapshot is replaced while it is being archived");
-            }
-            Some(Err(ArchiveError::Snapshot(damage @ SnapshotError::Damaged { .. }))) => {
-                self.damage = Some((self.offered, damage.to_string()));
-                return;
-            }
-            Some(Err(error)) => {
-                self.errand.fail(&error);
-                self.rest_until = Some(turn.now() + brief.settings.interval);
-            }
+        self.collect(index, brief, turn);
+        if self.resting.take_if(|_| !brief.copy.is_primary).is_some() {
+            reached("node: a deposed primary leaves an upload unfinished");
         }
-        if self.errand.is_out() {
+        let wanted = proven.filter(|_| index > Some(self.done) && self.damage.is_none());
+        if wanted.is_none() && !self.errand.is_out() {
+            self.errand.problem = None;
+        }
+        if self.errand.is_out() || self.rest_until.is_some_and(|until| !turn.has_come(until)) {
             return;
         }
 
-        let Some(snapshot) = proven.filter(|_| index > Some(self.done)) else {
-            self.errand.problem = None;
-            return;
-        };
-        if index <= Some(settled) && self.rest_until.is_none_or(|until| turn.has_come(until)) {
+        self.sent_at = turn.now();
+        if let Some(upload) = self.resting.take() {
+            let pieces = brief.settings.pieces_per_job;
+            (self.errand).send("archive a snapshot", turn, move || upload.step(pieces));
+        } else if let Some(snapshot) = wanted.filter(|_| index <= Some(settled)) {
             self.offered = snapshot.label().index;
             let (archive, policy) = (brief.archive.clone(), brief.settings.policy);
             let (folder, snapshot) = (turn.folder(), snapshot.clone());
             let plan = move || Upload::plan(archive, policy, folder, snapshot);
             self.errand.send("offer the archive a snapshot", turn, plan);
+        }
+    }
+
+    /// `proven` is the snapshot that would be offered now.
+    fn collect(&mut self, proven: Option<LogIndex>, brief: &Brief<'_>, turn: &mut Turn<'_>) {
+        let (now, interval) = (turn.now(), brief.settings.interval);
+        match self.errand.take(turn) {
+            None => {}
+            Some(Ok(None)) => (self.done, self.errand.problem) = (self.offered, None),
+            // Resting as long as it worked leaves the disk and the network to the log half of the time.
+            Some(Ok(upload)) => {
+                self.resting = upload;
+                self.rest_until = Some(now + now.since(self.sent_at).min(interval));
+            }
+            Some(Err(ArchiveError::Snapshot(_))) if proven != Some(self.offered) => {
+                reached("node: a snapshot is replaced while it is being archived");
+            }
+            Some(Err(ArchiveError::Snapshot(damage @ SnapshotError::Damaged { .. }))) => {
+                self.damage = Some((self.offered, damage.to_string()));
+            }
+            Some(Err(error)) => {
+                self.errand.fail(&error);
+                self.rest_until = Some(now + interval);
+            }
         }
     }
 }
