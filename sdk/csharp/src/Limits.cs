@@ -38,6 +38,8 @@ namespace Reprise
 
         /// <summary>The most that patience is multiplied by when every node seems slow.</summary>
         public const int MaxStretch = 32;
+        /// <summary>How often a client with stretched patience measures whether it still needs it.</summary>
+        public const double StretchReview = 500;
         /// <summary>A pump that is this much later than a deadline follows a pause, not a frame.</summary>
         public const double OwnPause = 100;
         /// <summary>Own pauses that excuse one silence, so that a slow game still moves on.</summary>

@@ -15,6 +15,7 @@ var SILENT_NODE_SHUNNED_MS = 1e3;
 var FAILURE_REMEMBERED_MS = 6e3;
 var MOVES_SPREAD_OVER_MS = 1e4;
 var MAX_STRETCH = 32;
+var STRETCH_REVIEW_MS = 500;
 var OWN_PAUSE_MS = 20;
 var MAX_EXCUSES = 3;
 var REFUSAL_PAUSE_MS = 50;
@@ -1380,6 +1381,7 @@ var Watch = class {
   /** When the oldest unanswered ping was sent. */
   #timingSince;
   #roundTrip = 0;
+  #reviewAt = 0;
   /** Own pauses during this silence. */
   #excuses = 0;
   constructor(patience = {}) {
@@ -1399,10 +1401,11 @@ var Watch = class {
   /** A ping has been sent. */
   time(now) {
     this.#timingSince ??= now;
+    this.#reviewAt = now + STRETCH_REVIEW_MS;
   }
   /** A pong that would have come in good time with half the patience halves it. */
   ponged(now) {
-    this.#roundTrip = now - (this.#timingSince ?? now);
+    this.#roundTrip = Math.min(now - (this.#timingSince ?? now), this.#patience.idleMs);
     this.#timingSince = void 0;
     if (this.#roundTrip * 4 < this.#patience.leaveAfterMs * this.stretch) {
       this.stretch = Math.max(this.stretch / 2, 1);
@@ -1424,7 +1427,7 @@ var Watch = class {
   /** What the silence calls for. */
   poll(now) {
     const { deadline } = this;
-    if (now < deadline) return void 0;
+    if (now < deadline) return this.stretch > 1 && now >= this.#reviewAt ? "ping" : void 0;
     const hasPinged = this.#pingedAt !== void 0;
     this.#pingedAt = now;
     if (!hasPinged) return "ping";

@@ -27,6 +27,8 @@ export const MOVES_SPREAD_OVER_MS = 10_000;
 
 /** The most that patience is multiplied by when every node seems slow. */
 export const MAX_STRETCH = 32;
+/** How often a client with stretched patience measures whether it still needs it. */
+export const STRETCH_REVIEW_MS = 500;
 /** A client that wakes this long after its deadline was paused itself. */
 export const OWN_PAUSE_MS = 20;
 /** Own pauses that excuse one silence, so that a client that is always late still moves on. */

@@ -118,11 +118,11 @@ pub(super) struct Follower {
 
 impl Follower {
     pub(super) fn start<'a>(&'a mut self, cache: &'a Cache) -> Update<'a> {
-        let is_new_schema = self.schema != *cache.schema();
+        let is_new_schema = !Arc::ptr_eq(&self.schema, cache.schema());
         if is_new_schema {
             self.layouts.clear();
+            self.schema = cache.schema().clone();
         }
-        self.schema = cache.schema().clone();
         Update {
             cache,
             layouts: &mut self.layouts,
@@ -136,7 +136,7 @@ impl Follower {
 pub struct Update<'a> {
     cache: &'a Cache,
     layouts: &'a mut BTreeMap<&'static str, Option<(TableId, Layout)>>,
-    /// The cache does not say what a change of schema did to its rows.
+    /// The cache does not say what an upgrade did to its rows, even one that leaves an equal schema.
     is_new_schema: bool,
     /// Each is a `RowChange` of some row type, after its place among the cache's changes.
     changes: Vec<(usize, Box<dyn Any>)>,

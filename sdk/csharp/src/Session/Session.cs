@@ -63,10 +63,6 @@ namespace Reprise
         {
             clock.Start();
             if (link != null) Hear(link);
-            if (Identity == null && Now > Limits.ConnectTimeout)
-            {
-                Close(Unavailable($"`{options.World}` is not served at {string.Join(", ", options.Nodes)}"));
-            }
             if (ended != null)
             {
                 GiveUpAll();
@@ -216,7 +212,11 @@ namespace Reprise
             {
                 Leave(Unavailable($"moving to {better.Url}, which has begun to serve the world"));
             }
-            if (link == null && nodes.Next.RestsUntil <= Now) Open(nodes.Next);
+            if (link != null || Now < nodes.Next.RestsUntil) return;
+
+            // Only between attempts, so that a game that stops pumping to load a level loses nothing.
+            if (Identity != null || Now < Limits.ConnectTimeout) Open(nodes.Next);
+            else Close(Unavailable($"`{options.World}` is not served at {string.Join(", ", options.Nodes)}"));
         }
 
         private void MindSilence()

@@ -20,6 +20,7 @@ namespace Reprise
         /// <summary>When the oldest unanswered ping was sent.</summary>
         private double? timingSince;
         private double roundTrip;
+        private double reviewAt;
         /// <summary>Own pauses during this silence.</summary>
         private int excuses;
 
@@ -44,7 +45,11 @@ namespace Reprise
         }
 
         /// <summary>A ping has been sent.</summary>
-        public void Time(double now) => timingSince = timingSince ?? now;
+        public void Time(double now)
+        {
+            timingSince = timingSince ?? now;
+            reviewAt = now + Limits.StretchReview;
+        }
 
         /// <summary>A pong that would have come in good time with half the patience halves it.</summary>
         public void Ponged(double now)
@@ -61,7 +66,7 @@ namespace Reprise
         {
             owedSince = isOwed ? Math.Min(owedSince, now) : double.PositiveInfinity;
             var lateness = now - Deadline();
-            if (lateness < 0) return Alarm.None;
+            if (lateness < 0) return Stretch > 1 && now >= reviewAt ? Alarm.Ping : Alarm.None;
             var hasPinged = pingedAt.HasValue;
             pingedAt = now;
             if (!hasPinged) return Alarm.Ping;

@@ -3,7 +3,7 @@
 // A paused or cut-off node closes no socket, so silence is the only sign. Any frame counts as life:
 // a node that answers pings will see its calls through, or say that it cannot.
 
-import { MAX_EXCUSES, MAX_STRETCH, OWN_PAUSE_MS } from "../limits.js";
+import { MAX_EXCUSES, MAX_STRETCH, OWN_PAUSE_MS, STRETCH_REVIEW_MS } from "../limits.js";
 
 /** How long a node may be silent. The client stretches these while every node seems slow. */
 export interface Patience {
@@ -29,6 +29,7 @@ export class Watch {
   /** When the oldest unanswered ping was sent. */
   #timingSince: number | undefined;
   #roundTrip = 0;
+  #reviewAt = 0;
   /** Own pauses during this silence. */
   #excuses = 0;
 
@@ -52,11 +53,12 @@ export class Watch {
   /** A ping has been sent. */
   time(now: number): void {
     this.#timingSince ??= now;
+    this.#reviewAt = now + STRETCH_REVIEW_MS;
   }
 
   /** A pong that would have come in good time with half the patience halves it. */
   ponged(now: number): void {
-    this.#roundTrip = now - (this.#timingSince ?? now);
+    this.#roundTrip = Math.min(now - (this.#timingSince ?? now), this.#patience.idleMs);
     this.#timingSince = undefined;
     if (this.#roundTrip * 4 < this.#patience.leaveAfterMs * this.stretch) {
       this.stretch = Math.max(this.stretch / 2, 1);
@@ -82,7 +84,7 @@ export class Watch {
   /** What the silence calls for. */
   poll(now: number): "ping" | "leave" | undefined {
     const { deadline } = this;
-    if (now < deadline) return undefined;
+    if (now < deadline) return this.stretch > 1 && now >= this.#reviewAt ? "ping" : undefined;
     const hasPinged = this.#pingedAt !== undefined;
     this.#pingedAt = now;
     if (!hasPinged) return "ping";

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{self, Command};
 use std::sync::LazyLock;
 
 use reprise_types::{ErrorCode, wire};
@@ -33,7 +33,9 @@ pub(super) fn csharp_player() -> Command {
 }
 
 fn generate(language: &str) -> PathBuf {
-    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("bindings-{language}"));
+    // Some test runners give each test a process of its own.
+    let name = format!("bindings/{}-{language}", process::id());
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
     _ = fs::remove_dir_all(&folder);
     let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
     command

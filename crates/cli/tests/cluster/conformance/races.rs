@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use reprise_types::input::Claim;
+use reprise_types::limits::MAX_UNSETTLED_CALLS;
 use reprise_types::protocol::delta::Operation::{self, Event, Put, Remove};
 use reprise_types::protocol::{ClientMessage, ServerMessage};
 use reprise_types::{Answer, Data, ErrorCode, KeyPart, Outcome, Position, Sequence};
@@ -46,6 +47,21 @@ fn unsettled_calls_are_repeated_in_order_under_their_own_numbers() {
         assert_eq!(node.welcome(12), Claim::Resume(SESSION));
         player.ask("bump 1");
         assert_eq!([(); 3].map(|()| node.hear_call()), [(2, 1), (3, 1), (4, 1)]);
+    });
+}
+
+#[test]
+fn calls_beyond_the_window_wait_and_an_unanswered_query_is_repeated() {
+    ScriptedNode::tell(&[], |node, player| {
+        player.ask(&format!("bump {}", MAX_UNSETTLED_CALLS + 1));
+        player.tell("count");
+        for _link in 0..2 {
+            node.welcome(10);
+            assert!((1..=MAX_UNSETTLED_CALLS).all(|call| node.hear_call() == (call, 0)));
+            assert!(matches!(node.hear(), ClientMessage::Query { .. }));
+        }
+        node.reply(1, ran(11, 1));
+        assert_eq!(node.hear_call(), (MAX_UNSETTLED_CALLS + 1, 1));
     });
 }
 

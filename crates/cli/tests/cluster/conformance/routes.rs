@@ -1,7 +1,7 @@
 //! Finding a world: over TLS, and in a fleet where it moves.
 
 use super::player::Player;
-use crate::rig::{NODES, Stage, wait_until};
+use crate::rig::{NODES, Stage};
 
 #[test]
 fn a_client_plays_over_tls_through_failovers() {
@@ -29,25 +29,18 @@ fn a_client_plays_over_tls_through_failovers() {
 
 #[test]
 fn a_client_finds_its_world_from_a_node_without_it_and_follows_it_when_it_moves() {
-    let stage = Stage::of_size(5, "gamut", &["gamut"], &[]);
-    let has_copy = |node: &usize| stage.status(*node, "gamut").is_ok();
-    let stranger = (0..5).find(|node| !has_copy(node)).unwrap();
+    let stage = Stage::of_size(6, "gamut", &["gamut"], &[]);
+    let homes = stage.voters("gamut");
+    let stranger = (0..6).find(|node| !homes.contains(node)).unwrap();
     let mut players = Player::all_at(&stage, stranger, "zone:1");
 
-    let first_homes: Vec<_> = (0..5).filter(has_copy).collect();
-    for (worth, &home) in (1..).zip(&first_homes) {
-        let name = stage.copy(home, "gamut")["node"]
-            .as_str()
-            .unwrap()
-            .to_owned();
-        stage.order(&format!("node drain {name}"));
-        wait_until("the copy to move", || !has_copy(&home));
-        stage.order(&format!("node resume {name}"));
+    for (worth, home) in (1..).zip(homes) {
+        let name = stage.nodes()[home]["name"].take();
+        stage.order(&format!("node drain {}", name.as_str().unwrap()));
+        stage.wait_until_empty(home);
 
         players[0].ask(&format!("place 1 1 {worth}"));
         (players.iter_mut()).for_each(|it| it.comes_to_hold(&format!("1/1/{worth}")));
     }
-    players
-        .iter_mut()
-        .for_each(|it| _ = it.wait_for(1, "disconnected"));
+    (players.iter_mut()).for_each(|it| _ = it.wait_for(1, "disconnected"));
 }

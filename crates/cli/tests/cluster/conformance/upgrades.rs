@@ -1,9 +1,10 @@
 //! Clients whose bindings are older than their world's module.
 
 use reprise_builder::bundled_module;
-use reprise_types::Position;
 use reprise_types::protocol::delta::Operation::Put;
 use reprise_types::protocol::{ClientMessage, ServerMessage, Upgraded};
+use reprise_types::upgrade::Source;
+use reprise_types::{Data, Position};
 use serde_json::json;
 
 use super::player::Player;
@@ -55,6 +56,27 @@ fn a_client_is_told_that_it_is_outdated_when_it_uses_something_that_has_changed(
         bystander.expect("subscribe zone:1", "error outdated_client");
     }
     assert_eq!(stage.rows("SELECT tag FROM piece"), json!([{"tag": 1}]));
+}
+
+#[test]
+fn held_rows_are_reshaped_as_an_upgrade_says() {
+    ScriptedNode::tell(&[("rich:0", "piece")], |node, player| {
+        node.update(11, node.delta(&[(0, Put(&piece(1, 5, 10)))]));
+        player.comes_to_hold("1/5/10");
+
+        // The old `zone` has been renamed `tag`, and the other two are new.
+        let mut sources = [0, 1, 3].map(Source::Column).to_vec();
+        sources.extend([6_u32.to_packed(), 7_i64.to_packed()].map(|it| Source::Value(it.into())));
+        let mut kept = vec![Vec::new(); node.schema.tables.len()];
+        kept[usize::from(node.schema.table_id("piece").unwrap().0)] = sources;
+        node.say(&ServerMessage::Upgraded(Box::new(Upgraded {
+            position: Position(12),
+            schema: node.schema.clone(),
+            kept: Some(kept),
+        })));
+
+        player.comes_to_hold("5/6/7");
+    });
 }
 
 #[test]
