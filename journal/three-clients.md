@@ -38,7 +38,7 @@ stories are written once. Killing real nodes cannot be relied on to reach the pa
 right, such as a refusal after a lost attempt, or a reply ahead of a restored view. So about half of the
 stories use a scripted node, which says those things on purpose.
 
-The two new clients passed the first 20 stories at their first run, which made us doubt the stories. We
+The first run found no fault in either new client, which made us doubt the stories. We
 planted 20 bugs, 12 in TypeScript and 8 in C#, one at a time, as a fourth player.
 
 | | Bugs |
@@ -49,8 +49,8 @@ planted 20 bugs, 12 in TypeScript and 8 in C#, one at a time, as a fourth player
 Two new stories catch those four. One of them at once found a real bug in the Rust bindings, which noticed
 an upgrade by comparing schemas, and so missed one that swaps two columns' names.
 
-One of the four at first looked caught, by a story that makes no query. That story was itself wrong, once
-in 45 runs: it let a drained node take copies again, and then waited for a copy that the fleet had rightly
+One of the four at first looked caught, by a story that makes no query. That story was itself wrong, and
+failed once in 44 more runs: it let a drained node take copies again, and then waited for a copy that the fleet had rightly
 moved there from elsewhere.
 
 ## What else went wrong
