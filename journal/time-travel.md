@@ -29,7 +29,7 @@ The first version let the two worlds run freely, which seemed the honest thing. 
 reported that **2,876 of 6,736** transactions would have gone differently. Two were thefts. The rest followed from one
 refused offer, which shifted every later offer's id, so that recorded players accepted the wrong ones. That is no way
 to judge a fix. With `--isolate` the candidate is made again from the recorded state after each difference, and the
-same story reports **2**. Both are kept: only the free run can say how the tables would have ended up.
+same story reports **2** (of 6,031, in a later run). Both are kept: only the free run can say how the tables would have ended up.
 
 ## Trusting the replay
 
