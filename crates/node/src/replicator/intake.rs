@@ -3,11 +3,12 @@
 //! Nothing here is reliable. Whoever wants an input repeats it until they hear its result.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rand::Rng;
 use reprise_types::input::{Action, Batch, Check, Import, Input, Restoration};
 use reprise_types::probe::reached;
-use reprise_types::{Moment, wire};
+use reprise_types::{Moment, WorldId, wire};
 
 use super::group::Group;
 use super::message::Message;
@@ -65,7 +66,7 @@ impl Intake {
     /// A timer costs more than a message. A busy world is woken all the time in any case, so its
     /// alarm is set late, and rings only when it has stopped being busy.
     fn is_due(&mut self, turn: &mut Turn<'_>) -> bool {
-        let (now, gap) = (turn.now(), turn.tuning().entry_gap);
+        let (now, gap) = (turn.now(), entry_gap(turn));
         if now < self.next_batch_at {
             let slack = gap * if self.is_busy { BUSY_ALARM_GAPS } else { 0 };
             turn.wake_after(self.next_batch_at.since(now) + slack);
@@ -90,6 +91,17 @@ impl Intake {
             });
         let count = fitting.count();
         self.inputs.drain(..count).collect()
+    }
+}
+
+/// Each of the directory's entries goes to every node. Spacing them by as much keeps what its primary
+/// sends in a second the same in a fleet of any size.
+fn entry_gap(turn: &Turn<'_>) -> Duration {
+    match turn.world {
+        WorldId::DIRECTORY => {
+            turn.tuning().entry_gap * turn.host.peers.linked().len().max(1) as u32
+        }
+        _ => turn.tuning().entry_gap,
     }
 }
 
