@@ -136,7 +136,7 @@ impl Group {
 
     pub(super) fn on_leaderless(&mut self, from: NodeId) {
         if self.is_primary() {
-            self.node.ping();
+            self.sparing_learners(Some(from), |group| group.node.ping());
         } else if self.primary() == Some(from) {
             reached("node: the primary has resigned");
             self.disbelieve();

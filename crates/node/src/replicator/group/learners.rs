@@ -3,7 +3,7 @@
 //! No quorum changes when one comes or goes, so each voter changes its own configuration, and the
 //! change is never logged.
 
-use raft::eraftpb::ConfChangeType;
+use raft::eraftpb::{ConfChangeType, Message, MessageType};
 use reprise_types::{LogIndex, NodeId};
 
 use super::Group;
@@ -27,6 +27,22 @@ impl Group {
             self.reconfigure(Some((ConfChangeType::RemoveNode, node)));
             self.forget_acknowledgements(node);
         }
+    }
+
+    /// Raft answers one copy's question with a heartbeat to all. Every node follows the directory and
+    /// asks after an election, so that would be the square of the fleet.
+    pub(super) fn sparing_learners(&mut self, asker: Option<NodeId>, act: impl FnOnce(&mut Self)) {
+        let earlier = self.node.raft.msgs.len();
+        act(self);
+        let is_needless = |message: &mut Message| {
+            let to = NodeId(message.to);
+            message.msg_type == MessageType::MsgHeartbeat
+                && Some(to) != asker
+                && !self.roster.is_voter(to)
+        };
+        (self.node.raft.msgs)
+            .extract_if(earlier.., is_needless)
+            .for_each(drop);
     }
 
     /// Raft sends a copy that is far behind a whole window of full messages in one turn. A narrow

@@ -149,7 +149,7 @@ impl Group {
     }
 
     pub(super) fn read_index(&mut self, name: Vec<u8>) {
-        self.node.read_index(name);
+        self.sparing_learners(None, |group| group.node.read_index(name));
     }
 
     pub(super) fn take_read_answers(&mut self) -> Vec<(Vec<u8>, LogIndex)> {
@@ -180,8 +180,10 @@ impl Group {
             }
             _ => self.heeds(&message),
         };
-        if is_heeded {
-            self.step(message);
+        match message.msg_type {
+            MessageType::MsgReadIndex => self.sparing_learners(None, |group| group.step(message)),
+            _ if is_heeded => self.step(message),
+            _ => {}
         }
     }
 
