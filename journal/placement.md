@@ -51,7 +51,29 @@ world's own weight, or worlds would go to and fro.
 
 ## From 12 to 100
 
-SCALE
+Run in the simulator, with the settings that ship: `reprise sim --fleet 12 400` and `--fleet 100 4000`,
+once each. Its actors take no time and its worlds are tiny, so the times are those of the protocol alone.
+
+| | 12 nodes, 400 worlds | 100 nodes, 4,000 worlds |
+|---|---|---|
+| Idle: the median node's peers, and its messages in a second | 9; 469 | 23; 1,292 |
+| Idle: a directory voter's | 11; 551 | 99; 5,046 |
+| Idle: the directory's entries | 0 | 0 |
+| A node is lost: until its worlds serve | 180 ms | 170 ms |
+| Until they have three voters, after the 30 s of grace | 2.5 s | 0.35 s |
+| The directory's entries meanwhile | 67 | 5 |
+| The busiest node's messages in a second meanwhile | 1,710 | 9,448 |
+| The same when the steward is the one that is lost | 1,509 | 11,994 |
+
+Repair is quicker in the larger fleet, where more nodes each take their four. The median node has more
+peers than the table above would suggest, which is 13 and the directory's 3. We have not found out why.
+
+**The first run at 100 had two bursts that 12 did not show.** The last two rows were 32,000 and 82,733.
+
+- Each world reported its move in an entry of its own, which went to 99 nodes. The directory's entries
+  are now spaced by the size of the fleet, so its primary sends at the same rate in any: 8,186 and 63,713.
+- What was left was a square. After an election every node asks the new primary something, and the `raft`
+  crate answers each with a heartbeat to everyone. Those now go only to the voters and to whoever asked.
 
 ## At 1,000 machines
 
@@ -63,9 +85,10 @@ All of this is extrapolated, for 40,000 worlds. Nothing was run at this size.
    would miss their latency long before that, perhaps from 300 machines. The cure is to ping once a
    second on links that carry only the directory, and to give those three nodes no worlds.
 2. **Each directory entry is 1,000 sends**, and as many acknowledgements and commit notices: about 20 ms
-   of that thread. A repair logs one or two entries for each copy, so a lost zone would take minutes of it.
-   The cure is to pass the log down a tree of read copies.
-3. **The plan is the one square left.** Balancing tries every copy on every node: 1.2 million sums at 100
+   of that thread, in one piece. Entries would be 200 ms apart, and so creating a world would take that
+   long. The heartbeats that are no longer sent are still made, a million after each election. The cure
+   for all three is to pass the log down a tree of read copies.
+3. **The plan is a square too.** Balancing tries every copy on every node: 1.2 million sums at 100
    machines, and 120 million at 1,000, which is seconds for each plan, on a job's thread. Repairs would wait
    behind it. Trying only the lightest few nodes would make it linear.
 4. **The directory's size** is about 200 logical bytes for each world, so 8 MB on every node. That is fine.
