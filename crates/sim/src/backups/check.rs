@@ -75,7 +75,8 @@ impl Simulation {
             .into_iter()
             .find_map(|(world, realm)| {
                 let cannot_help = |&voter: &NodeId| {
-                    backups.forgetful.contains(&(voter, world)) || self.storm.is_casualty(voter)
+                    let is_gone = self.storm.is_casualty(voter) || !self.is_in_service(voter);
+                    is_gone || backups.forgetful.contains(&(voter, world))
                 };
                 let is_excused = self.voters(world).iter().all(cannot_help);
                 let history = &self.checker.histories[realm];
