@@ -271,8 +271,13 @@ impl Replicator {
             ..
         } = &mut self.host;
         let was_stalled = writes.is_stalled();
-        let yardstick = writes.yardstick().and_then(|world| self.copies.get(&world));
-        let best_peer = yardstick.and_then(|copy| peers.best_flush_time(copy.roster()));
+        // A write may be for a world that has no voters within reach, or none any more.
+        let yardsticks = writes
+            .yardstick()
+            .into_iter()
+            .flat_map(|it| [it, WorldId::DIRECTORY]);
+        let mut copies = yardsticks.filter_map(|world| self.copies.get(&world));
+        let best_peer = copies.find_map(|copy| peers.best_flush_time(copy.roster()));
         writes.compare(best_peer, process.config.tuning.disk_stall, now.steady);
         if writes.is_stalled() != was_stalled {
             self.stir_all();
