@@ -143,11 +143,17 @@ impl Settings {
             url: url(id),
             peer: id.to_string(),
         };
+        // A node that has joined knows no one, until the directory's voters call it.
+        let founders = if FOUNDERS.contains(&node) {
+            &FOUNDERS[..]
+        } else {
+            &[]
+        };
         Config {
             cluster: CLUSTER,
             node,
             name: node.to_string(),
-            founders: FOUNDERS.map(member).into(),
+            founders: founders.iter().copied().map(member).collect(),
             machine: Machine {
                 zone: (node.0.checked_rem(self.zones)).map_or(String::new(), |it| it.to_string()),
                 memory_bytes: 1 << 30,

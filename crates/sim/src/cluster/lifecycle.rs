@@ -138,10 +138,12 @@ impl Simulation {
 
     /// A harmed node has caught up when its logs are trusted and it has its worlds' states again, and
     /// the right ones, since the harm may have been to a snapshot. What else it had, it has dropped.
-    /// One that is gone for good has when every world has replaced it.
+    /// One that is gone for good has when every world has replaced it. A world that was founded on
+    /// such a machine cannot wait for that, but a node that never had its log has lost none of it.
     pub(crate) fn review_harm(&mut self, node: NodeId) {
         let ledger = &self.checker.ledger;
         let is_mended = |(world, _)| match self.is_in_service(node) {
+            true if self.has_gap(world) && !ledger.has_ever_held(node, world) => true,
             true if self.is_involved(node, world) => {
                 self.copy(node, world).is_some() && !ledger.is_suspect(node, world)
             }

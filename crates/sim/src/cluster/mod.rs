@@ -47,7 +47,8 @@ pub(crate) struct Machine {
     pub(crate) damaged: Vec<String>,
     /// The worlds that its process last said it serves.
     pub(crate) serving: Vec<WorldId>,
-    pub(crate) backup: Option<Image>,
+    /// The old ones are kept, since a world may have had other voters altogether then.
+    pub(crate) backups: Vec<Image>,
     pub(crate) crumbs: Crumbs,
 }
 
@@ -91,7 +92,7 @@ impl Machine {
             is_vouched_for: false,
             damaged: Vec::new(),
             serving: Vec::new(),
-            backup: None,
+            backups: Vec::new(),
             crumbs: Crumbs::default(),
         }
     }

@@ -148,7 +148,7 @@ impl Simulation {
         if is_wanted && self.dice.one_in(2) {
             let node = self.settings.any_node(&mut self.dice);
             let machine = self.machine(node);
-            machine.backup = Some(machine.disk.back_up());
+            machine.backups.push(machine.disk.back_up());
         }
     }
 
@@ -157,7 +157,8 @@ impl Simulation {
         let stray = self.stray.as_ref().map(|stray| stray.node);
         let node = self.checker.ledger.harmed().or(stray).unwrap_or(node);
         (!self.is_beside_a_gap(node)).then_some(())?;
-        let backup = self.machine(node).backup.clone();
+        let backups = &self.machines[node.0 as usize - 1].backups;
+        let backup = self.dice.pick_any(backups).cloned();
         if fault == Fault::RollBack && backup.is_none() {
             return None;
         }

@@ -35,7 +35,7 @@ impl Simulation {
         if self.dice.one_in(3) {
             let node = *self.dice.pick(&members);
             let machine = self.machine(node);
-            machine.backup = Some(machine.disk.back_up());
+            machine.backups.push(machine.disk.back_up());
         }
         if self.is_calm() || !self.dice.one_in(self.storm.move_odds) {
             return;
@@ -84,9 +84,9 @@ impl Simulation {
     /// It counts as the one harmed disk, until every world has replaced it.
     pub(super) fn lose_machine(&mut self, node: NodeId) -> Option<Blow> {
         let is_allowed = self.settings.is_fleet() && self.is_in_service(node) && self.is_sound();
-        (is_allowed && self.fleet.lost.is_none()).then_some(())?;
+        (is_allowed && !self.is_beside_a_gap(node)).then_some(())?;
         probe::reached("sim: a machine is lost for good");
-        self.fleet.lost = Some(node);
+        self.fleet.lost.insert(node);
         self.stop(node, Ending::PowerCut);
         self.checker.ledger.harm(node);
         Blow::sudden([node], format!("node {node} is gone for good"))
@@ -130,15 +130,15 @@ impl Simulation {
             && self.checker.ledger.members(world).iter().all(knows)
     }
 
-    /// Whether a node has a part in a world that was founded on a machine which is gone.
+    /// Whether one of a world's members is gone for good.
+    pub(crate) fn has_gap(&self, world: WorldId) -> bool {
+        (self.checker.ledger.members(world).iter()).any(|&it| !self.is_in_service(it))
+    }
+
     pub(super) fn is_beside_a_gap(&self, node: NodeId) -> bool {
-        self.checker.worlds().any(|(world, _)| {
-            let members = self.checker.ledger.members(world);
-            members.contains(&node)
-                && members
-                    .iter()
-                    .any(|&it| it != node && !self.is_in_service(it))
-        })
+        let is_member = |world| self.checker.ledger.members(world).contains(&node);
+        let mut worlds = self.checker.worlds().map(|(world, _)| world);
+        self.is_in_service(node) && worlds.any(|it| is_member(it) && self.has_gap(it))
     }
 
     /// Whether the fault model has room for the loss of a disk.

@@ -65,7 +65,7 @@ impl Simulation {
     /// A copy that goes astray needs both others to outvote it, so a run has one or the other.
     pub(super) fn brew_poison(&mut self) -> Option<Blow> {
         (self.poison.is_none() && self.stray.is_none() && self.is_set_up()).then_some(())?;
-        self.fleet.lost.is_none().then_some(())?;
+        self.fleet.lost.is_empty().then_some(())?;
         let mut worlds = self.played_worlds();
         if worlds.iter().any(|it| !self.read_copies(*it).is_empty()) {
             worlds.retain(|it| !self.read_copies(*it).is_empty());

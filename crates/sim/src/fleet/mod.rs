@@ -18,8 +18,8 @@ use crate::simulation::Simulation;
 pub(crate) struct Fleet {
     /// The nodes that have exited because they were retired.
     retired: BTreeSet<NodeId>,
-    /// A machine that is gone for good, with its disk.
-    pub(crate) lost: Option<NodeId>,
+    /// The machines that are gone for good, with their disks.
+    pub(crate) lost: BTreeSet<NodeId>,
 }
 
 impl Simulation {
@@ -35,7 +35,7 @@ impl Simulation {
 
     /// Whether a machine has a node to run.
     pub(crate) fn is_in_service(&self, node: NodeId) -> bool {
-        let is_gone = self.fleet.retired.contains(&node) || self.fleet.lost == Some(node);
+        let is_gone = self.fleet.retired.contains(&node) || self.fleet.lost.contains(&node);
         self.settings.has_machine(node) && self.has_joined(node) && !is_gone
     }
 

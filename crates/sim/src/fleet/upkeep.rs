@@ -5,6 +5,7 @@ use reprise_types::{NodeId, WorldId};
 use reprise_world::World;
 use reprise_world::directory::{self, Duty, NodeRow};
 
+use crate::settings::FOUNDERS;
 use crate::simulation::Simulation;
 
 impl Simulation {
@@ -28,7 +29,7 @@ impl Simulation {
         worlds.find_map(|(world, _)| self.owed_by_copy(node, world))
     }
 
-    /// No one calls a retired node. If the directory has moved meanwhile, it may have no one to ask.
+    /// No one calls a retired node. One that has missed a move, or lost its disk, may have no one to ask.
     fn can_find_directory(&self, node: NodeId) -> bool {
         let ledger = &self.checker.ledger;
         let roster = ledger.roster(WorldId::DIRECTORY);
@@ -36,7 +37,7 @@ impl Simulation {
         let has_address = |voter| listing.is_some_and(|it| directory::node(it, voter).is_some());
         let is_in_touch = ledger.roster_on(node, WorldId::DIRECTORY) == roster
             && roster.voters().all(has_address);
-        roster.version == 1 || is_in_touch
+        is_in_touch || roster.version == 1 && FOUNDERS.contains(&node)
     }
 
     fn owed_by_copy(&self, node: NodeId, world: WorldId) -> Option<String> {

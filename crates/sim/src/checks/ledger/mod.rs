@@ -204,6 +204,11 @@ impl Ledger {
         !(self.copies.get(&(node, world))).is_some_and(Copy::is_trusted)
     }
 
+    pub(crate) fn has_ever_held(&self, node: NodeId, world: WorldId) -> bool {
+        let all = (world, LogIndex(0), Epoch(0))..=(world, LogIndex(u64::MAX), Epoch(u64::MAX));
+        self.holders.range(all).any(|(_, it)| it.contains(&node))
+    }
+
     pub(crate) fn has_entries(&self, node: NodeId, world: WorldId) -> bool {
         let copy = self.copies.get(&(node, world));
         copy.is_some_and(|copy| copy.last() > LogIndex(0))
