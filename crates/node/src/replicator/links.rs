@@ -37,8 +37,12 @@ impl Replicator {
             !has_moved && node > config.node && config.fellow_founders().any(|it| it == node)
         };
         let linked = self.host.peers.linked().filter(|&node| !is_left(node));
-        let members = linked.filter_map(|node| listing.member(node, config));
-        let addresses: Vec<_> = members.map(|member| (member.id, member.peer)).collect();
+        self.hearsay.retain(|node, _| wanted.contains(node));
+        let address = |node| {
+            let listed = listing.member(node, config).map(|member| member.peer);
+            Some((node, listed.or_else(|| self.hearsay.get(&node).cloned())?))
+        };
+        let addresses: Vec<_> = linked.filter_map(address).collect();
         if addresses != self.dialled {
             self.dialled.clone_from(&addresses);
             effects.push(Effect::Dial(addresses));
@@ -63,7 +67,14 @@ impl Replicator {
         }
 
         let from = arrival.from;
+        if let Some(Body::World(WorldId::DIRECTORY, Message::Inquire { .. })) = arrival.body {
+            self.introduce(from, effects);
+        }
         match arrival.body {
+            Some(Body::World(_, Message::Addresses(addresses))) => {
+                self.hearsay.extend(addresses);
+                self.host.are_links_stale = true;
+            }
             Some(Body::World(world, message)) if self.copies.contains_key(&world) => {
                 self.with_copy(world, now, effects, |copy, turn| {
                     copy.on_message(from, message, turn);
@@ -76,6 +87,17 @@ impl Replicator {
             Some(Body::Census(census)) => self.steward.on_census(from, census, now.steady),
             None => {}
         }
+    }
+
+    /// A wiped node must hear from all of the directory's members before it can read their addresses
+    /// there, and one whose disk has stalled cannot read its address to call it.
+    fn introduce(&mut self, suspect: NodeId, effects: &mut Vec<Effect>) {
+        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let members = self.directory().roster().members();
+        let members = members.filter_map(|node| listing.member(node, config));
+        let addresses = Message::Addresses(members.map(|it| (it.id, it.peer)).collect());
+        let body = Body::World(WorldId::DIRECTORY, addresses);
+        self.host.peers.send(suspect, body, effects);
     }
 
     fn answer_without_copy(

@@ -108,6 +108,8 @@ pub(super) enum Message {
         nonce: u64,
         testimony: Box<Testimony>,
     },
+    /// Where the directory's members are, for a suspect that cannot yet read the directory.
+    Addresses(Vec<(NodeId, String)>),
     /// A suspect asks for the entries after one that it has.
     Fetch {
         nonce: u64,

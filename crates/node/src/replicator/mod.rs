@@ -66,6 +66,8 @@ pub struct Replicator {
     steward: Steward,
     /// What the shell was last told to dial.
     dialled: Vec<(NodeId, String)>,
+    /// Addresses that peers have given, for as long as the listing may not have them.
+    hearsay: BTreeMap<NodeId, String>,
     /// Copies that get a turn at the next poll.
     stirred: BTreeSet<WorldId>,
     /// Copies that get a turn at the next flush.
@@ -172,6 +174,7 @@ impl Replicator {
             placement: Placement::new(&recovered),
             steward: Steward::default(),
             dialled: Vec::new(),
+            hearsay: BTreeMap::new(),
             host: Host {
                 listing: process.empty_listing(),
                 process,
