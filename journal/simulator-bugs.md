@@ -148,6 +148,33 @@ storms; the keeper was being rewritten at the time, and does that.
 
 **A late retry of one publish cancelled the next** (355 and 360, before live upgrades were first committed). Publishes
 now take an idempotency key: see [upgrades.md](upgrades.md).
+The next six came with the fleet. Each was run again with its storm unchanged and the fix switched on only
+at the end. None is planted: the one that we tried escaped 800 seeds.
+
+**A retired founder was never told** (upkeep; 12 and 80 of the first fleet's seeds). Founders left it to the later
+to dial the earlier, and no one dials a retired node. They now dial both ways once the directory has moved. It showed only
+because a simulated message needs a connection that one end has asked for.
+
+**A joiner waited for ever on a primary that had forgotten it** (upkeep; 413). That primary had dropped its copy and
+been given another since the joiner asked it for the log, and their link had never gone down. A copy now asks again
+after each step of a move.
+
+**A poison input in the middle of a move could be neither run nor failed** (liveness; 382). The move waited for the
+primary to run it, and the motion for the leaver's consent. The leaver was a suspect until the move ended, and was in any
+case held behind voters that had stopped. One whose farewell is committed now clears itself, and consents
+unless it has run the input. That rests on its breadcrumbs alone, where a voter would also have tried the input again.
+
+**A joiner showed an input that no voter had run** (promise 3; 742). It had the entry that gave it a vote, not yet
+committed, and so stopped waiting for the voters. Had that entry been lost, no motion would have named it. It now
+waits until its vote is committed.
+
+**A primary with a full disk never handed over** (liveness; 6570 at `c4c4198`). A disk is compared with those of the voters
+of the world that its oldest write is for, and that write was for a world with no voter to compare with. The directory's
+voters then stand in.
+
+**Two nodes could not find each other** (liveness; 1860). Addresses are in the directory. One of its voters was wiped, and could
+not read it before hearing from the second; that one had rebooted with a stalled disk, and could not read it either. A node
+that is asked by a suspect of the directory now tells it where the members are.
 
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
@@ -178,6 +205,13 @@ Each of these was a check or a generator that asked for more than is promised.
 | 50236 | A keyed call ran and its caller was never told | Its receipt had expired in a leap of the calendars, so the retry was a new call, and that was condemned | `condemned` counts as a key's answer, and must be given for the key that the model condemned |
 | 87506, 59968 | A read copy was primary | The real one was deposed in the turn that elected it, having sent an entry that it never logged | Whoever sends an epoch's entries or heartbeats is its primary. A first attempt inferred this from votes, and was weaker |
 | 41, and 727 again | The run took minutes | Made-up calls set 1 ms timers and filled tables, and the plain model copies a table for each write | Where timers can repeat, made-up spans are at least 20 ms, and 200 ms once one is that brisk; bulk writers are seldom called past 300 rows. This narrows `--module`. Faster timers come from Lanternfall, whose tables they do not grow |
+| 6 and 19 more | An entry was on too few disks in the middle of a move | The next roster had been appended in the same turn, and the check had not seen it yet | A turn's writes are shown to the checks first |
+| 70 and 5 more, 2609 | A disk had lost what it synced | It was harmed, and counted as healed when it was gone for good, or still had a damaged snapshot of a world that it had left | No disk that is gone is audited, and healing waits for leftovers to go |
+| 764, 1201 and 3 more | A retired node did not exit | It had been wiped, knew no address, and no one calls a retired node | It must only if it can find the directory |
+| 1028, 10535 | No progress | Two copies were lost: a world founded on a dead machine, or a crash for good beside vanished snapshots | Those are not drawn |
+| 4070, 4331 | A suspect waited for ever | Its world was founded on a dead machine, and no one may vouch for a harmed disk | A disk has lost nothing of a world whose log it never had |
+| 12127 | A copy had a state that the history did not | It said that it served just before it ran a poison input | It stays in doubt until it has run it |
+| 1652 | A world kept a voter that was to be replaced | The lasting pause had found no process to pause | Only a fault that struck counts, which is stricter |
 
 Seed 72 (one disk wiped, another stalled for good) has the shape of bug 6, but was reshuffled away
 before it was read.

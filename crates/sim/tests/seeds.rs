@@ -40,8 +40,10 @@ fn the_fixed_seeds_keep_every_promise() {
     for path in [
         "client: call repeated",
         "node: a log starts again from a snapshot",
+        "node: a seat has changed hands",
         "node: a suspect fetched entries that it lacked",
         "sim: a fault never heals",
+        "sim: a fault strikes in the middle of a move",
         "sim: a power cut loses part of a write",
     ] {
         assert!(summary.reached.contains_key(path), "no seed reached {path}");
@@ -65,6 +67,24 @@ fn a_trace_depends_on_the_seeds_and_on_nothing_else() {
         USUAL.run(0, false).trace.hash(),
         USUAL.run(1, false).trace.hash()
     );
+}
+
+#[test]
+fn quiet_worlds_cost_no_messages_and_a_lost_machines_are_repaired() {
+    let bank = workloads::named("bank", &RUNTIME).unwrap();
+    let simulator = Simulator::new(RUNTIME.clone(), vec![bank]);
+
+    let [few, many] = [10, 100].map(|worlds| simulator.measure_fleet(5, worlds).unwrap());
+
+    let [with_few, with_many] = [&few, &many].map(|it| it.idle.most.messages_per_s);
+    assert!(with_many < with_few * 5 / 4, "{few}\n{many}");
+    assert_eq!(many.idle.directory_entries, 0);
+    for loss in [many.loss, many.steward_loss] {
+        assert!(
+            loss.votes > 0 && loss.serving_ms < 1000 && loss.repaired_ms < 120_000,
+            "{loss:?}"
+        );
+    }
 }
 
 #[test]
