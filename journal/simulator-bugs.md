@@ -176,6 +176,11 @@ voters then stand in.
 not read it before hearing from the second; that one had rebooted with a stalled disk, and could not read it either. A node
 that is asked by a suspect of the directory now tells it where the members are.
 
+**A wrong step that was overwritten outvoted the sound copy** (promise 4; 45). The stray copy took a snapshot while it was wrong,
+came right by itself, and the next agreement counted as proof of that snapshot. The third copy borrowed it, attested a round from
+the wrong stretch, and made a majority. Testimony about a round before the last agreed one now changes nothing. Such a snapshot
+can still be lent; it comes right before its borrower serves. With only that change, the same run passes.
+
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 

@@ -124,6 +124,11 @@ impl Checks {
             return Ok(());
         };
         round.testimony.insert(attestation.node, attestation);
+        // A wrong step may be overwritten, so a snapshot that a later round bore out can be wrong on
+        // the way there. Its borrower and its lender must not outvote a copy that was right all along.
+        if Some(round.position) < self.agreed {
+            return Ok(());
+        }
         match round.majority(&self.jury) {
             Some(majority) if !agree(majority, &round.own) && !planted("ignore-divergence") => {
                 reached("node: a copy is the odd one out");
