@@ -65,20 +65,6 @@ faster, since more nodes each fetch four copies at once. An idle directory commi
 
 The first run at 100 nodes had the new steward sending 82,000 messages a second during a repair, where the old one had sent
 21,000. Every node asks for the directory's log again at each step of its move, and Raft answered each with a heartbeat to
-*everyone*: the square of the fleet. It now answers the one who asked, which is the 28,000 above.
-
-## At 1,000 machines
-
-**This is extrapolated.** An ordinary node has a link to each of its partners, which placement tries to keep under 24, and to the
-directory's three voters. It is near that at 100 nodes, and should grow no further. What grows is the three
-voters of the directory, in proportion to the fleet, and all on the one thread that also replicates their own worlds.
-
-1. **The steward's fan-out breaks first.** Each entry of the directory costs it about two messages for every node. A repair's
-   50 entries become 110,000 messages in half a second, and a send costs about 8 µs. That is most of a second in which
-   its pings are late, and a peer is taken for dead after 160 ms. So the steward would be deposed by its own repair.
-2. **Its pings come next**: 50,000 a second each way when idle, or 40% of that thread for sending alone.
-3. Every node replays the whole directory, 120,000 rows of copies, and a plan reads all 40,000 placements each second.
-   That is a job on another thread, and is the least of the three.
-
-The remedy for the first two is the same: have the directory's voters hold no worlds, ping other nodes once a second, and
-let a few nodes in each zone pass the log on. None of that is built.
+*everyone*: the square of the fleet. The table is from after a fix for that, and from before the directory's entries were spaced
+out, which lowers the rows for repairs again. [placement.md](placement.md) has those figures, and works out what would break
+at 1,000 machines.
