@@ -1,8 +1,8 @@
 //! Carrying out the directory's order for a world, one seat at a time.
 //!
-//! A joiner begins as a read copy. Once it serves, and so has caught up and had its hashes borne
-//! out, it volunteers. The primary then logs the steps of the move, and tells the directory when
-//! they are committed. If the directory is down, a move that has begun still ends.
+//! A joiner begins as a read copy. Once it serves, and so has caught up, it volunteers. The primary
+//! then logs the steps of the move, and tells the directory when they are committed.
+//! If the directory is down, a move that has begun still ends.
 
 use std::collections::BTreeMap;
 

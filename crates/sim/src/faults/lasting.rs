@@ -81,7 +81,7 @@ impl Simulation {
         match fault {
             // A copy that has gone astray is outvoted only by both of the others.
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
-            // Every copy must consent before an input is failed.
+            // Every voter must consent before an input is failed.
             _ if self.poison.is_some() => false,
             // A machine has been lost already.
             _ if ledger.harmed().is_some_and(|it| !self.is_in_service(it)) => false,
