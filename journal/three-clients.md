@@ -9,7 +9,7 @@ We first wanted the binary to strip the types itself, which would leave one sour
 the repository. An empty program that depends on `oxc` (transformer, code generator and declarations) took
 113 crates and 305 seconds of processor time to build. On two cores that is a sixth of what all of
 `./x test` may take, for something that happens once for each change to the client. So the bundle is
-committed and embedded (62 KB before compression, and 13 KB of declarations), and `./x test` fails if it is
+committed and embedded (43 KB before compression, and 13 KB of declarations), and `./x test` fails if it is
 stale. We did not try writing the client in JavaScript with typed comments; Lanternfall's page is written
 that way, and is the noisier for it.
 

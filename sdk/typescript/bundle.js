@@ -17,9 +17,11 @@ const options = {
   target: "es2022",
   write: false,
 };
+// Names are kept, for the sake of stack traces.
+const minify = { minifyWhitespace: true, minifySyntax: true, lineLimit: 500 };
 const output = { noBanner: true, exportReferencedTypes: false };
 const files = {
-  "dist/reprise.js": buildSync({ entryPoints: [entry], ...options }).outputFiles[0].text,
+  "dist/reprise.js": buildSync({ entryPoints: [entry], ...options, ...minify }).outputFiles[0].text,
   "dist/reprise.d.ts": generateDtsBundle([{ filePath: entry, output }])[0],
 };
 
