@@ -36,7 +36,7 @@ We time it from outside, and count only players' actions, though a fifth of the 
 On a small world, `reprise verify` replayed about a million actions in 6 s on the same busy machine. Its
 profile is flat. The largest part, 13%, is looking up rows, and two thirds of that falls on two
 instructions that appear to wait for a leaf's memory. Reading and writing the budget's global is 6%. We
-found nothing cheap that would close the gap.
+found nothing cheap that would close the gap, until we [profiled a large world](prefetching.md).
 
 ## Leaf sizes do not fix random inserts
 
@@ -48,5 +48,39 @@ We guessed that the largest size class, which fits the allocator's pages badly, 
 | Overhead, 5 million rows | 31.6 | 31.1 | 30.7 |
 
 Size classes are the same fraction apart at every scale, so a growing leaf has the same share to spare.
-Passing rows to a neighbour before growing is what is left to try. The limit is still missed for such
-rows, until a snapshot is loaded and packs them.
+[Passing rows to a neighbour](store.md#how-a-leaf-got-small) did it.
+
+## What stalled play through snapshots
+
+We suspected the snapshots: bursts of copy-on-write, freeing frozen trees, or their flushes crowding the log's. To
+find out, a scratch build logged every turn of every thread that took over a few milliseconds, with its processor time
+and page faults. That was at 3 GB with 1,200 players, on an 8-core EPYC virtual machine. Only the first suspect had any
+part in it. The rest came from the *log*, which a large world lets grow for minutes between snapshots.
+
+| We saw | Why | Now |
+|---|---|---|
+| The world's threads lost 4 to 20 ms, 327 times in four minutes, with a few faults each time | Copied leaves need new memory, and the first touch of a huge page takes 6 ms here | [Another thread touches it first](page-faults.md) |
+| The replicator's turns took 13, 22, 34 and then 79 ms, all of it processor time | Its queue of entries doubled | It grows by blocks of 1,024 |
+| A flush took 46 ms, of which 45 were processor time, as a segment began | To find a few old entries to carry forward, it went through them all | Each frame searches 4,096 |
+| All three logs stopped for 14 to 44 ms, just after they removed a segment | The file system frees a file's blocks at once, and every flush waits for that | A removed file is cut down 2 MiB at a time |
+| A player waited 400 ms while no thread that we logged was slow | Probably the bots' own notes, doubling in the same way | They are kept in pages |
+
+We had already moved the `close` of a removed file to an idle thread ([log.md](log.md)), and took that for the cure.
+It only moved the wait into the file system. These are the slowest flushes of a small log, in ms, while three files of
+64 MiB are removed beside it, in three runs:
+
+| Nothing removed | Each at once | 8 MiB every 20 ms | **2 MiB every 10 ms** |
+|---|---|---|---|
+| 1.1, 3.1, 1.1 | 16.4, 13.7, 14.0 | 3.6, 3.1, 3.2 | **2.3, 2.1, 2.0** |
+
+One run of `large-world` at that size before all five, and one after. Each took eight minutes.
+
+| In ms | Before | After |
+|---|---|---|
+| Reply p99 | 11.1 | 7.0 |
+| Reply p99.9 | 114.7 | 9.9 |
+| Longest stall | 40.3 | 12.9 |
+| Worst gap | 400 | 115 |
+
+The world's three threads still took about sixty single faults of 6 to 8 ms between them, and nothing that we logged
+explains the worst gap.

@@ -48,7 +48,8 @@ costs a second real flush, this is the first thing to measure again.
 | `unlink` while the file is held open | 15 to 22 µs, and 15 to 20 ms in the later `close` |
 
 That was the surprise: deleting a segment cost seven flushes' time, and creating one cost one. The
-real folder now holds the file open, unlinks it, and leaves the `close` to an idle thread.
+real folder now holds the file open, unlinks it, and leaves the `close` to an idle thread. That
+still held up every flush on the disk, so the thread now [frees it gradually](large-worlds.md#what-stalled-play-through-snapshots).
 
 ## Idle worlds
 

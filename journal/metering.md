@@ -31,9 +31,24 @@ the sort is faster without marks than without anything.
 A typical action pays about 5%, since its time goes on the tables. Ordinary computing pays 15 to 40%.
 The worst case we found, a loop of nothing but stores, is nine times slower.
 
-Fuel lives in a global, which is loaded and stored in every run of code. The alternative keeps it in a
+Fuel lived in a global at first, which was loaded and stored in every run of code. The alternative keeps it in a
 local as well, and reloads that after each call. It was at best 7% faster and made no difference to
 actions, so it was not worth a second copy of the count ("Keep dirty cards and fuel in a global").
+
+## Fuel in a register
+
+That table had no empty loop in it. A global's load, subtraction and store are a chain of about five cycles, which
+any real work hides. But the commonest runaway does no work, so its nominal millisecond took four or five real
+ones, and a 10 ms budget stopped a whole world for 43. And the host reached the global through the runtime, which
+checks its type each time: 4 to 17% of an action.
+
+So we went back on the choice ("Count fuel in a register, and keep it where the host reaches it directly"). A function
+counts in a local, and stores each new value beside the card map without ever waiting for it. Storing only before
+calls would be cheaper still, but a trap can come at any load, and the work of a call that trapped is an outcome too.
+An empty loop is now stopped in 1.4 ms instead of 4.0.
+
+The rules are still version 1. The old pass and the new left the same fuel in 600 generated modules, and in a
+module that ends in each of six ways, which is now a test.
 
 ## What a unit is worth
 

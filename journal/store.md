@@ -53,17 +53,29 @@ no such waste. The difference was alignment: Rust asks for 8, and mimalloc 3 the
 requests, so every perfect fit landed in the next class up. Leaving one word unused took 75 to 6
 ("Measure the store beside imbl and std, and keep leaves inside mimalloc's size classes").
 
-**Where the limit is missed.** After random inserts the overhead is 9 bytes for 32-byte rows, 13 for 64,
-23 for 128 and 31 for 200. Size classes are up to a quarter apart, so the average leaf has about 9% to
-spare, and two of the classes lose another 7% inside mimalloc's pages. Leaves of 4 KiB instead of 8 gave
-32. Passing rows to neighbours before growing might help; we have not built it. Rising keys are well
-inside the limit, and loading a snapshot packs every leaf full again.
+**Random inserts.** They left an overhead of 9 bytes for 32-byte rows, 13 for 64, 23 for 128 and 31 for 200. Size
+classes are up to a quarter apart, so the average leaf had about 9% to spare, and two of the classes lose another 7%
+inside mimalloc's pages. Leaves of 4 KiB instead of 8 gave 32. Now, before a leaf grows to take a large row, it passes
+one along to a leaf nearby that has room ("Pass large rows to a neighbour before a leaf grows").
+
+| How far it looks | Not at all | 1 leaf | **2** | 3 |
+|---|---|---|---|---|
+| Overhead, rows of 200 bytes | 31 | 20.2 | **18.1** | 17.1 |
+| Of 128 | 23 | 16.0 | **14.6** | |
+| Of 256 | | 32.0 | **29.2** | |
+| Of 400 | | 44.7 | **41.9** | |
+| An insert of 200, ns, on a busy machine | | 2,062 | **2,255** | 2,470 |
+
+SPILLCOST
+Rows under 112 bytes are left alone, since they are within the limit (21.8 at 104) and are what busy indexes hold.
+**Rows of 256 bytes and more still miss it**, by a waste that is about a tenth of their size, until a snapshot is
+loaded and packs every leaf full.
 
 ## Smaller things
 
 - A branch keeps the first eight bytes of each separator in an array and counts those below the key.
-  Counting by cache lines first, and then within one, was no faster (76 and 87 ns a get, against 72 and
-  104), so the plain count stayed.
+  Counting by cache lines first, and then within one, was no faster when we first tried it (76 and 87 ns a get,
+  against 72 and 104). It came back, over an array of fixed length, [with other savings](prefetching.md).
 - An update writes the row first and checks unique indexes afterwards, taking the write back if it must.
   That saves a second descent for every update that succeeds.
 - The audit makes no lookups. Rows add up the hashes of the index entries that they call for, each index
