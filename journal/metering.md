@@ -38,14 +38,14 @@ actions, so it was not worth a second copy of the count ("Keep dirty cards and f
 ## Fuel in a register
 
 That table had no empty loop in it. A global's load, subtraction and store are a chain of about five cycles, which
-any real work hides. But the commonest runaway does no work, so its nominal millisecond took four or five real
+any real work hides. But the commonest runaway does no work, so its nominal millisecond took up to five real
 ones, and a 10 ms budget stopped a whole world for 43. And the host reached the global through the runtime, which
 checks its type each time: 4 to 17% of an action.
 
 So we went back on the choice ("Count fuel in a register, and keep it where the host reaches it directly"). A function
 counts in a local, and stores each new value beside the card map without ever waiting for it. Storing only before
 calls would be cheaper still, but a trap can come at any load, and the work of a call that trapped is an outcome too.
-An empty loop is now stopped in 1.4 ms instead of 4.0.
+An empty loop is now stopped in 1.2 to 1.4 ms, and was in 2.4 to 4.0 on the same machine.
 
 The rules are still version 1. The old pass and the new left the same fuel in 600 generated modules, and in a
 module that ends in each of six ways, which is now a test.

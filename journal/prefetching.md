@@ -53,11 +53,15 @@ other tenants. Compare only within a row. With the same module, every version en
 | The same on a second machine | 8,295 | 10,590 | 7,133 | |
 | 1 GB, in turn | 11,213, 7,598, 8,775 | | 5,302, 4,861, 4,798 | 6,408, 6,383, 4,551 |
 | 0.5 GB, side by side, eight runs each | | | 6,112 to 7,647 | 4,615 to 6,638 |
-| 8 GB, side by side | EIGHTBASE | | | EIGHTNEW |
+| 8 GB, side by side | 13,141, 9,593, 7,955 | | | 6,763, 6,785, 4,272 |
 | 20 GB, alone, one run | | | | 3,307 |
 
 The third row made the last step look like a loss. Runs made at the same moment share their neighbours' noise, and
 there it was a seventh faster on average, so we measured side by side from then on.
+
+We feared that trails would cost something where they cannot help. One binary with a switch, three runs each in turn:
+`transfer`, whose accounts are drawn at random, did 501,000, 505,000 and 543,000 a second without them, and 518,000,
+492,000 and 602,000 with. That was with 5,120 calls in flight, and one run of each kind had misses.
 
 ## What did not help
 

@@ -64,9 +64,9 @@ one along to a leaf nearby that has room ("Pass large rows to a neighbour before
 | Of 128 | 23 | 16.0 | **14.6** | |
 | Of 256 | | 32.0 | **29.2** | |
 | Of 400 | | 44.7 | **41.9** | |
-| An insert of 200, ns, on a busy machine | | 2,062 | **2,255** | 2,470 |
 
-SPILLCOST
+We had hoped that it would be free, since it saves reallocations. It is not: side by side, a random insert of 200 bytes
+went from 2.4, 2.4 and 2.8 µs to 2.9, 3.1 and 3.6. The limit on memory is a requirement, and such inserts are rare in play.
 Rows under 112 bytes are left alone, since they are within the limit (21.8 at 104) and are what busy indexes hold.
 **Rows of 256 bytes and more still miss it**, by a waste that is about a tenth of their size, until a snapshot is
 loaded and packs every leaf full.

@@ -76,6 +76,33 @@ A release build with 5,000 players, at a load average of 90, had a p99 of 102 ms
 second and third stretches it was overloaded: 24,909 other actions were refused, and a replica shed its players.
 We could not tell how much of that was the loops and how much the other work on the machine.
 
+## Long loops
+
+On a quiet machine `runaway` still missed: everyone else's p99 was 55 to 76 ms against 15. All of it was in the last
+stretch, and there were two causes.
+
+An empty loop took [several times its budget](metering.md#fuel-in-a-register) to stop. Mending that brought 54 ms to 24,
+in a run with 1,000 players. The rest was the policy. A fiftieth of the time in pieces of 1 ms goes unnoticed. In pieces
+of 10 ms, more than one action in a hundred waits for a piece, which is what a p99 measures.
+
+| Option | |
+|---|---|
+| A smaller share for all waste | Fewer vandals could then shut any reducer, to cure what only long ones do |
+| Charging the square of the time, as the waiting that it causes goes | One honest 10 ms mistake would bar its caller for over a minute |
+| Doubling the bar at each offence | It needs a count that a vandal can reset with a call that succeeds |
+| **Waste beyond a call's first millisecond counts four times, on the crowd's tab alone** | The only one built |
+
+The price is that a long reducer which has looped for everyone takes up to two seconds to come back, and not half of one.
+Three runs of each in turn, with 1,000 players on an 8-core EPYC virtual machine:
+
+| | Before both | After |
+|---|---|---|
+| A loop is stopped in, ms | 2.4, 2.9, 2.5 | 1.2, 1.3, 1.3 |
+| Others' p99 while nothing loops | 5.2, 5.6, 5.4 | 4.9, 5.2, 5.2 |
+| The same in the worst stretch | 27.3, 29.9, 31.6 | 5.7, 5.7, 5.8 |
+| Longest stall | 25.7, 27.1, 26.9 | 14.2, 14.7, 15.1 |
+| Long loops that ran, of 4,500 | 33 | 10 |
+
 ## What went wrong
 
 A breeding timer went into the `mischief` module for a test. The simulator calls that module's reducers at
