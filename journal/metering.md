@@ -38,7 +38,7 @@ actions, so it was not worth a second copy of the count ("Keep dirty cards and f
 ## Fuel in a register
 
 That table had no empty loop in it. A global's load, subtraction and store are a chain of about five cycles, which
-any real work hides. But the commonest runaway does no work, so its nominal millisecond took up to five real
+any real work hides. But the commonest runaway does no work, so its nominal millisecond took two to five real
 ones, and a 10 ms budget stopped a whole world for 43. And the host reached the global through the runtime, which
 checks its type each time: 4 to 17% of an action.
 

@@ -6,6 +6,7 @@
 //! gone stale fetches something useless, and nothing that can be observed depends on any.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use crate::limits::{CACHE_LINE_BYTES, MAX_STOP_BYTES, TRAIL_STOPS};
 
@@ -75,9 +76,14 @@ impl Stop {
     }
 
     #[inline]
-    fn prefetch(self) {
+    fn addresses(self) -> Range<usize> {
         let start = self.0 >> Self::LENGTH_BITS;
-        let end = start + self.0 % (1 << Self::LENGTH_BITS);
+        start..start + self.0 % (1 << Self::LENGTH_BITS)
+    }
+
+    #[inline]
+    fn prefetch(self) {
+        let Range { start, end } = self.addresses();
         let mut line = start - start % CACHE_LINE_BYTES;
         while line < end {
             prefetch_line(line);
@@ -94,5 +100,34 @@ fn prefetch_line(address: usize) {
         std::arch::asm!("prefetcht0 [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
         #[cfg(target_arch = "aarch64")]
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tree::{Builder, Generation, Layout};
+
+    #[test]
+    fn a_trail_leads_to_the_first_rows_that_were_read_and_forgets_the_rest() {
+        let mut builder = Builder::new(
+            Layout::Fixed {
+                key_end: 4,
+                value_start: 0,
+            },
+            Generation::RESTORED,
+        );
+        (0..100_000_u32).for_each(|key| builder.push(&key.to_be_bytes()));
+        let (tree, trail) = (builder.finish(), Trail::default());
+
+        let read = |key: u32| tree.get(&(key * 1000).to_be_bytes(), Some(&trail)).unwrap();
+        let rows: Vec<_> = (0..100).map(read).collect();
+        let leads_to = |row: &[u8]| {
+            let mut stops = trail.stops.iter().map(|stop| stop.get().addresses());
+            stops.any(|addresses| addresses.contains(&row.as_ptr().addr()))
+        };
+        assert!(rows[..10].iter().all(|row| leads_to(row)));
+        assert!(!leads_to(rows[99]));
+        trail.follow();
     }
 }
