@@ -159,11 +159,13 @@ impl KeyedCalls {
         require!(
             RunOnce,
             keys.len() == self.answered,
-            "{caller} has been told of {} keyed calls that ran in {}, and {} did; the last at {:?}",
+            "{caller} has been told of {} keyed calls that ran in {}, and {} did; at {:?}",
             self.answered,
             history.name,
             keys.len(),
-            keys.last().map(|(_, positions)| positions)
+            keys.iter()
+                .map(|(_, positions)| positions)
+                .collect::<Vec<_>>()
         );
         Ok(())
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
-use reprise_types::input::{Batch, Input, Origin};
+use reprise_types::input::{Action, Batch, Input, Origin};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
     Answer, ErrorCode, Identity, LogIndex, NodeId, Position, Sequence, SessionId, Timestamp, wire,
@@ -343,6 +343,7 @@ impl History {
             self.failure_leaves_no_trace(&step.runs)?;
         }
         if let (Input::Keyed(keyed), [(_, told)]) = (input, &step.told[..])
+            && matches!(keyed.action, Action::Invoke(_))
             && *told == Told::Answered(Fate::NotRun(ErrorCode::Condemned))
         {
             self.condemned_key = Some((keyed.caller, keyed.key));

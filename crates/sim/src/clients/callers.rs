@@ -140,7 +140,8 @@ impl Caller {
             Ok(answer) => Some(answer),
             Err(error) if error.code == ErrorCode::ReducerFailed => None,
             Err(error) => {
-                if error.code == ErrorCode::Condemned {
+                if error.code == ErrorCode::Condemned && matches!(task.errand, Errand::Call { .. })
+                {
                     self.keyed.was_condemned(identity, history)?;
                 }
                 return self.refused(task, &error, history);

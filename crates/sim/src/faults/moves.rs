@@ -135,6 +135,16 @@ impl Simulation {
         (self.checker.ledger.members(world).iter()).any(|&it| !self.is_in_service(it))
     }
 
+    /// Whether a world was founded on two machines that were gone, before the directory knew.
+    pub(crate) fn is_stillborn(&self, world: WorldId) -> bool {
+        let voters = self.checker.ledger.voters(world).into_iter();
+        voters.filter(|it| !self.is_in_service(*it)).count() >= 2
+            && self
+                .checker
+                .history(world)
+                .is_ok_and(|it| it.entries() == 0)
+    }
+
     pub(super) fn is_beside_a_gap(&self, node: NodeId) -> bool {
         let is_member = |world| self.checker.ledger.members(world).contains(&node);
         let mut worlds = self.checker.worlds().map(|(world, _)| world);

@@ -80,7 +80,7 @@ impl Simulation {
             let is_done = placement.is_settled()
                 && placement.roster() == roster
                 && roster.members().all(|node| fit.contains(&node));
-            (!is_done).then(|| {
+            (!is_done && !self.is_stillborn(world)).then(|| {
                 format!("world {world} has {roster:?}, {fit:?} are fit, and the directory has {placement:?}")
             })
         })
