@@ -154,10 +154,28 @@ impl Simulation {
             .pick_any(&origins)
             .context("it is empty")?;
 
-        let history = &self.checker.histories[realm];
         let through = archive.coverage(origin.index)?.through;
-        let backups = self.backups.as_mut().expect("only an archive is checked");
-        let index = LogIndex(backups.dice.within(origin.index.0..=through.0));
+        let index = LogIndex(self.backups().dice.within(origin.index.0..=through.0));
+        self.restores_to(realm, archive.clone(), origin, index)?;
+
+        // A poison input is the one place where replaying takes more than the entries.
+        if let Some(index) = self.poisoned_entry(realm)
+            && let Some(&origin) = origins.iter().rfind(|it| it.index < index)
+            && index <= archive.coverage(origin.index)?.through
+        {
+            self.restores_to(realm, archive, origin, index)?;
+        }
+        Ok(())
+    }
+
+    fn restores_to(
+        &self,
+        realm: Realm,
+        archive: Archive,
+        origin: Origin,
+        index: LogIndex,
+    ) -> Result<()> {
+        let history = &self.checker.histories[realm];
         let position = history.position_after(index).max(origin.position);
         if !history.is_published_at(position) {
             return Ok(());

@@ -15,7 +15,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
 
 use super::Blow;
-use crate::checks::{Checked, Promise, require};
+use crate::checks::{Checked, Promise, Realm, require};
 use crate::simulation::Simulation;
 
 /// What a machine remembers of how its processes fared. Here even a power cut spares it, which
@@ -96,6 +96,14 @@ impl Simulation {
     /// Whether the node's copy may have run the input, and has yet to show it.
     pub(crate) fn is_in_doubt(&self, node: NodeId, world: WorldId) -> bool {
         (self.poison.as_ref()).is_some_and(|it| it.world == world && it.in_doubt.contains(&node))
+    }
+
+    pub(crate) fn poisoned_entry(&self, realm: Realm) -> Option<LogIndex> {
+        let poison = self
+            .poison
+            .as_ref()
+            .filter(|it| Ok(it.world) == self.checker.world(realm))?;
+        poison.place.map(|place| place.entry)
     }
 
     /// Looks at an event on its way to an executor, before the history does.
