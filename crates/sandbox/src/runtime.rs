@@ -13,7 +13,7 @@ use crate::{HostFault, LoadError, METERING_VERSION, Module};
 pub enum Compilation {
     /// On the thread that loads them.
     Serial,
-    /// On every core.
+    /// On the threads of `rayon`'s global pool.
     Parallel,
 }
 

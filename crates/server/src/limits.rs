@@ -112,6 +112,8 @@ pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 pub(crate) const EXECUTOR_SLICE: Duration = Duration::from_millis(1);
 /// The same bounds for one world's jobs. There is one thread more.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
+/// The threads that compile a module. Each that ever has keeps about 20 MB, and takes a core from play.
+pub(crate) const COMPILER_THREADS: usize = 4;
 /// The threads that speak HTTP. They also make every TLS handshake, thousands at once when
 /// another node is lost.
 pub(crate) const HTTP_THREADS: (usize, usize) = (2, 4);

@@ -40,6 +40,8 @@ pub fn run(settings: Settings) -> Result<()> {
     let (clients, peers) = (settings.listen, settings.peer_listen);
     tracing::info!("listening for clients on {clients} and for peers on {peers}");
 
+    let compilers = rayon::ThreadPoolBuilder::new().thread_name(|_| "compiler".to_owned());
+    (compilers.num_threads(limits::COMPILER_THREADS)).build_global()?;
     let runtime = Runtime::new(Compilation::Parallel)?;
     let (config, now) = (settings.config.clone(), clock::now());
     let node = Node::start(
