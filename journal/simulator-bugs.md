@@ -217,6 +217,7 @@ Each of these was a check or a generator that asked for more than is promised.
 | 4070, 4331 | A suspect waited for ever | Its world was founded on a dead machine, and no one may vouch for a harmed disk | A disk has lost nothing of a world whose log it never had |
 | 617 | A world was never repaired | It was founded on two lost machines that the directory still took to be up | Such a world owes nothing, if it never had an entry |
 | 248 | A keyed call was condemned and its caller never told | The owner's condemned input was not a call | Only calls are counted |
+| 5505, 10566 | A client was never served | Five of its eight addresses were silent: machines that had never joined did not get their power back | They do when the storm ends, and refuse connections |
 | 12127 | A copy had a state that the history did not | It said that it served just before it ran a poison input | It stays in doubt until it has run it |
 | 1652 | A world kept a voter that was to be replaced | The lasting pause had found no process to pause | Only a fault that struck counts, which is stricter |
 

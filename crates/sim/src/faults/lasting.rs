@@ -44,7 +44,10 @@ impl Simulation {
         self.trace.note(now, &[], "the storm is over".into());
         self.network.calm();
         for node in self.settings.node_ids() {
+            let is_lost = self.fleet.lost.contains(&node);
             let machine = self.machine(node);
+            // Even one with no node to start, or it would keep its callers waiting for ever.
+            machine.has_power = !is_lost;
             machine.disk.disarm();
             machine.disk.set_full(false);
             machine.down_until = now;
