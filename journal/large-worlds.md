@@ -84,3 +84,6 @@ One run of `large-world` at that size before all five, and one after. Each took 
 
 The world's three threads still took about sixty single faults of 6 to 8 ms between them, and nothing that we logged
 explains the worst gap.
+
+One run at 6 GB with 2,000 players, on another such machine, had a p99.9 of 10.3 ms, a longest stall of 12.7 and again a
+worst gap of 104. It replayed 279,000 actions a second.
