@@ -81,6 +81,27 @@ added during it, and served 1.4 to 1.8 s later. Twelve seconds after the order, 
 counted had 82 to 113 sockets each. Then one copy was removed, and its 103 players moved. There were no wrong
 answers in 131,986 actions and no misses, and the longest wait was 106 ms.
 
+## On larger machines
+
+The next try had seven 4-core servers and eight 4-core generators, with round trips of 1.1 to 1.2 ms between them.
+Flushes were not slowed. 20 MB of state, a fresh cluster and 10 s for each cell, at "Announce a turn's first actions sooner,
+and its last in larger runs". Each cell is the worst generator's reply p99 and watcher p99, in ms. Shares check no answers.
+
+| Players | No read copies | Two | Four |
+|---|---|---|---|
+| 2,000 | 30, 44 | | 17, 35 |
+| 3,500 | 29, 39 | 17, 34 | 16, 33 |
+| 4,250 | 40, 54 | | |
+| 5,000 | 39, 55, and again 288, 334 | 22, 38 | 18, 35 |
+| 6,500 | | 74, 95 | 27, 42 |
+| 8,000 | | collapsed | collapsed |
+| 9,500 | | | collapsed |
+
+With watchers held to 50 ms, three copies took 3,500 players, five took 5,000 and seven 6,500. That is growth, and less than
+in proportion: every copy replays every action, and the tunnel still took more of each machine than we did. No run
+reached the standard set-up's 10 ms for replies. The second 5,000, and everything from 8,000, ran while the hosts were taking up
+to 9% of the machines' time, against 2% at most for the first; we have no profile of the collapse.
+
 ## What the simulator found
 
 It adds and removes copies, and has nodes join and retire, in a third of its seeds. In about 4,000 runs it
