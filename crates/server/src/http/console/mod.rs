@@ -50,7 +50,8 @@ pub(super) fn serve(request: &HttpRequest) -> Option<HttpResponse> {
             .body(Default::default()),
         (&Method::GET, "/" | "/console") => (builder.status(307))
             .header(header::LOCATION, "/console/")
-            .body(Default::default()),
+            .header(header::CONTENT_TYPE, "application/json")
+            .body("{\"console\":\"/console/\"}\n".into()),
         (&Method::GET, path) => {
             let wanted = path.strip_prefix("/console/")?;
             let wanted = if wanted.is_empty() {
