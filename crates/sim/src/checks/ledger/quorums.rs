@@ -44,10 +44,16 @@ impl Ledger {
         Ok(())
     }
 
-    /// A node has met a peer's present process. If that has lost an entry, then the node must not
-    /// count it as a holder when its own flush of that entry comes.
+    /// A node has met a peer's present process. If that one's disk has lost an entry, and the node is
+    /// still the primary, then it must not count the peer when its own flush of that entry comes.
     pub(crate) fn has_met(&mut self, node: NodeId, peer: NodeId) {
+        if self.harmed != Some(peer) {
+            return;
+        }
         for (&world, committed) in &self.committed {
+            if self.primary(world) != Some(node) || self.is_deleted(world) {
+                continue;
+            }
             let copy = self.copies.get(&(peer, world));
             let next = LogIndex(committed.len() as u64 + 1);
             let open = (world, next, Epoch(0))..=(world, LogIndex(u64::MAX), Epoch(u64::MAX));
