@@ -181,6 +181,10 @@ came right by itself, and the next agreement counted as proof of that snapshot. 
 the wrong stretch, and made a majority. Testimony about a round before the last agreed one now changes nothing. Such a snapshot
 can still be lent; it comes right before its borrower serves. With only that change, the same run passes.
 
+**A suspect's second source was the wrong one** (liveness; 203738 and 213587 at `7e99943`, with the archive forced on). In a
+move there are three others to ask, and it took the first that was not the best, which had next to nothing. It now takes the second
+best. Both storms pass with that switched on in the calm.
+
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 

@@ -190,7 +190,8 @@ impl Suspect {
         let best = tips().max_by_key(|&(node, tip)| (tip, roster.is_voter(node)));
         let (source, goal) = best.unwrap_or((turn.config().node, Tip::default()));
         let matched = self.ledger.entries.at(self.ledger.commit);
-        let spare = tips().find(|&(node, _)| node != source);
+        let others = tips().filter(|&(node, _)| node != source);
+        let spare = others.max_by_key(|&(_, tip)| tip);
         Step::Fetching {
             roster,
             source,
