@@ -130,9 +130,10 @@ impl Simulation {
             && self.checker.ledger.members(world).iter().all(knows)
     }
 
-    /// Whether one of a world's members is gone for good.
+    /// Whether one of a world's members is gone for good, or has the lasting fault.
     pub(crate) fn has_gap(&self, world: WorldId) -> bool {
-        (self.checker.ledger.members(world).iter()).any(|&it| !self.is_in_service(it))
+        let is_gone = |&node| !self.is_in_service(node) || self.storm.is_casualty(node);
+        self.checker.ledger.members(world).iter().any(is_gone)
     }
 
     /// Whether a world was founded on two machines that were gone, before the directory knew.
