@@ -80,7 +80,7 @@ pub(crate) const MAX_REPORTED_OFFENDERS: usize = 16;
 pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
 /// The module's log lines that a copy remembers.
 pub(crate) const MAX_LOG_LINES: usize = 4096;
-/// The changes and notices that an executor gathers before it first tells the gateways in a turn...
+/// The changes and notices that an executor gathers before it tells the gateways, after a rest...
 pub(crate) const FIRST_UNANNOUNCED: usize = 24;
 /// ...and the most that it ever does.
 pub(crate) const MAX_UNANNOUNCED: usize = 256;

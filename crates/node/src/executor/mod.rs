@@ -65,9 +65,9 @@ impl Actor for Executor {
         }
     }
 
-    fn poll(&mut self, _now: Now, effects: &mut Vec<Effect>) {
+    fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
         if let Some(running) = &mut self.running {
-            running.end_turn(effects);
+            running.end_turn(now.steady, effects);
         }
     }
 

@@ -41,9 +41,11 @@ pub(super) struct Running {
     /// What the entries after `announced` did.
     output: Output,
     announced: Option<LogIndex>,
-    /// The first actions of a turn have waited longest for the disks, and decide the tail. So they
+    /// The first actions of a flush have waited longest for the disks, and decide the tail. So they
     /// are announced soon, and those behind them in larger and cheaper runs.
     unannounced_limit: usize,
+    /// When the last turn ended. Entries that were handed over before that have found it behind.
+    rested_at: Option<Moment>,
     effort: Effort,
     checks: Checks,
     /// `None` until the world has a module.
@@ -94,6 +96,7 @@ impl Running {
             output: Output::default(),
             announced: None,
             unannounced_limit: FIRST_UNANNOUNCED,
+            rested_at: None,
             effort: Effort::default(),
             checks,
             views: None,
@@ -130,6 +133,13 @@ impl Running {
         effects: &mut Vec<Effect>,
     ) -> Result<(), Fault> {
         assert_eq!(first.0, self.applied.index.0 + 1, "entries arrive in order");
+        if self
+            .rested_at
+            .take_if(|rested_at| *rested_at <= at)
+            .is_some()
+        {
+            self.unannounced_limit = FIRST_UNANNOUNCED;
+        }
         for entry in entries {
             let batch = (!entry.data.is_empty()).then(|| wire::decode(&entry.data));
             if batch.iter().flatten().any(is_step_of_upgrade) {
@@ -228,9 +238,9 @@ impl Running {
         }
     }
 
-    pub(super) fn end_turn(&mut self, effects: &mut Vec<Effect>) {
+    pub(super) fn end_turn(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         self.announce(effects);
-        self.unannounced_limit = FIRST_UNANNOUNCED;
+        self.rested_at = Some(now);
         if let (reader, Some(views)) = self.reader() {
             views.resume(&reader, effects);
         }
