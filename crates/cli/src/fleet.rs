@@ -16,6 +16,7 @@ const NODE_COLUMNS: &[&str] = &[
     "url",
     "zone",
     "duty",
+    "revision",
     "up",
     "draining",
     "directory",

@@ -125,7 +125,7 @@ impl Status {
         if output.json {
             return (copies.iter()).try_for_each(|copy| output.show(copy, String::new));
         }
-        let mut columns = vec!["node", "role", "epoch", "position", "hash"];
+        let mut columns = vec!["node", "role", "epoch", "revision", "position", "hash"];
         if copies.iter().any(|copy| !copy["refusal"].is_null()) {
             columns.push("refusal");
         }

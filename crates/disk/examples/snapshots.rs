@@ -18,7 +18,9 @@ use reprise_disk::snapshot::*;
 use reprise_disk::{File, Folder};
 use reprise_sandbox::*;
 use reprise_store::Store;
-use reprise_types::{Data, Epoch, Identity, LogIndex, Position, TableId, Timestamp, WorldId};
+use reprise_types::{
+    Data, Epoch, Identity, LogIndex, Position, Revision, TableId, Timestamp, WorldId,
+};
 use reprise_world::{Frozen, World};
 
 #[global_allocator]
@@ -170,6 +172,7 @@ impl Game {
             position: Position(self.position),
             seed: [0; 16],
             budget_us: 10_000,
+            revision: Revision::NEWEST,
         };
         let finished = self
             .instance

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_disk::snapshot::SnapshotOptions;
 use reprise_types::ration::Ration;
-use reprise_types::{ClusterId, NodeId};
+use reprise_types::{ClusterId, NodeId, Revision};
 use reprise_world::directory::Machine;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ pub struct Config {
     /// The directory's first voters, three at most, as this node reaches them. A node that has
     /// joined need know none, since whoever votes in the directory now will call it.
     pub founders: Vec<Member>,
-    /// What the steward is told.
+    /// What the steward is told, and which revisions it runs.
     pub machine: Machine,
     /// Signs players' tokens. The same on every node.
     pub secret: [u8; 32],
@@ -175,6 +175,10 @@ impl Config {
         let founders = self.founders.iter().map(|founder| founder.id);
         let is_founder = founders.clone().any(|founder| founder == self.node);
         founders.filter(move |&founder| is_founder && founder != self.node)
+    }
+
+    pub(crate) fn can_run(&self, revision: Revision) -> bool {
+        revision <= self.machine.revision
     }
 
     pub(crate) fn gateway_ids(&self) -> impl Iterator<Item = GatewayId> + use<> {

@@ -48,7 +48,7 @@ pub use gateway::{
     FleetRequest, Gateway, GatewayEvent, Publication, Request, RequestKind, TokenRequest, Until,
 };
 pub use replicator::{Archiving, Replicator, ReplicatorEvent, leadership_claimed};
-pub use report::{ArchiveNews, Report, Severity};
+pub use report::{ArchiveNews, Report, Severity, Shortfall};
 pub use reprise_query::Outline;
 pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use status::Role;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use reprise_archive::Life;
 use reprise_store::Tables;
 use reprise_types::roster::Roster;
-use reprise_types::wire;
 use reprise_types::{NodeId, Position, WorldId};
+use reprise_types::{Revision, wire};
 use reprise_world::{World, directory};
 
 use crate::{Config, Member};
@@ -16,6 +16,7 @@ use crate::{Config, Member};
 #[derive(Clone)]
 pub struct Listing {
     position: Position,
+    revision: Revision,
     tables: Arc<Tables>,
 }
 
@@ -23,6 +24,7 @@ impl Listing {
     pub(crate) fn of(directory: &World) -> Self {
         Self {
             position: directory.position(),
+            revision: directory.revision(),
             tables: Arc::new(directory.tables().clone()),
         }
     }
@@ -31,6 +33,11 @@ impl Listing {
     /// that is being rebuilt and has not yet got back to where it was.
     pub(crate) fn update(&mut self, news: Self) -> Option<Self> {
         (news.position >= self.position).then(|| std::mem::replace(self, news))
+    }
+
+    /// The directory's own, which no world goes beyond.
+    pub(crate) fn revision(&self) -> Revision {
+        self.revision
     }
 
     pub(crate) fn tables(&self) -> &Tables {

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use reprise_types::whereabouts::Place;
-use reprise_types::{Epoch, LogIndex, Position, WorldId};
+use reprise_types::{Epoch, LogIndex, Position, Revision, WorldId};
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 
@@ -51,6 +51,17 @@ pub enum Report {
     },
     /// A copy can go no further without a peer's snapshot or an operator.
     Stopped { world: WorldId, reason: String },
+    /// A copy runs whatever comes after this position under a later revision.
+    Revised {
+        world: WorldId,
+        revision: Revision,
+        position: Position,
+    },
+    /// A copy can go no further with this binary.
+    Outdated {
+        world: WorldId,
+        shortfall: Shortfall,
+    },
     /// The copies differ with no majority, so none serves.
     Disputed { world: WorldId },
     /// A copy will fail an input without running it, as an operator decided.
@@ -81,6 +92,15 @@ pub enum ArchiveNews {
     Forsaken(LogIndex),
 }
 
+/// A revision that a node cannot run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Shortfall {
+    /// The world's.
+    pub needed: Revision,
+    /// The node's.
+    pub newest: Revision,
+}
+
 /// How much a [`Report`] matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
@@ -108,6 +128,7 @@ impl Report {
                 ..
             }
             | Self::Stopped { .. }
+            | Self::Outdated { .. }
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
             | Self::FirstDifference { .. } => Severity::Error,
@@ -165,6 +186,17 @@ impl fmt::Display for Report {
                 "world {world}: this copy first differed at position {position}, in table `{table}`"
             ),
             Self::Stopped { world, reason } => write!(out, "world {world}: stopped: {reason}"),
+            Self::Revised {
+                world,
+                revision,
+                position,
+            } => write!(
+                out,
+                "world {world}: at revision {revision} from position {position}"
+            ),
+            Self::Outdated { world, shortfall } => {
+                write!(out, "world {world}: stopped: {shortfall}")
+            }
             Self::Disputed { world } => write!(
                 out,
                 "world {world}: stopped: its copies have different hashes, and no two agree"
@@ -207,5 +239,19 @@ impl fmt::Display for ArchiveNews {
                 )
             }
         }
+    }
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { needed, newest } = *self;
+        let remedy = match needed <= Revision::NEWEST {
+            true => "restart it without --max-revision",
+            false => "upgrade it",
+        };
+        write!(
+            out,
+            "the world is at revision {needed}, and this node runs none beyond {newest}; {remedy}"
+        )
     }
 }

@@ -3,7 +3,7 @@
 use reprise_archive::Life;
 use reprise_types::Position;
 use reprise_types::whereabouts::Place;
-use reprise_types::{Epoch, Error, NodeId};
+use reprise_types::{Epoch, Error, NodeId, Revision};
 use serde::Serialize;
 
 use crate::docket::Case;
@@ -48,6 +48,8 @@ pub struct Status {
     pub(crate) is_cut_off: bool,
     /// Whether its executor has a world to read.
     pub(crate) has_state: bool,
+    /// That of its state, if it has one.
+    pub(crate) revision: Option<Revision>,
     pub(crate) is_out_of_room: bool,
     /// The input that it cannot get past.
     pub(crate) stopped_at: Option<Place>,

@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow};
 use chores::{Parcel, shelf_of};
 use reprise_sandbox::{CallContext, Compilation, Emitted, Instance, METERING_VERSION, Runtime};
 use reprise_store::Store;
-use reprise_types::{Data, Identity, Position, ReducerId, Timestamp};
+use reprise_types::{Data, Identity, Position, ReducerId, Revision, Timestamp};
 
 /// A busy machine only ever adds time, so the best of several rounds is the fairest figure.
 const ROUNDS: usize = 15;
@@ -87,6 +87,7 @@ impl Bench {
                 position: self.position,
                 seed: [0; 16],
                 budget_us: 100_000,
+                revision: Revision::NEWEST,
             };
             let (mut emitted, start) = (Emitted::default(), now());
             let finished = self.instance.call(&mut self.store, context, &mut emitted)?;

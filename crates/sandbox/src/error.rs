@@ -1,5 +1,7 @@
 //! The ways that the sandbox itself can fail, as distinct from a reducer failing inside it.
 
+use reprise_types::Revision;
+
 /// This machine could not do its part. Other copies may well have managed, so this is never an
 /// outcome: the copy must stop.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,3 +61,13 @@ macro_rules! require {
 }
 
 pub(crate) use require;
+
+impl HostFault {
+    /// A world has gone on to rules that only a newer binary knows.
+    pub fn unknown_revision(revision: Revision) -> Self {
+        let newest = Revision::NEWEST;
+        Self(format!(
+            "the world is at revision {revision}, and this binary runs none beyond {newest}"
+        ))
+    }
+}

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use reprise_store::Store;
 use reprise_types::{
-    Bytes, Failure, Identity, LogLine, Position, Reader, Reducer, ReducerId, TableId, Timestamp,
-    abi, probe,
+    Bytes, Failure, Identity, LogLine, Position, Reader, Reducer, ReducerId, Revision, TableId,
+    Timestamp, abi, probe,
 };
 
 use crate::host::Host;
@@ -30,6 +30,8 @@ pub struct CallContext<'a> {
     pub seed: [u8; 16],
     /// The work that the call may do, in nominal microseconds.
     pub budget_us: u32,
+    /// The world's, which sets the prices of the imports.
+    pub revision: Revision,
 }
 
 /// A row of an event table.
@@ -139,6 +141,7 @@ fn set_input(host: &mut Host, context: &CallContext<'_>) {
     host.input.extend_from_slice(&header.to_bytes());
     host.input.extend_from_slice(context.arguments);
     host.seed = (context.seed, context.position);
+    host.revision = context.revision;
 }
 
 fn check_result(reducer: &Reducer, value: Bytes) -> Result<Bytes, Failure> {

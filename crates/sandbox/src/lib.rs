@@ -26,5 +26,6 @@ pub use limits::{DEFAULT_BUDGET_US, DEFAULT_CEILING_US, THREAD_STACK_BYTES};
 pub use module::Module;
 pub use runtime::{Compilation, Runtime};
 
-/// The newest version of the metering rules. A publish records the version that it was made under.
+/// The newest version of the rules that are compiled into a module. A publish records the version that
+/// it was made under.
 pub const METERING_VERSION: u32 = 1;

@@ -1,6 +1,6 @@
-//! What everything costs, in units of work. These numbers decide outcomes: changing one makes a new
-//! version of the metering rules. `docs/METERING.md` states them, and `journal/metering.md` says how
-//! they were measured.
+//! What everything costs, in units of work. These numbers decide outcomes: a change to one must go
+//! by the world's revision. `docs/METERING.md` states them, and `journal/metering.md` says how they
+//! were measured.
 
 use wasmparser::Operator;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use reprise_disk::snapshot::SnapshotOptions;
 use reprise_node::{Config, Machine, Member, Tuning};
 use reprise_types::ration::{Allowance, Allowances, Ration};
-use reprise_types::{ClusterId, NodeId};
+use reprise_types::{ClusterId, NodeId, Revision};
 
 use crate::dice::Dice;
 use crate::network::Weather;
@@ -157,6 +157,7 @@ impl Settings {
             machine: Machine {
                 zone: (node.0.checked_rem(self.zones)).map_or(String::new(), |it| it.to_string()),
                 memory_bytes: 1 << 30,
+                revision: Revision::NEWEST,
             },
             secret: [7; 32],
             admin_token: ADMIN_TOKEN.into(),

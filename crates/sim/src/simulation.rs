@@ -214,6 +214,9 @@ impl Simulation {
                 .after(self.dice.millis(100..=1000), Event::Operate);
         }
         if self.dice.one_in(4) {
+            self.begin_roll_out();
+        }
+        if self.dice.one_in(4) {
             self.agenda.at(Moment(0), Event::Administer);
         }
         if self.backups.is_some() && self.dice.one_in(3) {

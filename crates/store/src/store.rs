@@ -29,6 +29,7 @@ pub struct Store {
     changes: Vec<Change>,
     /// What counters were before the open transaction raised them.
     old_counters: Vec<(TableId, u64)>,
+    reindexings: u64,
     scratch: Scratch,
     trail: Box<Trail>,
 }
@@ -59,6 +60,7 @@ impl Store {
             tables,
             changes: Vec::new(),
             old_counters: Vec::new(),
+            reindexings: 0,
             scratch: Scratch::default(),
             trail: Box::default(),
         }
@@ -148,6 +150,7 @@ impl Store {
             return false;
         };
 
+        self.reindexings += 1;
         stored.reindex(primary_key, (Some(&before), None), now, scratch);
         self.changes.push(Change {
             table,
@@ -161,6 +164,12 @@ impl Store {
     /// The open transaction's writes so far. Updates that left a row as it was are not among them.
     pub fn pending(&self) -> &[Change] {
         &self.changes
+    }
+
+    /// Rises with each write that adds or removes a row, or changes its key in an index.
+    #[inline]
+    pub fn reindexings(&self) -> u64 {
+        self.reindexings
     }
 
     /// Keeps the open transaction's writes, and appends them to `changes` in order.
@@ -262,6 +271,7 @@ impl Store {
                     stored.swap_row(&key, before, |_| true, now, scratch);
                     return Err(error);
                 }
+                self.reindexings += 1;
                 stored.reindex(&key, (before, Some(row)), now, scratch);
             }
         }

@@ -11,8 +11,8 @@ use crate::ration::Ration;
 use crate::roster::Roster;
 use crate::whereabouts::Place;
 use crate::{
-    BootId, Digest, Field, Identity, LogIndex, NodeId, Position, Sequence, SessionId, TableId,
-    Timestamp, wire,
+    BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence, SessionId,
+    TableId, Timestamp, wire,
 };
 
 /// One log entry: inputs, with the time and the seed that the primary gave them.
@@ -155,6 +155,9 @@ pub enum Input {
         /// The size of the slice, in nominal microseconds.
         budget_us: u32,
     },
+    /// What each node that holds the world can run. Later inputs run under the newest revision that
+    /// they all can, unless the world is beyond that already.
+    Revise(Vec<Pledge>),
 }
 
 /// A reducer and its packed arguments.

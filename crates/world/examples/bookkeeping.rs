@@ -69,6 +69,7 @@ fn sandbox_alone(runtime: &Runtime, bank: &Bytes) -> Duration {
             position: Position(0),
             seed: [0; 16],
             budget_us: 10_000,
+            revision: Revision::NEWEST,
         };
         let finished = instance.call(&mut store, context, &mut Emitted::default());
         finished.unwrap().result.unwrap();

@@ -1,8 +1,9 @@
-//! Where a world stands in its history: its position, its time, and the seed that goes with them.
+//! Where a world stands in its history: its position, its time, and the seed and the revision that go
+//! with them.
 
 use reprise_types::input::Batch;
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{Position, Timestamp, whereabouts};
+use reprise_types::{Position, Revision, Timestamp, whereabouts};
 
 use crate::limits::{EXPIRY_STEP, MAX_LEAP_POSITION};
 
@@ -12,6 +13,7 @@ pub(crate) struct Clock {
     pub(crate) position: Position,
     pub(crate) time: Timestamp,
     pub(crate) seed: [u8; 16],
+    pub(crate) revision: Revision,
     /// Whether no transaction has run at `position` yet.
     is_vacant: bool,
     /// Where nothing is to run, by an operator's decision.
@@ -21,10 +23,11 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    pub(crate) fn at(position: Position, time: Timestamp) -> Self {
+    pub(crate) fn at(position: Position, time: Timestamp, revision: Revision) -> Self {
         Self {
             position,
             time,
+            revision,
             ..Self::default()
         }
     }

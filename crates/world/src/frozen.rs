@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, Runtime};
 use reprise_store::Tables;
-use reprise_types::{Bytes, Position, Timestamp};
+use reprise_types::{Bytes, Position, Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
 use crate::game::{FrozenRules, FrozenUpgrades, Game};
+use crate::inputs::known;
 use crate::keys::Keys;
 use crate::sessions::{Session, Sessions};
 use crate::tabs::Tabs;
@@ -34,6 +35,8 @@ pub struct Header {
     pub position: Position,
     /// Its time there.
     pub time: Timestamp,
+    /// Its revision there.
+    pub revision: Revision,
     /// Its hashes there, which [`World::restore`] must arrive at too.
     pub hashes: Hashes,
     rules: FrozenRules,
@@ -62,6 +65,7 @@ impl World {
             header: Header {
                 position: self.position(),
                 time: self.time(),
+                revision: self.revision(),
                 hashes: self.hashes(),
                 rules,
                 sessions: self.sessions.freeze(),
@@ -79,11 +83,12 @@ impl World {
     pub fn restore(runtime: Arc<Runtime>, frozen: Frozen) -> Result<Self, RestoreError> {
         let inconsistent = |problem: &str| RestoreError::Inconsistent(problem.into());
         let header = frozen.header;
+        let revision = known(header.revision).map_err(RestoreError::Host)?;
 
         let game = Game::restore(runtime, header.rules, &frozen.module, frozen.tables);
         let game = game.and_then(|mut it| it.restore_upgrades(header.upgrades).map(|()| it));
         let mut world = Self {
-            clock: Clock::at(header.position, header.time),
+            clock: Clock::at(header.position, header.time, revision),
             game: game.map_err(|error| match error {
                 LoadError::Invalid(problem) => RestoreError::Inconsistent(problem),
                 LoadError::Host(fault) => RestoreError::Host(fault),

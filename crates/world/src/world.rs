@@ -30,7 +30,8 @@ pub struct World {
 pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
-    /// Sessions, the receipts of calls and keyed requests, who is throttled, and the latest upgrade.
+    /// Sessions, the receipts of calls and keyed requests, who is throttled, the latest upgrade, and
+    /// the revision.
     pub receipts: Digest,
 }
 
@@ -119,6 +120,7 @@ impl World {
         let receipts = self.sessions.hash().wrapping_add(self.keys.hash());
         let receipts = receipts.wrapping_add(self.game.tabs.hash());
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
+        let receipts = receipts.wrapping_add(self.revision().0.into());
         Hashes {
             state: self.game.hash(),
             receipts: Digest(receipts),

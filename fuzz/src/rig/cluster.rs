@@ -8,7 +8,7 @@ use std::time::Duration;
 use reprise_disk::{Record, Recovered};
 use reprise_node::*;
 use reprise_types::whereabouts::Place;
-use reprise_types::{ClusterId, Error, Moment, NodeId, RequestId, WorldId};
+use reprise_types::{ClusterId, Error, Moment, NodeId, RequestId, Revision, WorldId};
 use serde_json::Value as Json;
 
 use super::folder::Memory;
@@ -183,6 +183,7 @@ impl Process {
             machine: Machine {
                 zone: String::new(),
                 memory_bytes: 1 << 30,
+                revision: Revision::NEWEST,
             },
             secret: [1; 32],
             admin_token: ADMIN_TOKEN.into(),

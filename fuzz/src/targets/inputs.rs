@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input};
-use reprise_types::{Sequence, SessionId};
+use reprise_types::{Revision, Sequence, SessionId};
 use reprise_world::{Output, World};
 
 use crate::rig::game::{ORIGIN, PLAYER, RUNTIME, START, invocations, keyed, new_world};
@@ -13,8 +13,8 @@ use crate::rig::{script, steps};
 pub fn run(bytes: &[u8]) {
     let (mut steady, mut restless) = (new_world(), new_world());
     for mut batch in steps::<Batch>(bytes) {
-        // An unknown version of the metering rules is meant to stop a copy. `module` has the rest.
-        batch.inputs.retain(|input| !is_publish(input));
+        // Unknown rules are meant to stop a copy. `module` has the rest of publishing.
+        (batch.inputs).retain(|input| !is_publish(input) && !is_beyond_this_binary(input));
 
         restless = World::restore(RUNTIME.clone(), restless.freeze()).unwrap();
         let [first, second] = [&mut steady, &mut restless].map(|world| {
@@ -33,6 +33,10 @@ pub fn run(bytes: &[u8]) {
 
 fn is_publish(input: &Input) -> bool {
     matches!(input, Input::Keyed(it) if matches!(it.action, Action::Publish { .. }))
+}
+
+fn is_beyond_this_binary(input: &Input) -> bool {
+    matches!(input, Input::Revise(pledges) if Revision::common_to(pledges) > Revision::NEWEST)
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {

@@ -49,7 +49,7 @@ impl TestWorld {
     /// also be a `.wasm` file, such as the release that an upgrade is to start from.
     pub fn new(module: impl AsRef<Path>) -> Self {
         let mut world = Self {
-            world: World::new(Arc::clone(&RUNTIME)),
+            world: World::new(Arc::clone(&RUNTIME)).at_newest_revision(),
             now: START,
             seed: 0,
             output: Output::default(),

@@ -3,6 +3,7 @@
 use std::fs;
 
 use reprise_node::Machine;
+use reprise_types::Revision;
 
 /// What a machine is taken to have if it does not say.
 const USUAL_MEMORY_BYTES: u64 = 16 << 30;
@@ -16,6 +17,10 @@ pub(super) struct MachineFlags {
     /// The memory that worlds may be placed in [default: the machine's, or its container's]
     #[arg(long, value_name = "MB", env = "REPRISE_MEMORY_MB", value_parser = clap::value_parser!(u32).range(1..))]
     memory_mb: Option<u32>,
+    /// Run no world beyond this revision. That holds the whole cluster back, so that an upgrade of
+    /// Reprise can still be undone [default: the newest that this binary knows]
+    #[arg(long, value_name = "N", env = "REPRISE_MAX_REVISION", value_parser = clap::value_parser!(u32).range(1..))]
+    max_revision: Option<u32>,
 }
 
 impl MachineFlags {
@@ -25,6 +30,7 @@ impl MachineFlags {
         Machine {
             zone: self.zone.clone().unwrap_or_default(),
             memory_bytes: given.or_else(found).unwrap_or(USUAL_MEMORY_BYTES),
+            revision: Revision(self.max_revision.unwrap_or(u32::MAX)).min(Revision::NEWEST),
         }
     }
 }

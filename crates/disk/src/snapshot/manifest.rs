@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reprise_types::{Bytes, Digest, Malformed, Position, Schema, Table, wire};
+use reprise_types::{Bytes, Digest, Malformed, Position, Revision, Schema, Table, wire};
 use reprise_world::Hashes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -12,10 +12,11 @@ use super::limits::{MAX_BLOCK_BYTES, MAX_EXPANSION, MAX_LAYERS, MAX_STORED_BYTES
 use super::{Label, Result, SnapshotError};
 
 const MAGIC: &[u8; 8] = b"RPRSSNAP";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
+    pub(super) revision: Revision,
     pub(super) label: Label,
     pub(super) position: Position,
     pub(super) hashes: Hashes,

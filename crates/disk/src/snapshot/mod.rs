@@ -33,7 +33,7 @@ use std::sync::Arc;
 
 use reprise_store::Checkpoint;
 use reprise_types::roster::Roster;
-use reprise_types::{Bytes, Epoch, LogIndex, Position, WorldId};
+use reprise_types::{Bytes, Epoch, LogIndex, Position, Revision, WorldId};
 use reprise_world::Hashes;
 use serde::{Deserialize, Serialize};
 
@@ -130,6 +130,11 @@ impl Snapshot {
         files::publish(folder, &proven)?;
         files::withdraw(folder, &with(Proof::Unproven))?;
         Ok(proven)
+    }
+
+    /// The world's, which a binary must be able to run before it reads any further.
+    pub fn revision(&self) -> Revision {
+        self.manifest.revision
     }
 
     /// Where the world stood.

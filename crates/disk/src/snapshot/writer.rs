@@ -210,6 +210,7 @@ fn outline(label: Label, header: &Header, module: &[u8], stores: &[Tables; 2]) -
         }
     };
     Manifest {
+        revision: header.revision,
         label,
         position: header.position,
         hashes: header.hashes,

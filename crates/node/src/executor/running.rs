@@ -1,6 +1,7 @@
 //! An executor that has a state.
 
 mod editions;
+mod revisions;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use reprise_query::Budget;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
 use reprise_types::{
-    Digest, Error, Identity, LogIndex, LogLine, Moment, WorldId, whereabouts, wire,
+    Digest, Error, Identity, LogIndex, LogLine, Moment, Revision, WorldId, whereabouts, wire,
 };
 use reprise_world::{Output, World};
 
@@ -55,8 +56,8 @@ pub(super) struct Running {
     views_since: Edition,
     /// What the gateways were last told of it.
     upgrade: Option<Arc<Standing>>,
-    /// The hash of the tables when the directory last told the other actors of them.
-    listed: Option<Digest>,
+    /// The hash of the tables, and the revision, when the directory last told the other actors.
+    listed: Option<(Digest, Revision)>,
     logs: VecDeque<LogLine>,
     /// When the first of the entries after `announced` was handed over.
     waiting_since: Option<Moment>,
@@ -165,9 +166,12 @@ impl Running {
     fn run(&mut self, batch: Batch, effects: &mut Vec<Effect>) -> Result<(), Fault> {
         let from = self.world.position();
         let (changes, events) = (self.output.changes.len(), self.output.events.len());
-        self.world
-            .apply(&batch, &mut self.output)
-            .map_err(|fault| self.fault(fault))?;
+        let revision = self.world.revision();
+        let applied = self.world.apply(&batch, &mut self.output);
+        if self.world.revision() != revision {
+            self.on_revised(effects)?;
+        }
+        applied.map_err(|fault| self.fault(fault))?;
         let to = self.world.position();
         // A restored world opens with a leap of positions, which is no work.
         let positions = if self.output.published {
@@ -226,6 +230,7 @@ impl Running {
             through,
             place: None,
             divergence: None,
+            unknown_revision: None,
         }
     }
 
@@ -235,6 +240,7 @@ impl Running {
             through: self.applied.index,
             place: None,
             divergence: Some(Box::new(divergence)),
+            unknown_revision: None,
         }
     }
 
@@ -282,6 +288,7 @@ impl Running {
             incarnation: self.incarnation(),
             index,
             position: self.world.position(),
+            revision: self.world.revision(),
             next_due: self.world.next_due(),
             ration: self.world.ration(),
             processes: self.world.attached_processes().collect(),
@@ -295,8 +302,8 @@ impl Running {
     }
 
     fn list(&mut self, effects: &mut Vec<Effect>) {
-        let hash = self.world.tables().hash();
-        if self.listed.replace(hash) != Some(hash) {
+        let gist = (self.world.tables().hash(), self.world.revision());
+        if self.listed.replace(gist) != Some(gist) {
             let (world, listing) = (WorldId::DIRECTORY, Listing::of(&self.world));
             self.process.metrics.on_listed(&listing);
             let listed = ToReplicator::Listed(listing.clone());

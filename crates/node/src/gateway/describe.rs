@@ -86,6 +86,8 @@ impl Gateway {
             "receipts_hash": hashes.map(|hashes| hashes.receipts.to_string()),
             "used_bytes": room.map(|room| room.used_bytes),
             "quota_bytes": room.and_then(|room| room.quota_bytes),
+            "revision": status.revision,
+            "newest_revision": config.machine.revision,
             "node": config.name,
             "primary": status.primary.map(|primary| self.listing.name(primary, config)),
             "votes": status.votes,

@@ -13,6 +13,10 @@ use crate::{GatewayId, Role};
 
 const ROLE: Family = Family("reprise_world_role", "1 for the role that this copy has.");
 const EPOCH: Family = Family("reprise_world_epoch", "It rises at each election.");
+const REVISION: Family = Family(
+    "reprise_world_revision",
+    "The rules that this copy runs under.",
+);
 const SERVING: Family = Family("reprise_world_serving", "Whether this copy takes clients.");
 const OUT_OF_ROOM: Family = Family(
     "reprise_world_out_of_room",
@@ -112,6 +116,9 @@ impl CopyMeter {
             );
         }
         page.add(EPOCH, labels, status.epoch);
+        if let Some(revision) = status.revision {
+            page.add(REVISION, labels, revision);
+        }
         page.add_flag(SERVING, labels, status.refusal.is_none());
         page.add_flag(OUT_OF_ROOM, labels, status.is_out_of_room);
         if let Some(archive) = &status.archive {

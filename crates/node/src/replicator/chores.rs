@@ -1,4 +1,4 @@
-//! What a copy has logged on the world's own behalf: its ration, timers, the loss of a node,
+//! What a copy has logged on the world's own behalf: its revision, ration, timers, the loss of a node,
 //! upgrades and hash checks.
 
 use std::time::Duration;
@@ -11,6 +11,7 @@ use super::Progress;
 use super::delivery::Delivery;
 use super::group::Group;
 use super::intake::{Intake, stamp};
+use super::revisions::Reviser;
 use super::turn::Turn;
 use super::upgrades::Upgrade;
 
@@ -26,6 +27,7 @@ pub(super) struct Chores {
     /// The round that was last attested, and when to do so again if that is not seen in the log.
     attested: (LogIndex, Moment),
     upgrade: Option<Upgrade>,
+    reviser: Reviser,
 }
 
 impl Chores {
@@ -94,7 +96,7 @@ impl Chores {
             return;
         }
 
-        let mut inputs = Vec::new();
+        let mut inputs = Vec::from_iter(self.reviser.advance(progress.revision, turn));
         let ration = turn.tuning().ration;
         if progress.ration != Some(ration) && turn.world != WorldId::DIRECTORY {
             inputs.push(Input::Ration(Box::new(ration)));

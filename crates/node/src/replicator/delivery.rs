@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use reprise_disk::snapshot::Label;
 use reprise_types::roster::Roster;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, Moment};
+use reprise_types::{LogIndex, Moment, Revision};
 use reprise_world::World;
 
 use super::Progress;
@@ -99,6 +99,7 @@ impl Delivery {
             condemned: Vec::new(),
             progress: Progress {
                 incarnation,
+                revision: world.revision(),
                 ..Progress::default()
             },
             unexecuted: VecDeque::new(),
@@ -136,6 +137,10 @@ impl Delivery {
 
     pub(super) fn is_current(&self, incarnation: Incarnation) -> bool {
         self.is_running && incarnation == self.progress.incarnation
+    }
+
+    pub(super) fn revision(&self) -> Option<Revision> {
+        self.is_running.then_some(self.progress.revision)
     }
 
     pub(super) fn delivered(&self) -> LogIndex {

@@ -6,7 +6,7 @@ use reprise_types::input::Input;
 use reprise_types::ration::Ration;
 use reprise_types::upgrade::Standing;
 use reprise_types::whereabouts::Place;
-use reprise_types::{BootId, LogIndex, NodeId, Position, Timestamp, WorldId};
+use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_world::Candidate;
 
 use crate::executor::{CheckProgress, Divergence, Incarnation};
@@ -68,6 +68,7 @@ pub struct Progress {
     pub(crate) incarnation: Incarnation,
     pub(crate) index: LogIndex,
     pub(crate) position: Position,
+    pub(crate) revision: Revision,
     pub(crate) next_due: Option<Timestamp>,
     pub(crate) ration: Option<Ration>,
     /// The processes that have sessions attached.
@@ -97,4 +98,6 @@ pub struct Fault {
     /// What could not be executed, if that is the fault.
     pub(crate) place: Option<Place>,
     pub(crate) divergence: Option<Box<Divergence>>,
+    /// The one that the world has gone on to, if the fault is that this node cannot run it.
+    pub(crate) unknown_revision: Option<Revision>,
 }

@@ -6,7 +6,7 @@ use reprise_disk::Entry;
 use reprise_disk::snapshot::Proof;
 use reprise_types::input::{Check, Input};
 use reprise_types::roster::Roster;
-use reprise_types::{BootId, Bytes, Epoch, LogIndex, NodeId, Timestamp, WorldId, wire};
+use reprise_types::{BootId, Bytes, Epoch, LogIndex, NodeId, Revision, Timestamp, WorldId, wire};
 use serde::{Deserialize, Serialize};
 
 use super::entries::Tip;
@@ -66,6 +66,8 @@ pub(super) struct Health {
     pub flush_time: Duration,
     pub willing_to_lead: bool,
     pub is_disk_full: bool,
+    /// The newest that it can run.
+    pub revision: Revision,
 }
 
 /// From one copy of a world to another.

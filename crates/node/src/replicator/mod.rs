@@ -24,6 +24,7 @@ mod poison;
 mod read_copies;
 mod reads;
 mod reel;
+mod revisions;
 mod rosters;
 mod service;
 mod stage;
@@ -143,6 +144,7 @@ impl Actor for Replicator {
             flush_time: self.host.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
             is_disk_full: self.host.writes.is_full(),
+            revision: self.host.process.config.machine.revision,
         };
         let directory = self.directory().committed_roster();
         self.host.peers.ping(health, directory, now, effects);

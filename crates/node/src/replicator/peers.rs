@@ -15,7 +15,7 @@ use std::time::Duration;
 use rand::Rng;
 use reprise_types::probe::reached;
 use reprise_types::roster::Roster;
-use reprise_types::{BootId, Moment, NodeId, Timestamp, wire};
+use reprise_types::{BootId, Moment, NodeId, Revision, Timestamp, wire};
 
 use super::message::{Body, Envelope, Health, Ping};
 use crate::{Effect, Now, Process};
@@ -245,6 +245,13 @@ impl Peers {
             true => Some(self.process.boot),
             false => self.links.get(&node)?.boot,
         }
+    }
+
+    /// The newest that a node can run, if it is within reach.
+    pub(super) fn revision(&self, node: NodeId) -> Option<Revision> {
+        let own = self.process.config.machine.revision;
+        let revision = self.links.get(&node).map_or(own, |it| it.health.revision);
+        self.is_up(node).then_some(revision)
     }
 
     /// For a node that is within reach.

@@ -38,6 +38,9 @@ impl Placement {
 
 impl Replicator {
     pub(super) fn on_listed(&mut self, listing: Listing, now: Now, effects: &mut Vec<Effect>) {
+        if listing.revision() > self.host.listing.revision() {
+            self.stir_all();
+        }
         if self.host.listing.update(listing).is_some() {
             (self.placement.has_news, self.host.are_links_stale) = (true, true);
             self.steward.on_listed(now.steady, &self.host);

@@ -101,6 +101,7 @@ impl Service {
             is_leaving,
             is_cut_off,
             has_state: delivery.is_running(),
+            revision: delivery.revision(),
             is_out_of_room: turn.is_out_of_room(),
             votes: turn.votes(),
             stopped_at: keeper.stopped_at(),

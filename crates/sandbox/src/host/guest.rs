@@ -41,6 +41,12 @@ impl<'a> Guest<'a> {
         }
     }
 
+    /// Gives back what was paid for work that turned out not to be needed.
+    #[inline]
+    pub(super) fn refund(&mut self, units: i64) {
+        self.fuel += units;
+    }
+
     /// Bytes that the host will check, compare or keep.
     #[inline]
     pub(super) fn read(&mut self, span: Span) -> Result<&[u8], Failure> {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use reprise_store::Store;
 use reprise_types::limits::MAX_RESULT_BYTES;
-use reprise_types::{Bytes, Failure, LogLevel, Position, abi};
+use reprise_types::{Bytes, Failure, LogLevel, Position, Revision, abi};
 use wasmtime::{Caller, Engine, Linker, Memory, StoreContextMut};
 
 use self::guest::Guest;
@@ -28,6 +28,7 @@ pub(crate) struct Host {
     pub(crate) input: Vec<u8>,
     /// What the transaction's seed is derived from.
     pub(crate) seed: ([u8; 16], Position),
+    pub(crate) revision: Revision,
     pub(crate) events: Vec<Event>,
     pub(crate) event_bytes: usize,
     pub(crate) logs: Vec<(LogLevel, String)>,
@@ -57,6 +58,7 @@ impl Host {
             store: Store::new(Arc::default()),
             input: Vec::new(),
             seed: Default::default(),
+            revision: Revision::FIRST,
             events: Vec::new(),
             event_bytes: 0,
             logs: Vec::new(),

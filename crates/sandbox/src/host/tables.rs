@@ -7,7 +7,7 @@ use std::ops::Bound;
 use reprise_store::{Direction, KeyRange, Store, WriteError};
 use reprise_types::abi::{self, Scanned};
 use reprise_types::limits::MAX_KEY_BYTES;
-use reprise_types::{Failure, IndexId, Table, TableId, TableKind, row};
+use reprise_types::{Failure, IndexId, Revision, Table, TableId, TableKind, row};
 
 use super::Host;
 use super::guest::{Guest, Span};
@@ -133,10 +133,15 @@ impl Host {
         write: impl FnOnce(&mut Store, TableId, &[u8]) -> Result<(), WriteError>,
     ) -> Result<i32, Failure> {
         let (id, table) = self.stored_table(table)?;
-        guest.pay(table.indexes.len() as i64 * price::INDEX_WRITE)?;
+        let indexes = table.indexes.len() as i64;
+        guest.pay(indexes * price::INDEX_WRITE)?;
 
-        let earlier_changes = self.store.pending().len();
+        let (earlier_changes, reindexings) = (self.store.pending().len(), self.store.reindexings());
         let written = write(&mut self.store, id, guest.read(bytes)?);
+        let is_in_place = written.is_ok() && self.store.reindexings() == reindexings;
+        if is_in_place && self.revision >= Revision::CHEAP_UPDATES {
+            guest.refund((indexes - 1) * price::INDEX_WRITE);
+        }
         let change = self.store.pending().get(earlier_changes);
         if let Some(replaced) = change.and_then(|change| change.before.as_ref()) {
             guest.pay(replaced.len() as i64 * price::BYTE_KEPT)?;

@@ -127,6 +127,7 @@ pub(crate) const CONTEXT: CallContext<'static> = CallContext {
     position: Position(5),
     seed: [9; 16],
     budget_us: DEFAULT_BUDGET_US,
+    revision: Revision::NEWEST,
 };
 
 pub(crate) struct Game {

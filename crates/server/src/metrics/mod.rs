@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use reprise_node::metrics::{Count, Family, Histogram, Metrics, Page};
 use reprise_node::{Report, Severity};
-use reprise_types::{Moment, WorldId};
+use reprise_types::{Moment, Revision, WorldId};
 
 use crate::router::Addresses;
 use crate::visitors::Visitors;
@@ -37,6 +37,10 @@ const TURNED_AWAY: Family = Family(
     "reprise_connections_refused_total",
     "Connections that were closed unread, for being over a limit.",
 );
+const REVISION: Family = Family(
+    "reprise_newest_revision",
+    "The newest revision that this node will run.",
+);
 const EXPIRY: Family = Family(
     "reprise_certificate_expiry_time_seconds",
     "When the first of this node's certificates expires, in seconds since 1970.",
@@ -56,6 +60,7 @@ pub(crate) struct Gauges {
     pub(crate) actors: Arc<Metrics>,
     pub(crate) log: LogGauges,
     data: PathBuf,
+    revision: Revision,
     expiry: Option<Duration>,
     reported: Mutex<Reported>,
 }
@@ -98,6 +103,7 @@ impl Gauges {
             actors,
             log: LogGauges::default(),
             data: settings.data.clone(),
+            revision: settings.config.machine.revision,
             expiry: settings.defences.expiry,
             reported: Mutex::default(),
         }
@@ -119,6 +125,7 @@ impl Gauges {
         self.log.write(&mut page, now);
         self.write_reported(&mut page);
         process::write(&mut page, &self.data);
+        page.add(REVISION, &[], self.revision);
         if let Some(expiry) = self.expiry {
             page.add(EXPIRY, &[], expiry.as_secs());
         }

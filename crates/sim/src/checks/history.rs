@@ -13,9 +13,10 @@ use reprise_store::{Change, Tables};
 use reprise_types::input::{Action, Batch, Input, Origin};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
-    Answer, ErrorCode, Identity, LogIndex, NodeId, Position, Sequence, SessionId, Timestamp, wire,
+    Answer, ErrorCode, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId,
+    Timestamp, wire,
 };
-use reprise_world::{Hashes, Notice, NoticeBody, Output, World};
+use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
 use super::tables::Comparison;
@@ -46,6 +47,8 @@ pub(crate) struct History {
     pub(super) condemned_key: Option<(Identity, u128)>,
     /// The directory's changes, until the checker has followed them.
     pub(super) unread: Vec<Change>,
+    /// Each new revision, and the nodes that must be able to run it, until those have been checked.
+    pub(crate) rises: Vec<(Revision, Vec<NodeId>)>,
     /// The highest position that has reached any client.
     pub(crate) seen: Position,
     /// Where a majority has borne out some copy's snapshot.
@@ -86,6 +89,7 @@ impl History {
             keys: BTreeMap::new(),
             condemned_key: None,
             unread: Vec::new(),
+            rises: Vec::new(),
             seen: Position(0),
             proven: BTreeSet::new(),
         }
@@ -102,6 +106,15 @@ impl History {
 
     pub(crate) fn position(&self) -> Position {
         self.replay.position()
+    }
+
+    pub(crate) fn revision(&self) -> Revision {
+        self.replay.revision()
+    }
+
+    /// Whether some committed entries have yet to be replayed.
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.waiting.is_some()
     }
 
     pub(crate) fn entries(&self) -> u64 {
@@ -275,9 +288,14 @@ impl History {
     }
 
     fn replay_one(&mut self, batch: &Batch) -> Checked {
-        let mut output = Output::default();
+        let (mut output, revision) = (Output::default(), self.revision());
         let applied = self.replay.apply(batch, &mut output);
         applied.map_err(|fault| NoBreakdown.broken(format!("a replay failed: {fault}")))?;
+        if self.revision() != revision {
+            let listed = (self.name == DIRECTORY).then(|| directory::nodes(self.tables()));
+            let nodes = listed.into_iter().flatten().map(|row| row.id).collect();
+            self.rises.push((self.revision(), nodes));
+        }
 
         let state = self.compare_with_model(batch, &output)?;
         if self.name == DIRECTORY {

@@ -120,6 +120,7 @@ impl Simulation {
 
         let before = self.checker.history(world)?.position();
         self.checker.committed(node, world, *first, entries)?;
+        self.watch_rises(world)?;
         let position = self.checker.history(world)?.position();
         if position > before {
             self.trace.committed(now, world, position);
@@ -172,6 +173,10 @@ impl Simulation {
                 );
                 self.trace.note(at, &[node], text);
                 return Ok(());
+            }
+            Report::Outdated { world, shortfall } => {
+                self.trace.note(at, &[node], text);
+                return self.watch_refusal(node, world, shortfall);
             }
             Report::SnapshotFailed { .. } => {
                 require!(

@@ -56,6 +56,7 @@ impl Simulation {
         let runtime = self.runtime.clone();
         let machine = self.machine(node);
         config.vouched = machine.is_vouched_for;
+        config.machine.revision = machine.binary.start();
         machine.life += 1;
         machine.serving.clear();
         machine.clock.restart(time);

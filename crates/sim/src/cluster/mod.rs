@@ -22,7 +22,7 @@ use crate::checks::Checked;
 use crate::clock::Clock;
 use crate::disk::{Disk, Image};
 use crate::faults::Crumbs;
-use crate::faults::Cue;
+use crate::faults::{Binary, Cue};
 use crate::simulation::{Event, Simulation};
 
 /// One node's hardware, and the process on it if there is one.
@@ -50,6 +50,7 @@ pub(crate) struct Machine {
     /// The old ones are kept, since a world may have had other voters altogether then.
     pub(crate) backups: Vec<Image>,
     pub(crate) crumbs: Crumbs,
+    pub(crate) binary: Binary,
 }
 
 /// One run of a machine's process.
@@ -94,6 +95,7 @@ impl Machine {
             serving: Vec::new(),
             backups: Vec::new(),
             crumbs: Crumbs::default(),
+            binary: Binary::NEWEST,
         }
     }
 

@@ -54,6 +54,7 @@ impl Simulation {
             if machine.process.as_ref().is_some_and(|it| it.is_exiting) {
                 self.stop(node, Ending::Crash);
             }
+            self.finish_roll_out(node);
         }
 
         let victim = self.choose_victim();

@@ -147,6 +147,7 @@ impl Simulation {
 
     /// Promise 4, after each of an executor's turns.
     pub(crate) fn watch_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
+        self.watch_revision(node, world)?;
         if self.is_in_doubt(node, world) {
             return self.watch_doubt(node, world);
         }

@@ -4,6 +4,7 @@
 //! after a vote, an election or a commit, where they do the most harm. Each ends by the time the storm
 //! does, except for one that may last for ever.
 
+mod binaries;
 mod kinds;
 mod lasting;
 mod links;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use reprise_types::{Moment, NodeId, WorldId};
 
+pub(crate) use self::binaries::Binary;
 use self::kinds::FAULTS;
 pub(crate) use self::kinds::Fault;
 use self::lasting::NEVER;
@@ -58,6 +60,8 @@ pub(crate) enum FaultEvent {
     Hush(NodeId),
     /// A node that may have consented to fail that input is about to run it after all.
     Race(NodeId),
+    /// An operator gives a node another binary.
+    Install,
     /// The storm is over.
     Calm,
     /// An operator looks for copies that wait for a node which will never answer.
@@ -153,6 +157,7 @@ impl Simulation {
             FaultEvent::Operator => self.treat_poison(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
+            FaultEvent::Install => self.install(),
             FaultEvent::Hush(node) => self.hush(node),
             FaultEvent::Race(node) => self.race(node),
             FaultEvent::Planned(fault, node, until) => self.inflict(fault, node, until),

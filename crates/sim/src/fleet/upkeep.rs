@@ -18,6 +18,7 @@ impl Simulation {
         nodes
             .find_map(|node| self.owed_by(node))
             .or_else(|| self.owed_in_seats())
+            .or_else(|| self.owed_in_revisions())
     }
 
     fn owed_by(&self, node: NodeId) -> Option<String> {

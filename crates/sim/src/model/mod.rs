@@ -13,7 +13,7 @@ mod world;
 
 use std::rc::Rc;
 
-use reprise_types::{Identity, Position, TableId, Timestamp, Value};
+use reprise_types::{Identity, Position, Revision, TableId, Timestamp, Value};
 
 pub use rows::Rows;
 pub use state::{Conflict, State, pack_all};
@@ -38,4 +38,6 @@ pub struct Transaction {
     pub seed: [u8; 16],
     /// Where the transaction runs.
     pub position: Position,
+    /// The world's there.
+    pub revision: Revision,
 }

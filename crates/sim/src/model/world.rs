@@ -7,8 +7,8 @@ use std::sync::Arc;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
-    Bytes, ErrorCode, FailureKind, Identity, Position, Reducer, ReducerId, Schema, Sequence,
-    SessionId, Timestamp, Trigger, Type, Value,
+    Bytes, ErrorCode, FailureKind, Identity, Position, Reducer, ReducerId, Revision, Schema,
+    Sequence, SessionId, Timestamp, Trigger, Type, Value,
 };
 use reprise_world::Bar;
 
@@ -36,6 +36,7 @@ pub(crate) struct Model {
     /// The world's own. No run comes near the ration's.
     pub(super) quota: Option<u64>,
     seed: [u8; 16],
+    revision: Revision,
     receipts: BTreeMap<(Identity, u128), Receipt>,
     pub(crate) modules: Modules,
 }
@@ -131,6 +132,7 @@ impl Model {
             bars: Bars::default(),
             quota: None,
             seed: [0; 16],
+            revision: Revision::FIRST,
             receipts: BTreeMap::new(),
             modules: Modules::default(),
         }
@@ -172,6 +174,10 @@ impl Model {
                     .schema
                     .into_iter()
                     .for_each(|schema| self.switch(upgrade, schema));
+            }
+            Input::Revise(ref pledges) => {
+                let least = pledges.iter().map(|pledge| pledge.revision).min();
+                self.revision = self.revision.max(least.unwrap_or_default());
             }
             Input::Ration(_) | Input::Compiled { .. } => {}
         }
@@ -295,6 +301,7 @@ impl Model {
             time: self.time,
             seed: self.seed,
             position: self.position,
+            revision: self.revision,
         };
         let result = match self.condemned == Some(self.position) {
             true => {

@@ -13,8 +13,8 @@ use reprise_sandbox::{
 };
 use reprise_store::{Change, Store};
 use reprise_types::{
-    Bytes, Failure, FailureKind, Field, Identity, Position, Reducer, ReducerId, Table, TableId,
-    TableKind, Timestamp, Trigger, Value, Visibility,
+    Bytes, Failure, FailureKind, Field, Identity, Position, Reducer, ReducerId, Revision, Table,
+    TableId, TableKind, Timestamp, Trigger, Value, Visibility,
 };
 
 use super::random::any_value;
@@ -314,6 +314,7 @@ impl Game for StudioGame {
             time,
             seed,
             position,
+            revision,
         } = transaction;
         self.follow(state);
         let context = CallContext {
@@ -323,6 +324,7 @@ impl Game for StudioGame {
             time: *time,
             position: *position,
             seed: *seed,
+            revision: *revision,
             budget_us: reducer.budget_us.unwrap_or(DEFAULT_BUDGET_US),
         };
         let mut emitted = Emitted::default();
@@ -360,6 +362,7 @@ impl Game for StudioGame {
                 time,
                 position,
                 seed: [0; 16],
+                revision: Revision::NEWEST,
                 budget_us: reducer.budget_us.unwrap_or(DEFAULT_BUDGET_US),
             };
             let result = self.call(context, &mut Emitted::default());

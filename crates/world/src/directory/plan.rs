@@ -18,7 +18,7 @@ use crate::limits::{LEAST_NEWS, MOST_PARTNERS, WEIGHINGS_PER_PLAN};
 /// What the steward knows, and the directory does not.
 #[derive(Clone, Debug, Default)]
 pub struct Survey {
-    /// The nodes that are out of reach.
+    /// The nodes that are out of reach, or too old for the directory's revision.
     pub absent: BTreeSet<NodeId>,
     /// Those of them whose grace is over.
     pub lost: BTreeSet<NodeId>,

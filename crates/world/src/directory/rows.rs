@@ -1,7 +1,7 @@
 //! The directory's rows, as Rust types. A type's fields are its table's columns.
 
 use reprise_types::roster::Roster;
-use reprise_types::{BootId, Data, Field, Malformed, NodeId, Reader, Type, WorldId};
+use reprise_types::{BootId, Data, Field, Malformed, NodeId, Reader, Revision, Type, WorldId};
 use serde::{Deserialize, Serialize};
 
 macro_rules! records {
@@ -56,6 +56,8 @@ records! {
         zone: String,
         /// What its worlds may take.
         memory_bytes: u64,
+        /// The newest that its binary knows, unless an operator holds it back.
+        revision: Revision,
     }
 
     /// A node that founded the cluster or has joined it.
@@ -78,7 +80,7 @@ records! {
 
     /// What the steward sees of a node.
     Sighting {
-        /// Whether it is within reach, or was a moment ago.
+        /// Whether it is within reach, or was a moment ago, and can run the directory's revision.
         is_up: bool,
         /// The latest run of its process, or 0 if none has been seen.
         boot: BootId,

@@ -124,6 +124,10 @@ impl Game {
         !matches!(self.rules, Rules::Unpublished | Rules::Restoring(_))
     }
 
+    pub(crate) fn is_directory(&self) -> bool {
+        matches!(self.rules, Rules::Directory)
+    }
+
     pub(crate) fn hash(&self) -> Digest {
         let rules = match &self.rules {
             Rules::Unpublished | Rules::Directory => 0,
@@ -233,6 +237,7 @@ impl Game {
                     position: clock.position,
                     seed: clock.seed,
                     budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
+                    revision: clock.revision,
                 };
                 let finished = (live.instance).call(&mut self.store, context, &mut self.emitted)?;
                 self.within_quota(reducer, finished)

@@ -4,11 +4,13 @@ mod attach;
 mod call;
 mod keyed;
 mod restore;
+mod revise;
 mod tick;
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::Input;
 
+pub(crate) use self::revise::known;
 use crate::{Output, World};
 
 impl World {
@@ -65,6 +67,7 @@ impl World {
             Input::Upgrade { upgrade, budget_us } => {
                 (self.game).step_upgrade(upgrade, budget_us, &mut self.clock, out)
             }
+            Input::Revise(ref pledges) => self.revise(pledges),
             Input::Tick => self.tick(out),
             Input::Ration(ref ration) => {
                 self.game.tabs.set_ration(**ration);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use reprise_store::Tables;
 use reprise_types::input::{Action, Invocation};
 use reprise_types::roster::Roster;
-use reprise_types::{BootId, NodeId, WorldId};
+use reprise_types::{BootId, NodeId, Revision, WorldId};
 use reprise_world::directory::{
     self, Duty, Machine, Observed, Placement, Plan, Sighting, Survey, Weight, calls,
 };
@@ -58,6 +58,7 @@ impl Fleet {
         let machine = Machine {
             zone: format!("z{}", node % self.zones),
             memory_bytes: MEMORY_BYTES,
+            revision: Revision::NEWEST,
         };
         let (is_up, boot) = (true, BootId(node));
         self.call(calls::sight(

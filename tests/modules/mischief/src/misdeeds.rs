@@ -35,6 +35,18 @@ pub fn fill(tx: &mut Tx, count: u32) -> Result {
     (0..count).try_for_each(|number| write(tx, number.to_string()).map(drop))
 }
 
+/// Writes a note and goes over it so often that only revision 2's prices leave it within its budget.
+#[reducer]
+pub fn pore(tx: &mut Tx) -> Result<u64> {
+    let id = write(tx, String::new())?;
+    let text = String::new();
+    let note = Note { id, text };
+    for _ in 0..1500 {
+        tx.note().update(&note)?;
+    }
+    Ok(id)
+}
+
 /// Inserts, updates and deletes rows, moves a counter, sets a timer and emits an event.
 #[reducer]
 pub fn scribble(tx: &mut Tx) -> Result {

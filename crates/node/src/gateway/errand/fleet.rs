@@ -105,6 +105,7 @@ impl Gateway {
                 "peer": member.peer,
                 "duty": row.duty,
                 "zone": row.sighting.machine.zone,
+                "revision": row.sighting.machine.revision,
                 "up": row.sighting.is_up,
                 "draining": row.is_draining,
                 "directory": stewards.contains(&row.id),

@@ -135,6 +135,7 @@ impl WorldCopy {
             through: place.map_or(self.delivery.delivered(), |place| place.entry),
             place,
             divergence: None,
+            unknown_revision: None,
         };
         self.keeper.on_fault(fault, &mut self.delivery, turn);
     }

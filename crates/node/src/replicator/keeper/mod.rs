@@ -20,7 +20,7 @@ mod shelf;
 use reprise_disk::snapshot::{Label, Snapshot};
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId, Position};
+use reprise_types::{LogIndex, NodeId, Position, Revision};
 
 use self::audit::Auditor;
 use self::need::Need;
@@ -32,10 +32,10 @@ use super::entries::{Entries, Tip};
 use super::event::Fault;
 use super::message::SnapshotMessage;
 use super::turn::Turn;
-use crate::Report;
 use crate::docket::{Case, Docket, quarantine_reason};
 use crate::executor::Divergence;
 use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
+use crate::{Report, Shortfall};
 
 pub(super) struct Keeper {
     /// `None` while the executor has a state.
@@ -50,6 +50,8 @@ pub(super) struct Keeper {
     stopped: Option<String>,
     /// The input that it stopped at, if failing that might help.
     stopped_at: Option<Place>,
+    /// The world has gone on to a revision that this process cannot run.
+    is_outdated: bool,
     suspicion: Option<Divergence>,
     /// The write of the latest entries to be put back in the log, until it is durable.
     recalled: Option<u64>,
@@ -75,6 +77,7 @@ impl Keeper {
             rebuilds: 0,
             stopped: None,
             stopped_at: None,
+            is_outdated: false,
             suspicion: None,
             recalled: None,
         }
@@ -148,7 +151,11 @@ impl Keeper {
             through,
             place,
             divergence,
+            unknown_revision,
         } = fault;
+        if let Some(revision) = unknown_revision {
+            return self.refuse(revision, delivery, turn);
+        }
         let is_repeat = self.strike.is_some_and(|at| delivery.progress().index < at);
         self.rebuilds += 1;
         self.keep_evidence(&reason, divergence.as_deref(), turn);
@@ -186,6 +193,17 @@ impl Keeper {
         let reason = quarantine_reason(place);
         self.stop(reason, Some(place), delivery, turn);
         self.rebuild(Need::ANY.stopped_at(place.entry), delivery, turn);
+    }
+
+    /// No snapshot and no operator's ruling can help with a revision that this node cannot run.
+    fn refuse(&mut self, needed: Revision, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+        let newest = turn.config().machine.revision;
+        let shortfall = Shortfall { needed, newest };
+        (self.stopped, self.stopped_at) = (Some(shortfall.to_string()), None);
+        self.is_outdated = true;
+        let world = turn.world;
+        turn.report(Report::Outdated { world, shortfall });
+        self.rebuild(Need::ANY, delivery, turn);
     }
 
     /// An input has been condemned, so the state must be made again from before it.
@@ -284,6 +302,7 @@ impl Keeper {
                     through: delivery.delivered(),
                     place: None,
                     divergence: None,
+                    unknown_revision: None,
                 };
                 self.on_fault(fault, delivery, turn);
             }
@@ -292,13 +311,14 @@ impl Keeper {
         // The saver's last job may still be writing or removing files. And a copy that has a state
         // counts as repaired, so the log that leads to it must outlive a power cut.
         self.recalled.take_if(|write| turn.is_flushed(*write));
-        if self.saver.is_busy() || self.recalled.is_some() {
+        if self.saver.is_busy() || self.recalled.is_some() || self.is_outdated {
             return None;
         }
 
         match restore.advance(sources, turn)? {
             Restored::Listed(proven) => self.shelf.take_stock(proven, sources.log.base().index),
             Restored::Fetched(snapshot) => return Some(snapshot),
+            Restored::Outdated(revision) => self.refuse(revision, delivery, turn),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
                 delivery.restore(

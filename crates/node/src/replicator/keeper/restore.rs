@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use reprise_disk::Folder;
 use reprise_disk::snapshot::{self, Label, Load, Proof, ShardRead, Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{LogIndex, Moment, NodeId, WorldId};
+use reprise_types::{LogIndex, Moment, NodeId, Revision, WorldId};
 use reprise_world::World;
 
 use super::Sources;
@@ -35,6 +35,7 @@ enum Step {
     /// Among these, the newest first.
     Choosing(Vec<Snapshot>),
     Fetching(Box<Fetch>),
+    Outdated(Revision),
     Reading(LogIndex, Option<Box<Load>>, Shards),
     Assembling(LogIndex, Pending<Result<(Box<World>, Snapshot), String>>),
 }
@@ -52,6 +53,8 @@ pub(super) enum Restored {
     /// This snapshot has come from a peer, and is being loaded. The log can go on from it meanwhile.
     /// One that was here already may yet turn out to be damaged.
     Fetched(Label),
+    /// The snapshot is of a revision that this node cannot run.
+    Outdated(Revision),
     /// Without a snapshot, the world is the empty one that the log starts from.
     Loaded(Box<World>, Option<Snapshot>),
 }
@@ -153,6 +156,7 @@ impl Restore {
                 None if fetch.is_in_vain() => self.think_again(turn),
                 None => {}
             },
+            Step::Outdated(revision) => return Some(Restored::Outdated(*revision)),
             Step::Reading(index, load, shards) => {
                 let index = *index;
                 match shards.advance(turn.tuning().load_jobs, turn)? {
@@ -241,9 +245,14 @@ impl Restore {
 
     fn load(&mut self, snapshot: Snapshot, turn: &mut Turn<'_>) -> Label {
         reached("node: a snapshot is loaded");
-        let label = snapshot.label();
-        let (load, jobs) = Load::new(turn.folder(), snapshot);
-        self.step = Step::Reading(label.index, Some(Box::new(load)), Shards::new(jobs));
+        let (label, revision) = (snapshot.label(), snapshot.revision());
+        self.step = if turn.config().can_run(revision) || planted("load-newer-snapshot") {
+            let (load, jobs) = Load::new(turn.folder(), snapshot);
+            Step::Reading(label.index, Some(Box::new(load)), Shards::new(jobs))
+        } else {
+            reached("node: a snapshot is of too new a revision");
+            Step::Outdated(revision)
+        };
         turn.again();
         label
     }

@@ -160,7 +160,7 @@ impl Office {
     fn sight(&self, row: &NodeRow, host: &Host, now: Moment) -> Sighting {
         let old = &row.sighting;
         let machine = self.machines.get(&row.id).unwrap_or(&old.machine).clone();
-        let is_up = match host.peers.down_since(row.id) {
+        let is_up = match unfit_since(row.id, host) {
             Some(since) => old.is_up && now < since + host.process.config.tuning.node_lost,
             None => machine.memory_bytes > 0,
         };
@@ -206,7 +206,7 @@ impl Office {
             ..Survey::default()
         };
         for NodeRow { id, .. } in directory::nodes(host.listing.tables()) {
-            if let Some(since) = host.peers.down_since(id) {
+            if let Some(since) = unfit_since(id, host) {
                 survey.absent.insert(id);
                 (survey.lost).extend((now >= since + tuning.repair_grace).then_some(id));
             } else {
@@ -217,6 +217,14 @@ impl Office {
             }
         }
         survey
+    }
+}
+
+/// A node that is too old for the directory is of no more use than one that is out of reach.
+fn unfit_since(node: NodeId, host: &Host) -> Option<Moment> {
+    match host.peers.revision(node) {
+        Some(newest) if newest < host.listing.revision() => Some(host.peers.up_since(node)),
+        _ => host.peers.down_since(node),
     }
 }
 

@@ -183,6 +183,7 @@ impl Pair {
             time: NOW,
             seed: [0; 16],
             position: self.world.position(),
+            revision: self.world.revision(),
         };
         let value = self.game.run(&mut transaction, reducer, arguments)?;
         self.state = transaction.state;

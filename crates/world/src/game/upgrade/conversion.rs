@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reprise_sandbox::{CallContext, Emitted, LoadError, Runtime};
 use reprise_store::{Change, Frontier, Functions, Migration, Store, Tables};
 use reprise_types::upgrade::Plan;
-use reprise_types::{Bytes, Identity, Position, Timestamp};
+use reprise_types::{Bytes, Identity, Position, Revision, Timestamp};
 
 use crate::game::publish::load;
 use crate::game::{Live, Terms};
@@ -82,6 +82,7 @@ impl Converter {
                 position: Position(0),
                 seed: [0; 16],
                 budget_us: self.live.budget_us(schema.reducer(reducer)),
+                revision: Revision::FIRST,
             };
             let instance = &mut self.live.instance;
             let finished = instance.call(&mut self.void, context, &mut Emitted::default())?;

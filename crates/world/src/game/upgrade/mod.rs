@@ -276,7 +276,7 @@ impl Game {
             ceiling_us: self.ceiling_us(),
         };
         let (clock, out) = (
-            &mut Clock::at(clock.position, clock.time),
+            &mut Clock::at(clock.position, clock.time, clock.revision),
             &mut Output::default(),
         );
         if !self.is_published() {
