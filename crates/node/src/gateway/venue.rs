@@ -17,7 +17,7 @@ use crate::Tuning;
 use crate::executor::Edition;
 use crate::limits::{MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT};
 use crate::metrics::Traffic;
-use crate::status::Status;
+use crate::status::{Role, Status};
 
 #[derive(Default)]
 pub(super) struct Venue {
@@ -77,6 +77,12 @@ impl Venue {
             Some(status) => status.refusal.clone(),
             None => Some(ErrorCode::Unavailable.because("this copy is starting")),
         }
+    }
+
+    /// The refusal, if the copy has stopped.
+    pub(super) fn stopped(&self) -> Option<Error> {
+        let status = self.status.as_ref()?;
+        (status.refusal.clone()).filter(|_| status.role == Role::Stopped)
     }
 
     /// The refusal, if another node would do better. None would while too few disks have room.

@@ -91,7 +91,8 @@ impl Service {
             None if reads.is_current(delivery, turn) => None,
             None => Some("this copy is catching up".to_owned()),
         };
-        let is_cut_off = refusal.is_some() && self.cut_off(turn).is_some();
+        let is_cut_off =
+            refusal.is_some() && (keeper.is_outdated() || self.cut_off(turn).is_some());
         let refusal = refusal.map(|reason| ErrorCode::Unavailable.because(reason));
         let status = Status {
             role,

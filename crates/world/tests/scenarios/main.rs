@@ -11,6 +11,7 @@ mod publishing;
 mod quota;
 mod recorder;
 mod restoring;
+mod revisions;
 mod sessions;
 mod stage;
 mod throttling;

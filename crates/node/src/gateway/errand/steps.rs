@@ -55,7 +55,12 @@ impl Gateway {
                     .ok_or_else(|| unknown_world(&errand.name))
             }
             (Some(world), _) => self.step_in(world, ticket, errand),
-            (None, _) if !self.knows_the_fleet(errand) => Ok(self.sync(WorldId::DIRECTORY, ticket)),
+            (None, _) if !self.knows_the_fleet(errand) => {
+                match self.venues.get(WorldId::DIRECTORY).stopped() {
+                    Some(refusal) => Err(refusal),
+                    None => Ok(self.sync(WorldId::DIRECTORY, ticket)),
+                }
+            }
             (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
                 errand.show_plan(None)
             }

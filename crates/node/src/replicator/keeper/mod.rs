@@ -91,6 +91,10 @@ impl Keeper {
         self.stopped_at
     }
 
+    pub(super) fn is_outdated(&self) -> bool {
+        self.is_outdated
+    }
+
     /// The newest snapshot that a majority has borne out.
     pub(super) fn proven(&self) -> Option<&Snapshot> {
         self.shelf.all_proven().next()

@@ -1,0 +1,106 @@
+//! Upgrading Reprise itself. A node that is held to revision 1 stands for the older binary.
+
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::rig::{Crowd, NODES, Operator, Stage, assert_says, json_lines, wait_until};
+
+const TOO_OLD: &str = "the world is at revision 2, and this node runs none beyond 1";
+
+/// Restarts a node as one whose newest revision is this.
+fn install(stage: &mut Stage, node: usize, revision: u32) {
+    stage.terminate(node).unwrap();
+    let limit = format!("--max-revision={revision}");
+    stage.restart_with(node, &[&limit]).unwrap();
+}
+
+fn revisions(stage: &Stage) -> [Json; 3] {
+    NODES.map(|node| stage.copy(node, stage.world())["revision"].take())
+}
+
+/// Only revision 2's prices leave this call within its budget.
+fn can_pore(stage: &Stage) -> bool {
+    let outcome = stage.attempt("pore", json!({})).success();
+    outcome
+        .inspect_err(|why| assert_says(why, "budget"))
+        .is_ok()
+}
+
+#[test]
+fn a_rolling_upgrade_fails_no_call_and_switches_once_the_last_node_is_ready() {
+    let archive = TempDir::new().unwrap();
+    let place = archive.path().display().to_string();
+    let variables = [
+        ("REPRISE_ARCHIVE", place),
+        ("REPRISE_MAX_REVISION", "1".to_owned()),
+    ];
+    let (operator, mut stage) = Operator::with_cluster("mischief", &variables, &[]);
+    let crowd = Crowd::gather(&stage);
+
+    // The first node is rolled back on the way, so one is always too old.
+    for (node, revision) in [(0, 2), (1, 2), (0, 1), (2, 2)] {
+        install(&mut stage, node, revision);
+        stage.wait_to_serve(node);
+        crowd.make_progress();
+        assert_eq!(revisions(&stage), [1, 1, 1]);
+        assert!(!can_pore(&stage));
+    }
+    let metrics = stage.metrics(1, &stage.token).unwrap();
+    assert_says(&metrics, "reprise_newest_revision 2");
+    assert_says(&metrics, r#"reprise_world_revision{world="mischief"} 1"#);
+
+    install(&mut stage, 0, 2);
+    wait_until("the switch", || revisions(&stage) == [2, 2, 2]);
+    crowd.make_progress();
+    assert!(can_pore(&stage));
+    crowd.disperse().assert_kept(&stage);
+    stage.settle();
+
+    // The past is run again under the rules of its day.
+    stage.wait_for_archive();
+    let deeds = json_lines(&mut operator.command(&["history", "--reducer=pore", "--from=1"]));
+    let has_written = |deed: &Json| deed["changes"] != json!([]);
+    let written: Vec<_> = deeds.iter().map(has_written).collect();
+    assert_eq!(written, [false, false, false, false, true]);
+}
+
+#[test]
+fn a_node_that_is_rolled_back_too_late_refuses_the_world_and_says_why() {
+    let mut stage = Stage::with("mischief");
+    wait_until("the switch", || revisions(&stage) == [2, 2, 2]);
+    let crowd = Crowd::gather(&stage);
+
+    install(&mut stage, 0, 1);
+    wait_until("the refusal", || stage.log(0).unwrap().contains(TOO_OLD));
+    crowd.make_progress();
+
+    assert_says(stage.status(0, "mischief").unwrap_err(), TOO_OLD);
+    let answer = stage.sql(0, "mischief", "SELECT * FROM tally").unwrap();
+    assert_says(answer.success().unwrap_err(), TOO_OLD);
+    let ready = stage.http(0, "GET", "ready", &stage.token, &[]).unwrap();
+    assert_eq!(ready.status, 503);
+
+    install(&mut stage, 0, 2);
+    crowd.disperse().assert_kept(&stage);
+    stage.settle();
+}
+
+#[test]
+fn a_fleet_takes_its_worlds_off_a_node_that_is_too_old_and_gives_it_no_more() {
+    let mut stage = Stage::fleet(4, &["amber", "basalt"], &[], 1000);
+    let old = stage.voters("amber")[0];
+    let has_switched = |stage: &Stage| stage.copy(old, "amber")["revision"] == 2;
+    wait_until("the switch", || has_switched(&stage));
+
+    install(&mut stage, old, 1);
+
+    stage.wait_until_empty(old);
+    assert_eq!(stage.nodes()[old]["revision"], 1);
+    let module = reprise_builder::bundled_module("mischief").unwrap();
+    let others = stage.urls.iter().filter(|&url| *url != stage.urls[old]);
+    (stage
+        .at(others.cloned().collect())
+        .publish("cinder", &module))
+    .unwrap();
+    assert_eq!(stage.nodes()[old]["copies"], 0);
+}
