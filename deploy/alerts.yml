@@ -101,6 +101,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} will soon refuse connections" }
 
+      - alert: UpgradeUnfinished
+        expr: max(reprise_newest_revision) > min(reprise_world_revision)
+        for: 1d
+        labels: { severity: info }
+        annotations: { summary: "Some world has yet to reach revision {{ $value }}" }
+
       - alert: CertificateExpiring
         expr: reprise_certificate_expiry_time_seconds - time() < 14 * 86400
         labels: { severity: critical }

@@ -75,6 +75,8 @@ fn the_metrics_count_what_players_did_and_name_the_one_who_abuses_a_reducer() {
     let read = |path| std::fs::read_to_string(Path::new(ROOT).join(path)).unwrap();
     let (alerts, guide) = (read("deploy/alerts.yml"), read("docs/MONITORING.md"));
     metrics_named_in(&alerts).for_each(|name| assert_says(&page, name));
+    let names = alerts.lines().filter_map(|it| it.split("- alert: ").nth(1));
+    names.for_each(|name| assert_says(&guide, &format!("| `{name}` |")));
     let families = page.lines().filter(|line| line.starts_with("# TYPE"));
     (families.flat_map(metrics_named_in)).for_each(|name| assert_says(&guide, name));
 }

@@ -85,8 +85,9 @@ pub enum RequestKind {
     /// The [`Outline`](crate::Outline) of such a query.
     Outline { sql: String },
     /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
-    /// "serving", "refusal", "stopped_at", "overloaded", "refused"}` for this node's copy, and for
-    /// the owner `"throttled"`, `"archive"`, `"used_bytes"` and `"quota_bytes"`.
+    /// "revision", "newest_revision", "serving", "refusal", "stopped_at", "overloaded", "refused"}`
+    /// for this node's copy, and for the owner `"throttled"`, `"archive"`, `"used_bytes"` and
+    /// `"quota_bytes"`.
     Status,
     /// `{"tables": [{"name", "columns"}], "reducers": [{"name", "parameters", "returns"}]}`.
     Schema,
@@ -137,7 +138,7 @@ pub enum TokenRequest {
 #[derive(Clone, Debug)]
 pub enum FleetRequest {
     /// `{"nodes": [{"id", "name", "url", "peer", "duty", "zone", "up", "draining", "directory",
-    /// "copies", "votes", "memory_bytes", "used_bytes", "work_us_per_s"}]}`.
+    /// "revision", "copies", "votes", "memory_bytes", "used_bytes", "work_us_per_s"}]}`.
     Nodes,
     /// Lists a node, and answers as `Nodes` does.
     Join(Newcomer),
