@@ -170,6 +170,7 @@ mod tests {
             tables: Vec::new(),
         };
         let manifest = Manifest {
+            revision: Revision::FIRST,
             label: Label {
                 world: WorldId(1),
                 index: LogIndex(1),
