@@ -148,76 +148,64 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let (_, Some(world)) = self.subject() {
+            write!(out, "world {world}: ")?;
+        }
         match self {
             Self::Doubt(doubt) => write!(out, "{doubt}; checking with the other nodes"),
             Self::Link { peer, up: true } => write!(out, "node {peer} is within reach"),
             Self::Link { peer, up: false } => write!(out, "node {peer} is out of reach"),
-            Self::Role { world, role, epoch } => {
-                write!(out, "world {world}: {} in epoch {epoch}", role.name())
+            Self::Role { role, epoch, .. } => {
+                write!(out, "{} in epoch {epoch}", role.name())
             }
-            Self::Serving { world, refusal } => match refusal {
-                Some(reason) => write!(out, "world {world}: not serving: {reason}"),
-                None => write!(out, "world {world}: serving"),
+            Self::Serving { refusal, .. } => match refusal {
+                Some(reason) => write!(out, "not serving: {reason}"),
+                None => write!(out, "serving"),
             },
-            Self::Cleared { world, through } => {
-                write!(out, "world {world}: caught up through entry {through}")
+            Self::Cleared { through, .. } => {
+                write!(out, "caught up through entry {through}")
             }
             Self::Saved {
-                world,
-                position,
-                bytes,
-            } => write!(
-                out,
-                "world {world}: snapshot at position {position}, {bytes} bytes"
-            ),
-            Self::SnapshotFailed { world, problem } => {
-                write!(out, "world {world}: snapshot failed: {problem}")
+                position, bytes, ..
+            } => write!(out, "snapshot at position {position}, {bytes} bytes"),
+            Self::SnapshotFailed { problem, .. } => {
+                write!(out, "snapshot failed: {problem}")
             }
-            Self::Archive { world, news } => write!(out, "world {world}: {news}"),
-            Self::Rebuilding { world, reason } => {
-                write!(out, "world {world}: rebuilding: {reason}")
+            Self::Archive { news, .. } => write!(out, "{news}"),
+            Self::Rebuilding { reason, .. } => {
+                write!(out, "rebuilding: {reason}")
             }
             Self::FirstDifference {
-                world,
-                position,
-                table,
+                position, table, ..
             } => write!(
                 out,
-                "world {world}: this copy first differed at position {position}, in table `{table}`"
+                "this copy first differed at position {position}, in table `{table}`"
             ),
-            Self::Stopped { world, reason } => write!(out, "world {world}: stopped: {reason}"),
+            Self::Stopped { reason, .. } => write!(out, "stopped: {reason}"),
             Self::Revised {
-                world,
-                revision,
-                position,
-            } => write!(
+                revision, position, ..
+            } => write!(out, "at revision {revision} from position {position}"),
+            Self::Outdated { shortfall, .. } => {
+                write!(out, "stopped: {shortfall}")
+            }
+            Self::Disputed { .. } => write!(
                 out,
-                "world {world}: at revision {revision} from position {position}"
+                "stopped: its copies have different hashes, and no two agree"
             ),
-            Self::Outdated { world, shortfall } => {
-                write!(out, "world {world}: stopped: {shortfall}")
+            Self::Condemned { place, .. } => {
+                write!(out, "failing {place}, as decided")
             }
-            Self::Disputed { world } => write!(
-                out,
-                "world {world}: stopped: its copies have different hashes, and no two agree"
-            ),
-            Self::Condemned { world, place } => {
-                write!(out, "world {world}: failing {place}, as decided")
+            Self::Throttled { offence, .. } => {
+                write!(out, "throttling: {offence}")
             }
-            Self::Throttled { world, offence } => {
-                write!(out, "world {world}: throttling: {offence}")
-            }
-            Self::Overloaded { world, is_refusing } => match is_refusing {
-                true => write!(
-                    out,
-                    "world {world}: overloaded; a gateway is refusing calls"
-                ),
-                false => write!(out, "world {world}: a gateway admits every call again"),
+            Self::Overloaded { is_refusing, .. } => match is_refusing {
+                true => write!(out, "overloaded; a gateway is refusing calls"),
+                false => write!(out, "a gateway admits every call again"),
             },
-            Self::Ordered { world, voters } => {
-                write!(out, "world {world}: moving to {}", voters.join(", "))
+            Self::Ordered { voters, .. } => {
+                write!(out, "moving to {}", voters.join(", "))
             }
-            Self::Dropped { world } => write!(out, "world {world}: no copy is kept here"),
+            Self::Dropped { .. } => write!(out, "no copy is kept here"),
             Self::Retired => write!(
                 out,
                 "this node has been retired; to join again, it needs an empty data folder"

@@ -6,7 +6,7 @@
 use arbitrary::Unstructured;
 use reprise_sandbox::{CallContext, Emitted, Instance, LoadError, METERING_VERSION};
 use reprise_store::Store;
-use reprise_types::{Position, Reducer, ReducerId, Schema, Trigger, Type, wire};
+use reprise_types::{Position, Reducer, ReducerId, Revision, Schema, Trigger, Type, wire};
 
 use crate::rig::game::{PLAYER, RUNTIME, SCHEMA, START};
 
@@ -58,6 +58,7 @@ fn try_out(wasm: &[u8]) -> Result<(), String> {
             position: Position(1),
             seed: [0; 16],
             budget_us: 200,
+            revision: Revision::NEWEST,
         };
         let [first, second] = [(); 2].map(|()| {
             let mut emitted = Emitted::default();
