@@ -44,6 +44,7 @@ impl Simulation {
     fn owed_by_copy(&self, node: NodeId, world: WorldId) -> Option<String> {
         let debt = match directory::copy(self.directory(), world, node) {
             Some(copy) if copy.is_ready || !copy.is_read_copy => return None,
+            Some(_) if self.is_stillborn(world) => return None,
             Some(_) => "has not said that it serves",
             None => self.leftover(node, world)?,
         };
