@@ -218,11 +218,11 @@ Each of these was a check or a generator that asked for more than is promised.
 | 70 and 5 more, 2609 | A disk had lost what it synced | It was harmed, and counted as healed when it was gone for good, or still had a damaged snapshot of a world that it had left | No disk that is gone is audited, and healing waits for leftovers to go |
 | 764, 1201 and 3 more | A retired node did not exit | It had been wiped, knew no address, and no one calls a retired node | It must only if it can find the directory |
 | 1028, 10535 | No progress | Two copies were lost: a world founded on a dead machine, or a crash for good beside vanished snapshots | Those are not drawn |
-| 4070, 4331 | A suspect waited for ever | Its world was founded on a dead machine, and no one may vouch for a harmed disk | A disk has lost nothing of a world whose log it never had |
-| 617 | A world was never repaired | It was founded on two lost machines that the directory still took to be up | Such a world owes nothing, if it never had an entry |
+| 4070, 4331, 15216 | A suspect waited for ever | Its world was founded on a dead machine, and no one may vouch for a harmed disk | A disk has lost nothing of a world whose log it never had |
+| 617, 15348 | A world was never repaired | It was founded on two lost machines that the directory still took to be up | Such a world owes nothing, if it never had an entry |
 | 248 | A keyed call was condemned and its caller never told | The owner's condemned input was not a call | Only calls are counted |
 | 5505, 10566 | A client was never served | Five of its eight addresses were silent: machines that had never joined did not get their power back | They do when the storm ends, and refuse connections |
-| 200369, 209056, with the archive forced on | An entry was on one disk | The holder had been struck off for meeting a former primary, or for dropping a deleted world | Only a harmed disk is, on meeting the latest primary. Read from the traces, and not run again |
+| 14222; and 200369, 209056, with the archive forced on | An entry was on one disk | The holder had been struck off for meeting a former primary, or for dropping a deleted world | Only a harmed disk is, on meeting the latest primary. The last two were read from their traces, and not run again |
 | 12127 | A copy had a state that the history did not | It said that it served just before it ran a poison input | It stays in doubt until it has run it |
 | 1652 | A world kept a voter that was to be replaced | The lasting pause had found no process to pause | Only a fault that struck counts, which is stricter |
 

@@ -99,4 +99,8 @@ On a busy 32-core machine, one thread, 150 seeds each, in a release build:
 That includes compiling the modules. 20,000 mixed seeds, with debug assertions, took 254 s on 12 threads:
 0.12 core-seconds each, and 100 simulated seconds in a core-second. The profile is flat.
 
+Two seeds in five are now fleets of up to nine nodes, and half have an archive. Measured again in a release build, by
+processor time, over 100 seeds each with compiling included, on a machine with more work than cores: `bank` 125,
+`--module examples/bank` 111, `random` 90, `lanternfall` 76. So the figure of 100 holds only for the lightest.
+
 The first 40 seeds gave one trace hash in the debug, release and planted builds.
