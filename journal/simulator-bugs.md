@@ -162,7 +162,10 @@ after each step of a move.
 **A poison input in the middle of a move could be neither run nor failed** (liveness; 382). The move waited for the
 primary to run it, and the motion for the leaver's consent. The leaver was a suspect until the move ended, and was in any
 case held behind voters that had stopped. One whose farewell is committed now clears itself, and consents
-unless it has run the input. That rests on its breadcrumbs alone, where a voter would also have tried the input again.
+unless it has run the input. That rested on its breadcrumbs alone, where a voter would also have tried the input again.
+
+**So a leaver consented to failing an input that it had not tried** (promise 3; 53946 at `d5aca7e`). It had been free to run it while it
+voted, and a reboot had erased its breadcrumbs. A leaver now runs up to its farewell unleashed, and for an input before that it consents only once stopped there.
 
 **A joiner showed an input that no voter had run** (promise 3; 742). It had the entry that gave it a vote, not yet
 committed, and so stopped waiting for the voters. Had that entry been lost, no motion would have named it. It now

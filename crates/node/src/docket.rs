@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use reprise_disk::Entry;
 use reprise_types::input::{Batch, Check, Ruling};
 use reprise_types::probe::{planted, reached};
+use reprise_types::roster::Phase;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position};
 
@@ -27,6 +28,8 @@ pub(crate) struct Docket {
     read: LogIndex,
     /// The latest entry that some copy says it has executed.
     attested: LogIndex,
+    /// The latest that took a vote away. The leaver may have run any before it, and none after.
+    farewell: LogIndex,
     /// In the order of their motions.
     cases: Vec<Case>,
     /// The last of them, which outlives its entries so that the operator can be told.
@@ -76,6 +79,9 @@ impl Docket {
         self.read.0 += 1;
         for check in Batch::peek_checks(&entry.data) {
             match check {
+                Check::Roster(it) if it.change_in(Phase::Farewell).is_some() => {
+                    self.farewell = self.read
+                }
                 Check::Round | Check::Roster(_) => {}
                 Check::Attest(it) => self.attested = self.attested.max(it.round),
                 Check::Ruling(ruling) => self.hear(ruling),
@@ -119,6 +125,10 @@ impl Docket {
             });
             self.latest = self.cases.last().cloned();
         }
+    }
+
+    pub(crate) fn farewell(&self) -> LogIndex {
+        self.farewell
     }
 
     pub(crate) fn latest(&self) -> Option<&Case> {

@@ -90,6 +90,13 @@ impl Poison {
         }
     }
 
+    /// How far a leaver runs without waiting for the voters. It may have run those entries while it had
+    /// a vote, and a reboot erases its breadcrumbs, so it must try them again before it can consent.
+    pub(super) fn owed_by_leaver(&self, turn: &Turn<'_>) -> Option<LogIndex> {
+        let change = turn.roster.change_in(Phase::Farewell)?;
+        (change.leaver == turn.config().node).then(|| self.docket.farewell())
+    }
+
     fn first_barred(&self, delivered: LogIndex) -> Option<Place> {
         let barred = (self.aborts.iter()).filter(|&&(place, count)| self.docket.bars(place, count));
         let ahead = barred.filter(|(place, _)| place.entry > delivered);
@@ -136,8 +143,9 @@ impl Poison {
         if let Some(&node) = strangers.next() {
             return Some(Ruling::Objection { motion, node });
         }
-        // A leaver now runs only what a voter has, so it will never come as far as the input.
-        let is_stopped = stopped_at == Some(case.place) || !turn.votes();
+        // After its farewell a leaver runs only what a voter has, so it will never come to the input.
+        let is_out_of_reach = !turn.votes() && entry > self.docket.farewell();
+        let is_stopped = stopped_at == Some(case.place) || is_out_of_reach;
         (awaited.contains(&node) && is_stopped).then_some(Ruling::Consent { motion, node })
     }
 }

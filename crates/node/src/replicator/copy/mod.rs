@@ -236,7 +236,9 @@ impl WorldCopy {
         // The directory has no input failed, and must run while its voters are away.
         if !is_seated && turn.world != WorldId::DIRECTORY && !planted("serve-ahead-of-voters") {
             let unchallenged = self.poison.docket.last_unchallenged();
-            through = (through.min(unchallenged)).min(self.following.leash.allow(commit, turn));
+            let leashed = unchallenged.min(self.following.leash.allow(commit, turn));
+            let owed = self.poison.owed_by_leaver(turn).unwrap_or_default();
+            through = through.min(leashed.max(owed));
         }
         self.delivery.deliver(log, through, turn);
 
