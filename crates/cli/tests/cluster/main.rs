@@ -19,8 +19,8 @@ mod fleet;
 mod folders;
 mod forgetting;
 mod monitoring;
-#[cfg(debug_assertions)]
 mod neighbours;
+#[cfg(debug_assertions)]
 mod poison;
 mod psql;
 mod read_copies;
