@@ -4,6 +4,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use reprise_client::{Client, Config, Verdict};
+use reprise_sandbox::{DEFAULT_CEILING_US, METERING_VERSION};
+use reprise_types::input::Restoration;
 use reprise_types::limits::MAX_CLIENT_FRAME_BYTES;
 use reprise_types::protocol::{ClientMessage, VERSION};
 use reprise_types::{Error, ErrorCode, Sequence, wire};
@@ -189,5 +191,28 @@ fn modules_that_cannot_be_published() {
         assert!(stage.publish("stillborn", b"not a module").is_err());
         let status = stage.http(0, "GET", "worlds/stillborn/status", &stage.token, b"");
         assert_eq!(status.unwrap().status, 404);
+    });
+}
+
+/// Every copy would stop as the world opened, since none could plan a query.
+#[test]
+fn a_module_that_cannot_be_published_cannot_be_restored_either() {
+    with_an_unharmed_bank(|stage| {
+        let mut module = reprise_builder::bundled_module("lanternfall").unwrap();
+        let rule = b"seller = :caller";
+        let place = module.windows(rule.len()).position(|it| it == rule);
+        module[place.unwrap()] = b't';
+        let begin = wire::encode(&Restoration::Begin {
+            module: module.into(),
+            metering: METERING_VERSION,
+            ceiling_us: DEFAULT_CEILING_US,
+        });
+
+        let path = "worlds/stillborn/restore";
+        let response = stage.insist([0], |node| {
+            stage.http(node, "POST", path, &stage.token, &begin)
+        });
+        assert_eq!(response.body["error"]["code"], "bad_module");
+        assert_says(response.body, "`teller`");
     });
 }

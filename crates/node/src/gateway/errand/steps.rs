@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use reprise_query::Catalog;
-use reprise_types::input::{Action, Input, Invocation, Keyed};
+use reprise_types::input::{Action, Input, Invocation, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Type, WorldId, json};
 use reprise_world::directory;
@@ -42,6 +42,10 @@ impl Gateway {
                 }
                 _ => {}
             },
+            RequestKind::Restore {
+                step: Restoration::Begin { module, .. },
+                ..
+            } if errand.compiled.is_none() => return Ok(self.compile(ticket, module.clone())),
             RequestKind::Fleet(request) => return self.manage(ticket, errand, request),
             RequestKind::Tokens(request) => return self.manage_tokens(ticket, errand, request),
             _ => {}
