@@ -3,13 +3,19 @@
 //!
 //! A process has one bug for life, so each hunt is a child process.
 
-use std::env;
 use std::process::{self, ExitCode};
+use std::sync::Mutex;
+use std::{env, fs, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand};
-use reprise_sim::{SeedsFailed, sources};
+use reprise_builder::bundled_module;
+use reprise_sim::{SeedsFailed, sources, workloads};
 use serde_json::Value as Json;
+use tempfile::TempDir;
+
+/// A hunt begins and ends on one core, so several go on at once to keep the others busy.
+const HUNTS_AT_ONCE: usize = 4;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -23,7 +29,7 @@ struct Arguments {
     /// A bug that survives this many seeds has escaped
     #[arg(long, default_value_t = 20_000)]
     seeds: u64,
-    /// How many threads to use [default: one for each core]
+    /// How many threads each hunt uses [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
     #[command(subcommand)]
@@ -63,43 +69,74 @@ fn hunt_all(arguments: &Arguments) -> Result<bool> {
     }
     bugs.retain(|bug| arguments.bugs.is_empty() || arguments.bugs.contains(bug));
 
-    let mut options = vec![
-        format!("--seeds=0..{}", arguments.seeds),
-        "--max-failures=1".into(),
-    ];
-    options.extend(arguments.threads.map(|count| format!("--threads={count}")));
+    let hunter = Hunter::new(arguments)?;
+    let at_large = Mutex::new(bugs.iter());
+    let next = || at_large.lock().expect("no hunt panics").next();
+    let hunt = || -> Result<usize> {
+        let catches = iter::from_fn(next).map(|bug| hunter.catch(bug).map(usize::from));
+        catches.sum()
+    };
 
     println!("{:<32} {:>7}  caught by", "bug", "seeds");
-    let mut escaped = 0;
-    for bug in &bugs {
-        let Some((seed, promise)) = first_failure(bug, &options)? else {
-            println!("{bug:<32} ESCAPED");
-            escaped += 1;
-            continue;
-        };
-        let is_innocent = first_failure("", &[format!("--seed={seed}")])?.is_none();
-        ensure!(is_innocent, "seed {seed} fails even with no bug planted");
-        println!("{bug:<32} {:>7}  {promise}", seed + 1);
-    }
-    println!(
-        "{} of {} planted bugs were caught.",
-        bugs.len() - escaped,
-        bugs.len()
-    );
-    Ok(escaped == 0)
+    let caught = thread::scope(|scope| {
+        let hunts = [(); HUNTS_AT_ONCE].map(|()| scope.spawn(hunt));
+        let counts = hunts.map(|it| it.join().expect("no hunt panics"));
+        counts.into_iter().sum::<Result<usize>>()
+    })?;
+    println!("{caught} of {} planted bugs were caught.", bugs.len());
+    Ok(caught == bugs.len())
 }
 
-/// The lowest seed that fails with the bug, and the promise that it breaks.
-fn first_failure(bug: &str, options: &[String]) -> Result<Option<(u64, String)>> {
-    let mut child = process::Command::new(env::current_exe()?);
-    child
-        .args(["sim", "--json"])
-        .args(options)
-        .env("REPRISE_PLANTED", bug);
-    let output = child.stderr(process::Stdio::inherit()).output()?;
+struct Hunter {
+    options: Vec<String>,
+    /// The workloads' modules, so that the children do not all queue to ask Cargo for them.
+    modules: TempDir,
+}
 
-    let report: Json = serde_json::from_slice(&output.stdout)
-        .with_context(|| format!("the hunt for {bug} ended with {}", output.status))?;
-    let first = &report["failed"][0];
-    Ok((first["seed"].as_u64()).zip(first["promise"].as_str().map(str::to_owned)))
+impl Hunter {
+    fn new(arguments: &Arguments) -> Result<Self> {
+        let mut options = vec![
+            format!("--seeds=0..{}", arguments.seeds),
+            "--max-failures=1".into(),
+        ];
+        options.extend(arguments.threads.map(|count| format!("--threads={count}")));
+
+        let modules = TempDir::new()?;
+        for name in workloads::MODULES {
+            let file = modules.path().join(name).with_extension("wasm");
+            fs::write(file, bundled_module(name)?)?;
+        }
+        Ok(Self { options, modules })
+    }
+
+    /// Prints how the hunt went, and returns whether the bug was caught.
+    fn catch(&self, bug: &str) -> Result<bool> {
+        let Some((seed, promise)) = self.first_failure(bug, &self.options)? else {
+            println!("{bug:<32} ESCAPED");
+            return Ok(false);
+        };
+        let without_it = self.first_failure("", &[format!("--seed={seed}")])?;
+        ensure!(
+            without_it.is_none(),
+            "seed {seed} fails even with no bug planted"
+        );
+        println!("{bug:<32} {:>7}  {promise}", seed + 1);
+        Ok(true)
+    }
+
+    /// The lowest seed that fails with the bug, and the promise that it breaks.
+    fn first_failure(&self, bug: &str, options: &[String]) -> Result<Option<(u64, String)>> {
+        let mut child = process::Command::new(env::current_exe()?);
+        child
+            .args(["sim", "--json"])
+            .args(options)
+            .env("REPRISE_MODULES", self.modules.path())
+            .env("REPRISE_PLANTED", bug);
+        let output = child.stderr(process::Stdio::inherit()).output()?;
+
+        let report: Json = serde_json::from_slice(&output.stdout)
+            .with_context(|| format!("the hunt for {bug} ended with {}", output.status))?;
+        let first = &report["failed"][0];
+        Ok((first["seed"].as_u64()).zip(first["promise"].as_str().map(str::to_owned)))
+    }
 }

@@ -27,6 +27,17 @@ pub use studio::Studio;
 /// The workloads that come with the simulator.
 pub const NAMES: [&str; 5] = ["bank", "lanternfall", "random", "orchard", "mischief"];
 
+/// The bundled modules that they play.
+pub const MODULES: [&str; 7] = [
+    "bank",
+    "lanternfall",
+    "orchard-1",
+    "orchard-2",
+    "orchard-3",
+    "orchard-4",
+    "mischief",
+];
+
 /// One of [`NAMES`], with its module built.
 pub fn named(name: &str, runtime: &Runtime) -> anyhow::Result<Arc<dyn Workload>> {
     Ok(match name {
