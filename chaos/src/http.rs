@@ -9,6 +9,7 @@ use ureq::Agent;
 use ureq::http::Request;
 use ureq::http::request::Builder;
 
+use crate::editions::is_stamp;
 use crate::record::{Role, Status, now};
 
 /// After this an attempt's outcome is unknown, and the caller moves on.
@@ -77,7 +78,17 @@ impl Http {
 
     /// A request that is not about the world. The path is what follows `/v1/`.
     pub(crate) fn ask_cluster(&self, method: &str, node: usize, path: &str) -> Response {
-        self.send(self.request_to(method, node, path), &[][..] as &[u8])
+        self.tell_cluster(method, node, path, &[])
+    }
+
+    pub(crate) fn tell_cluster(
+        &self,
+        method: &str,
+        node: usize,
+        path: &str,
+        body: &[u8],
+    ) -> Response {
+        self.send(self.request_to(method, node, path), body)
     }
 
     pub(crate) fn get(&self, node: usize, path: &str) -> Response {
@@ -179,8 +190,9 @@ pub(crate) fn packed_rows(body: &Json) -> Result<(u64, Vec<Bytes>)> {
 
 fn pack(row: &Json) -> Result<Bytes> {
     let mut packed = Vec::new();
-    for column in row.as_object().context("a row is no object")?.values() {
+    for (name, column) in row.as_object().context("a row is no object")? {
         match (column.as_u64(), column.as_str().and_then(Identity::parse)) {
+            (Some(number), _) if is_stamp(name, number) => {}
             (Some(number), _) => number.pack(&mut packed),
             (_, Some(identity)) => identity.pack(&mut packed),
             _ => bail!("{column} is neither a number nor an identity"),

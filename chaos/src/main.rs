@@ -3,6 +3,7 @@
 
 mod check;
 mod clients;
+mod editions;
 mod faults;
 mod http;
 mod limits;
@@ -17,10 +18,16 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
 
-use clients::Load;
+use clients::{Load, Tools};
 use faults::{Links, Nemesis, Network, Nodes};
 use http::Target;
 use record::{FAULTS_FILE, Log, Recorder};
+
+/// So that the archive is being written whenever a fault strikes.
+const FREQUENT_ARCHIVING: [&str; 2] = [
+    "--archive-interval=500ms",
+    "--archive-snapshot-interval=10s",
+];
 
 /// Real nodes fail under load, and what their clients were told is checked against every promise
 #[derive(Parser)]
@@ -45,6 +52,9 @@ enum Command {
         /// A new folder for the record
         #[arg(long)]
         out: PathBuf,
+        /// The nodes' archive. With it there is an operator, who runs the `reprise` beside this program
+        #[arg(long, value_name = "PLACE")]
+        archive: Option<String>,
         #[command(flatten)]
         work: Work,
     },
@@ -69,6 +79,9 @@ struct Run {
     /// Deal only the episodes whose names contain this
     #[arg(long, default_value = "", hide_default_value = true)]
     only: String,
+    /// Meanwhile, have an operator change schemas, restore worlds from an archive and revoke tokens
+    #[arg(long)]
+    operator: bool,
     /// Cut links with a proxy, even where nftables could
     #[arg(long)]
     proxy: bool,
@@ -105,6 +118,7 @@ fn main() -> Result<ExitCode> {
             urls,
             token,
             out,
+            archive,
             work,
         }) => record(
             &Target {
@@ -112,6 +126,7 @@ fn main() -> Result<ExitCode> {
                 token,
                 is_fleet: work.fleet,
             },
+            archive,
             &out,
             &work,
         )
@@ -122,8 +137,8 @@ fn main() -> Result<ExitCode> {
     Ok(ExitCode::from(u8::from(!has_held)))
 }
 
-fn run(run: Run) -> Result<bool> {
-    let beside = std::env::current_exe()?.with_file_name("");
+fn run(mut run: Run) -> Result<bool> {
+    let beside = own_folder()?;
     let binary = run.binary.unwrap_or_else(|| beside.join("reprise"));
     // Beside the program, since a temporary folder may not be on a disk.
     let scratch = || {
@@ -137,6 +152,13 @@ fn run(run: Run) -> Result<bool> {
     };
     let (work, module) = (&run.work, run.work.module()?);
     let recorder = begin_record(&folder)?;
+    let mut tools = None;
+    if run.operator {
+        let archive = folder.join("archive").display().to_string();
+        (run.node_arguments).extend(["--archive", &archive].map(String::from));
+        (run.node_arguments).extend(FREQUENT_ARCHIVING.map(String::from));
+        tools = Some(Tools::gather(binary.clone(), archive)?);
+    }
 
     let network = Network::build(match (work.fleet, run.proxy) {
         (true, _) => Links::Direct,
@@ -155,7 +177,7 @@ fn run(run: Run) -> Result<bool> {
         network,
         recorder,
     )?;
-    let load = Load::start(&nodes.target, &module, &folder, work.rate, work.seed)?;
+    let load = Load::start(&nodes.target, &module, tools, &folder, work.rate, work.seed)?;
     let mut nemesis = Nemesis::new(nodes, &load.worlds, &module, work.seed);
     nemesis.rage(Duration::from_secs(work.seconds), &run.only)?;
     load.finish()?;
@@ -168,12 +190,18 @@ fn run(run: Run) -> Result<bool> {
     Ok(has_held)
 }
 
-fn record(target: &Target, folder: &Path, work: &Work) -> Result<()> {
+fn record(target: &Target, archive: Option<String>, folder: &Path, work: &Work) -> Result<()> {
     begin_record(folder)?;
-    let load = Load::start(target, &work.module()?, folder, work.rate, work.seed)?;
+    let binary = own_folder()?.join("reprise");
+    let tools = archive.map(|it| Tools::gather(binary, it)).transpose()?;
+    let load = Load::start(target, &work.module()?, tools, folder, work.rate, work.seed)?;
     println!("The load is on, in {}.", load.worlds.join(", "));
     std::thread::sleep(Duration::from_secs(work.seconds));
     load.finish()
+}
+
+fn own_folder() -> Result<PathBuf> {
+    Ok(std::env::current_exe()?.with_file_name(""))
 }
 
 fn begin_record(folder: &Path) -> Result<Recorder> {

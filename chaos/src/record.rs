@@ -97,6 +97,34 @@ pub(crate) enum Note {
         world: usize,
         span: Range<Time>,
     },
+
+    /// The world switched to another edition of the module.
+    Upgraded {
+        position: u64,
+    },
+    Restored(Restored),
+    /// Why a step of a restore had to be tried again. It is only for whoever reads the record.
+    Retried(String),
+    /// A node answered a query with a token whose revocation had been acknowledged.
+    TriedRevoked {
+        node: usize,
+        was_accepted: bool,
+    },
+}
+
+/// A world that was made from the archive, and what it was found to hold.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Restored {
+    pub asked: Time,
+    /// The position that was asked for, with the live world's hash there. A fork asks for none.
+    pub wanted: Option<(u64, u128)>,
+    pub position: u64,
+    pub hash: u128,
+    pub opened_at: u64,
+    /// Of the queries that neither a timer nor a disconnect changes.
+    pub prints: Vec<(Watch, u64)>,
+    /// Its newest packed deeds, once its players have left and its alarms have rung.
+    pub deeds: Vec<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -84,6 +84,7 @@ impl Client<'_> {
             Note::Welcomed { asked, position } => self.welcomed(asked, position),
             Note::View(view) => self.viewed(at, &view),
             Note::Read(read) => self.read(&read),
+            Note::Restored(it) => super::restores::check(&it, self.world, self.report),
             note => super::check_plain(at, &note, self.report),
         }
     }

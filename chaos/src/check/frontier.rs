@@ -37,6 +37,7 @@ fn position_shown(note: &Note) -> Option<u64> {
         Note::Status(status) => Some(status.position),
         Note::Welcomed { position, .. }
         | Note::Deeds { position, .. }
+        | Note::Upgraded { position }
         | Note::Logged { position } => Some(*position),
         _ => None,
     }

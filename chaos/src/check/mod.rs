@@ -9,6 +9,7 @@ mod frontier;
 mod history;
 mod model;
 mod report;
+mod restores;
 #[cfg(test)]
 mod tests;
 
@@ -97,6 +98,10 @@ fn check_plain(at: Time, note: &Note, report: &mut Report) {
             report.expect(Check::Liveness, *came, story);
             report.keep_longest("ms, the longest wait for progress or rest", at - since);
         }
+        Note::TriedRevoked { was_accepted, .. } => {
+            report.expect(Check::Revocations, !was_accepted, story);
+        }
+        Note::Upgraded { .. } => report.count("editions published", 1),
         Note::Episode(_) => report.count("episodes of faults", 1),
         _ => {}
     }

@@ -41,6 +41,8 @@ checks! {
     Timers = "timers",
     Presence = "presence",
     TimeAdvances = "time-never-goes-back",
+    Restores = "restores-exact",
+    Revocations = "revoked-stays-revoked",
     Protocol = "protocol",
     NoCrash = "no-crash",
     Liveness = "liveness",

@@ -6,9 +6,11 @@
 
 mod caller;
 mod inspector;
+mod operator;
 mod raw;
 mod raw_view;
 mod real;
+mod restorer;
 mod scribe;
 mod socket;
 
@@ -29,6 +31,7 @@ use reprise_types::{Data, Outcome};
 use crate::http::{Http, PATIENCE, Target};
 use crate::limits::RECOVERY;
 use crate::record::{Answer, Note, Recorder, Time, now, world_folder};
+pub(crate) use operator::Tools;
 
 /// Besides these there is a quiet one, which is often idle when a fault strikes.
 const BUSY_WORLDS: usize = 3;
@@ -43,6 +46,8 @@ const MAX_UNSETTLED: usize = 128;
 /// Clients at work.
 pub(crate) struct Load {
     pub worlds: Vec<String>,
+    /// If there is an operator.
+    tools: Option<Arc<Tools>>,
     /// Stopped in this order, so that each group sees the end of the work of those before it.
     players: Group,
     scribes: Group,
@@ -75,6 +80,7 @@ impl Load {
     pub(crate) fn start(
         target: &Target,
         module: &[u8],
+        tools: Option<Tools>,
         folder: &Path,
         rate: u64,
         seed: u64,
@@ -94,6 +100,7 @@ impl Load {
 
         let mut load = Self {
             worlds,
+            tools: tools.map(Arc::new),
             players: Group::default(),
             scribes: Group::default(),
             inspectors: Group::default(),
@@ -157,6 +164,17 @@ impl Load {
                     Box::new(caller::play),
                 )?;
             }
+        }
+        // The first world is restored but never upgraded, so that its views live long.
+        if let Some(tools) = self.tools.as_ref().filter(|_| index <= BUSY_WORLDS) {
+            let [one, other] = [tools.clone(), tools.clone()];
+            let restorer = Box::new(move |seat| restorer::restore(seat, &one));
+            seat(&mut self.players, "restorer".into(), restorer)?;
+            let operator = Box::new(move |seat| match index {
+                0 => operator::revoke(seat),
+                _ => operator::upgrade(seat, &other),
+            });
+            seat(&mut self.players, "operator".into(), operator)?;
         }
         seat(
             &mut self.scribes,

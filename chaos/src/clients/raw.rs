@@ -5,16 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use rand::Rng;
 use reprise_types::input::Claim;
-use reprise_types::protocol::{ClientMessage, Freshness, ServerMessage, VERSION, Welcome};
+use reprise_types::protocol::{
+    ClientMessage, Freshness, ServerMessage, Swap, Upgraded, VERSION, Welcome,
+};
 use reprise_types::{Answer, Error, ErrorCode, RequestId, Sequence, wire};
 use witness::SHELVES;
 
 use super::raw_view::RawView;
 use super::socket::Socket;
 use super::{Seat, invocation, sleep_ms};
+use crate::editions::unstamped;
 use crate::record::{Note, Read, Time, now};
 use crate::watch::{Watch, fingerprint};
 
@@ -57,6 +60,9 @@ struct Link {
     is_over: bool,
     /// The query that awaits its answer, and when it was asked.
     question: Option<(Watch, Time)>,
+    /// An upgrade has dropped the view, and replies wait until it is back.
+    is_reloading: bool,
+    held_back: Vec<(Sequence, Answer)>,
     outbox: Vec<u8>,
 }
 
@@ -211,26 +217,14 @@ impl Player {
                         .note(Note::View(self.view.update(position, &delta)?));
                 }
                 ServerMessage::Update { .. } | ServerMessage::Pong | ServerMessage::Nodes(_) => {}
-                ServerMessage::Upgraded(upgraded) => {
-                    ensure!(
-                        self.view.survives(&upgraded),
-                        "a change of code disturbs a view"
-                    );
-                    if self.view.is_live() {
-                        self.seat
-                            .note(Note::View(self.view.update(upgraded.position, &[])?));
-                    }
+                ServerMessage::Upgraded(upgraded) => self.upgrade(link, &upgraded)?,
+                ServerMessage::Reply { sequence, answer } if link.is_reloading => {
+                    link.held_back.push((sequence, answer));
                 }
                 ServerMessage::Reply { sequence, answer } => self.hear(link, sequence, answer),
                 ServerMessage::Subscribed {
                     result: Ok(swap), ..
-                } => {
-                    let was_live = self.view.is_live();
-                    self.seat.note(Note::View(self.view.swap(&swap)?));
-                    if !was_live {
-                        self.repeat_calls(link);
-                    }
-                }
+                } => self.swap(link, &swap)?,
                 ServerMessage::Rows {
                     result: Ok(rows), ..
                 } => {
@@ -242,7 +236,7 @@ impl Player {
                         local_to: None,
                         position: rows.position.0,
                         watch,
-                        print: fingerprint(rows.rows),
+                        print: fingerprint(rows.rows.iter().map(|it| unstamped(&rows.columns, it))),
                     }));
                 }
                 ServerMessage::Rows {
@@ -259,6 +253,32 @@ impl Player {
                     excuse(error)?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    fn upgrade(&mut self, link: &mut Link, upgraded: &Upgraded) -> Result<()> {
+        let was_live = self.view.is_live();
+        if let Some(request) = self.view.upgrade(upgraded)? {
+            link.is_reloading |= was_live;
+            link.say(&ClientMessage::Noted);
+            link.say(&ClientMessage::Subscribe(request));
+        } else if was_live {
+            let view = self.view.update(upgraded.position, &[])?;
+            self.seat.note(Note::View(view));
+        }
+        Ok(())
+    }
+
+    fn swap(&mut self, link: &mut Link, swap: &Swap) -> Result<()> {
+        let was_live = self.view.is_live();
+        self.seat.note(Note::View(self.view.swap(swap)?));
+        if std::mem::take(&mut link.is_reloading) {
+            for (sequence, answer) in std::mem::take(&mut link.held_back) {
+                self.hear(link, sequence, answer);
+            }
+        } else if !was_live {
+            self.repeat_calls(link);
         }
         Ok(())
     }

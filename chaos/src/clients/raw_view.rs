@@ -6,9 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::protocol::{Subscribe, Swap, Upgraded};
-use reprise_types::{Data, IndexId, Position, QueryId, RequestId, Schema, TableId};
+use reprise_types::upgrade::Source;
+use reprise_types::{Data, IndexId, Position, QueryId, RequestId, Schema, TableId, row};
 use witness::Echo;
 
+use crate::editions::{is_converted, unstamped};
 use crate::record::View;
 use crate::watch::{Watch, echoes_sql, fingerprint};
 
@@ -62,14 +64,41 @@ impl RawView {
         !matches!(self.change, Some(Change::Restore))
     }
 
-    /// Whether an upgrade leaves the view just as it is.
-    pub(super) fn survives(&self, upgraded: &Upgraded) -> bool {
-        let kept = upgraded.kept.as_ref();
-        upgraded.schema == self.schema && kept.is_some_and(|it| it.iter().all(Vec::is_empty))
+    /// Carries the view across an upgrade, or else returns the request for all of it again.
+    pub(super) fn upgrade(&mut self, upgraded: &Upgraded) -> Result<Option<Subscribe>> {
+        let (before, after) = (self.schema.clone(), &upgraded.schema);
+        let Some(kept) = &upgraded.kept else {
+            ensure!(is_converted(&before, after), "an upgrade drops a view");
+            return Ok(Some(self.restore(after.clone())));
+        };
+        let is_undisturbed = before != *after || kept.iter().all(Vec::is_empty);
+        ensure!(is_undisturbed, "a change of code disturbs a view");
+
+        // Until it has been loaded, a view has no rows, and does not know its tables.
+        for query in self
+            .queries
+            .values_mut()
+            .filter(|_| self.position.is_some())
+        {
+            let old = before.table(query.table);
+            query.table = after.table_id(&old.name).context("a table is gone")?;
+            let sources = (kept.get(usize::from(query.table.0))).context("too few tables")?;
+            for row in query.rows.values_mut().filter(|_| !sources.is_empty()) {
+                let values: Vec<_> = row::columns(&old.columns, row).collect();
+                let value = |source: &Source| match source {
+                    Source::Column(place) => values[usize::from(*place)].to_vec(),
+                    Source::Value(value) => value.to_vec(),
+                };
+                *row = sources.iter().flat_map(value).collect();
+            }
+        }
+        self.schema = after.clone();
+        Ok(None)
     }
 
-    /// Asks a new connection for the whole view.
+    /// Asks a connection that has none of it for the whole view.
     pub(super) fn restore(&mut self, schema: Arc<Schema>) -> Subscribe {
+        self.position.take_if(|_| schema != self.schema);
         self.schema = schema;
         self.change = Some(Change::Restore);
         let queries = self.queries.iter().map(|(id, it)| (*id, it.watch.sql()));
@@ -141,7 +170,11 @@ impl RawView {
         }
         self.position = Some(position);
 
-        let print = |query: &Query| (query.watch, fingerprint(query.rows.values()));
+        let print = |query: &Query| {
+            let columns = &self.schema.table(query.table).columns;
+            let rows = query.rows.values().map(|row| unstamped(columns, row));
+            (query.watch, fingerprint(rows))
+        };
         Ok(View {
             position: position.0,
             prints: self.queries.values().map(print).collect(),

@@ -8,6 +8,7 @@ use witness::{Echo, SHELVES};
 
 use super::socket::Socket;
 use super::{Seat, invocation, sleep_ms};
+use crate::editions::unstamped;
 use crate::record::{Note, View, now};
 use crate::watch::{Watch, echoes_sql, fingerprint};
 
@@ -173,7 +174,12 @@ impl Player {
 
     fn note_view(&mut self, echoes: Vec<u64>, is_reloaded: bool) {
         let (cache, position) = (self.core.cache(), self.core.position().0);
-        let print = |(id, sql)| Some((*self.watches.get(sql)?, fingerprint(cache.rows_of(id))));
+        let print = |(id, sql)| {
+            let table = cache.source(id).map(|it| cache.schema().table(it));
+            let columns = table.map_or(&[][..], |it| &it.columns);
+            let rows = cache.rows_of(id).map(|row| unstamped(columns, row));
+            Some((*self.watches.get(sql)?, fingerprint(rows)))
+        };
         let view = View {
             position,
             prints: self.core.view().filter_map(print).collect(),

@@ -30,7 +30,8 @@ pub(super) fn copy_deeds(seat: Seat) {
 
     let mut is_done = false;
     while !is_done && !scribe.seat.is_out_of_time() {
-        let is_at_rest = scribe.is_empty("visitor") && scribe.is_empty("alarm");
+        let is_at_rest = (["visitor", "alarm"].iter())
+            .all(|table| is_empty(&scribe.http, scribe.seat.any_node(), table));
         let end = scribe.copy_page();
         is_done = is_at_rest && end.is_some_and(|end| scribe.http.is_whole_at(end));
     }
@@ -61,11 +62,10 @@ impl Scribe {
         }
         (count == 0).then_some(position)
     }
+}
 
-    fn is_empty(&mut self, table: &str) -> bool {
-        let sql = format!("SELECT COUNT(*) FROM {table}");
-        let body = self.http.post(self.seat.any_node(), "sql", sql.as_bytes());
-        body.done()
-            .is_some_and(|body| body["rows"][0]["count"] == 0)
-    }
+pub(super) fn is_empty(http: &Http, node: usize, table: &str) -> bool {
+    let sql = format!("SELECT COUNT(*) FROM {table}");
+    let body = http.post(node, "sql", sql.as_bytes()).done();
+    body.is_some_and(|body| body["rows"][0]["count"] == 0)
 }

@@ -135,14 +135,11 @@ fn pause_majority(it: &mut Nemesis<'_>) -> Result<()> {
     let after = it.directory().read(Directory::placements)?;
     let unmoved = (before.iter()).filter(|it| it.joining.is_empty() && after.contains(it));
     for placement in unmoved.filter(|it| paused.iter().all(|node| it.voters().contains(node))) {
-        it.nodes.recorder.note(Note::Blackout {
-            world: it
-                .worlds
-                .iter()
-                .position(|it| it.name() == placement.name)
-                .expect("it is ours"),
-            span: since..until,
-        });
+        // One that an operator has restored has no players.
+        if let Some(world) = it.worlds.iter().position(|it| it.name() == placement.name) {
+            let span = since..until;
+            it.nodes.recorder.note(Note::Blackout { world, span });
+        }
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ mod story;
 use witness::{Deed, Ending};
 
 use super::Check;
-use crate::record::{Answer, Line, Note, Role};
+use crate::record::{Answer, Line, Note, Restored, Role};
 use story::{ADA, SECOND, Story, plain, tag};
 
 /// The inside of a story's last note of some shape.
@@ -210,6 +210,31 @@ fn a_player_who_leaves_twice_or_never_is_caught() {
 #[test]
 fn time_that_goes_back_is_caught() {
     is_caught(Check::TimeAdvances, |story| story.deeds[4].time = 0);
+}
+
+#[test]
+fn a_restored_world_that_is_not_the_past_is_caught() {
+    let lies: [fn(&mut Restored); 7] = [
+        |it| it.wanted = Some((it.position, it.hash + 1)),
+        |it| it.wanted = Some((it.position + 1, it.hash)),
+        |it| it.position -= 1,
+        |it| it.opened_at = 2,
+        |it| it.prints[0].1 += 1,
+        |it| drop(it.deeds.remove(1)),
+        |it| drop(it.deeds.pop()),
+    ];
+    for lie in lies {
+        is_caught(Check::Restores, |story| {
+            lie(last!(story, Note::Restored(it) => it))
+        });
+    }
+}
+
+#[test]
+fn a_revoked_token_that_works_is_caught() {
+    is_caught(Check::Revocations, |story| {
+        *last!(story, Note::TriedRevoked { was_accepted, .. } => was_accepted) = true
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use witness::{Deed, Ending, Plan};
 
 use crate::check::model::Model;
 use crate::check::{Report, check_faults, check_world};
-use crate::record::{Answer, Line, Log, Note, Read, Role, Status, Time, View};
+use crate::record::{Answer, Line, Log, Note, Read, Restored, Role, Status, Time, View};
 use crate::watch::Watch;
 
 pub(super) const ADA: Identity = Identity(77);
@@ -76,6 +76,7 @@ impl Story {
         });
         story.fault(Note::Amnesia { node: 2 });
         story.inspect();
+        story.operate();
         story.testify(Deed::LEAVE, 0, 0);
         story.note(Note::Awaited {
             what: "rest".into(),
@@ -171,6 +172,35 @@ impl Story {
                 hashes,
             }));
         }
+    }
+
+    /// A fork of the world as it stands, in which Ada is seen off. And a revoked token is refused.
+    fn operate(&mut self) {
+        let (asked, position, opened_at) = (self.now(), self.position, 1000);
+        let mut leaving = Deed {
+            number: self.model.head.count + 1,
+            position: opened_at,
+            time: asked,
+            kind: Deed::LEAVE,
+            who: ADA,
+            ..Deed::default()
+        };
+        leaving.digest = leaving.digest_after(self.model.head.digest);
+        let deeds = self.deeds[1..].iter().chain([&leaving]);
+        let watch = Watch::Purses(0);
+        self.note(Note::Restored(Restored {
+            asked,
+            wanted: None,
+            position,
+            hash: 5,
+            opened_at,
+            prints: vec![(watch, self.model.print(watch, ADA))],
+            deeds: deeds.map(|deed| deed.to_packed().into()).collect(),
+        }));
+        self.note(Note::TriedRevoked {
+            node: 0,
+            was_accepted: false,
+        });
     }
 
     /// The last note that `pick` takes.

@@ -2,27 +2,93 @@
 
 use reprise_module::prelude::*;
 
-use crate::{SHELVES, mix};
+use crate::{Deed, Purse, SHELVES, mix};
 
-/// One committed transaction.
-#[table]
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Deed {
-    #[key]
-    #[auto]
-    pub number: u64,
-    pub position: u64,
-    pub time: u64,
-    pub kind: u64,
-    pub who: Identity,
-    /// An act's tag, or the id of the alarm that rang.
-    pub tag: u64,
-    /// A hash of what an act read, or when the alarm was due.
-    pub seen: u64,
-    /// A random number, which every replay must draw again.
-    pub roll: u64,
-    pub digest: u64,
+/// Declares the tables that differ between editions. A later edition puts a column with a constant
+/// value in front of each, which moves every key, index and visibility rule along.
+macro_rules! changing_tables {
+    ($($(#[$mark:ident])? $stamp:ident = $value:tt)?) => {
+        /// One committed transaction.
+        #[table]
+        #[derive(Clone, Debug, Default, PartialEq)]
+        pub struct Deed {
+            $($(#[$mark])? #[default($value)] pub $stamp: u64,)?
+            #[key]
+            #[auto]
+            pub number: u64,
+            pub position: u64,
+            pub time: u64,
+            pub kind: u64,
+            pub who: Identity,
+            /// An act's tag, or the id of the alarm that rang.
+            pub tag: u64,
+            /// A hash of what an act read, or when the alarm was due.
+            pub seen: u64,
+            /// A random number, which every replay must draw again.
+            pub roll: u64,
+            pub digest: u64,
+        }
+
+        #[table(public)]
+        #[derive(Clone, Debug, PartialEq)]
+        pub struct Purse {
+            $($(#[$mark])? #[default($value)] pub $stamp: u64,)?
+            #[key]
+            pub id: u64,
+            #[index]
+            pub shelf: u64,
+            pub coins: u64,
+        }
+
+        #[table(public)]
+        #[derive(Clone, Debug, PartialEq)]
+        pub struct Charm {
+            $(#[default($value)] pub $stamp: u64,)?
+            #[key]
+            #[auto]
+            pub id: u64,
+            #[unique]
+            pub slot: u64,
+            #[index]
+            pub purse: u64,
+        }
+
+        /// Each caller's latest act.
+        #[table(visible = "recipient = :caller")]
+        #[derive(Clone, Debug, PartialEq)]
+        pub struct Letter {
+            $(#[default($value)] pub $stamp: u64,)?
+            #[key]
+            pub recipient: Identity,
+            pub tag: u64,
+        }
+
+        impl Deed {
+            fn blank() -> Self {
+                Self { $($stamp: $value,)? ..Self::default() }
+            }
+        }
+
+        impl Purse {
+            fn new(id: u64, shelf: u64, coins: u64) -> Self {
+                Self { $($stamp: $value,)? id, shelf, coins }
+            }
+        }
+
+        impl Charm {
+            fn new(slot: u64, purse: u64) -> Self {
+                Self { $($stamp: $value,)? id: 0, slot, purse }
+            }
+        }
+
+        impl Letter {
+            fn new(recipient: Identity, tag: u64) -> Self {
+                Self { $($stamp: $value,)? recipient, tag }
+            }
+        }
+    };
 }
+pub(crate) use changing_tables;
 
 impl Deed {
     pub const ACT: u64 = 0;
@@ -37,6 +103,12 @@ impl Deed {
     }
 }
 
+impl Purse {
+    pub fn at_first(id: u64) -> Self {
+        Self::new(id, id % SHELVES, 1_000_000)
+    }
+}
+
 /// The end of the chain.
 #[table(public)]
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -45,44 +117,6 @@ pub struct Head {
     pub id: u64,
     pub count: u64,
     pub digest: u64,
-}
-
-#[table(public)]
-#[derive(Clone, Debug, PartialEq)]
-pub struct Purse {
-    #[key]
-    pub id: u64,
-    #[index]
-    pub shelf: u64,
-    pub coins: u64,
-}
-
-impl Purse {
-    pub fn at_first(id: u64) -> Self {
-        let (shelf, coins) = (id % SHELVES, 1_000_000);
-        Self { id, shelf, coins }
-    }
-}
-
-#[table(public)]
-#[derive(Clone, Debug, PartialEq)]
-pub struct Charm {
-    #[key]
-    #[auto]
-    pub id: u64,
-    #[unique]
-    pub slot: u64,
-    #[index]
-    pub purse: u64,
-}
-
-/// Each caller's latest act.
-#[table(visible = "recipient = :caller")]
-#[derive(Clone, Debug, PartialEq)]
-pub struct Letter {
-    #[key]
-    pub recipient: Identity,
-    pub tag: u64,
 }
 
 #[table(public)]

@@ -1,0 +1,103 @@
+//! An operator who never waits for a quiet moment: to change the schema, or to revoke a token.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::{Seat, sleep_ms};
+use crate::editions::{EDITIONS, destroyed};
+use crate::http::{Http, PATIENCE, Response, Target};
+use crate::limits::PROGRESS;
+use crate::record::Note;
+use crate::watch::Watch;
+
+/// How many revoked tokens go on being tried. The older ones meet disks that were rolled back.
+const TRIED_TOKENS: usize = 8;
+
+/// What the operator works with.
+pub(crate) struct Tools {
+    editions: Vec<Vec<u8>>,
+    pub binary: PathBuf,
+    pub archive: String,
+}
+
+impl Tools {
+    pub(crate) fn gather(binary: PathBuf, archive: String) -> Result<Self> {
+        let editions = EDITIONS.into_iter().map(reprise_builder::bundled_module);
+        Ok(Self {
+            editions: editions.collect::<Result<_>>()?,
+            binary,
+            archive,
+        })
+    }
+}
+
+pub(super) fn upgrade(mut seat: Seat, tools: &Tools) {
+    let http = Http::new(&seat.target, &seat.world, PROGRESS);
+    let path = format!("publish?destroy={}", destroyed());
+    while !seat.is_stopping() {
+        sleep_ms(seat.random.random_range(0..4000));
+        let edition = tools.editions.choose(&mut seat.random);
+        let note = match http.post(seat.any_node(), &path, edition.expect("there are some")) {
+            Response::Done(body) => match body["position"].as_u64() {
+                Some(position) => Note::Upgraded { position },
+                None => Note::Nonsense(body.to_string()),
+            },
+            Response::Refused | Response::Unknown => continue,
+            // By an earlier attempt, which a paused node had held.
+            Response::Nonsense(what) if what.contains("superseded") => continue,
+            other => Note::Nonsense(format!("a publish got {other:?}")),
+        };
+        seat.note(note);
+    }
+}
+
+pub(super) fn revoke(mut seat: Seat) {
+    let mut revoked = VecDeque::new();
+    while !seat.is_stopping() {
+        revoked.extend(use_and_revoke(&mut seat));
+        revoked.drain(..revoked.len().saturating_sub(TRIED_TOKENS));
+        for holder in revoked.iter().rev() {
+            for node in 0..holder.nodes() {
+                let was_accepted = match query(holder, node) {
+                    Response::Done(_) => true,
+                    Response::Nonsense(what) if what.starts_with("401") => false,
+                    _ => continue,
+                };
+                seat.note(Note::TriedRevoked { node, was_accepted });
+            }
+            if seat.is_stopping() {
+                return;
+            }
+        }
+        sleep_ms(200);
+    }
+}
+
+/// Returns the holder of a token that worked, and whose revocation was then acknowledged.
+fn use_and_revoke(seat: &mut Seat) -> Option<Http> {
+    let owner = seat.http();
+    let path = format!("tokens/chaos-{}", seat.random.random::<u64>());
+    let rights = br#"{"worlds": ["*"], "write": false}"#;
+    let issued = (owner.tell_cluster("POST", seat.any_node(), &path, rights)).done()?;
+    let target = Target {
+        token: issued["token"].as_str()?.into(),
+        ..seat.target.clone()
+    };
+    let holder = Http::new(&target, &seat.world, PATIENCE);
+    let answers = (0..holder.nodes()).filter_map(|node| query(&holder, node).done());
+    let has_worked = answers.count() > 0;
+
+    let revocation = (0..owner.nodes()).find_map(|_| {
+        let node = seat.any_node();
+        owner.ask_cluster("DELETE", node, &path).done()
+    });
+    (has_worked && revocation.is_some()).then_some(holder)
+}
+
+fn query(holder: &Http, node: usize) -> Response {
+    holder.post(node, "sql?freshness=local", Watch::Head.sql().as_bytes())
+}

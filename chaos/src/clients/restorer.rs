@@ -1,0 +1,161 @@
+//! Restores and forks a world from its archive while it is played, and notes what the new one holds.
+//!
+//! Each restore is owed: it is run again until it succeeds, however many faults cut it short.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use reprise_types::Bytes;
+use serde_json::Value as Json;
+use witness::{FORGOTTEN_AT_ONCE, SHELVES};
+
+use super::operator::Tools;
+use super::{Seat, scribe, sleep_ms};
+use crate::http::{Http, PATIENCE, packed_rows};
+use crate::record::{Note, Restored, now};
+use crate::watch::{Watch, fingerprint};
+
+/// Some queries' fingerprints, and the newest deeds.
+type Contents = (Vec<(Watch, u64)>, Vec<Bytes>);
+
+struct Restorer<'a> {
+    seat: Seat,
+    tools: &'a Tools,
+    /// Every position at which a status was taken, with the hash of the state there.
+    marks: Vec<(u64, u128)>,
+    names: u64,
+}
+
+pub(super) fn restore(seat: Seat, tools: &Tools) {
+    let mut restorer = Restorer {
+        seat,
+        tools,
+        marks: Vec::new(),
+        names: 0,
+    };
+    let mut outcome = Ok(());
+    while outcome.is_ok() && !restorer.seat.is_stopping() {
+        restorer.take_marks();
+        outcome = restorer.restore_one();
+    }
+    let problem = outcome.as_ref().err().map(|it| format!(": {it:#}"));
+    let what = format!("the last restore{}", problem.unwrap_or_default());
+    restorer.seat.finish(&what, outcome.is_ok());
+}
+
+impl Restorer<'_> {
+    fn take_marks(&mut self) {
+        let http = self.seat.http();
+        for _ in 0..6 {
+            sleep_ms(self.seat.random.random_range(0..1500));
+            let status = http.status(self.seat.any_node());
+            let serving = status.filter(|(_, is_serving)| *is_serving);
+            (self.marks).extend(serving.map(|(it, _)| (it.position, it.hashes.0)));
+        }
+    }
+
+    fn restore_one(&mut self) -> Result<()> {
+        let place = match self.seat.random.random_range(0..3) {
+            0 => self.marks.len(),
+            1 => self.marks.len().saturating_sub(1),
+            _ => self.seat.random.random_range(0..=self.marks.len()),
+        };
+        let wanted = self.marks.get(place).copied();
+
+        let mut name = self.new_name();
+        let (asked, said) = self.insist(|it| {
+            let asked = now();
+            let said = it.run(wanted, &name);
+            // Only the last answer was lost, and with it what was restored.
+            if (said.as_ref()).is_err_and(|error| error.to_string().contains("is live")) {
+                it.delete(&name)?;
+                name = it.new_name();
+            }
+            Ok((asked, said?))
+        })?;
+
+        let http = Http::new(&self.seat.target, &name, PATIENCE);
+        let (prints, deeds) = self.insist(|it| it.read(&http).context("it is not at rest"))?;
+        let number = |key| {
+            said[key]
+                .as_u64()
+                .with_context(|| format!("it said {said}"))
+        };
+        self.seat.note(Note::Restored(Restored {
+            asked,
+            wanted,
+            position: number("position")?,
+            hash: u128::from_str_radix(said["hash"].as_str().unwrap_or_default(), 16)?,
+            opened_at: number("opened_at")?,
+            prints,
+            deeds,
+        }));
+        self.delete(&name)
+    }
+
+    fn new_name(&mut self) -> String {
+        self.names += 1;
+        format!("{}-restored-{}", self.seat.world, self.names)
+    }
+
+    fn run(&mut self, wanted: Option<(u64, u128)>, name: &str) -> Result<Json> {
+        let mut command = Command::new(&self.tools.binary);
+        match wanted {
+            Some((position, _)) => command.args(["restore", "--at", &position.to_string()]),
+            None => command.arg("fork"),
+        };
+        let mut urls = self.seat.target.urls.clone();
+        urls.rotate_left(self.seat.any_node());
+        let output = command
+            .args(["--json", "--world", &self.seat.world, "--as", name])
+            .args(["--archive", &self.tools.archive, "--url", &urls.join(",")])
+            .env("REPRISE_TOKEN", &self.seat.target.token)
+            .output()?;
+        let [said, problem] =
+            [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+        ensure!(output.status.success(), "{said}{problem}");
+        Ok(serde_json::from_str(&said)?)
+    }
+
+    fn read(&mut self, http: &Http) -> Option<Contents> {
+        let node = self.seat.any_node();
+        let is_empty = |table| scribe::is_empty(http, node, table);
+        (is_empty("visitor") && is_empty("alarm")).then_some(())?;
+
+        let rows = |sql: String| {
+            let body = http.post(node, "sql", sql.as_bytes()).done()?;
+            packed_rows(&body).ok().map(|(_, rows)| rows)
+        };
+        let prints = (0..SHELVES)
+            .flat_map(|shelf| [Watch::Purses(shelf), Watch::Charms(shelf)])
+            .map(|watch| Some((watch, fingerprint(rows(watch.sql())?))));
+        let newest = format!("SELECT * FROM deed ORDER BY number DESC LIMIT {FORGOTTEN_AT_ONCE}");
+        let mut deeds = rows(newest)?;
+        deeds.reverse();
+        Some((prints.collect::<Option<_>>()?, deeds))
+    }
+
+    fn delete(&mut self, name: &str) -> Result<()> {
+        let http = self.seat.http();
+        self.insist(|it| {
+            http.ask_cluster("DELETE", it.seat.any_node(), &format!("worlds/{name}"));
+            let listing = http.ask_cluster("GET", it.seat.any_node(), "worlds").done();
+            let is_gone = |worlds: &Vec<Json>| worlds.iter().all(|it| it["name"] != name);
+            let is_gone = listing.is_some_and(|it| it["worlds"].as_array().is_some_and(is_gone));
+            is_gone.then_some(()).context("it cannot be deleted")
+        })
+    }
+
+    fn insist<T>(&mut self, mut attempt: impl FnMut(&mut Self) -> Result<T>) -> Result<T> {
+        loop {
+            match attempt(self) {
+                Err(error) if !self.seat.is_out_of_time() => {
+                    self.seat.note(Note::Retried(format!("{error:#}")));
+                    sleep_ms(300);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
