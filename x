@@ -126,6 +126,7 @@ check() {
     cargo build --locked --bin reprise --bin reprise-chaos
     "${CARGO_TARGET_DIR:-target}/debug/reprise-chaos" --seconds 30 --seed 1 --rate 1000
     "${CARGO_TARGET_DIR:-target}/debug/reprise-chaos" --seconds 20 --seed 1 --rate 300 --fleet
+    "${CARGO_TARGET_DIR:-target}/debug/reprise-chaos" --seconds 20 --seed 2 --rate 300 --operator
 }
 
 # They are outside the workspace, and take its versions of whatever they share with it.
