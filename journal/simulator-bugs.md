@@ -226,6 +226,8 @@ Each of these was a check or a generator that asked for more than is promised.
 | 248 | A keyed call was condemned and its caller never told | The owner's condemned input was not a call | Only calls are counted |
 | 5505, 10566 | A client was never served | Five of its eight addresses were silent: machines that had never joined did not get their power back | They do when the storm ends, and refuse connections |
 | 14222; and 200369, 209056, with the archive forced on | An entry was on one disk | The holder had been struck off for meeting a former primary, or for dropping a deleted world | Only a harmed disk is, on meeting the latest primary. The last two were read from their traces, and not run again |
+| 20027 | A world never served | It had been founded on a lost machine, and the lasting fault took a second | No fault lasts while a world is short of a machine |
+| 23443 | An input was condemned before a voter had stopped at it | That was a leaver, whose farewell was committed and not yet run | Those that an open roster dismisses need not have |
 | 12127 | A copy had a state that the history did not | It said that it served just before it ran a poison input | It stays in doubt until it has run it |
 | 1652 | A world kept a voter that was to be replaced | The lasting pause had found no process to pause | Only a fault that struck counts, which is stricter |
 

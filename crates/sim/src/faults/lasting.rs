@@ -87,8 +87,8 @@ impl Simulation {
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
             // Every voter must consent before an input is failed.
             _ if self.poison.is_some() => false,
-            // A machine has been lost already.
-            _ if ledger.harmed().is_some_and(|it| !self.is_in_service(it)) => false,
+            // Some world is short of a machine already.
+            _ if self.checker.worlds().any(|(world, _)| self.has_gap(world)) => false,
             Fault::DiskFull => true,
             _ if self.is_last_resort(victim, fault) => false,
             Fault::DiskStall => true,

@@ -132,18 +132,22 @@ impl Simulation {
 
     /// Whether one of a world's members is gone for good, or has the lasting fault.
     pub(crate) fn has_gap(&self, world: WorldId) -> bool {
-        let is_gone = |&node| !self.is_in_service(node) || self.storm.is_casualty(node);
-        self.checker.ledger.members(world).iter().any(is_gone)
+        (self.checker.ledger.members(world).into_iter()).any(|it| self.is_out(it))
     }
 
-    /// Whether a world was founded on two machines that were gone, before the directory knew.
+    /// Whether a world was founded on a machine that was gone, and on another that is out too.
     pub(crate) fn is_stillborn(&self, world: WorldId) -> bool {
         let voters = self.checker.ledger.voters(world).into_iter();
-        voters.filter(|it| !self.is_in_service(*it)).count() >= 2
+        voters.clone().any(|it| !self.is_in_service(it))
+            && voters.filter(|&it| self.is_out(it)).count() >= 2
             && self
                 .checker
                 .history(world)
                 .is_ok_and(|it| it.entries() == 0)
+    }
+
+    fn is_out(&self, node: NodeId) -> bool {
+        !self.is_in_service(node) || self.storm.is_casualty(node)
     }
 
     pub(super) fn is_beside_a_gap(&self, node: NodeId) -> bool {

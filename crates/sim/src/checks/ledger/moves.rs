@@ -68,6 +68,13 @@ impl Ledger {
         self.seats[&world].all().flat_map(Roster::voters).collect()
     }
 
+    /// The voters that no roster has dismissed. One that has may be committed before any copy runs it.
+    pub(crate) fn lasting_voters(&self, world: WorldId) -> Vec<NodeId> {
+        let mut voters = self.voters(world);
+        voters.retain(|&node| self.open_rosters(world).all(|it| it.is_voter(node)));
+        voters
+    }
+
     pub(crate) fn votes_in(&self, node: NodeId, world: WorldId) -> bool {
         self.roster(world).is_voter(node)
     }
