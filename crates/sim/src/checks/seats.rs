@@ -39,10 +39,16 @@ impl Seats {
 
     /// The latest that is committed, and any that may yet be committed.
     pub(crate) fn open(&self) -> impl Iterator<Item = Roster> {
+        let pending = self.pending().map(|(_, it)| it);
+        [self.roster()].into_iter().chain(pending)
+    }
+
+    /// Those that no copy has run, and that may yet be run.
+    pub(super) fn pending(&self) -> impl Iterator<Item = (Slot, Roster)> {
         let (index, epoch) = self.last_commit;
         let later = self.logged.range((LogIndex(index.0 + 1), Epoch(0))..);
         let alive = later.filter(move |((_, it), _)| *it >= epoch);
-        [self.roster()].into_iter().chain(alive.map(|(_, it)| *it))
+        alive.map(|(slot, it)| (*slot, *it))
     }
 
     /// Those that could have committed the latest entry, though no copy ran it until now.

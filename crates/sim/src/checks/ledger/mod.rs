@@ -250,7 +250,10 @@ impl Ledger {
         for (&(_, world), copy) in self.copies.range(on(node)) {
             require!(
                 CatchUpFirst,
-                !copy.is_trusted() || copy.last() >= copy.owes || !self.votes_in(node, world),
+                !copy.is_trusted()
+                    || copy.last() >= copy.owes
+                    || !self.votes_in(node, world)
+                    || self.has_been_unseated(node, world, copy.roster),
                 "node {node} trusts its copy of world {world}, which ends at entry {} but once \
                  held the committed entry {}",
                 copy.last(),

@@ -44,6 +44,20 @@ impl Ledger {
         Ok(())
     }
 
+    /// Whether a node is right that a roster has taken its vote, though no copy has run that far, as
+    /// when a poison input has stopped them all. Its primary and a quorum must have synced it, and no
+    /// later roster may give the vote back.
+    pub(super) fn has_been_unseated(&self, node: NodeId, world: WorldId, known: Roster) -> bool {
+        let mut pending = self.seats[&world].pending().skip_while(|it| it.1 != known);
+        pending.next().is_some_and(|((index, epoch), roster)| {
+            let holders = self.holders.get(&(world, index, epoch));
+            let is_durable = (holders.zip(self.primaries.get(&(world, epoch)))).is_some_and(
+                |(nodes, primary)| nodes.contains(primary) && is_quorum(roster, nodes),
+            );
+            is_durable && !roster.is_voter(node) && pending.all(|(_, it)| !it.is_voter(node))
+        })
+    }
+
     /// A node has met a peer's present process. If that one's disk has lost an entry, and the node is
     /// still the primary, then it must not count the peer when its own flush of that entry comes.
     pub(crate) fn has_met(&mut self, node: NodeId, peer: NodeId) {
