@@ -1,9 +1,9 @@
 //! Which node suits a copy best.
 //!
-//! In order of importance: one that is up, in a zone of its own, with room, among the world's other
-//! voters' usual partners, and lightly loaded. Load is a sum of squares, one for each of copies,
-//! memory and work. So each is evened out by itself, and no number of idle worlds makes up for two
-//! hot ones on one node.
+//! In order of importance: one that is up, not draining, in a zone of its own, with room, among the
+//! world's other voters' usual partners, and lightly loaded. Load is a sum of squares, one for each
+//! of copies, memory and work. So each is evened out by itself, and no number of idle worlds makes
+//! up for two hot ones on one node.
 
 use std::collections::BTreeMap;
 
@@ -30,8 +30,9 @@ pub(super) struct Site {
 /// Less is better, field by field.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Drawbacks {
-    is_draining: bool,
     is_down: bool,
+    /// It beats one that is down: a world can move off it, but may never start on the other.
+    is_draining: bool,
     /// How many of the world's other voters are in its zone.
     pub(super) neighbours: usize,
     pub(super) is_full: bool,
@@ -78,8 +79,8 @@ impl Chart {
         let (load, extra) = (site.load(), site.load_of(1, weight));
         let cost = squares(load, extra, 1.0) - squares(load, extra, 0.0);
         Drawbacks {
-            is_draining: site.row.is_draining,
             is_down: !site.row.sighting.is_up,
+            is_draining: site.row.is_draining,
             neighbours: self.neighbours(site, others),
             is_full: site.is_too_full_for(weight),
             strains: self.strains(site, others, USUAL_PARTNERS),

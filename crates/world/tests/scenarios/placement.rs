@@ -196,6 +196,17 @@ fn a_fleet_of_any_size_is_even_and_gives_each_node_a_few_dozen_partners_at_most(
 }
 
 #[test]
+fn a_new_world_goes_to_a_draining_node_rather_than_to_one_that_is_down() {
+    let mut fleet = Fleet::new(4, 4, 0);
+    fleet.call(calls::drain(NodeId(2), true));
+    fleet.call(calls::sight(NodeId(3), Sighting::default()));
+
+    fleet.call(calls::create_world("late", &[]));
+
+    assert_eq!(fleet.voters(1), [4, 1, 2].map(NodeId));
+}
+
+#[test]
 fn repair_waits_out_the_grace_and_takes_a_few_at_a_time_those_most_at_risk_first() {
     let mut fleet = Fleet::new(6, 6, 100);
     fleet.call(calls::drain(NodeId(6), true));
