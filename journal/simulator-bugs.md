@@ -188,6 +188,13 @@ can still be lent; it comes right before its borrower serves. With only that cha
 move there are three others to ask, and it took the first that was not the best, which had next to nothing. It now takes the second
 best. Both storms pass with that switched on in the calm.
 
+**A new world went to a dead machine while a live one was draining** (upkeep; 15743 and 62298 at "Keep announcing in large runs
+while the world is behind"). Placement ranked draining as worse than down, so the world began with two voters. One rebooted and waited
+for the dead one, so there was no primary and no repair, and the lasting fault then took a second. In 25097 the same choice, beside a
+loss that the directory had not heard of, founded a world on two dead machines, which the row for 617 below excuses. Down is now the
+worse. With that changed for only the world in question, the first two elect a primary within 40 ms and pass. A test of placement keeps
+watch, and no planted bug.
+
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 
@@ -226,8 +233,9 @@ Each of these was a check or a generator that asked for more than is promised.
 | 248 | A keyed call was condemned and its caller never told | The owner's condemned input was not a call | Only calls are counted |
 | 5505, 10566 | A client was never served | Five of its eight addresses were silent: machines that had never joined did not get their power back | They do when the storm ends, and refuse connections |
 | 14222; and 200369, 209056, with the archive forced on | An entry was on one disk | The holder had been struck off for meeting a former primary, or for dropping a deleted world | Only a harmed disk is, on meeting the latest primary. The last two were read from their traces, and not run again |
-| 20027 | A world never served | It had been founded on a lost machine, and the lasting fault took a second | No fault lasts while a world is short of a machine |
+| 20027, 94443 | A world never served | It had been founded on a lost machine, and the lasting fault took a second | No fault lasts while a world is short of a machine |
 | 23443 | An input was condemned before a voter had stopped at it | That was a leaver, whose farewell was committed and not yet run | Those that an open roster dismisses need not have |
+| 39564 | A rolled-back voter trusted a short log | It had left. Its farewell was committed, but a poison input kept every copy from running that far, and the ledger learns of commits by execution | A copy is no voter if it has recorded a roster without itself that the primary and a quorum have synced, and no later one seats it |
 | 12127 | A copy had a state that the history did not | It said that it served just before it ran a poison input | It stays in doubt until it has run it |
 | 1652 | A world kept a voter that was to be replaced | The lasting pause had found no process to pause | Only a fault that struck counts, which is stricter |
 
