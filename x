@@ -2,6 +2,7 @@
 # Builds, tests and shows Reprise, first installing whatever this machine lacks.
 set -euo pipefail
 cd "$(dirname "$0")"
+target=${CARGO_TARGET_DIR:-target}
 
 usage() {
     cat <<'END'
@@ -91,7 +92,7 @@ prepare_clients() {
 # Installing Debian's package would start a Prometheus server, so only the one tool is taken from it.
 prepare_promtool() {
     local tools
-    tools=$(realpath -m "${CARGO_TARGET_DIR:-target}/tools")
+    tools=$(realpath -m "$target/tools")
     PATH="$PATH:$tools/usr/bin"
     have promtool && return
     have apt-get || fail "install Prometheus's promtool, and try again"
@@ -103,7 +104,7 @@ prepare_promtool() {
 
 # The S3 server that backups are tested against.
 prepare_s3() {
-    local home=${CARGO_TARGET_DIR:-target}/s3
+    local home=$target/s3
     [ -x "$home/bin/flask" ] && return
     python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv
     python3 -m venv "$home"
@@ -116,17 +117,39 @@ check() {
     have psql || install_packages postgresql-client
     prepare_clients
     prepare_s3
-    npm run --silent check
-    cargo fmt --all --check
-    cargo clippy --locked --workspace --all-targets -- -D warnings
-    check_fuzz_targets
+    prepare_fuzz_targets
+
+    echo "Linting and building, which takes some minutes the first time."
+    side_by_side check_format check_lints check_fuzz_targets build_tests build_planted
     cargo test --locked --workspace --no-fail-fast "$@"
     same_trace
     planted
-    cargo build --locked --bin reprise --bin reprise-chaos
-    "${CARGO_TARGET_DIR:-target}/debug/reprise-chaos" --seconds 30 --seed 1 --rate 1000
-    "${CARGO_TARGET_DIR:-target}/debug/reprise-chaos" --seconds 20 --seed 1 --rate 300 --fleet
-    "${CARGO_TARGET_DIR:-target}/debug/reprise-chaos" --seconds 20 --seed 2 --rate 300 --operator
+    "$target/debug/reprise-chaos" --seconds 30 --seed 1 --rate 1000
+    "$target/debug/reprise-chaos" --seconds 20 --seed 1 --rate 300 --fleet
+    "$target/debug/reprise-chaos" --seconds 20 --seed 2 --rate 300 --operator
+}
+
+# No one build keeps every core busy. A pipeline fails if any part does, and Ctrl-C ends them all.
+side_by_side() {
+    [ $# = 0 ] || "$1" >&2 | side_by_side "${@:2}"
+}
+
+check_format() {
+    npm run --silent check
+    cargo fmt --all --check
+}
+
+# In a folder of its own, or it would wait for the tests' build.
+check_lints() {
+    cargo clippy --quiet --locked --workspace --all-targets --target-dir "$target/lints" -- -D warnings
+}
+
+build_tests() {
+    cargo build --locked --workspace --all-targets
+}
+
+build_planted() {
+    cargo build --locked --profile planted -p reprise-sim --features planted --bin planted
 }
 
 # They are outside the workspace, and take its versions of whatever they share with it.
@@ -136,21 +159,21 @@ prepare_fuzz_targets() {
 }
 
 check_fuzz_targets() {
-    prepare_fuzz_targets
     cargo fmt --manifest-path fuzz/Cargo.toml --check
-    cargo clippy --manifest-path fuzz/Cargo.toml --all-targets -- -D warnings
+    cargo clippy --quiet --manifest-path fuzz/Cargo.toml --all-targets --target-dir "$target/fuzz-lints" -- -D warnings
 }
 
 # The same seeds must leave the same trace in another process, built another way.
 same_trace() {
     local seeds=(sim --seeds 0..40) plain optimised
-    plain=$("${CARGO_TARGET_DIR:-target}/debug/reprise" "${seeds[@]}")
+    plain=$("$target/debug/reprise" "${seeds[@]}")
     optimised=$(planted "${seeds[@]}")
     [ "${plain##* }" = "${optimised##* }" ] || fail "the simulator's traces differ: $plain $optimised"
 }
 
 planted() {
-    cargo run --locked --profile planted -p reprise-sim --features planted --bin planted -- "$@"
+    build_planted
+    "$target/planted/planted" "$@"
 }
 
 build() {
@@ -159,12 +182,12 @@ build() {
 
 bench() {
     build --bin reprise-bench
-    exec "${CARGO_TARGET_DIR:-target}/release/reprise-bench" "$@"
+    exec "$target/release/reprise-bench" "$@"
 }
 
 chaos() {
     build --bin reprise-chaos
-    exec "${CARGO_TARGET_DIR:-target}/release/reprise-chaos" "$@"
+    exec "$target/release/reprise-chaos" "$@"
 }
 
 prepare_fuzzing() {
@@ -179,12 +202,12 @@ prepare_fuzzing() {
 # Any sanitizer lets libFuzzer see allocations, and this one slows nothing down. Its search for leaks
 # is turned off by the variable, since libFuzzer's own flag for that turns off the limit too.
 fuzz() {
-    local targets=${1:-all} seconds=${2:-60} target
+    local targets=${1:-all} seconds=${2:-60} name
     prepare_fuzzing
     cargo run --manifest-path fuzz/Cargo.toml --example seeds
     [ "$targets" = all ] && targets=$(cargo fuzz list)
-    for target in $targets; do
-        LSAN_OPTIONS=detect_leaks=0 cargo +nightly fuzz run --sanitizer leak --codegen-units 16 "$target" -- \
+    for name in $targets; do
+        LSAN_OPTIONS=detect_leaks=0 cargo +nightly fuzz run --sanitizer leak --codegen-units 16 "$name" -- \
             -max_total_time="$seconds" -max_len=20000 -len_control=20 -timeout=30 \
             -malloc_limit_mb=64 -print_final_stats=1
     done
