@@ -91,6 +91,15 @@ pub struct Job {
 }
 
 impl Job {
+    fn new(name: &'static str, work: impl FnOnce() -> Vec<Effect> + Send + 'static) -> Self {
+        Self {
+            name,
+            vital_to: None,
+            is_remote: false,
+            work: Box::new(work),
+        }
+    }
+
     /// Does the work.
     pub fn run(self) -> Vec<Effect> {
         (self.work)()
@@ -99,13 +108,7 @@ impl Job {
 
 impl Effect {
     pub(crate) fn job(name: &'static str, work: impl FnOnce() -> Effect + Send + 'static) -> Self {
-        let work = Box::new(|| vec![work()]);
-        Self::Run(Job {
-            name,
-            vital_to: None,
-            is_remote: false,
-            work,
-        })
+        Self::Run(Job::new(name, || vec![work()]))
     }
 
     pub(crate) fn vital_job(
@@ -113,12 +116,9 @@ impl Effect {
         name: &'static str,
         work: impl FnOnce() -> Effect + Send + 'static,
     ) -> Self {
-        let work = Box::new(|| vec![work()]);
         Self::Run(Job {
-            name,
             vital_to: Some(world),
-            is_remote: false,
-            work,
+            ..Job::new(name, || vec![work()])
         })
     }
 
@@ -126,26 +126,17 @@ impl Effect {
         name: &'static str,
         work: impl FnOnce() -> Effect + Send + 'static,
     ) -> Self {
-        let work = Box::new(|| vec![work()]);
         Self::Run(Job {
-            name,
-            vital_to: None,
             is_remote: true,
-            work,
+            ..Job::new(name, || vec![work()])
         })
     }
 
     /// Drops something on another thread, since freeing a world takes seconds.
     pub(crate) fn discard(large: impl Send + 'static) -> Self {
-        let work = Box::new(|| {
+        Self::Run(Job::new("discard", || {
             drop(large);
             Vec::new()
-        });
-        Self::Run(Job {
-            name: "discard",
-            vital_to: None,
-            is_remote: false,
-            work,
-        })
+        }))
     }
 }
