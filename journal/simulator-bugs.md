@@ -236,6 +236,7 @@ Each of these was a check or a generator that asked for more than is promised.
 | 20027, 94443 | A world never served | It had been founded on a lost machine, and the lasting fault took a second | No fault lasts while a world is short of a machine |
 | 23443 | An input was condemned before a voter had stopped at it | That was a leaver, whose farewell was committed and not yet run | Those that an open roster dismisses need not have |
 | 39564 | A rolled-back voter trusted a short log | It had left. Its farewell was committed, but a poison input kept every copy from running that far, and the ledger learns of commits by execution | A copy is no voter if it has recorded a roster without itself that the primary and a quorum have synced, and no later one seats it |
+| 4843 | One fixed binary was not enough | It was on a leaver, which had lost its vote and runs only what a voter has. The directory still lists such a node as a voter | The operator goes on until one that stays has it |
 | 12127 | A copy had a state that the history did not | It said that it served just before it ran a poison input | It stays in doubt until it has run it |
 | 1652 | A world kept a voter that was to be replaced | The lasting pause had found no process to pause | Only a fault that struck counts, which is stricter |
 

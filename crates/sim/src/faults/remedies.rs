@@ -55,7 +55,8 @@ impl Simulation {
             .as_ref()
             .expect("only poison calls the operator");
         let voters = self.voters(poison.world);
-        let is_cured = voters.iter().any(|voter| poison.fixed.contains(voter));
+        let lasting = self.checker.ledger.lasting_voters(poison.world);
+        let is_cured = lasting.iter().any(|voter| poison.fixed.contains(voter));
         let canary = self
             .read_copies(poison.world)
             .pop()
