@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use reprise_tls::Trust;
 use serde_json::Value as Json;
 use ureq::http::Request;
@@ -170,12 +170,34 @@ impl Cluster {
 
     /// Waits to catch every copy at one position, and says whether their hashes are the same there.
     pub fn copies_agree(&self, world: &str) -> Result<bool> {
-        wait_for("the copies to be level", ELECTION_TIMEOUT, || {
-            let statuses = (0..self.urls.len()).map(|node| self.status(node, world).ok());
-            let statuses: Vec<Json> = statuses.collect::<Option<_>>()?;
-            let are_same = |key| statuses.iter().all(|it| it[key] == statuses[0][key]);
-            are_same("position").then(|| are_same("hash"))
-        })
+        self.moving_copies_agree(world, || None)
+    }
+
+    /// The same, for a world that may move meanwhile. After each failure, `locate` may give the
+    /// URLs of the nodes that have it now.
+    pub fn moving_copies_agree(
+        &self,
+        world: &str,
+        locate: impl Fn() -> Option<Vec<String>>,
+    ) -> Result<bool> {
+        let (mut homes, mut last) = (self.clone(), String::new());
+        let agree = wait_for("the copies to be level", ELECTION_TIMEOUT, || {
+            let agree = homes.compare_copies(world);
+            if let Err(error) = &agree {
+                last = format!("{error:#}");
+                locate().into_iter().for_each(|urls| homes.urls = urls);
+            }
+            agree.ok()
+        });
+        agree.context(last)
+    }
+
+    fn compare_copies(&self, world: &str) -> Result<bool> {
+        let status = |node| (self.status(node, world)).with_context(|| self.urls[node].clone());
+        let statuses: Vec<_> = (0..self.urls.len()).map(status).collect::<Result<_>>()?;
+        let are_same = |key| statuses.iter().all(|it| it[key] == statuses[0][key]);
+        ensure!(are_same("position"), "{}", Json::from(statuses));
+        Ok(are_same("hash"))
     }
 
     /// Whose word to take for a node's certificate.

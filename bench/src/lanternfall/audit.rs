@@ -22,6 +22,7 @@ pub(super) fn check(
     map: &Map,
     deeds: &[Deed],
     replay: &mut Replay,
+    locate: impl Fn() -> Option<Vec<String>>,
 ) -> Result<Losses> {
     let Replay {
         model, findings, ..
@@ -50,7 +51,7 @@ pub(super) fn check(
     let crafted = model.ledger.items_crafted;
     findings.note(same("items held or burned", accounted_for, crafted));
 
-    let copies_agree = venue.cluster.copies_agree(&venue.world)?;
+    let copies_agree = venue.cluster.moving_copies_agree(&venue.world, locate)?;
     findings.note(same("whether the copies agree", copies_agree, true));
     Ok(Losses::of(deeds, &ledgers, &veins))
 }

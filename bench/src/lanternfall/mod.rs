@@ -233,9 +233,19 @@ impl Ending {
     }
 
     pub(crate) fn check(self, venue: &Venue) -> Result<History> {
+        self.check_moving(venue, || None)
+    }
+
+    /// For a world that may leave the venue's nodes. `locate` gives the URLs of its present voters.
+    pub(crate) fn check_moving(
+        self,
+        venue: &Venue,
+        locate: impl Fn() -> Option<Vec<String>>,
+    ) -> Result<History> {
         venue.announce(format_args!("Checking {} actions", self.notes.deeds.len()));
         let mut replay = Model::replay(&self.notes);
-        let losses = audit::check(venue, &self.commons.map, &self.notes.deeds, &mut replay)?;
+        let (map, deeds) = (&self.commons.map, &self.notes.deeds);
+        let losses = audit::check(venue, map, deeds, &mut replay, locate)?;
         Ok(History {
             size: self.size,
             seed: self.seed,

@@ -75,6 +75,11 @@ impl Atlas {
         names.filter_map(|it| self.urls.get(it).cloned()).collect()
     }
 
+    /// The same, if the world is listed.
+    pub(super) fn find(&self, world: &str) -> Option<Vec<String>> {
+        Some(self.voters(world)).filter(|it| !it.is_empty())
+    }
+
     /// How many worlds have a voter on this node.
     pub(super) fn votes_of(&self, url: &str) -> usize {
         let is_there = |name: &String| self.urls.get(name).is_some_and(|it| it == url);
@@ -84,8 +89,7 @@ impl Atlas {
 
     /// A world, on those nodes alone that have it.
     pub(super) fn home(&self, fleet: &Venue, world: &str) -> Result<Venue> {
-        let voters = Some(self.voters(world)).filter(|it| !it.is_empty());
-        let voters = voters.with_context(|| format!("{world} is not listed"))?;
+        let voters = self.find(world).with_context(|| format!("{world} is not listed"))?;
         Ok(fleet.beside(world, voters, 0))
     }
 }

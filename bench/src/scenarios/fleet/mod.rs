@@ -94,7 +94,9 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         busy.iter().zip(endings),
         WORLDS_AT_ONCE,
         |(realm, ending)| {
-            let checked = ending.check(&atlas.home(&venue, &realm.name)?);
+            // With the players gone every world weighs less, so the fleet balances itself afresh.
+            let locate = || Atlas::read(&venue.cluster).ok()?.find(&realm.name);
+            let checked = ending.check_moving(&atlas.home(&venue, &realm.name)?, locate);
             checked.with_context(|| realm.name.clone())
         },
     )?;
