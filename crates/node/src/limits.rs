@@ -88,6 +88,10 @@ pub(crate) const MAX_UNANNOUNCED: usize = 256;
 pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 4;
 /// The recent changes that a copy keeps, so that clients can resume their views.
 pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
+/// A smaller world keeps only as much as its rows weigh, or this...
+pub(crate) const LEAST_HISTORY_BYTES: usize = 1 << 20;
+/// ...of the changes that are older than this, which is longer than a failover.
+pub(crate) const FRESH_HISTORY: Duration = Duration::from_secs(3);
 /// A resume may read this many times what a query may on the world's own thread, since a player in
 /// a crowd misses thousands of changes in a second.
 pub(crate) const RESUME_ROWS_FACTOR: usize = 25;

@@ -89,7 +89,9 @@ impl Atlas {
 
     /// A world, on those nodes alone that have it.
     pub(super) fn home(&self, fleet: &Venue, world: &str) -> Result<Venue> {
-        let voters = self.find(world).with_context(|| format!("{world} is not listed"))?;
+        let voters = self
+            .find(world)
+            .with_context(|| format!("{world} is not listed"))?;
         Ok(fleet.beside(world, voters, 0))
     }
 }

@@ -9,7 +9,7 @@ use std::collections::btree_map::Entry;
 use reprise_query::{Budget, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
 use reprise_store::{Change, Tables};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, Position, TableId, TableKind};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, Position, TableId, TableKind};
 use reprise_world::{Event, Output};
 
 use super::quotas::Permit;
@@ -18,13 +18,16 @@ use super::resumes::{Missed, Resume, Resumes};
 use super::{ExecutorEvent, ToExecutor, Watch};
 use crate::gateway::{Done, Ticket, Watching};
 use crate::limits::{
-    MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES, MAX_READER_UNINDEXED, ROWS_PER_QUERY,
+    FRESH_HISTORY, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES,
+    MAX_READER_UNINDEXED, ROWS_PER_QUERY,
 };
 use crate::{Config, Effect, GatewayId};
 
 pub(super) struct Views {
     feeds: Feeds,
     history: History,
+    /// A position, and when the changes up to it will no longer be fresh.
+    ageing: (Position, Moment),
     /// How many feeds each gateway holds.
     held: Vec<usize>,
     /// Each viewer's part of the comparisons that are made on every change, if it is any.
@@ -48,6 +51,7 @@ impl Views {
         let mut views = Self {
             feeds: Feeds::new(seed, config.tuning.advance_bytes),
             history: History::new(MAX_HISTORY_BYTES),
+            ageing: (position, Moment(0)),
             held: vec![0; config.gateways.into()],
             unindexed: BTreeMap::new(),
             loading: BTreeMap::new(),
@@ -83,6 +87,16 @@ impl Views {
         events: &[Event],
     ) {
         self.history.record(from, to, changes, rows_of(events));
+    }
+
+    /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
+    pub(super) fn age_history(&mut self, tables: &Tables, position: Position, now: Moment) {
+        let (through, stale_at) = self.ageing;
+        if now >= stale_at {
+            let bytes = LEAST_HISTORY_BYTES.max(tables.logical_bytes() as usize);
+            self.history.shrink(bytes, through);
+            self.ageing = (position, now + FRESH_HISTORY);
+        }
     }
 
     pub(super) fn advance(&mut self, tables: &Tables, output: &Output) -> FeedChanges {

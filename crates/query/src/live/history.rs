@@ -73,7 +73,28 @@ impl History {
                 },
             );
         }
-        self.forget_oldest();
+        if self.boundaries.len() > MAX_HISTORY_ENTRIES {
+            self.boundaries.pop_front();
+        }
+        self.shrink(self.max_bytes, to);
+    }
+
+    /// Forgets its oldest changes until it holds no more than `bytes`, but none after `through`.
+    pub fn shrink(&mut self, bytes: usize, through: Position) {
+        while let Some((position, table)) = self.oldest_segment()
+            && (self.bytes > bytes && position <= through || position <= self.boundaries[0])
+        {
+            let segments = self.tables.get_mut(&table).expect("it was just found");
+            segments.pop_front();
+            if segments.is_empty() {
+                self.tables.remove(&table);
+            }
+            self.count_bytes();
+            let stale = self
+                .boundaries
+                .partition_point(|&boundary| boundary < position);
+            self.boundaries.drain(..stale);
+        }
     }
 
     /// What has happened since `from`, in a form that another thread can read while this goes on.
@@ -114,26 +135,6 @@ impl History {
         self.bytes = self.bytes.saturating_sub(segment.size());
         segment.push(position, step);
         self.bytes += segment.size();
-    }
-
-    fn forget_oldest(&mut self) {
-        if self.boundaries.len() > MAX_HISTORY_ENTRIES {
-            self.boundaries.pop_front();
-        }
-        while let Some((position, table)) = self.oldest_segment()
-            && (self.bytes > self.max_bytes || position <= self.boundaries[0])
-        {
-            let segments = self.tables.get_mut(&table).expect("it was just found");
-            segments.pop_front();
-            if segments.is_empty() {
-                self.tables.remove(&table);
-            }
-            self.count_bytes();
-            let stale = self
-                .boundaries
-                .partition_point(|&boundary| boundary < position);
-            self.boundaries.drain(..stale);
-        }
     }
 
     /// The segment whose loss costs the fewest positions, as its last position and its table.

@@ -95,6 +95,20 @@ fn old_positions_are_forgotten_and_recent_ones_kept() {
 }
 
 #[test]
+fn shrinking_spares_the_changes_after_a_position() {
+    let (mut game, mut history) = (Game::with_crowd(1000), History::new(200_000));
+    walk(&mut game, &mut history, 0..1000);
+    let can_resume = |history: &mut History, from| history.since(Position(from)).is_some();
+
+    history.shrink(history.bytes(), Position(10_000));
+    assert!(can_resume(&mut history, 0));
+
+    history.shrink(0, Position(8000));
+    assert!(!can_resume(&mut history, 0));
+    assert!(can_resume(&mut history, 8000));
+}
+
+#[test]
 fn a_resume_pays_for_its_own_changes_and_not_for_everyone_elses() {
     let (mut game, mut history) = (Game::with_crowd(1000), History::new(64 << 20));
     walk(&mut game, &mut history, 0..5000);

@@ -38,6 +38,9 @@ impl Running {
         if let Some(since) = self.waiting_since.take() {
             self.fan_out(since, effects);
             self.announce_bars(since, effects);
+            if let Some(views) = &mut self.views {
+                views.age_history(self.world.tables(), self.world.position(), since);
+            }
             (self.meter).on_work(self.world.tables().schema(), &self.output, since);
         }
 
