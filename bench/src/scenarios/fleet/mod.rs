@@ -30,9 +30,12 @@ const ENTRY_SLACK: Duration = Duration::from_secs(10);
 /// The shape of the fleet. `--players` is those of its first world.
 #[derive(clap::Args)]
 pub(crate) struct Plan {
-    /// How many worlds. The last quarter have no players
+    /// How many worlds
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(4..))]
     worlds: u32,
+    /// How many of them have players [default: three quarters]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    inhabited: Option<u32>,
     /// How many nodes to start, unless --url names some
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(4..))]
     nodes: u32,
@@ -55,6 +58,10 @@ pub(crate) struct Plan {
 
 pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     ensure!(plan.number < plan.of, "--number must be less than --of");
+    ensure!(
+        plan.of <= plan.inhabited() && plan.inhabited() < plan.worlds,
+        "each generator needs a world with players, and one world must have none"
+    );
     let module = Venue::module(options, "lanternfall")?;
     let mut venue = match options.url.is_empty() {
         true => Venue::local(
@@ -115,7 +122,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
 impl Plan {
     /// This generator's worlds, the busiest first.
     fn realms(&self, options: &Options, seed: u64) -> impl Iterator<Item = Realm> {
-        let (first, inhabited) = (Self::first_players(options), self.worlds - self.worlds / 4);
+        let (first, inhabited) = (Self::first_players(options), self.inhabited());
         let run = rand::random::<u16>();
         let ranks = (1 + self.number..=self.worlds).step_by(self.of as usize);
         ranks.map(move |rank| Realm {
@@ -127,6 +134,10 @@ impl Plan {
             },
             seed: seed.wrapping_add(rank.into()),
         })
+    }
+
+    fn inhabited(&self) -> u32 {
+        self.inhabited.unwrap_or(self.worlds - self.worlds / 4)
     }
 
     fn first_players(options: &Options) -> u32 {
