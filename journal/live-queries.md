@@ -6,7 +6,7 @@ A busy world makes about 75,000 row changes a second, and we want room for 250,0
 tens of thousands of distinct live queries. Matching runs on the world's own thread, because joins
 need the tables as they are just after the batch, so it has about a microsecond for each change.
 
-Figures are from `cargo run --release -p reprise-query --example measure`: 10,000 players with 31
+Figures are from `cargo run --release -p reprise-query --example matching`: 10,000 players with 31
 queries each (three for each of nine chunks, one of them a join, and four on their own rows), which
 is 45,292 distinct feeds. Each is the range of three runs on a busy 32-core machine (load 30 to 45).
 

@@ -1,7 +1,7 @@
 //! Times live queries on a world shaped like Lanternfall's busy one. The figures in
 //! `journal/live-queries.md` come from here.
 //!
-//!     cargo run --release -p reprise-query --example measure -- [PLAYERS]
+//!     cargo run --release -p reprise-query --example matching -- [PLAYERS]
 
 // This is a stopwatch, and no part of what the simulator runs.
 #![allow(clippy::disallowed_methods)]
