@@ -110,6 +110,10 @@ pub(crate) enum Note {
         node: usize,
         was_accepted: bool,
     },
+    /// Whether the archive reached back to the world's beginning, with no gap, at the end of the run.
+    Archived {
+        is_whole: bool,
+    },
 }
 
 /// A world that was made from the archive, and what it was found to hold.

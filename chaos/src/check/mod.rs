@@ -101,6 +101,7 @@ fn check_plain(at: Time, note: &Note, report: &mut Report) {
         Note::TriedRevoked { was_accepted, .. } => {
             report.expect(Check::Revocations, !was_accepted, story);
         }
+        Note::Archived { is_whole } => report.expect(Check::Restores, *is_whole, story),
         Note::Upgraded { .. } => report.count("editions published", 1),
         Note::Episode(_) => report.count("episodes of faults", 1),
         _ => {}

@@ -175,6 +175,10 @@ impl Load {
                 _ => operator::upgrade(seat, &other),
             });
             seat(&mut self.players, "operator".into(), operator)?;
+            if target.is_fleet {
+                let shuffler = Box::new(operator::shuffle_read_copies);
+                seat(&mut self.players, "shuffler".into(), shuffler)?;
+            }
         }
         seat(
             &mut self.scribes,

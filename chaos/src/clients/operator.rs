@@ -1,4 +1,5 @@
-//! An operator who never waits for a quiet moment: to change the schema, or to revoke a token.
+//! An operator who never waits for a quiet moment: to change the schema, move a read copy or revoke
+//! a token.
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -52,6 +53,23 @@ pub(super) fn upgrade(mut seat: Seat, tools: &Tools) {
             other => Note::Nonsense(format!("a publish got {other:?}")),
         };
         seat.note(note);
+    }
+}
+
+/// Gives the world read copies and takes them away. The other clients come upon them by chance.
+pub(super) fn shuffle_read_copies(mut seat: Seat) {
+    let http = seat.http();
+    while !seat.is_stopping() {
+        sleep_ms(seat.random.random_range(0..3000));
+        let listing = http.ask_cluster("GET", seat.any_node(), "nodes").done();
+        let nodes = listing.as_ref().and_then(|it| it["nodes"].as_array());
+        let node = nodes.and_then(|it| it.choose(&mut seat.random));
+        if let Some(name) = node.and_then(|it| it["name"].as_str()) {
+            let method = if seat.one_in(2) { "PUT" } else { "DELETE" };
+            let path = format!("worlds/{}/copies/{name}", seat.world);
+            // It is refused for a node that votes.
+            http.ask_cluster(method, seat.any_node(), &path);
+        }
     }
 }
 

@@ -39,6 +39,7 @@ pub(super) fn restore(seat: Seat, tools: &Tools) {
         restorer.take_marks();
         outcome = restorer.restore_one();
     }
+    let outcome = outcome.and_then(|()| restorer.note_reach());
     let problem = outcome.as_ref().err().map(|it| format!(": {it:#}"));
     let what = format!("the last restore{}", problem.unwrap_or_default());
     restorer.seat.finish(&what, outcome.is_ok());
@@ -66,7 +67,7 @@ impl Restorer<'_> {
         let mut name = self.new_name();
         let (asked, said) = self.insist(|it| {
             let asked = now();
-            let said = it.run(wanted, &name);
+            let said = it.send(wanted, &name);
             // Only the last answer was lost, and with it what was restored.
             if (said.as_ref()).is_err_and(|error| error.to_string().contains("is live")) {
                 it.delete(&name)?;
@@ -99,17 +100,29 @@ impl Restorer<'_> {
         format!("{}-restored-{}", self.seat.world, self.names)
     }
 
-    fn run(&mut self, wanted: Option<(u64, u128)>, name: &str) -> Result<Json> {
-        let mut command = Command::new(&self.tools.binary);
-        match wanted {
-            Some((position, _)) => command.args(["restore", "--at", &position.to_string()]),
-            None => command.arg("fork"),
-        };
+    fn note_reach(&mut self) -> Result<()> {
+        let said = self.run(&["backups"])?;
+        let stretches = said["backups"].as_array().context("it lists nothing")?;
+        let is_whole = matches!(&stretches[..], [only] if only["from"] == "the beginning");
+        self.seat.note(Note::Archived { is_whole });
+        Ok(())
+    }
+
+    fn send(&mut self, wanted: Option<(u64, u128)>, name: &str) -> Result<Json> {
         let mut urls = self.seat.target.urls.clone();
         urls.rotate_left(self.seat.any_node());
-        let output = command
-            .args(["--json", "--world", &self.seat.world, "--as", name])
-            .args(["--archive", &self.tools.archive, "--url", &urls.join(",")])
+        let (url, name) = (format!("--url={}", urls.join(",")), format!("--as={name}"));
+        match wanted {
+            Some((position, _)) => self.run(&["restore", &format!("--at={position}"), &url, &name]),
+            None => self.run(&["fork", &url, &name]),
+        }
+    }
+
+    fn run(&self, arguments: &[&str]) -> Result<Json> {
+        let output = Command::new(&self.tools.binary)
+            .args(arguments)
+            .args(["--json", "--world", &self.seat.world])
+            .args(["--archive", &self.tools.archive])
             .env("REPRISE_TOKEN", &self.seat.target.token)
             .output()?;
         let [said, problem] =

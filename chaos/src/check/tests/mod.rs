@@ -231,6 +231,13 @@ fn a_restored_world_that_is_not_the_past_is_caught() {
 }
 
 #[test]
+fn a_gap_in_the_archive_is_caught() {
+    is_caught(Check::Restores, |story| {
+        story.note(Note::Archived { is_whole: false })
+    });
+}
+
+#[test]
 fn a_revoked_token_that_works_is_caught() {
     is_caught(Check::Revocations, |story| {
         *last!(story, Note::TriedRevoked { was_accepted, .. } => was_accepted) = true
