@@ -31,6 +31,8 @@ pub(super) struct Election {
     epoch: Epoch,
     failures: u32,
     is_reluctant: bool,
+    /// Whether the last primary that this copy knew of was itself.
+    has_led: bool,
 }
 
 impl Group {
@@ -56,7 +58,8 @@ impl Group {
         if self.primary().is_none() {
             self.seek_primary(turn);
         }
-        if self.primary().is_some() {
+        if let Some(primary) = self.primary() {
+            self.make_way_for(primary, turn);
             self.election.campaign_at = None;
             self.election.notice_at = None;
             self.election.failures = 0;
@@ -65,6 +68,17 @@ impl Group {
             self.request_failover(None, turn);
         }
         self.election.epoch = self.epoch();
+    }
+
+    /// A voter that cannot hear the new primary would go on believing in this one, and its players
+    /// would see nothing more until one of them made a call.
+    fn make_way_for(&mut self, primary: NodeId, turn: &mut Turn<'_>) {
+        let is_primary = self.is_primary();
+        if std::mem::replace(&mut self.election.has_led, is_primary) && !is_primary {
+            for voter in turn.other_voters().filter(|&it| it != primary) {
+                turn.send(voter, Message::Leaderless);
+            }
+        }
     }
 
     fn seek_primary(&mut self, turn: &mut Turn<'_>) {
