@@ -195,6 +195,11 @@ loss that the directory had not heard of, founded a world on two dead machines, 
 worse. With that changed for only the world in question, the first two elect a primary within 40 ms and pass. A test of placement keeps
 watch, and no planted bug.
 
+**A voter served a view that had stopped** (liveness; 306229 at "Journal a world placed on a dead machine…"). The primary handed over to a
+node that the third voter could not hear. That one went on believing in the old primary, which corrected it only when it forwarded a
+call, and its player made none. A deposed primary now says so once it knows its heir. With that switched on for only that epoch, the voter
+turns its player away 0.7 s later and the run passes. It is said once, so a reset of that link in the same instant would bring the wait back.
+
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 
