@@ -72,27 +72,37 @@ impl Copies {
             for (_, other) in outages.iter().filter(|(other, _)| other > node) {
                 blackouts.push(span.start.max(other.start)..span.end.min(other.end));
             }
-            blackouts.extend(
-                self.last_followed(*node, span)
-                    .map(|until| span.start..until),
-            );
+            blackouts.extend(self.followed(*node, span));
         }
         blackouts.retain(|span| !span.is_empty());
         blackouts
     }
 
-    /// The last time in a span that another node was known to be in an epoch of this one's.
-    fn last_followed(&self, primary: usize, span: &Range<Time>) -> Option<Time> {
+    /// The parts of a span in which another node was known to be in an epoch of this one's.
+    fn followed(&self, primary: usize, span: &Range<Time>) -> Vec<Range<Time>> {
         let place = |time| self.statuses.partition_point(|(at, _)| *at < time);
         let follows = |it: &&Status| {
             let is_replica = it.node != primary && it.role == Role::Replica;
             is_replica && self.primaries.get(&it.epoch) == Some(&primary)
         };
         let within = self.statuses[place(span.start)..place(span.end)].iter();
-        within
-            .map(|(_, status)| status)
-            .filter(follows)
-            .map(|it| it.asked)
-            .max()
+        let mut last_by_epoch = FxHashMap::default();
+        for status in within.map(|(_, status)| status).filter(follows) {
+            let last = last_by_epoch.entry(status.epoch).or_default();
+            *last = status.asked.max(*last);
+        }
+        let part = |(epoch, last)| span.start.max(self.reign_start(primary, epoch))..last;
+        last_by_epoch.into_iter().map(part).collect()
+    }
+
+    /// When the other two were first known to be unable to commit under an earlier primary. That may
+    /// be in the middle of an outage, since a node whose disk has stalled can still stand for election.
+    fn reign_start(&self, primary: usize, epoch: u64) -> Time {
+        let is_own = |epoch: &u64| self.primaries.get(epoch) == Some(&primary);
+        let first = (0..=epoch).rev().take_while(is_own).last().unwrap_or(epoch);
+        let shows_it = |(_, it): &&(Time, Status)| {
+            it.epoch >= first && (it.node != primary || it.role == Role::Primary)
+        };
+        self.statuses.iter().find(shows_it).map_or(0, |(at, _)| *at)
     }
 }

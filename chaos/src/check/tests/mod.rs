@@ -45,8 +45,20 @@ fn a_reply_while_both_replicas_are_stalled_is_caught() {
 #[test]
 fn a_reply_while_the_primary_is_stalled_and_still_followed_is_caught() {
     is_caught(Check::DurableFirst, |story| {
+        story.begin_in_epoch(0, 1);
         story.fault(Note::Outage { node: 0, since: 0 })
     });
+}
+
+#[test]
+fn a_reply_from_the_last_primary_while_a_stalled_node_stands_for_election_is_fine() {
+    let mut story = Story::honest();
+    story.begin_in_epoch(1, 0);
+    story.fault(Note::Outage { node: 0, since: 0 });
+    story
+        .faults
+        .retain(|line| !matches!(line.note, Note::Outage { node: 1.., .. }));
+    assert_eq!(story.check().broken(), []);
 }
 
 #[test]

@@ -203,6 +203,19 @@ impl Story {
         });
     }
 
+    /// Before all else, a node was seen to be the primary.
+    pub(super) fn begin_in_epoch(&mut self, node: usize, epoch: u64) {
+        let note = Note::Status(Status {
+            asked: 0,
+            node,
+            role: Role::Primary,
+            epoch,
+            position: 0,
+            hashes: (0, 0),
+        });
+        self.lines.insert(0, Line { at: 0, note });
+    }
+
     /// The last note that `pick` takes.
     pub(super) fn last<T>(&mut self, pick: fn(&mut Note) -> Option<&mut T>) -> &mut T {
         self.lines
