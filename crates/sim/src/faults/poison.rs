@@ -116,7 +116,7 @@ impl Simulation {
         if let ExecutorEvent::Committed { first, entries, .. } = event {
             self.choose_input(world, *first, &entries[0])?;
         }
-        let voters = self.checker.ledger.lasting_voters(world);
+        let voters = self.voters(world);
         let Some((poison, place)) = self.poison_in(world) else {
             return Ok(());
         };
