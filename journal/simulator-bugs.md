@@ -166,6 +166,7 @@ unless it has run the input. That rested on its breadcrumbs alone, where a voter
 
 **So a leaver consented to failing an input that it had not tried** (promise 3; 53946 at `d5aca7e`). It had been free to run it while it
 voted, and a reboot had erased its breadcrumbs. A leaver now runs up to its farewell unleashed, and for an input before that it consents only once stopped there.
+Seed 23443 at `254959e` was the same bug, and was at first taken for the check's mistake.
 
 **A joiner showed an input that no voter had run** (promise 3; 742). It had the entry that gave it a vote, not yet
 committed, and so stopped waiting for the voters. Had that entry been lost, no motion would have named it. It now
@@ -239,7 +240,6 @@ Each of these was a check or a generator that asked for more than is promised.
 | 5505, 10566 | A client was never served | Five of its eight addresses were silent: machines that had never joined did not get their power back | They do when the storm ends, and refuse connections |
 | 14222; and 200369, 209056, with the archive forced on | An entry was on one disk | The holder had been struck off for meeting a former primary, or for dropping a deleted world | Only a harmed disk is, on meeting the latest primary. The last two were read from their traces, and not run again |
 | 20027, 94443 | A world never served | It had been founded on a lost machine, and the lasting fault took a second | No fault lasts while a world is short of a machine |
-| 23443 | An input was condemned before a voter had stopped at it | That was a leaver, whose farewell was committed and not yet run | Those that an open roster dismisses need not have |
 | 39564 | A rolled-back voter trusted a short log | It had left. Its farewell was committed, but a poison input kept every copy from running that far, and the ledger learns of commits by execution | A copy is no voter if it has recorded a roster without itself that the primary and a quorum have synced, and no later one seats it |
 | 4843 | One fixed binary was not enough | It was on a leaver, which had lost its vote and runs only what a voter has. The directory still lists such a node as a voter | The operator goes on until one that stays has it |
 | 12127 | A copy had a state that the history did not | It said that it served just before it ran a poison input | It stays in doubt until it has run it |
