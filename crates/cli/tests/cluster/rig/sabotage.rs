@@ -1,10 +1,10 @@
 //! Nodes whose own code goes wrong on request; see `crates/world/src/game/sabotage.rs`.
 
-use std::path::Path;
+use std::process::Command;
 
 use serde_json::json;
 
-use super::{NODES, Stage};
+use super::{NODES, Stage, run};
 
 impl Stage {
     /// Runs `mischief` in each world, on nodes that each have the faults that `words` names.
@@ -24,7 +24,9 @@ impl Stage {
     pub(crate) fn upgrade(&mut self, node: usize) {
         self.kill(node).unwrap();
         let fixed = self.data(node).with_extension("fixed");
-        std::fs::copy(Path::new(env!("CARGO_BIN_EXE_reprise")), &fixed).unwrap();
+        // Were the file open here, another test's child could inherit it, and then it could not run.
+        let original = env!("CARGO_BIN_EXE_reprise");
+        run(Command::new("cp").arg(original).arg(&fixed));
         self.set_binary(node, &fixed);
         self.set_variable(node, "REPRISE_SABOTAGE", "");
         self.restart(node).unwrap();
