@@ -230,6 +230,9 @@ impl Fetch {
             primary,
             ..
         } = self.terms;
+        // With no one else to ask, the world may be unable to commit until this copy has a log.
+        let can_stand_in = |peer| Some(peer) != primary && turn.host.peers.is_up(peer);
+        let primary = primary.filter(|_| turn.other_voters().any(can_stand_in));
         let spared = (self.shunned.or(primary)).filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
         let peers = turn.other_voters().filter(|&peer| Some(peer) != spared);
         for peer in peers.collect::<Vec<_>>() {
