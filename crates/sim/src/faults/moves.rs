@@ -138,7 +138,8 @@ impl Simulation {
     /// Whether a world was founded on a machine that was gone, and on another that is out too.
     pub(crate) fn is_stillborn(&self, world: WorldId) -> bool {
         let voters = self.checker.ledger.voters(world).into_iter();
-        voters.clone().any(|it| !self.is_in_service(it))
+        let is_felled = |node| self.storm.has_felled_directory && self.storm.is_casualty(node);
+        (voters.clone()).any(|it| !self.is_in_service(it) || is_felled(it))
             && voters.filter(|&it| self.is_out(it)).count() >= 2
             && self
                 .checker
