@@ -201,6 +201,11 @@ node that the third voter could not hear. That one went on believing in the old 
 call, and its player made none. A deposed primary now says so once it knows its heir. With that switched on for only that epoch, the voter
 turns its player away 0.7 s later and the run passes. It is said once, so a reset of that link in the same instant would bring the wait back.
 
+**A copy asked only a dead peer for a snapshot** (liveness; 14564 at "Journal a world placed on a dead machine…"). To spare the primary it asked the third voter for three
+rounds, though that one was out of reach and the world could commit nothing meanwhile. The operator restarted it every two seconds, to vouch for
+a world that it could not yet know of, so the fourth round never came. The primary is now spared only if another voter is within reach. The run is
+the same until after the storm, and passes.
+
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.
 
@@ -242,6 +247,7 @@ Each of these was a check or a generator that asked for more than is promised.
 | 20027, 94443 | A world never served | It had been founded on a lost machine, and the lasting fault took a second | No fault lasts while a world is short of a machine |
 | 39564 | A rolled-back voter trusted a short log | It had left. Its farewell was committed, but a poison input kept every copy from running that far, and the ledger learns of commits by execution | A copy is no voter if it has recorded a roster without itself that the primary and a quorum have synced, and no later one seats it |
 | 4843 | One fixed binary was not enough | It was on a leaver, which had lost its vote and runs only what a voter has. The directory still lists such a node as a voter | The operator goes on until one that stays has it |
+| 99924 | A world never served | Two of the directory's voters were ended in mid-move. The move finished, and the directory founded a world on those two | They count as gone, so such a world owes nothing if it never had an entry |
 | 12127 | A copy had a state that the history did not | It said that it served just before it ran a poison input | It stays in doubt until it has run it |
 | 1652 | A world kept a voter that was to be replaced | The lasting pause had found no process to pause | Only a fault that struck counts, which is stricter |
 
