@@ -164,6 +164,12 @@ primary to run it, and the motion for the leaver's consent. The leaver was a sus
 case held behind voters that had stopped. One whose farewell is committed now clears itself, and consents
 unless it has run the input. That rested on its breadcrumbs alone, where a voter would also have tried the input again.
 
+**A copy that had left elected a stale one, and committed entries were lost** (promise 2; 9524 at `edb7fe5`). Node 1 was cut off while
+node 2 gave up its seat. Node 2 was then wiped, found that it no longer voted, and rightly trusted its empty log. But node 1 still counted it
+as a voter, asked it, and won. Raft assumes that a removed node keeps its log. Now every message carries its sender's roster version, and no one
+votes for a candidate that is behind a roster known to be committed. With that rule applied only at that moment, the run is the same up to the
+candidacy and then passes. It took one seed in 200,000, so it is not planted; a fault should be aimed at it.
+
 **So a leaver consented to failing an input that it had not tried** (promise 3; 53946 at `d5aca7e`). It had been free to run it while it
 voted, and a reboot had erased its breadcrumbs. A leaver now runs up to its farewell unleashed, and for an input before that it consents only once stopped there.
 Seed 23443 at `254959e` was the same bug, and was at first taken for the check's mistake.

@@ -204,6 +204,8 @@ impl Message {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct RaftMessage {
     pub kind: u8,
+    /// The version of the roster that its sender obeys.
+    pub roster: u64,
     pub term: u64,
     pub log_term: u64,
     pub index: u64,

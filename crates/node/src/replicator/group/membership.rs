@@ -11,7 +11,8 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::roster::{Phase, Roster};
 use reprise_types::{LogIndex, NodeId};
 
-use super::Group;
+use super::{Group, translate};
+use crate::replicator::message::RaftMessage;
 use crate::replicator::turn::Turn;
 
 impl Group {
@@ -44,6 +45,13 @@ impl Group {
         self.is_primary()
             && self.node.raft.commit_to_current_term()
             && (is_committed || planted("hurry-rosters"))
+    }
+
+    /// Such a candidate lacks a committed entry, and counts on copies that may since have left. One
+    /// that has left is free to forget its log, and comparing logs would then no longer stop it.
+    pub(super) fn is_outdated_candidacy(&self, message: &RaftMessage) -> bool {
+        translate::asks_for_vote(message)
+            && message.roster < self.entries().committed_roster().version
     }
 
     /// How much of the primary's log a node has flushed.

@@ -161,6 +161,9 @@ impl Group {
             Message::Leaderless => self.on_leaderless(from),
             Message::Behind { epoch, base } => self.go_on_after(from, epoch, base),
             Message::Failover(heir) if self.is_primary() => self.request_failover(heir, turn),
+            Message::Raft(message) if self.is_outdated_candidacy(&message) => {
+                reached("node: a candidate obeys a roster that has been replaced");
+            }
             Message::Raft(message) => {
                 if let Some(message) = translate::from_wire(message, from, turn.config().node) {
                     self.on_raft_message(message, turn);

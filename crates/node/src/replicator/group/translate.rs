@@ -33,6 +33,14 @@ pub(in crate::replicator) fn is_from_primary(message: &RaftMessage) -> bool {
     )
 }
 
+pub(super) fn asks_for_vote(message: &RaftMessage) -> bool {
+    let kind = KINDS.get(usize::from(message.kind));
+    matches!(
+        kind,
+        Some(MessageType::MsgRequestPreVote | MessageType::MsgRequestVote)
+    )
+}
+
 pub(super) fn node(id: u64) -> Option<NodeId> {
     (id != raft::INVALID_ID).then_some(NodeId(id))
 }
@@ -58,6 +66,7 @@ pub(super) fn send(message: eraftpb::Message, turn: &mut Turn<'_>) {
     let kind = KINDS.iter().position(|&kind| kind == message.msg_type);
     let wire = RaftMessage {
         kind: kind.expect("Raft sends no other kind") as u8,
+        roster: turn.roster.version,
         term: message.term,
         log_term: message.log_term,
         index: message.index,
