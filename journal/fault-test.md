@@ -108,3 +108,54 @@ Those are left to the simulator.
   and the node that it kept asking was presumably the one without a primary. No run failed, but one
   would have. Now it asks both nodes in turn. A second reader found that this let an answer up to two
   seconds late pass, so the limit is now checked again when the answer comes.
+
+## Fleets, upgrades, archives and tokens
+
+A second reader, who had written none of the code, listed what the documents had come to promise
+([GUARANTEES.md](../docs/GUARANTEES.md)). The changes made to this test meanwhile had weakened nothing. But three promises
+about data were unchecked on real nodes: that a restore equals the past, that views stay exact through a real change of
+schema, and that a revoked token stays so.
+
+**An operator, and no new episodes.** An episode starts from a whole cluster and ends before the next, so an upgrade dealt
+as one would meet only the fault that was written beside it. A client that works all the time meets every fault, also on
+other machines, and the decks and their seeds stay as they were.
+
+**Editions that the checker need not know.** The later ones put a constant column in front of four tables, which moves
+every key, index and visibility rule. A client takes it off only if its value is right. So the model is unchanged, and a
+wrong default or a badly converted row is an ordinary wrong row.
+
+| Planted bug, 50 s each | Caught by |
+|---|---|
+| `trust-stale-grant` | `revoked-stays-revoked` |
+| `migration-misses-deletes` | `protocol`: a publish failed on a unique index that held |
+| `archive-manifest-first` | `liveness`: a restore could never be made |
+| `trim-before-archiving` | `restores-exact`, but missed at first, when gaps were sought only by restoring to chance positions. Now the archive must list one stretch |
+| `patch-converted-tree`, `archive-leaves-gap-open` | Missed. Presumably the first only spoils a snapshot, which is then not used, and the second needs a gap |
+
+| Commit | Run | Seed | Seconds | Calls | Episodes | Publishes | Restores | Result |
+|---|---|---|---|---|---|---|---|---|
+| `9c4f652` | Plain | 101 | 900 | 3,238,332 | 358 | | | Held |
+| | `--fleet` | 102 | 900 | 3,677,696 | 259 | | | Held |
+| | `--operator` | 103 | 400 | 1,153,752 | 103 | 352 | 189 | Held |
+| | `--operator` | 104 | 400 | 1,381,843 | 143 | 447 | 220 | Held |
+| | Both | 105 | 300 | 1,158,096 | 57 | 202 | 167 | Held |
+| | Separate machines | 106 | 330 | 1,104,341 | | 206 | 103 | Failed: a wrong binary, below |
+| `a4824d4` | Separate machines | 106 | 330 | 1,406,535 | | 383 | 185 | Held |
+| | Both | 107 | 300 | 1,107,370 | 44 | 195 | 165 | Held |
+| | `--operator` | 108 | 900 | 3,200,373 | 350 | 1,000 | 502 | Held |
+| | Both | 109 | 900 | 3,914,064 | 275 | 853 | 533 | Held |
+| | `--operator --only storm` | 110 | 300 | 928,595 | 41 | 299 | 159 | Failed promise 1: a wrong check, below |
+
+A third of the publishes name the edition that is live. The separate machines had the faults of the earlier runs, and an
+object store on the recorder's machine. From `a4824d4` on, one was held at revision 1 until the first power cut on all three.
+
+**The wrong binary.** A newer build was put out in mid-run, and the machine that was replaced took it. It spoke another peer
+protocol and was turned away. After the next power cut the other two rightly waited for it, to the end of the run. The
+chain's last quarter of a second could then not be copied, and the checker called 559 replies lost. With the right binary
+the world came back, and the first three of them, which were looked up, were there with their digests.
+
+**The wrong check.** A replica's disk stalled, and the other two went on committing. Then it stood for election, and won once
+its disk woke. The checker saw a node follow that epoch during the stall, took the stalled node to have been the primary
+all along, and called 2,611 replies premature. A blackout now starts only when the reign is first shown ("Count a primary's
+stall as a blackout only from the start of its reign"). The same record then held. On records of
+`answer-before-primary-flush` and `send-unclamped-commit`, the old check and the new find the same 1,908 and 2,030 breaches.
