@@ -262,14 +262,17 @@ impl Simulation {
         let Some(reached) = self.copy(node, world).map(|copy| copy.position()) else {
             return Ok(());
         };
-        let (voters, is_deleted) = (self.voters(world), self.checker.ledger.is_deleted(world));
-        let (poison, place) = self.poison_in(world).expect("only poison casts doubt");
+        let (_, place) = self.poison_in(world).expect("only poison casts doubt");
+        let (ledger, mut objectors) = (&self.checker.ledger, self.voters(world));
+        objectors.extend(ledger.leaver_after(world, place.entry));
+        let is_deleted = ledger.is_deleted(world);
+        let poison = self.poison.as_mut().expect("it has a place");
         poison.in_doubt.remove(&node);
         if poison.fate.is_none() && Some(reached) >= place.position {
             // A read copy may be removed before it can object, and the voters may then fail the input.
             require!(
                 Promise::SerialOrder,
-                is_deleted || voters.iter().any(|voter| poison.ran.contains(voter)),
+                is_deleted || objectors.iter().any(|it| poison.ran.contains(it)),
                 "node {node} shows {place} of world {world}, which no voter has run"
             );
             self.settle_fate(world, Fate::Ran)?;
