@@ -254,6 +254,8 @@ Each of these was a check or a generator that asked for more than is promised.
 | 39564 | A rolled-back voter trusted a short log | It had left. Its farewell was committed, but a poison input kept every copy from running that far, and the ledger learns of commits by execution | A copy is no voter if it has recorded a roster without itself that the primary and a quorum have synced, and no later one seats it |
 | 4843 | One fixed binary was not enough | It was on a leaver, which had lost its vote and runs only what a voter has. The directory still lists such a node as a voter | The operator goes on until one that stays has it |
 | 99924 | A world never served | Two of the directory's voters were ended in mid-move. The move finished, and the directory founded a world on those two | They count as gone, so such a world owes nothing if it never had an entry |
+| 12198 at `edb7fe5` | A retry was throttled, and the model said that it had run | It was throttled the first time too. The model learns from the reply whether a caller's crowd is barred, and that player had no connection to be replied to | With no reply, it goes by whether anything ran. A bar must still be in force, and the retry must still match |
+| 71417 at `edb7fe5` | A copy showed an input that no voter had run | It was a leaver, and the input came before its farewell. A motion needs its consent, and the move did not end until the primary was past the input | A leaver counts as a voter during its farewell, for the entries before it |
 | 12127 | A copy had a state that the history did not | It said that it served just before it ran a poison input | It stays in doubt until it has run it |
 | 1652 | A world kept a voter that was to be replaced | The lasting pause had found no process to pause | Only a fault that struck counts, which is stricter |
 
