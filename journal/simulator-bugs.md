@@ -210,7 +210,14 @@ turns its player away 0.7 s later and the run passes. It is said once, so a rese
 **A copy asked only a dead peer for a snapshot** (liveness; 14564 at "Journal a world placed on a dead machine…"). To spare the primary it asked the third voter for three
 rounds, though that one was out of reach and the world could commit nothing meanwhile. The operator restarted it every two seconds, to vouch for
 a world that it could not yet know of, so the fourth round never came. The primary is now spared only if another voter is within reach. The run is
-the same until after the storm, and passes.
+the same until after the storm, and passes. So do 17103 and 56977, which were this too.
+
+**A copy that was far behind never asked the one peer that could help** (liveness; 32027 at "Journal a world placed on a dead
+machine…"). Its roster had a move announced. The joiner had the next roster too, which gave it a vote, and was elected. It could commit
+nothing without the laggard, which asked only the voters that it knew of for a snapshot: one was gone for good, and the other had none
+recent enough. A copy now asks the primary as well. Asking every member also cured the seed, but would let a stopped copy take an
+unproven snapshot from a node with no vote. We had guessed that this seed and the last two were 4843 again. To keep their storms
+the same, each fix was switched on only at the calm: each seed passes with its own fix, and fails with only the other.
 
 One more came from a profile: making a zstd context for each block was 7% of all samples, since it
 asks the processor what it can do, which a virtual machine makes slow. Each thread now keeps one.

@@ -227,15 +227,9 @@ impl Fetch {
             first,
             proof,
             recall,
-            primary,
             ..
         } = self.terms;
-        // With no one else to ask, the world may be unable to commit until this copy has a log.
-        let can_stand_in = |peer| Some(peer) != primary && turn.host.peers.is_up(peer);
-        let primary = primary.filter(|_| turn.other_voters().any(can_stand_in));
-        let spared = (self.shunned.or(primary)).filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
-        let peers = turn.other_voters().filter(|&peer| Some(peer) != spared);
-        for peer in peers.collect::<Vec<_>>() {
+        for peer in self.peers_to_ask(turn) {
             turn.send(
                 peer,
                 Message::Snapshot(SnapshotMessage::Want { first, proof }),
@@ -244,6 +238,21 @@ impl Fetch {
                 turn.send(peer, Message::Recall { base });
             }
         }
+    }
+
+    /// The other voters, and the primary, which may have its vote from a roster that our log does
+    /// not reach. One is spared at first, if another is within reach.
+    fn peers_to_ask(&self, turn: &Turn<'_>) -> Vec<NodeId> {
+        let primary = self.terms.primary;
+        let is_source = |&peer: &NodeId| turn.roster.is_voter(peer) || Some(peer) == primary;
+        let mut peers: Vec<_> = turn.other_members().filter(is_source).collect();
+
+        let spared = (self.shunned.or(primary)).filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
+        let can_stand_in = |&peer: &NodeId| Some(peer) != spared && turn.host.peers.is_up(peer);
+        if peers.iter().any(can_stand_in) {
+            peers.retain(|&peer| Some(peer) != spared);
+        }
+        peers
     }
 
     fn patience(&self, turn: &Turn<'_>) -> Duration {
