@@ -171,7 +171,7 @@ votes for a candidate that is behind a roster known to be committed. With that r
 candidacy and then passes. It took one seed in 200,000, so it is not planted; a fault should be aimed at it.
 
 **So a leaver consented to failing an input that it had not tried** (promise 3; 53946 at `d5aca7e`). It had been free to run it while it
-voted, and a reboot had erased its breadcrumbs. A leaver now runs up to its farewell unleashed, and for an input before that it consents only once stopped there.
+voted, and a reboot had erased its breadcrumbs. A leaver now runs up to its farewell unleashed, and consents only once it is stopped at the input. For an input after its farewell it is not asked.
 Seed 23443 at `254959e` was the same bug, and was at first taken for the check's mistake.
 
 **A joiner showed an input that no voter had run** (promise 3; 742). It had the entry that gave it a vote, not yet

@@ -120,7 +120,7 @@ impl Poison {
     fn motion(&mut self, stopped_at: Option<Place>, turn: &Turn<'_>) -> Option<Ruling> {
         let position = self.requested.take()?;
         let place = stopped_at.filter(|place| place.position == Some(position))?;
-        let copies = runners(turn.roster).collect();
+        let copies = self.runners(place, turn.roster).collect();
         let is_new = self.docket.open_cases().all(|case| case.place != place);
         is_new.then_some(Ruling::Motion { place, copies })
     }
@@ -138,20 +138,20 @@ impl Poison {
         };
         // A node that has been given a vote since was never asked, and one that has left will never
         // answer. The operator can move again.
-        let runners: BTreeSet<_> = runners(turn.roster).collect();
+        let runners: BTreeSet<_> = self.runners(case.place, turn.roster).collect();
         let mut strangers = (runners.difference(&case.copies)).chain(awaited.difference(&runners));
         if let Some(&node) = strangers.next() {
             return Some(Ruling::Objection { motion, node });
         }
-        // After its farewell a leaver runs only what a voter has, so it will never come to the input.
-        let is_out_of_reach = !turn.votes() && entry > self.docket.farewell();
-        let is_stopped = stopped_at == Some(case.place) || is_out_of_reach;
+        let is_stopped = stopped_at == Some(case.place);
         (awaited.contains(&node) && is_stopped).then_some(Ruling::Consent { motion, node })
     }
-}
 
-/// Those who may have run an input that no other has: the voters, and one that has only just left.
-fn runners(roster: Roster) -> impl Iterator<Item = NodeId> {
-    let leaver = roster.change_in(Phase::Farewell).map(|it| it.leaver);
-    roster.voters().chain(leaver)
+    /// Those who may have run an input that no other has: the voters, and one whose farewell came
+    /// after it. A mover that has not read that farewell leaves it out, and the others then object.
+    fn runners(&self, place: Place, roster: Roster) -> impl Iterator<Item = NodeId> {
+        let change = roster.change_in(Phase::Farewell);
+        let change = change.filter(|_| place.entry <= self.docket.farewell());
+        roster.voters().chain(change.map(|it| it.leaver))
+    }
 }
