@@ -60,6 +60,10 @@ A later run of `ad211cf`, on an idle 32-core Xeon with real cuts, dealt 13 fault
 was 328 ms: 264 to 328 for the primary's faults, and 24 to 222 for a replica's. 99% of views were current in 785 ms, and
 nothing was lost, duplicated or missed. The machine differs as well as the code, so this does not show what mended it.
 
+The whole scenario, five times each, is in [docs/PERFORMANCE.md](../docs/PERFORMANCE.md). One fault in 55 passed the limit: 580 ms, with the primary's
+disk stalled. Its players wait 190 ms for the hand-over, and are then all sent elsewhere at once, which takes as long as after a kill. We have not
+timed the two parts apart. A node with a stalled disk can still execute what the others commit, so it could send them away gradually, as a stopping node does. That is not built.
+
 ## What is still in doubt
 
 - **Two gaps in the first run were over the limit, and we are not sure why.** After the kill, 99% of views were current
@@ -73,4 +77,4 @@ nothing was lost, duplicated or missed. The machine differs as well as the code,
   nearly all refused as overloaded. That was before "Refuse calls for lagging copies only when new work
   swamps them, not after a compile or a replay", and has not been repeated since.
 - In the later run a player waited 328 ms around `reprise failover`, though the world stalled for only 11. We have not looked.
-- Each fault has been timed once, not five times. Half an hour at full load had no election.
+- Half an hour at full load had no election, but that was before the fleet was added.

@@ -87,3 +87,7 @@ explains the worst gap.
 
 One run at 6 GB with 2,000 players, on another such machine, had a p99.9 of 10.3 ms, a longest stall of 12.7 and again a
 worst gap of 104. It replayed 279,000 actions a second.
+
+At 20 GB with 5,000 players, the same code had a p99.9 of 24.9 ms (it had been 96), a longest stall of 55 and a replay of 187,000 a second.
+That machine's host kept it waiting for 934 processor-seconds in nine minutes, a hundred times the usual, so the two misses
+may be the host's. The run has not been repeated.
