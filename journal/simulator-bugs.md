@@ -329,5 +329,19 @@ recorded story. Keeping each seed's commit beside it would let it be run again.
 
 ## Still open
 
-Nothing that we know of. Seeds 46632 and 9593, the spread of a fault through a snapshot, a read copy on another binary and a
-repair whose sync failed were all listed here, and [proven-snapshots.md](proven-snapshots.md) says how each was closed.
+Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 or more failed at `d5aca7e`, 9 at `edb7fe5`, and 1 at `590de58`.
+Each change reshuffles the seeds, so each sweep was a new sample. The second still found a way to lose data, so a longer one may find more.
+
+**Three sound suspects wait for a fourth that cannot speak** (liveness; 35264 at `590de58`, which still fails). A voter was wiped in the middle of
+a move, every node lost power, and its disk then stalled for good before it had loaded the directory. It may have lost a tombstone, so it says nothing
+of that world. The others say whom they are waiting for, and nothing is lost. By our reading `--vouch` ends the wait, as for a machine that is gone; the simulated
+operator does not try it. The askers could supply the directory's roster themselves, but only from a read that is known to be current. Neither that nor the check has been changed.
+
+**A proven snapshot can be wrong,** if a later write hid the error before the hashes were compared. Replay from it comes right, but time travel could show that state.
+
+**A deposed primary tells a voter so only once.** If that link is reset at the same moment, the voter's idle views may stand still. This is from reading.
+
+**No planted bug guards the latest fixes,** 9524's above all. Each needs a fault aimed at it.
+
+Seeds 46632 and 9593, the spread of a fault through a snapshot, a read copy on another binary and a repair whose sync failed were
+all listed here, and [proven-snapshots.md](proven-snapshots.md) says how each was closed.
