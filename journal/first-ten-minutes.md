@@ -35,3 +35,10 @@ in what was printed. Its first run found that the starter page hid the error tha
 a rename. We had listened for a lost view, and the client reports it by closing.
 
 Most of the test's time, and of a newcomer's, is `cargo test` compiling Wasmtime once. So that step comes last.
+
+## A player who vanished after a reload
+
+The tutorial's test failed once in four runs on a busy machine: after a reload, a tab never showed its own
+player. The template kept a flag, `is_here`. A reloaded tab opens a new session, and the old one is given up
+five seconds later, so its `disconnect` cleared the flag of a player who was there. The test usually reloaded
+again, or had finished, before it could notice. The template now counts connections.

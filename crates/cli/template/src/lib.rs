@@ -11,7 +11,8 @@ const SIZE: u32 = 100;
 pub struct Player {
     #[key]
     pub identity: Identity,
-    pub is_here: bool,
+    /// A count, since a reloaded tab connects again before its old connection is given up.
+    pub connections: u32,
     pub hue: u32,
     pub x: u32,
     pub y: u32,
@@ -21,19 +22,19 @@ pub struct Player {
 pub fn arrive(tx: &mut Tx) -> Result {
     let mut player = tx.player().get(tx.caller()).unwrap_or_else(|| Player {
         identity: tx.caller(),
-        is_here: true,
+        connections: 0,
         hue: tx.rng().random_range(0..360),
         x: tx.rng().random_range(0..SIZE),
         y: tx.rng().random_range(0..SIZE),
     });
-    player.is_here = true;
+    player.connections += 1;
     Ok(tx.player().upsert(&player)?)
 }
 
 #[reducer(disconnect)]
 pub fn leave(tx: &mut Tx) -> Result {
     let mut player = me(tx)?;
-    player.is_here = false;
+    player.connections -= 1;
     Ok(tx.player().update(&player)?)
 }
 

@@ -26,6 +26,16 @@ fn a_player_walks_within_the_field() {
 }
 
 #[test]
+fn a_player_stays_until_their_last_connection_goes() {
+    let mut world = world_with_ann(1);
+
+    world.connect(ANN).unwrap();
+    world.disconnect(ANN);
+
+    assert_eq!(world.rows::<Player>()[0].connections, 1);
+}
+
+#[test]
 fn the_seed_decides_where_a_player_starts() {
     let start = |seed| world_with_ann(seed).rows::<Player>();
 

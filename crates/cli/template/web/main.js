@@ -32,7 +32,7 @@ players.onDelete(erase);
 world.onUpdate(() => (news.textContent = `${players.size} here. Click to walk.`));
 world.onViewLost((reason) => (news.textContent = reason.message));
 world.onClosed((reason) => (news.textContent = reason?.message));
-await world.subscribe(players.where((player) => player.is_here.eq(true)));
+await world.subscribe(players.where((player) => player.connections.gt(0)));
 
 field.onclick = async ({ offsetX, offsetY }) => {
   const x = Math.floor((100 * offsetX) / field.clientWidth);
