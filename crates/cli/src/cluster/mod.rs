@@ -3,6 +3,7 @@
 mod certificates;
 mod down;
 mod manifest;
+mod ports;
 mod up;
 
 use std::path::PathBuf;

@@ -1,7 +1,6 @@
 //! `reprise cluster up`.
 
 use std::fs::{self, OpenOptions};
-use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -17,12 +16,10 @@ use serde_json::json;
 
 use super::certificates;
 use super::manifest::{Manifest, Node};
+use super::ports::free_ports;
 use crate::api;
 use crate::output::Output;
 
-/// Below the ports that the system gives to outgoing connections, one of which could otherwise take
-/// a node's port while it is down.
-const PORTS: Range<u16> = 10_000..32_000;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const FOUNDERS: usize = MAX_FOUNDERS as usize;
 const SECRETS: &str = "secrets.json";
@@ -250,14 +247,6 @@ fn last_words(node: &Node) -> anyhow::Error {
     let tail = lines[lines.len().saturating_sub(5)..].join("\n");
     let (name, path) = (&node.name, node.log.display());
     anyhow::anyhow!("node {name} exited; {path} ends:\n{tail}")
-}
-
-fn free_ports(count: usize) -> Result<Vec<u16>> {
-    let tries = iter::repeat_with(|| rand::random_range(PORTS)).take(100 * count);
-    let bind = |port| Some((port, TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?));
-    let held: Vec<_> = tries.filter_map(bind).take(count).collect();
-    ensure!(held.len() == count, "cannot find {count} free ports");
-    Ok(held.into_iter().map(|(port, _)| port).collect())
 }
 
 fn text(path: &Path) -> Result<&str> {
