@@ -44,4 +44,4 @@ small map. This is one node, in a development build on a busy machine:
 That is a fifth of the 2 MB that is allowed and a twelfth of the 0.02%, so nothing was changed. The memory is coarse, since the heap is made ready in steps of
 32 MB, and gives nothing back for five minutes. So is `./x bench fleet`'s at a small scale: over 30 copies it said 1.15 MB and 0.024%.
 
-These worlds had never been busy. One that has keeps up to 32 MB of recent changes, and its log since its last snapshot.
+These worlds had never been busy. One that has keeps [its recent changes](real-fleets.md#four-gigabytes-for-300-mb-of-rows), and its log since its last snapshot.

@@ -75,6 +75,8 @@ peers than the table above would suggest, which is 13 and the directory's 3. We 
 - What was left was a square. After an election every node asks the new primary something, and the `raft`
   crate answers each with a heartbeat to everyone. Those now go only to the voters and to whoever asked.
 
+[Real machines](real-fleets.md#from-12-to-100) later bore out most of this table.
+
 ## At 1,000 machines
 
 All of this is extrapolated, for 40,000 worlds. Nothing was run at this size.
