@@ -282,7 +282,7 @@ the gap is still owed. At that commit the seed then passes, by the same events.
 
 Each change that followed a failure was read again, apart from its writing, and asked two things: was
 the test wrong, and is the new one as strict? This was a reading, and nothing was built for it.
-Corrections that are not listed here came later and have not had one.
+Later ones are in the next section.
 
 | Change | Verdict |
 |---|---|
@@ -326,6 +326,37 @@ and its test passing does not show that any fix holds. The list and `SIMULATOR.m
 but lean on planted bugs, and bugs 3, 6, 7, 9 and 10 have none. Three failures (72, 336, 454) went
 away in a reshuffle with nothing mended, and 454 was a real breach of promise 10. Seed 401 has no
 recorded story. Keeping each seed's commit beside it would let it be run again.
+
+## An independent review
+
+Every change to a check, a fault test or a generator between `cda2c12` and `b94ed88` was read by someone who wrote none of them,
+with the same two questions. Only 23443 and 53946 were run again. No seed left the list, and no fault's weight fell.
+
+| Change | Verdict |
+|---|---|
+| 23443, a leaver need not have stopped at a condemned input | **Weaker, and the test was right.** It switched off the very check that had found 53946. At `254959e` the seed fails, and passes with only that bug's fix. Restored |
+| The poison tests' `cfg(debug_assertions)` | Had slipped on to another module, which a release build then left out. Put back |
+| 764, 1201, a retired node's exit | Weaker, with three voters too. The limit is real, and `FLEET.md` now admits it |
+| 1028, 4070, 617, 15348, 99924, worlds founded on dead machines | Outside the fault model. But in 25097 this excuse covered a real fault of placement, which other seeds found |
+| 10535, 20027, lasting faults that are not drawn | The tests were wrong. The new guards are wider than they need be: a gap in any world forbids a lasting fault on any node |
+| Vouching every 2 s of the calm | A little weaker. It is only for intact suspects beside a silent member, but its restarts could hide a hang. So could those that end a roll-out |
+| 60 s for upkeep | Clients and copies must still be served within 20 s. In a fleet, a read copy's arrival and removal now get 60 |
+| Seeds with a fleet | Two in five, and five kinds of fault are new, so a sweep tries each old case on three nodes less often |
+| Large tables compared by written rows | Every row that either side wrote is still compared. Other indexes are audited less often past 512 rows |
+| `query_too_costly`; a throttle on the greedy; 12198 | The model takes the world's word in a few more cases, each behind a condition that it checks |
+| 12127, 71417, 39564, 4843 | The tests were wrong, and each new exception is narrow. A later condemnation of what was shown still fails |
+| 14222, 53387, a holder struck off | Narrows a new check. Promise 1 is still checked more strictly than before it |
+| 6379, a gap in the archive | The check was wrong. All three voters must have lost the entries, and the bridging snapshot is still owed |
+| 248, 355, 360, 5505, 1652; rosters in the ledger; `audit_reset` | As strict, or stricter |
+| A repair cut short | Fails every step, where the old test tried one. It spoils one pack and not all, which is the case that can seem whole |
+| Real processes: a stalled node that wins an election | The inference was wrong. For a primary that reigned before its stall, the span is the same |
+| Real processes: publishing again | It no longer closes sockets, and must now leave every view undisturbed |
+| Two hot worlds; the drain, browser and fleet-benchmark stories; copying the fixed binary | The tests were wrong, and their assertions are the same. The first does not try a load near the threshold for a move |
+| A refused publish | A little weaker in the world's own test, which takes any failure. The cluster's still requires `bad_module` |
+
+The new code for upgrades, restores, retention, moves, look-ups and fuel was read too, and had one bug. **A restore's module was not
+checked as a published one is.** With a visibility rule that named no column, all three copies stopped as the world opened. It is now
+refused before a world is made for it, and a cluster test fails without that.
 
 ## Still open
 
