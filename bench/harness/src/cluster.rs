@@ -173,8 +173,8 @@ impl Cluster {
         self.moving_copies_agree(world, || None)
     }
 
-    /// The same, for a world that may move meanwhile. After each failure, `locate` may give the
-    /// URLs of the nodes that have it now.
+    /// The same, for a world that may move meanwhile. When a node will not answer for it, `locate` may
+    /// give the URLs of the nodes that have it now.
     pub fn moving_copies_agree(
         &self,
         world: &str,
@@ -182,22 +182,21 @@ impl Cluster {
     ) -> Result<bool> {
         let (mut homes, mut last) = (self.clone(), String::new());
         let agree = wait_for("the copies to be level", ELECTION_TIMEOUT, || {
-            let agree = homes.compare_copies(world);
-            if let Err(error) = &agree {
+            let statuses = homes.statuses(world).inspect_err(|error| {
                 last = format!("{error:#}");
                 locate().into_iter().for_each(|urls| homes.urls = urls);
-            }
-            agree.ok()
+            });
+            let statuses = statuses.ok()?;
+            last = Json::from(statuses.clone()).to_string();
+            let are_same = |key| statuses.iter().all(|it| it[key] == statuses[0][key]);
+            are_same("position").then(|| are_same("hash"))
         });
         agree.context(last)
     }
 
-    fn compare_copies(&self, world: &str) -> Result<bool> {
+    fn statuses(&self, world: &str) -> Result<Vec<Json>> {
         let status = |node| (self.status(node, world)).with_context(|| self.urls[node].clone());
-        let statuses: Vec<_> = (0..self.urls.len()).map(status).collect::<Result<_>>()?;
-        let are_same = |key| statuses.iter().all(|it| it[key] == statuses[0][key]);
-        ensure!(are_same("position"), "{}", Json::from(statuses));
-        Ok(are_same("hash"))
+        (0..self.urls.len()).map(status).collect()
     }
 
     /// Whose word to take for a node's certificate.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use reprise_harness::{Cluster, wait_for};
+use reprise_types::roster::SEATS;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -75,9 +76,9 @@ impl Atlas {
         names.filter_map(|it| self.urls.get(it).cloned()).collect()
     }
 
-    /// The same, if the world is listed.
+    /// The same, if the world has all three.
     pub(super) fn find(&self, world: &str) -> Option<Vec<String>> {
-        Some(self.voters(world)).filter(|it| !it.is_empty())
+        Some(self.voters(world)).filter(|it| it.len() >= SEATS)
     }
 
     /// How many worlds have a voter on this node.
@@ -91,7 +92,7 @@ impl Atlas {
     pub(super) fn home(&self, fleet: &Venue, world: &str) -> Result<Venue> {
         let voters = self
             .find(world)
-            .with_context(|| format!("{world} is not listed"))?;
+            .with_context(|| format!("{world} lacks a voter"))?;
         Ok(fleet.beside(world, voters, 0))
     }
 }
