@@ -59,7 +59,12 @@ pub(crate) fn run(search: &Search, options: &Options, seed: u64) -> Result<Repor
     let mut stopped_by = options.players.map_or("open files", |_| "--players");
     let mut title = String::new();
     for players in sizes(search, options)? {
-        let venue = Venue::open(options, "lanternfall")?;
+        // The generator's threads are counted from this.
+        let sized = Options {
+            players: Some(players),
+            ..options.clone()
+        };
+        let venue = Venue::open(&sized, "lanternfall")?;
         title = format!("capacity: {}", venue.describe());
         let outcome = play(&venue, title.clone(), players, options, seed);
         let trial = Trial { players, outcome };
