@@ -145,6 +145,9 @@ wrong default or a badly converted row is an ordinary wrong row.
 | | `--operator` | 108 | 900 | 3,200,373 | 350 | 1,000 | 502 | Held |
 | | Both | 109 | 900 | 3,914,064 | 275 | 853 | 533 | Held |
 | | `--operator --only storm` | 110 | 300 | 928,595 | 41 | 299 | 159 | Failed promise 1: a wrong check, below |
+| | `--operator --only 'lose data'` | 111 | 720 | 2,314,675 | 198 | 707 | 396 | Held |
+| | Both, `--only ra`: mostly drains | 112 | 720 | 2,987,316 | 238 | 564 | 440 | Held |
+| | `--operator --only storm` | 113 | 600 | 1,739,009 | 79 | 586 | 302 | Held |
 
 A third of the publishes name the edition that is live. The separate machines had the faults of the earlier runs, and an
 object store on the recorder's machine. From `a4824d4` on, one was held at revision 1 until the first power cut on all three.
@@ -159,3 +162,20 @@ its disk woke. The checker saw a node follow that epoch during the stall, took t
 all along, and called 2,611 replies premature. A blackout now starts only when the reign is first shown ("Count a primary's
 stall as a blackout only from the start of its reign"). The same record then held. On records of
 `answer-before-primary-flush` and `send-unclamped-commit`, the old check and the new find the same 1,908 and 2,030 breaches.
+
+### After the last fixes
+
+The whole check was repeated on `b94ed88`. The separate machines lost power three times singly and five times all together,
+besides three partitions and a replaced machine. Promises 1 and 10 have no check of their own there, as before.
+
+| Run | Seed | Seconds | Calls | Episodes | Publishes | Restores | Longest wait | Result |
+|---|---|---|---|---|---|---|---|---|
+| Plain, on a busy machine | 201 | 600 | 1,995,385 | 182 | | | 8.8 s | Held |
+| `--operator` | 202 | 600 | 2,155,569 | 227 | 644 | 338 | 1.2 s | Held |
+| Both | 203 | 600 | 2,654,258 | 178 | 552 | 355 | 2.6 s | Held |
+| Separate machines, with the operator | 204 | 540 | 2,291,979 | | 648 | 321 | 1.8 s | Held |
+| `--fleet`, on a busy machine | 205 | 570 | 2,142,068 | 104 | | | 14.1 s | Held |
+
+None of these runs found a bug in Reprise. The earlier commits had real ones that [the simulator](simulator-bugs.md) found
+meanwhile, one of which lost data. So this test shows that the real shell keeps the promises under common faults, and
+says little about rare ones.
