@@ -360,7 +360,7 @@ refused before a world is made for it, and a cluster test fails without that.
 
 ## Still open
 
-Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read), 9 at `edb7fe5`, and 1 at `590de58`.
+Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read; it was later rebased as `252b478`), 9 at `edb7fe5`, and 1 at `590de58`.
 Each change reshuffles the seeds, so each sweep was a new sample. The second still found a way to lose data, so a longer one may find more.
 
 **Three sound suspects wait for a fourth that cannot speak** (liveness; 35264 at `590de58`, which still fails). A voter was wiped in the middle of
