@@ -139,7 +139,12 @@ impl From<Error> for Refusal {
 
 impl fmt::Display for Refusal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} ({})", self.message, self.code)
+        write!(
+            formatter,
+            "{} ({})",
+            reprise_types::Escaped(&self.message),
+            self.code
+        )
     }
 }
 

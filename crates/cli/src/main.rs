@@ -143,6 +143,10 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    if std::env::args_os().nth(1) == Some(reprise_server::COMPILER_ARGUMENT.into()) {
+        let failure = reprise_server::compile_for_parent().err();
+        return failure.map_or(ExitCode::SUCCESS, |it| Output { json: false }.fail(&it));
+    }
     let grammar = project::local::default_to_running_project(Arguments::command());
     let matches = node::read_arguments(grammar);
     let Arguments { json, command } =

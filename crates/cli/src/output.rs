@@ -1,4 +1,6 @@
 //! How commands speak: in words and tables, or in JSON.
+//!
+//! Any value from a cluster may be a player's text, so each is shown through [`plain`] or [`Escaped`].
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -7,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressStyle};
-use reprise_types::Error;
+use reprise_types::{Error, Escaped};
 use serde_json::{Value, json};
 
 use crate::api::Refusal;
@@ -22,7 +24,7 @@ pub(crate) struct Output {
 impl Output {
     pub(crate) fn show(self, json: &Value, for_people: impl FnOnce() -> String) -> Result<()> {
         let text = match self.json {
-            true => json.to_string(),
+            true => Escaped(json).to_string(),
             false => for_people(),
         };
         Ok(writeln!(io::stdout(), "{text}")?)
@@ -68,9 +70,9 @@ impl Output {
                 (_, Some(error)) => json!(Refusal::from(error.clone())),
                 _ => json!({"code": "failed", "message": format!("{error:#}")}),
             };
-            _ = writeln!(io::stdout(), "{}", json!({"error": body}));
+            _ = writeln!(io::stdout(), "{}", Escaped(json!({"error": body})));
         } else {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", escape_lines(&format!("{error:#}")));
         }
         ExitCode::FAILURE
     }
@@ -90,9 +92,16 @@ fn style(template: &str) -> ProgressStyle {
     ProgressStyle::with_template(template).expect("the template is well formed")
 }
 
-/// A value without the quotes that JSON puts around a string.
+/// A value on one line, without the quotes that JSON puts around a string.
 pub(crate) fn plain(value: &Value) -> String {
-    (value.as_str()).map_or_else(|| value.to_string(), str::to_owned)
+    match value.as_str() {
+        Some(text) => Escaped(text).to_string(),
+        None => Escaped(value).to_string(),
+    }
+}
+
+fn escape_lines(text: &str) -> String {
+    Vec::from_iter(text.lines().map(|line| Escaped(line).to_string())).join("\n")
 }
 
 /// Shows these fields of each object.

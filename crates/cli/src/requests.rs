@@ -4,6 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use reprise_types::Escaped;
 use serde_json::{Map, Value, json};
 
 use crate::api::{Request, Target, path_step};
@@ -36,7 +37,7 @@ impl Call {
         let answer = self.target.send(request.once_for(key))?;
         output.show(&answer, || match (&answer["position"], &answer["value"]) {
             (position, Value::Null) => format!("committed at position {position}"),
-            (position, value) => format!("committed at position {position}: {value}"),
+            (position, value) => format!("committed at position {position}: {}", Escaped(value)),
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use reprise_client::{Cache, Client, Config, Event, RowChange};
-use reprise_types::{Position, Table, Type, json};
+use reprise_types::{Escaped, Position, Table, Type, json};
 use serde_json::json;
 use tokio::sync::mpsc;
 
@@ -86,5 +86,7 @@ fn show_change(
     let (name, position) = (&table.name, position.0);
     let row = json::from_packed(&Type::Struct(table.columns.clone()), row)?;
     let line = json!({"position": position, "change": kind, "table": name, "row": row});
-    output.show(&line, || format!("{position:>8} {kind:<6} {name} {row}"))
+    output.show(&line, || {
+        format!("{position:>8} {kind:<6} {name} {}", Escaped(row))
+    })
 }

@@ -5,6 +5,7 @@ use serde_json::json;
 
 use crate::api::{Cluster, Request, path_step};
 use crate::output::{Output, list, plain, table};
+use crate::quota;
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Examples:
@@ -14,7 +15,7 @@ pub(crate) enum Tokens {
     /// Make a token, and print it. It cannot be shown again
     #[command(after_help = "Examples:
   reprise token issue support --worlds 'eu-*'
-  reprise token issue shop --worlds ember,frost --write")]
+  reprise token issue shop --worlds ember,frost --write --quota-mb 2000")]
     Issue {
         /// What to call it
         #[arg(value_parser = path_step)]
@@ -25,6 +26,12 @@ pub(crate) enum Tokens {
         /// Let it call reducers, publish and fail over. Without this it reads, private tables too
         #[arg(long)]
         write: bool,
+        /// The largest budget that a module of its may have, in microseconds [default: 10000]
+        #[arg(long, value_name = "MICROSECONDS", requires = "write")]
+        ceiling_us: Option<u32>,
+        /// The quota of each world that it gives a first module [default: the nodes']
+        #[arg(long, value_name = "MB", requires = "write")]
+        quota_mb: Option<u32>,
         #[command(flatten)]
         cluster: Cluster,
     },
@@ -47,9 +54,17 @@ impl Tokens {
                 name,
                 worlds,
                 write,
+                ceiling_us,
+                quota_mb,
                 cluster,
             } => {
-                let body = json!({"worlds": worlds, "write": write}).to_string();
+                let body = json!({
+                    "worlds": worlds,
+                    "write": write,
+                    "ceiling_us": ceiling_us,
+                    "quota_bytes": quota_mb.map(quota::in_bytes),
+                });
+                let body = body.to_string();
                 let answer = cluster.send(&Request::post(format!("tokens/{name}"), body))?;
                 return output.show(&answer, || plain(&answer["token"]));
             }
@@ -58,7 +73,14 @@ impl Tokens {
                 cluster.send(&Request::delete(format!("tokens/{name}")))?
             }
         };
-        let columns = ["name", "worlds", "write", "identity"];
+        let columns = [
+            "name",
+            "worlds",
+            "write",
+            "ceiling_us",
+            "quota_bytes",
+            "identity",
+        ];
         output.show(&answer, || table(&columns, list(&answer["tokens"])))
     }
 }

@@ -29,6 +29,8 @@ pub struct Config {
     pub secret: [u8; 32],
     /// Whoever presents this is the owner of every world.
     pub admin_token: String,
+    /// Another secret and admin token that are good too, while they are being rotated.
+    pub also_accepted: Option<OtherSecrets>,
     /// Which players are let in.
     pub sign_in: SignIn,
     /// How many gateways share the clients; at least one.
@@ -39,6 +41,15 @@ pub struct Config {
     pub archiving: Option<Archiving>,
     /// Intervals and sizes. None of them bears on safety.
     pub tuning: Tuning,
+}
+
+/// The secrets that a cluster is about to use, or has just stopped using.
+#[derive(Clone)]
+pub struct OtherSecrets {
+    /// What it signed is accepted, but it signs nothing.
+    pub secret: [u8; 32],
+    /// Whoever presents this is the owner too.
+    pub admin_token: String,
 }
 
 /// A node of the cluster.

@@ -2,7 +2,7 @@
 
 use reprise_disk::Record;
 use reprise_types::protocol::Rows;
-use reprise_types::{Error, Moment, NodeId, RequestId, Timestamp, WorldId};
+use reprise_types::{Error, Identity, Moment, NodeId, RequestId, Timestamp, WorldId};
 
 use crate::{Executor, ExecutorEvent, GatewayEvent, ReplicatorEvent, Report};
 
@@ -87,6 +87,8 @@ pub struct Job {
     pub vital_to: Option<WorldId>,
     /// Whether it waits on the archive, which may hang. Other jobs must not queue behind it.
     pub is_remote: bool,
+    /// Whose module it compiles. Publishers take turns, and other jobs must not queue behind them.
+    pub publisher: Option<Identity>,
     work: Box<dyn FnOnce() -> Vec<Effect> + Send>,
 }
 
@@ -96,6 +98,7 @@ impl Job {
             name,
             vital_to: None,
             is_remote: false,
+            publisher: None,
             work: Box::new(work),
         }
     }
@@ -129,6 +132,16 @@ impl Effect {
         Self::Run(Job {
             is_remote: true,
             ..Job::new(name, || vec![work()])
+        })
+    }
+
+    pub(crate) fn compile_job(
+        publisher: Identity,
+        work: impl FnOnce() -> Option<Effect> + Send + 'static,
+    ) -> Self {
+        Self::Run(Job {
+            publisher: Some(publisher),
+            ..Job::new("compile", || Vec::from_iter(work()))
         })
     }
 

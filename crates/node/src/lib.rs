@@ -41,7 +41,7 @@ use self::refusals::Refusals;
 
 pub use access::{Account, Bearer, Issuer, SignIn};
 pub use breadcrumbs::Breadcrumbs;
-pub use config::{Config, Member, Tuning};
+pub use config::{Config, Member, OtherSecrets, Tuning};
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
 pub use executor::{Executor, ExecutorEvent};
 pub use gateway::{

@@ -49,8 +49,11 @@ pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
 
 /// The rows that one query, or one change of view, may read.
 pub(crate) const MAX_QUERY_ROWS: usize = 2_000_000;
-/// The bytes that it may return.
+/// The memory that a change of view may take, and that a player's query may.
 pub(crate) const MAX_QUERY_BYTES: usize = 64 << 20;
+pub(crate) const MAX_PLAYER_QUERY_BYTES: usize = 8 << 20;
+/// The same for an administrator.
+pub(crate) const MAX_OWNER_QUERY_BYTES: usize = 128 << 20;
 /// What the owner's queries may read, since checking a whole world is the owner's job.
 pub(crate) const MAX_OWNER_QUERY_ROWS: usize = 1 << 32;
 /// The bytes that a query may return on the world's own thread.
@@ -68,6 +71,8 @@ pub(crate) const FIRST_VIEW_GAP: Duration = Duration::from_secs(5);
 pub(crate) const ROWS_PER_QUERY: usize = 20;
 /// What it returns counts as a row for each this many bytes.
 pub(crate) const BYTES_PER_ROW: usize = 128;
+/// Live queries are judged by the work that they have caused for nothing in at most this long.
+pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);
 /// How long the watchers of a feed that could not be followed may read nothing.
 pub(crate) const OVERRUN_PENALTY: Duration = Duration::from_secs(5);
 /// One player's comparisons in live queries that have to be tried on every change.

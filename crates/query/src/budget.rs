@@ -9,7 +9,7 @@ use crate::limits::BYTES_PER_ROW_CHARGE;
 pub struct Budget {
     /// Rows looked at, whether or not they are returned. Large rows count for more.
     pub rows: usize,
-    /// Bytes returned.
+    /// Bytes of memory: the result, and whatever is held on the way to it.
     pub bytes: usize,
 }
 
@@ -30,7 +30,7 @@ impl Budget {
     }
 
     pub(crate) fn spend_bytes(&mut self, bytes: usize) -> Result<(), Error> {
-        let problem = "the query returns too much; ask for fewer rows";
+        let problem = "the query returns or sorts too much; ask for fewer rows";
         spend(&mut self.bytes, bytes, problem)
     }
 }

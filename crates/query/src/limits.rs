@@ -26,14 +26,16 @@ pub(crate) const MAX_COMBINED_ANCHORS: usize = 128;
 /// is indexed by a single column.
 pub(crate) const MAX_COMBINED_SHAPES: usize = 16;
 
-/// Comparisons that may lead to no output, on average, for each change.
+/// Comparisons, and rows read by joins, that may lead to no output, on average, for each change.
 pub const IDLE_COMPARISONS_PER_CHANGE: usize = 1024;
 /// The run of changes that this average is taken over.
 pub const IDLE_WINDOW_CHANGES: usize = 2048;
-/// Rows that a live join earns the right to read with each change to one of its tables.
+/// Rows that a live join may read for a change without anyone being charged...
 pub const JOIN_ROWS_PER_CHANGE: usize = 64;
-/// The most rows that a live join can save up.
-pub const MAX_JOIN_CREDIT_ROWS: usize = 250_000;
+/// ...and for each operation that comes of it.
+pub const JOIN_ROWS_PER_OPERATION: usize = 8;
+/// The most that a live join reads for one batch, beyond those rows for each change.
+pub const MAX_JOIN_BATCH_ROWS: usize = 250_000;
 /// What one batch may yield for all live queries together.
 pub const MAX_ADVANCE_BYTES: usize = 512 << 20;
 

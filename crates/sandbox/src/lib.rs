@@ -11,6 +11,7 @@ mod error;
 mod host;
 mod image;
 mod instance;
+mod interrupt;
 mod limits;
 mod machine;
 mod module;
@@ -22,9 +23,10 @@ mod verdict;
 
 pub use error::{HostFault, LoadError};
 pub use instance::{CallContext, Emitted, Event, Finished, Instance};
+pub use interrupt::Interrupt;
 pub use limits::{DEFAULT_BUDGET_US, DEFAULT_CEILING_US, THREAD_STACK_BYTES};
 pub use module::Module;
-pub use runtime::{Compilation, Runtime};
+pub use runtime::{Compilation, Compiler, Runtime, Source};
 
 /// The newest version of the rules that are compiled into a module. A publish records the version that
 /// it was made under.

@@ -51,8 +51,9 @@ pub const THREAD_STACK_BYTES: usize = NATIVE_STACK_BYTES + (256 << 10);
 /// counted, so there is room for one more.
 pub(crate) const NATIVE_STACK_BYTES: usize =
     (MAX_STACK_BYTES + MAX_FRAME_BYTES) as usize + (64 << 10);
-/// Compiled modules that are kept although no world is using them.
+/// Compiled modules that are kept although no world is using them, and their memory in all.
 pub(crate) const MAX_UNUSED_MODULES: usize = 128;
+pub(crate) const MAX_UNUSED_MODULE_BYTES: usize = 128 << 20;
 /// Instances of one module that are kept for the next world that wants one.
 pub(crate) const MAX_SPARE_INSTANCES: usize = 256;
 /// What a buffer may keep between calls.

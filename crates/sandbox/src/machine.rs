@@ -11,7 +11,7 @@ use crate::limits::{
 };
 use crate::panel::Panel;
 use crate::rewrite::export;
-use crate::{HostFault, price, verdict};
+use crate::{HostFault, interrupt, price, verdict};
 
 /// How a run ended, and the units of work that it had left, which may be fewer than none.
 pub(crate) type Ran = (Result<Bytes, Failure>, i64);
@@ -31,6 +31,7 @@ impl Machine {
     pub(crate) fn new(linked: &InstancePre<Host>) -> wasmtime::Result<Self> {
         const ADDED: &str = "the rewriting pass exports it";
         let mut runtime = wasmtime::Store::new(linked.module().engine(), Host::new());
+        runtime.epoch_deadline_callback(|_| interrupt::on_tick());
         let instance = linked.instantiate(&mut runtime)?;
 
         let [memory, panel] = [export::MEMORY, export::PANEL]

@@ -10,7 +10,6 @@ use crate::host::Host;
 use crate::image::Image;
 use crate::limits::MAX_SPARE_INSTANCES;
 use crate::machine::Machine;
-use crate::rewrite::rewrite;
 use crate::{HostFault, LoadError};
 
 /// A published module, shared by all the worlds that run it.
@@ -27,12 +26,10 @@ pub struct Module {
 impl Module {
     pub(crate) fn build(
         linker: &Linker<Host>,
-        wasm: &[u8],
+        compiled: &wasmtime::Module,
         hash: [u8; 32],
     ) -> Result<Self, LoadError> {
-        let compiled = wasmtime::Module::new(linker.engine(), rewrite(wasm)?);
-        let linked = compiled.and_then(|compiled| linker.instantiate_pre(&compiled));
-        let linked = linked.map_err(HostFault::from)?;
+        let linked = linker.instantiate_pre(compiled).map_err(HostFault::from)?;
 
         let mut machine = Machine::new(&linked).map_err(explain_instantiation)?;
         run_once(&mut machine, abi::PREPARE)?;
@@ -62,6 +59,13 @@ impl Module {
     /// What it says of its tables' earlier forms.
     pub fn heritage(&self) -> &[Heritage] {
         &self.heritage
+    }
+
+    /// Roughly the memory that keeping it takes: its code, its image, and its spare machines.
+    pub(crate) fn bytes(&self) -> usize {
+        let code = self.linked.module().image_range();
+        let spares = self.spares.lock().expect("counting does not panic").len();
+        code.end.addr() - code.start.addr() + self.image.memory.len() * (1 + spares)
     }
 
     pub(crate) fn image(&self) -> &Image {

@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex};
 use wasmtime::{Config, Engine, Linker};
 
 use crate::host::{self, Host};
-use crate::limits::{MAX_UNUSED_MODULES, NATIVE_STACK_BYTES};
+use crate::limits::{MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES};
+use crate::rewrite::rewrite;
 use crate::{HostFault, LoadError, METERING_VERSION, Module};
 
 /// Where modules are compiled. It makes no difference to what they do.
@@ -17,9 +18,31 @@ pub enum Compilation {
     Parallel,
 }
 
+/// Where a module has come from, which decides what becomes of one that is too costly to compile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// A request. The module may be refused for it.
+    Request,
+    /// A log or a snapshot. It has been accepted, so the failure is this machine's own.
+    Log,
+}
+
+/// Compiles modules somewhere else, such as in another process.
+///
+/// # Safety
+///
+/// The bytes that it returns are run as machine code. They must be just what [`Runtime::compile`]
+/// gave for that module, in this same program.
+pub unsafe trait Compiler: Send + Sync {
+    /// A module from a log is [`LoadError::Invalid`] only if [`Runtime::compile`] said so.
+    fn compile(&self, wasm: &[u8], source: Source) -> Result<Vec<u8>, LoadError>;
+}
+
 /// Loads modules. One serves a whole process.
 pub struct Runtime {
     linker: Linker<Host>,
+    /// Without one, it compiles in this process, and with no bound but the module's own limits.
+    compiler: Option<Arc<dyn Compiler>>,
     /// The most recently wanted last.
     slots: Mutex<Vec<Arc<Slot>>>,
 }
@@ -33,10 +56,23 @@ struct Slot {
 impl Runtime {
     /// Sets up the compiler for this machine.
     pub fn new(compilation: Compilation) -> Result<Arc<Self>, HostFault> {
+        Self::start(compilation, None)
+    }
+
+    /// A runtime that compiles nothing itself.
+    pub fn with_compiler(compiler: Arc<dyn Compiler>) -> Result<Arc<Self>, HostFault> {
+        Self::start(Compilation::Serial, Some(compiler))
+    }
+
+    fn start(
+        compilation: Compilation,
+        compiler: Option<Arc<dyn Compiler>>,
+    ) -> Result<Arc<Self>, HostFault> {
         let mut config = Config::new();
         config
             .parallel_compilation(compilation == Compilation::Parallel)
             .cranelift_nan_canonicalization(true)
+            .epoch_interruption(true)
             .max_wasm_stack(NATIVE_STACK_BYTES)
             // A module's data is small, and copying it is cheaper than mapping and faulting it.
             .memory_init_cow(false)
@@ -46,6 +82,7 @@ impl Runtime {
 
         Ok(Arc::new(Self {
             linker: host::linker(&Engine::new(&config)?)?,
+            compiler,
             slots: Mutex::default(),
         }))
     }
@@ -57,13 +94,47 @@ impl Runtime {
             let problem = format!("metering version {metering} is unknown; upgrade this node");
             return Err(HostFault(problem).into());
         }
+        self.find_or_build(wasm, Source::Log)
+    }
 
+    /// Loads a module that is offered for publishing, unless it costs too much to compile.
+    pub fn admit(&self, wasm: &[u8]) -> Result<Arc<Module>, LoadError> {
+        self.find_or_build(wasm, Source::Request)
+    }
+
+    /// Does all that loading does, and returns the machine code. This is a [`Compiler`]'s work.
+    pub fn compile(&self, wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
+        let compiled = self.compile_here(wasm)?;
+        Module::build(&self.linker, &compiled, [0; 32])?;
+        Ok(compiled.serialize().map_err(HostFault::from)?)
+    }
+
+    /// Has every running call look at its [`Interrupt`](crate::Interrupt).
+    pub fn tick(&self) {
+        self.linker.engine().increment_epoch();
+    }
+
+    fn compile_here(&self, wasm: &[u8]) -> Result<wasmtime::Module, LoadError> {
+        let compiled = wasmtime::Module::new(self.linker.engine(), rewrite(wasm)?);
+        Ok(compiled.map_err(HostFault::from)?)
+    }
+
+    fn find_or_build(&self, wasm: &[u8], source: Source) -> Result<Arc<Module>, LoadError> {
         let slot = self.slot(blake3::hash(wasm).into());
         let mut module = slot.module.lock().expect("loading does not panic");
         if let Some(module) = &*module {
             return Ok(module.clone());
         }
-        let built = Module::build(&self.linker, wasm, slot.hash)?;
+        let compiled = match &self.compiler {
+            None => self.compile_here(wasm)?,
+            Some(compiler) => {
+                let code = compiler.compile(wasm, source)?;
+                // SAFETY: a `Compiler` returns only what `Module::serialize` gave in this program.
+                unsafe { wasmtime::Module::deserialize(self.linker.engine(), code) }
+                    .map_err(HostFault::from)?
+            }
+        };
+        let built = Module::build(&self.linker, &compiled, slot.hash)?;
         Ok(module.insert(Arc::new(built)).clone())
     }
 
@@ -72,10 +143,7 @@ impl Runtime {
         let slot = match slots.iter().position(|slot| slot.hash == hash) {
             Some(place) => slots.remove(place),
             None => {
-                let unused = slots.iter().filter(|slot| slot.is_unused()).count();
-                let excess = unused.saturating_sub(MAX_UNUSED_MODULES);
-                let oldest_unused = slots.extract_if(.., |slot| slot.is_unused());
-                oldest_unused.take(excess).for_each(drop);
+                drop_oldest_unused(&mut slots);
                 let module = Mutex::new(None);
                 Arc::new(Slot { hash, module })
             }
@@ -85,9 +153,24 @@ impl Runtime {
     }
 }
 
+fn drop_oldest_unused(slots: &mut Vec<Arc<Slot>>) {
+    let (mut count, mut bytes) = (0, 0);
+    slots.reverse();
+    slots.retain(|slot| {
+        slot.unused_bytes().is_none_or(|more| {
+            (count, bytes) = (count + 1, bytes + more);
+            count <= MAX_UNUSED_MODULES && bytes <= MAX_UNUSED_MODULE_BYTES
+        })
+    });
+    slots.reverse();
+}
+
 impl Slot {
-    fn is_unused(&self) -> bool {
-        let is_only_here = |module: &Arc<Module>| Arc::strong_count(module) == 1;
-        (self.module.try_lock()).is_ok_and(|module| module.as_ref().is_none_or(is_only_here))
+    /// The memory that it holds, unless it is in use.
+    fn unused_bytes(&self) -> Option<usize> {
+        match &*self.module.try_lock().ok()? {
+            Some(module) => (Arc::strong_count(module) == 1).then(|| module.bytes()),
+            None => Some(0),
+        }
     }
 }

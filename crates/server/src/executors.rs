@@ -1,7 +1,8 @@
 //! Runs each world's executor on the pool, on one thread at a time and only while it has events.
 //!
 //! When more worlds are busy than there are threads, they take short turns, so a quiet world never
-//! waits for a busy one's whole backlog.
+//! waits for a busy one's whole backlog. A world that is about to be retired gives up its thread at
+//! once, even in the middle of a call.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use reprise_node::{Actor, Effect, Executor, ExecutorEvent, ReplicatorEvent};
+use reprise_sandbox::Interrupt;
 use reprise_types::{WorldId, whereabouts};
 use rustc_hash::FxHashMap;
 
@@ -27,6 +29,8 @@ pub(crate) struct Executors {
 struct Slot {
     world: WorldId,
     inbox: Mutex<Inbox>,
+    /// Raised for each `Retire` that the executor has yet to come to.
+    interrupt: Interrupt,
 }
 
 struct Inbox {
@@ -61,7 +65,11 @@ impl Executors {
             idle,
             has_ended: false,
         });
-        let slot = Arc::new(Slot { world, inbox });
+        let slot = Arc::new(Slot {
+            world,
+            inbox,
+            interrupt: Interrupt::default(),
+        });
         let replaced = self.worlds.write().insert(world, slot);
         replaced.inspect(|slot| slot.end());
         self.post(world, []);
@@ -80,7 +88,11 @@ impl Executors {
         if inbox.has_ended {
             return;
         }
-        inbox.events.extend(events);
+        inbox.events.extend(events.into_iter().inspect(|event| {
+            if matches!(event, ExecutorEvent::Retire) {
+                slot.interrupt.raise();
+            }
+        }));
         let mut running = inbox.idle.take();
         drop(inbox);
 
@@ -99,7 +111,8 @@ impl Slot {
         if running.events.is_empty() {
             mem::swap(&mut self.inbox.lock().events, &mut running.events);
         }
-        if let Err(panic) = catch_unwind(AssertUnwindSafe(|| running.run())) {
+        let run = || self.interrupt.guard(|| running.run(&self.interrupt));
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(run)) {
             self.end();
             let (world, reason) = (self.world, panic_message(&*panic));
             let place = whereabouts::leave().map(|(_, place)| place);
@@ -126,17 +139,21 @@ impl Slot {
     fn end(&self) {
         let mut inbox = self.inbox.lock();
         inbox.has_ended = true;
+        self.interrupt.raise();
         inbox.events = VecDeque::new();
     }
 }
 
 impl Running {
-    fn run(&mut self) {
+    fn run(&mut self, interrupt: &Interrupt) {
         let mut now = clock::now();
         let end = now.steady + EXECUTOR_SLICE;
         while now.steady < end
             && let Some(event) = self.events.pop_front()
         {
+            if matches!(event, ExecutorEvent::Retire) {
+                interrupt.lower();
+            }
             self.executor.handle(event, now, &mut self.effects);
             if !self.effects.is_empty() {
                 self.router.deliver(self.effects.drain(..));

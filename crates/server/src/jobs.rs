@@ -2,8 +2,10 @@
 //!
 //! One world may have hundreds of queries to run, or a large snapshot to load. It gets all the threads
 //! but one, and the rest of its jobs wait in a lane of its own and not in the pool's queue.
+//! Modules are compiled in the same way, with a lane for each token.
 
 use std::collections::VecDeque;
+use std::hash::Hash;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -13,14 +15,14 @@ use rustc_hash::FxHashMap;
 use crate::pool::Pool;
 
 type Work = Box<dyn FnOnce() + Send>;
-/// By world. What is done for no world in particular shares a lane.
-type Lanes = FxHashMap<Option<WorldId>, Lane>;
+type Lanes<Key> = FxHashMap<Key, Lane>;
 
-pub(crate) struct Jobs {
+/// Usually by world. What is done for no world in particular then shares a lane.
+pub(crate) struct Jobs<Key = Option<WorldId>> {
     pool: Pool,
     /// How many of one lane's jobs may be in the pool.
     width: usize,
-    lanes: Arc<Mutex<Lanes>>,
+    lanes: Arc<Mutex<Lanes<Key>>>,
 }
 
 #[derive(Default)]
@@ -29,7 +31,7 @@ struct Lane {
     waiting: VecDeque<Work>,
 }
 
-impl Jobs {
+impl<Key: Copy + Eq + Hash + Send + 'static> Jobs<Key> {
     /// The pool must have more threads than `width`.
     pub(crate) fn new(pool: Pool, width: usize) -> Self {
         let lanes = Arc::default();
@@ -42,10 +44,10 @@ impl Jobs {
         self.pool.waiting() + lanes.values().map(|it| it.waiting.len()).sum::<usize>()
     }
 
-    pub(crate) fn submit(&self, world: Option<WorldId>, work: impl FnOnce() + Send + 'static) {
+    pub(crate) fn submit(&self, key: Key, work: impl FnOnce() + Send + 'static) {
         let work: Work = Box::new(work);
         let mut lanes = self.lanes.lock();
-        let lane = lanes.entry(world).or_default();
+        let lane = lanes.entry(key).or_default();
         if lane.in_pool == self.width {
             return lane.waiting.push_back(work);
         }
@@ -55,19 +57,19 @@ impl Jobs {
         let (lanes, mut next) = (self.lanes.clone(), Some(work));
         self.pool.submit(move || {
             next.take().into_iter().for_each(|work| work());
-            next = successor(&mut lanes.lock(), world);
+            next = successor(&mut lanes.lock(), key);
             next.is_some()
         });
     }
 }
 
 /// The job that takes the place of one that has ended.
-fn successor(lanes: &mut Lanes, world: Option<WorldId>) -> Option<Work> {
-    let lane = lanes.get_mut(&world)?;
+fn successor<Key: Eq + Hash>(lanes: &mut Lanes<Key>, key: Key) -> Option<Work> {
+    let lane = lanes.get_mut(&key)?;
     let next = lane.waiting.pop_front();
     lane.in_pool -= usize::from(next.is_none());
     if lane.in_pool == 0 {
-        lanes.remove(&world);
+        lanes.remove(&key);
     }
     next
 }

@@ -8,6 +8,7 @@
 //! | `gateway`    | one gateway each                       | the players' sockets |
 //! | `job`        | whatever is too slow for the others    |                      |
 //! | `archive`    | jobs that wait on the archive          |                      |
+//! | `compile`    | jobs that wait on a compiler's process |                      |
 //! | `http`       | requests, until they become WebSockets | the public port      |
 //!
 //! `journal/threads.md` gives the reasons.
@@ -15,6 +16,7 @@
 mod bucket;
 mod clients;
 mod clock;
+mod compiler;
 mod disk;
 mod executors;
 mod http;
@@ -37,9 +39,10 @@ mod verify;
 mod visitors;
 
 pub use bucket::open_bucket;
+pub use compiler::{COMPILER_ARGUMENT, compile_for_parent};
 pub use disk::{default_mark_folder, holder, mark_path, reach_path};
 pub use issuer::{JwtIssuer, KeySource};
-pub use settings::{Defences, Secrets, Settings};
+pub use settings::{Defences, Rotation, Secrets, Settings};
 pub use start::run;
 pub use verify::{Verification, WorldVerification, read_kept_log, verify};
 pub use visitors::AddressLimits;

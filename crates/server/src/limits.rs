@@ -70,8 +70,10 @@ pub(crate) const MAX_HEADER_BYTES: usize = 64 << 10;
 pub(crate) const MAX_JSON_BYTES: usize = 2 << 20;
 /// A step of a restore, which may hold the largest module or a million players' identities.
 pub(crate) const MAX_RESTORE_BYTES: usize = 20 << 20;
-/// The bodies of all the players' requests that are being read or answered...
-pub(crate) const MAX_BODY_BYTES_IN_FLIGHT: usize = 64 << 20;
+/// The bodies that are being read or answered: one administrator's, one player's, and all players'...
+pub(crate) const ADMINISTRATOR_BODY_BYTES: usize = 64 << 20;
+pub(crate) const PLAYER_BODY_BYTES: usize = 4 << 20;
+pub(crate) const ALL_PLAYERS_BODY_BYTES: usize = 64 << 20;
 /// ...not counting this much of each, so that large ones cannot crowd out the rest.
 pub(crate) const SMALL_BODY_BYTES: usize = 16 << 10;
 /// HTTP connections at once, not counting those that have become WebSockets.
@@ -112,8 +114,20 @@ pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 pub(crate) const EXECUTOR_SLICE: Duration = Duration::from_millis(1);
 /// The same bounds for one world's jobs. There is one thread more.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
-/// The threads that compile a module. Each that ever has keeps about 20 MB, and takes a core from play.
+/// The threads of the process that compiles a module.
 pub(crate) const COMPILER_THREADS: usize = 4;
+/// Their processor time in all, their memory, and what they may make, for a module that is offered.
+pub(crate) const COMPILE_CPU: Duration = Duration::from_secs(20);
+pub(crate) const COMPILE_MEMORY_BYTES: u64 = 1 << 30;
+pub(crate) const MAX_MACHINE_CODE_BYTES: usize = 64 << 20;
+/// How far they stand back for the node's own threads.
+pub(crate) const COMPILER_NICENESS: i32 = 5;
+/// A module that is in a log gets this many times the time and the memory.
+pub(crate) const LOGGED_MODULE_LEEWAY: u64 = 8;
+/// The offered modules that a node compiles at once. One token has at most one of them.
+pub(crate) const COMPILATIONS: usize = 2;
+/// How often running calls look at whether they have been interrupted.
+pub(crate) const INTERRUPT_TICK: Duration = Duration::from_millis(100);
 /// The threads that speak HTTP. They also make every TLS handshake, thousands at once when
 /// another node is lost.
 pub(crate) const HTTP_THREADS: (usize, usize) = (2, 4);

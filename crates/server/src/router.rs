@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use reprise_node::{Effect, ExecutorEvent, Job, ReplicatorEvent};
-use reprise_types::WorldId;
+use reprise_types::{Escaped, Identity, WorldId};
 use rustc_hash::FxHashMap;
 
 use crate::clients::Mail;
@@ -20,6 +20,7 @@ pub(crate) struct Addresses {
     pub(crate) executors: Executors,
     pub(crate) jobs: Jobs,
     pub(crate) remote_jobs: Jobs,
+    pub(crate) compilations: Jobs<Identity>,
     pub(crate) supervisor: Supervisor,
 }
 
@@ -103,7 +104,10 @@ impl Router {
                 false => &self.addresses.jobs,
             };
             let (world, addresses) = (job.vital_to.or(self.world), self.addresses.clone());
-            jobs.submit(world, move || run_job(job, addresses));
+            match (job.publisher, move || run_job(job, addresses)) {
+                (Some(publisher), run) => self.addresses.compilations.submit(publisher, run),
+                (None, run) => jobs.submit(world, run),
+            }
         }
     }
 
@@ -118,7 +122,7 @@ fn run_job(job: Job, addresses: Arc<Addresses>) {
     let (name, vital_to) = (job.name, job.vital_to);
     let effects = catch_unwind(AssertUnwindSafe(|| job.run())).unwrap_or_else(|panic| {
         let reason = format!("the job to {name} failed: {}", panic_message(&*panic));
-        tracing::error!("{reason}");
+        tracing::error!("{}", Escaped(&reason));
         let panicked = |world| {
             Effect::Replicator(ReplicatorEvent::Panicked {
                 world,

@@ -1,15 +1,16 @@
 //! What an operator decides about a node.
 
 use std::fs::{self, OpenOptions};
-use std::io::Write;
+use std::io::{self, Write};
+use std::mem;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use reprise_node::Config;
+use anyhow::{Context, Result, bail};
+use reprise_node::{Config, OtherSecrets};
 use reprise_tls::PeerTls;
 use reprise_types::ClusterId;
 use rustls::ServerConfig;
@@ -55,6 +56,28 @@ pub struct Secrets {
     pub secret: [u8; 32],
     /// The admin token.
     pub token: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    also_accepted: Option<Other>,
+}
+
+/// The secret and the admin token that are accepted as well, during a rotation.
+#[derive(Serialize, Deserialize)]
+struct Other {
+    #[serde(with = "hex")]
+    secret: [u8; 32],
+    token: String,
+    is_newer: bool,
+}
+
+/// A step in replacing the secret and the admin token. Nodes that are one step apart can talk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rotation {
+    /// Makes up new ones, which are accepted but not yet used.
+    Add,
+    /// Uses the new ones, and still accepts the old.
+    Switch,
+    /// Forgets the old ones.
+    Finish,
 }
 
 impl Secrets {
@@ -63,16 +86,62 @@ impl Secrets {
         let secrets = Self {
             cluster: random()?,
             secret: random()?,
-            token: hex::encode(random::<24>()?),
+            token: admin_token()?,
+            also_accepted: None,
         };
-        let write = || {
-            let mut options = OpenOptions::new();
-            let mut file = (options.write(true).create_new(true).mode(0o600)).open(path)?;
-            writeln!(file, "{}", serde_json::to_string_pretty(&secrets)?)?;
-            file.sync_all()
-        };
-        write().with_context(|| format!("cannot create {}", path.display()))?;
+        (secrets.write_new(path)).with_context(|| format!("cannot create {}", path.display()))?;
         Ok(secrets)
+    }
+
+    /// Takes the file through a step, which must be the next.
+    pub fn rotate(path: &Path, step: Rotation) -> Result<Self> {
+        let mut secrets = Self::read(path)?;
+        match (step, &mut secrets.also_accepted) {
+            (Rotation::Add, other @ None) => {
+                let (secret, token, is_newer) = (random()?, admin_token()?, true);
+                *other = Some(Other {
+                    secret,
+                    token,
+                    is_newer,
+                });
+            }
+            (Rotation::Switch, Some(other)) if other.is_newer => {
+                mem::swap(&mut secrets.secret, &mut other.secret);
+                mem::swap(&mut secrets.token, &mut other.token);
+                other.is_newer = false;
+            }
+            (
+                Rotation::Finish,
+                other @ Some(Other {
+                    is_newer: false, ..
+                }),
+            ) => *other = None,
+            (_, None) => bail!("the next step is `add`"),
+            (_, Some(Other { is_newer: true, .. })) => bail!("the next step is `switch`"),
+            (_, Some(_)) => bail!("the next step is `finish`"),
+        }
+
+        let draft = path.with_extension(hex::encode(random::<4>()?));
+        let replaced = secrets
+            .write_new(&draft)
+            .and_then(|()| fs::rename(&draft, path));
+        replaced.with_context(|| format!("cannot replace {}", path.display()))?;
+        Ok(secrets)
+    }
+
+    fn write_new(&self, path: &Path) -> io::Result<()> {
+        let mut options = OpenOptions::new();
+        let mut file = (options.write(true).create_new(true).mode(0o600)).open(path)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
+        file.sync_all()
+    }
+
+    /// What else a node accepts, during a rotation.
+    pub fn also_accepted(&self) -> Option<OtherSecrets> {
+        self.also_accepted.as_ref().map(|other| OtherSecrets {
+            secret: other.secret,
+            admin_token: other.token.clone(),
+        })
     }
 
     /// Reads what [`create`](Self::create) wrote.
@@ -87,7 +156,11 @@ impl Secrets {
     }
 }
 
-pub(crate) fn random<const N: usize>() -> std::io::Result<[u8; N]> {
+fn admin_token() -> io::Result<String> {
+    Ok(hex::encode(random::<24>()?))
+}
+
+pub(crate) fn random<const N: usize>() -> io::Result<[u8; N]> {
     let mut bytes = [0; N];
     getrandom::fill(&mut bytes)?;
     Ok(bytes)

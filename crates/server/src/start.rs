@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use reprise_disk::{Log, LogOptions, Mark, Owner, Recovered};
 use reprise_node::{Config, Node};
-use reprise_sandbox::{Compilation, Runtime};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::clients::GatewayThread;
@@ -24,7 +23,7 @@ use crate::reactor::Reactor;
 use crate::router::{Addresses, Router};
 use crate::settings::{Settings, random};
 use crate::supervisor::Supervisor;
-use crate::{clock, limits, socket};
+use crate::{clock, compiler, limits, socket};
 
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
 /// the process should exit when this returns. Everything acknowledged is already durable.
@@ -40,14 +39,12 @@ pub fn run(settings: Settings) -> Result<()> {
     let (clients, peers) = (settings.listen, settings.peer_listen);
     tracing::info!("listening for clients on {clients} and for peers on {peers}");
 
-    let compilers = rayon::ThreadPoolBuilder::new().thread_name(|_| "compiler".to_owned());
-    (compilers.num_threads(limits::COMPILER_THREADS)).build_global()?;
-    let runtime = Runtime::new(Compilation::Parallel)?;
+    let runtime = compiler::runtime()?;
     let (config, now) = (settings.config.clone(), clock::now());
     let node = Node::start(
         config,
         recovered,
-        runtime,
+        runtime.clone(),
         folder,
         breadcrumbs,
         random()?,
@@ -62,6 +59,12 @@ pub fn run(settings: Settings) -> Result<()> {
         .worker_threads(threads(limits::HTTP_THREADS))
         .thread_name("http");
     let tokio = builder.enable_all().build()?;
+    tokio.spawn(async move {
+        loop {
+            tokio::time::sleep(limits::INTERRUPT_TICK).await;
+            runtime.tick();
+        }
+    });
     tokio.block_on(async {
         let sockets = files - files / limits::FILES_KEPT_ONE_IN;
         tracing::info!("the limit on open files allows {sockets} clients");
@@ -112,6 +115,7 @@ fn start_threads(
             Some(_) => jobs("archive", threads(limits::ARCHIVE_THREADS))?,
             None => Jobs::new(Pool::default(), 0),
         },
+        compilations: Jobs::new(pool("compile", limits::COMPILATIONS)?, 1),
         supervisor: supervisor.clone(),
     });
 
@@ -129,6 +133,7 @@ fn start_threads(
         cluster: settings.config.cluster,
         node: settings.config.node,
         secret: settings.config.secret,
+        other_secret: settings.config.also_accepted.as_ref().map(|it| it.secret),
         tls: settings.defences.peer_tls.clone(),
     };
     let network = Network::new(reactor, listener, credentials)?;

@@ -8,6 +8,7 @@ use std::{io, thread};
 
 use anyhow::{Error, Result, anyhow};
 use reprise_node::{ReplicatorEvent, Report, Severity};
+use reprise_types::Escaped;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -94,10 +95,11 @@ impl Reports {
             self.gauges.note(&report);
             let (event, world) = report.subject();
             let world = world.and_then(|world| self.gauges.actors.name(world));
+            let text = Escaped(&report);
             match report.severity() {
-                Severity::Info => tracing::info!(event, world, "{report}"),
-                Severity::Warning => tracing::warn!(event, world, "{report}"),
-                Severity::Error => tracing::error!(event, world, "{report}"),
+                Severity::Info => tracing::info!(event, world, "{text}"),
+                Severity::Warning => tracing::warn!(event, world, "{text}"),
+                Severity::Error => tracing::error!(event, world, "{text}"),
             }
             if matches!(report, Report::Drained | Report::Retired) {
                 break;

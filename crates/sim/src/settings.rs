@@ -160,6 +160,7 @@ impl Settings {
                 revision: Revision::NEWEST,
             },
             secret: [7; 32],
+            also_accepted: None,
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
             gateways: self.gateways,

@@ -123,7 +123,12 @@ impl Error {
 
 impl fmt::Display for Error {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} ({})", self.message, self.code.name())
+        write!(
+            formatter,
+            "{} ({})",
+            crate::Escaped(&self.message),
+            self.code.name()
+        )
     }
 }
 

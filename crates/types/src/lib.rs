@@ -6,6 +6,7 @@
 pub mod abi;
 mod data;
 mod error;
+mod escape;
 mod ids;
 pub mod input;
 #[cfg(feature = "json")]
@@ -30,6 +31,7 @@ pub mod wire;
 pub use bytes::Bytes;
 pub use data::{Blob, Data, KeyPart};
 pub use error::{Error, ErrorCode};
+pub use escape::Escaped;
 pub use ids::*;
 pub use outcome::{Answer, Failure, FailureKind, LogLevel, LogLine, Outcome};
 pub use packing::{Malformed, Reader, write_escaped, write_length};

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use reprise_past::Point;
-use reprise_types::{Type, json};
+use reprise_types::{Escaped, Type, json};
 use serde_json::{Value as Json, json};
 
 use crate::api::{Request, Target, path_step};
@@ -47,12 +47,12 @@ impl Export {
                 .with_context(|| format!("there is no table `{name}`"))?;
             let ty = Type::Struct(tables.schema().table(id).columns.clone());
             for row in tables.rows(id) {
-                writeln!(out, "{}", json::from_packed(&ty, row)?)?;
+                writeln!(out, "{}", Escaped(json::from_packed(&ty, row)?))?;
             }
         } else {
             let request = Request::post("sql", format!("SELECT * FROM \"{name}\""));
             let answer = self.target.send(request.repeatable())?;
-            (list(&answer["rows"]).iter()).try_for_each(|row| writeln!(out, "{row}"))?;
+            (list(&answer["rows"]).iter()).try_for_each(|row| writeln!(out, "{}", Escaped(row)))?;
         }
         Ok(out.flush()?)
     }

@@ -4,6 +4,7 @@ mod certificates;
 mod down;
 mod manifest;
 mod ports;
+mod rotate;
 mod up;
 
 use std::path::PathBuf;
@@ -28,6 +29,8 @@ pub(crate) enum Command {
         /// Where to write them. Give every node a copy
         file: PathBuf,
     },
+    /// Replace those secrets, without an outage
+    Rotate(rotate::Rotate),
     /// Make or renew the certificates of nodes on separate machines
     Certificates(certificates::Certificates),
 }
@@ -37,6 +40,7 @@ impl Command {
         match self {
             Self::Up(up) => up.run(output),
             Self::Down(down) => down.run(output),
+            Self::Rotate(rotate) => rotate.run(output),
             Self::Certificates(certificates) => certificates.run(output),
             Self::Secrets { file } => {
                 let token = Secrets::create(&file)?.token;

@@ -251,6 +251,7 @@ impl Node {
             founders,
             machine: self.machine.describe(),
             secret: secrets.secret,
+            also_accepted: secrets.also_accepted(),
             admin_token: secrets.token,
             sign_in: self.security.sign_in()?,
             gateways: self.gateways.unwrap_or(gateways),

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anstyle::{AnsiColor, Style};
-use reprise_types::{Identity, Timestamp};
+use reprise_types::{Escaped, Identity, Timestamp};
 use serde_json::Value as Json;
 
 use crate::output::{list, plain};
@@ -81,7 +81,7 @@ pub(crate) fn body(deed: &Json) -> String {
     let log = |it: &Json| {
         paint(
             FAINT,
-            format!("# {} {}", plain(&it["level"]), it["message"]),
+            format!("# {} {}", plain(&it["level"]), Escaped(&it["message"])),
         )
     };
 
@@ -104,7 +104,10 @@ fn call(deed: &Json) -> String {
     let outcome = match (&deed["error"], &deed["value"]) {
         (Json::Null, Json::Null) => String::new(),
         (Json::Null, returned) => format!(" → {}", paint(GOOD, value(returned))),
-        (error, _) => format!(" {}", paint(BAD, format!("failed: {}", error["message"]))),
+        (error, _) => format!(
+            " {}",
+            paint(BAD, format!("failed: {}", Escaped(&error["message"])))
+        ),
     };
     let work = paint(FAINT, format_args!("{} µs", deed["work_us"]));
     format!(
@@ -148,7 +151,7 @@ fn value(value: &Json) -> String {
     let text = match value {
         Json::Object(_) => return format!("{{{}}}", fields(value)),
         Json::String(text) if Identity::parse(text).is_some() => return format!("{text:.8}…"),
-        value => value.to_string(),
+        value => Escaped(value).to_string(),
     };
     match text.chars().count() > VALUE_CHARACTERS {
         true => format!("{text:.VALUE_CHARACTERS$}…"),

@@ -43,6 +43,8 @@ fn a_world_comes_back_with_its_receipts_and_carries_on() {
             name: name.into(),
             worlds: vec!["*".into()],
             may_write: false,
+            ceiling_us: 10_000,
+            quota_bytes: None,
         };
         let keyed = Keyed {
             origin: Origin {

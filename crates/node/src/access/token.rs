@@ -7,6 +7,9 @@
 //!
 //! The studio's own token is traded for a pass at once. It may expire within minutes, and a player
 //! must be able to move to another node hours later, along with thousands of others.
+//!
+//! While the secret is being rotated, a player whose token has the other secret's hash is given the
+//! same claim with the present one's.
 
 use reprise_types::{Error, ErrorCode, Identity, Timestamp};
 
@@ -17,7 +20,9 @@ impl Config {
     /// Who holds this token.
     pub fn identify(&self, token: &str, now: Timestamp) -> Result<Bearer, Error> {
         // Hashes compare in constant time, and strings do not.
-        if blake3::hash(token.as_bytes()) == blake3::hash(self.admin_token.as_bytes()) {
+        let is_it = |known: &str| blake3::hash(token.as_bytes()) == blake3::hash(known.as_bytes());
+        let other = self.also_accepted.as_ref();
+        if is_it(&self.admin_token) || other.is_some_and(|it| is_it(&it.admin_token)) {
             return Ok(Bearer::new(Identity::OWNER));
         }
         let is_jwt = token.bytes().filter(|byte| *byte == b'.').count() == 2;
@@ -25,14 +30,19 @@ impl Config {
             return Ok(self.issue_pass(issuer.verify(token)?, now));
         }
 
-        let claim = self.signed_claim(token).and_then(read_claim);
-        let (bearer, expiry) =
-            claim.ok_or_else(|| refuse("this cluster did not issue that token"))?;
+        let present = signed_claim(&self.secret, token);
+        let claim = present.or_else(|| signed_claim(&other?.secret, token));
+        let (mut bearer, expiry) = (claim.and_then(read_claim))
+            .ok_or_else(|| refuse("this cluster did not issue that token"))?;
         if expiry <= now {
             return Err(refuse("this pass has expired; sign in again"));
         }
         if bearer.identity.is_guest() {
             self.check_guests()?;
+        }
+        // Whoever has stolen the old secret must not trade it for lasting power.
+        if present.is_none() && !bearer.identity.is_owner() {
+            bearer.new_token = claim.map(|claim| self.sign(claim));
         }
         Ok(bearer)
     }
@@ -79,18 +89,18 @@ impl Config {
     }
 
     fn sign(&self, claim: &str) -> String {
-        format!("{claim}.{}", self.signature(claim))
+        format!("{claim}.{}", signature(&self.secret, claim))
     }
+}
 
-    fn signed_claim<'a>(&self, token: &'a str) -> Option<&'a str> {
-        let (claim, signature) = token.rsplit_once('.')?;
-        (blake3::Hash::from_hex(signature).ok()? == self.signature(claim)).then_some(claim)
-    }
+fn signed_claim<'a>(secret: &[u8; 32], token: &'a str) -> Option<&'a str> {
+    let (claim, hash) = token.rsplit_once('.')?;
+    (blake3::Hash::from_hex(hash).ok()? == signature(secret, claim)).then_some(claim)
+}
 
-    fn signature(&self, claim: &str) -> blake3::Hash {
-        let mut hasher = blake3::Hasher::new_keyed(&self.secret);
-        hasher.update(b"token").update(claim.as_bytes()).finalize()
-    }
+fn signature(secret: &[u8; 32], claim: &str) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new_keyed(secret);
+    hasher.update(b"token").update(claim.as_bytes()).finalize()
 }
 
 /// Whom a claim names, and until when.

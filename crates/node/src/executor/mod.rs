@@ -14,6 +14,7 @@ mod views;
 
 use std::sync::Arc;
 
+use reprise_sandbox::Interrupt;
 use reprise_types::{Moment, WorldId, whereabouts};
 use reprise_world::World;
 
@@ -51,7 +52,10 @@ impl Actor for Executor {
             (ExecutorEvent::Committed { first, entries, at }, Some(running)) => {
                 let applied = running.apply(first, &entries, at, effects);
                 let place = whereabouts::leave().map(|(_, place)| place);
-                if let Err(fault) = applied {
+                if applied.is_err() && Interrupt::is_raised_here() {
+                    // A `Retire` is on its way, and nothing is wrong with the input.
+                    self.retire(effects);
+                } else if let Err(fault) = applied {
                     let place = place.filter(|_| fault.divergence.is_none());
                     self.give_up(Fault { place, ..fault }, effects);
                 }

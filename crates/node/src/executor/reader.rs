@@ -14,7 +14,10 @@ use super::Edition;
 use super::quotas::Permit;
 use crate::Effect;
 use crate::gateway::{Done, Ticket};
-use crate::limits::{MAX_OWNER_QUERY_ROWS, MAX_QUERY_BYTES, MAX_QUERY_ROWS};
+use crate::limits::{
+    MAX_OWNER_QUERY_BYTES, MAX_OWNER_QUERY_ROWS, MAX_PLAYER_QUERY_BYTES, MAX_QUERY_BYTES,
+    MAX_QUERY_ROWS,
+};
 
 /// A world as it stands between two entries.
 pub(super) struct Reader<'a> {
@@ -38,8 +41,13 @@ impl Reader<'_> {
         if edition != self.edition {
             return ticket.done(world, Done::Outdated);
         }
-        let run = move |tables: &Tables, budget, permit: &Permit| {
-            let rows = permit.spend(budget, |left| query.spend(tables, left))?;
+        let run = move |tables: &Tables, budget: Budget, permit: &Permit| {
+            let bytes = match permit.is_owners {
+                true => budget.bytes,
+                false => budget.bytes.min(MAX_PLAYER_QUERY_BYTES),
+            };
+            let rows =
+                permit.spend(Budget { bytes, ..budget }, |left| query.spend(tables, left))?;
             Ok(Rows {
                 position,
                 columns: query.columns().to_vec(),
@@ -66,11 +74,11 @@ impl Reader<'_> {
     ) -> Result<Effect, Error> {
         permit.check_room_for_job()?;
         reached("node: a read moves to a frozen view");
-        let rows = match permit.is_owners {
-            true => MAX_OWNER_QUERY_ROWS,
-            false => MAX_QUERY_ROWS,
+        let (rows, bytes) = match permit.is_owners {
+            true => (MAX_OWNER_QUERY_ROWS, MAX_OWNER_QUERY_BYTES),
+            false => (MAX_QUERY_ROWS, MAX_QUERY_BYTES),
         };
-        let (frozen, bytes) = (self.tables.clone(), MAX_QUERY_BYTES);
+        let frozen = self.tables.clone();
         Ok(Effect::job("read", move || {
             read(&frozen, Budget { rows, bytes }, &permit)
         }))

@@ -18,8 +18,8 @@ use super::resumes::{Missed, Resume, Resumes};
 use super::{ExecutorEvent, ToExecutor, Watch};
 use crate::gateway::{Done, Ticket, Watching};
 use crate::limits::{
-    FRESH_HISTORY, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES, MAX_LOAD_BACKLOG_BYTES,
-    MAX_READER_UNINDEXED, ROWS_PER_QUERY,
+    FRESH_HISTORY, IDLE_WORK_WINDOW, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES,
+    MAX_LOAD_BACKLOG_BYTES, MAX_READER_UNINDEXED, ROWS_PER_QUERY,
 };
 use crate::{Config, Effect, GatewayId};
 
@@ -28,6 +28,8 @@ pub(super) struct Views {
     history: History,
     /// A position, and when the changes up to it will no longer be fresh.
     ageing: (Position, Moment),
+    /// When the feeds are next forgiven the work that they have caused for nothing.
+    forgive_at: Moment,
     /// How many feeds each gateway holds.
     held: Vec<usize>,
     /// Each viewer's part of the comparisons that are made on every change, if it is any.
@@ -52,6 +54,7 @@ impl Views {
             feeds: Feeds::new(seed, config.tuning.advance_bytes),
             history: History::new(MAX_HISTORY_BYTES),
             ageing: (position, Moment(0)),
+            forgive_at: Moment(0),
             held: vec![0; config.gateways.into()],
             unindexed: BTreeMap::new(),
             loading: BTreeMap::new(),
@@ -96,6 +99,13 @@ impl Views {
             let bytes = LEAST_HISTORY_BYTES.max(tables.logical_bytes() as usize);
             self.history.shrink(bytes, through);
             self.ageing = (position, now + FRESH_HISTORY);
+        }
+    }
+
+    pub(super) fn age_charges(&mut self, now: Moment) {
+        if now >= self.forgive_at {
+            self.feeds.forgive();
+            self.forgive_at = now + IDLE_WORK_WINDOW;
         }
     }
 
@@ -239,7 +249,7 @@ impl Views {
         } = self.loading.remove(&ticket)?;
         let operations = rows.and_then(|rows| {
             let too_busy = "the view changes faster than it can be loaded; watch less";
-            let backlog = backlog.ok_or_else(|| ErrorCode::QueryTooCostly.because(too_busy))?;
+            let backlog = backlog.ok_or_else(|| ErrorCode::Throttled.because(too_busy))?;
             let join = |(rows, later): (Bytes, Vec<u8>)| [&rows[..], &later].concat().into();
             Ok(rows.into_iter().zip(backlog).map(join).collect())
         });

@@ -8,6 +8,7 @@ use reprise_world::NoticeBody;
 use super::outbox::write_delay;
 use super::{Advance, Gateway, Ticket};
 use crate::executor::ToExecutor;
+use crate::limits::OVERRUN_PENALTY;
 use crate::{Effect, Report};
 
 impl Gateway {
@@ -54,17 +55,16 @@ impl Gateway {
         }
     }
 
-    /// A feed that has missed changes can no longer be shown to anyone.
+    /// A feed that has missed changes can no longer be shown to anyone. What it costs depends on
+    /// what others do, so its watchers may come back.
     fn drop_overrun_watchers(&mut self, world: WorldId, advance: &Advance) {
         for &feed in advance.changes.overrun() {
             while let Some(&watcher) = self.venues.get(world).watchers.of(feed).first() {
                 let viewer = self.connections[watcher.slot as usize].player().identity;
                 self.tell_executor(world, ToExecutor::Blame(viewer));
                 let message = format!("live query {} is too costly to follow", watcher.query);
-                self.close(
-                    watcher.slot as usize,
-                    ErrorCode::QueryTooCostly.because(message),
-                );
+                let error = ErrorCode::Throttled.because(message);
+                self.close(watcher.slot as usize, error.retry_after(OVERRUN_PENALTY));
             }
         }
     }

@@ -19,7 +19,7 @@ use super::query::{Link, OUTPUT, PARTNER};
 use super::step::{NetSteps, Step};
 use super::{FeedChanges, FeedId, LiveQuery, Passage};
 use crate::Budget;
-use crate::limits::{MAX_ADVANCE_BYTES, MAX_JOIN_CREDIT_ROWS, MAX_UNINDEXED_COMPARISONS};
+use crate::limits::{MAX_ADVANCE_BYTES, MAX_JOIN_BATCH_ROWS, MAX_UNINDEXED_COMPARISONS};
 use crate::plan::{ColumnCounts, RowRef};
 
 /// The open live queries of one world, all planned by the same [`Catalog`](crate::Catalog).
@@ -58,7 +58,7 @@ impl Feeds {
         Self::with_ceiling(
             seed,
             Budget {
-                rows: MAX_JOIN_CREDIT_ROWS,
+                rows: MAX_JOIN_BATCH_ROWS,
                 bytes: max_bytes,
             },
         )
@@ -140,6 +140,12 @@ impl Feeds {
         self.open.get(id).unindexed_comparisons()
     }
 
+    /// Forgets the work that feeds have caused for nothing. Called as time passes, it lets a quiet
+    /// world bear what would be too much for each change of a busy one.
+    pub fn forgive(&mut self) {
+        self.open.begin_window();
+    }
+
     /// Works out every feed's operations for a run of whole transactions, given the tables after
     /// them. A row gets at most one operation in a feed; events come one by one, in order.
     pub fn advance<'a>(
@@ -211,7 +217,12 @@ impl Feeds {
         if taken + feed.unindexed_comparisons() <= MAX_UNINDEXED_COMPARISONS {
             return Ok(());
         }
-        Err(ErrorCode::QueryTooCostly.because(
+        // What others have taken, they may give back.
+        let code = match feed.unindexed_comparisons() <= MAX_UNINDEXED_COMPARISONS {
+            true => ErrorCode::Overloaded,
+            false => ErrorCode::QueryTooCostly,
+        };
+        Err(code.because(
             "this table has too many live queries that must be tried on every change; narrow each \
              alternative of this one with =, IN or a range",
         ))

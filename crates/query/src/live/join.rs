@@ -5,6 +5,9 @@
 //! each join value that comes up we rebuild its partners as they were before the batch, beside how
 //! they are now. That is done once, for all the feeds. A row's feeds are then found for each of
 //! the two moments, and the difference is what to send. Nothing assumes one partner to a row.
+//!
+//! Anyone can ask for a join on a column that a million rows share. So what is read for a change,
+//! beyond what its output justifies, is charged to the feeds that it was read for.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -22,21 +25,20 @@ use super::outbox::Outbox;
 use super::query::{Link, OUTPUT, PARTNER};
 use super::step::{NetSteps, Step};
 use crate::Budget;
-use crate::limits::JOIN_ROWS_PER_CHANGE;
+use crate::limits::{JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION};
 use crate::plan::{ColumnCounts, Datum, Filter, RowRef};
 
 /// The feeds that join the same two columns, the same way round.
 pub(super) struct Join {
     link: Link,
-    feeds: BTreeSet<FeedId>,
-    /// By side. Each feed is in one; those with no anchors are in the partner's.
+    /// By side, as are the matchers. Each feed is on one; those with no anchors on the partner's.
+    feeds: [BTreeSet<FeedId>; 2],
     matchers: [Matcher; 2],
     /// The partner's columns that the filters read.
     tested: ColumnCounts,
-    /// Rows that it may still read. Anyone can ask for a join on a column that a million rows
-    /// share, so what it reads has to be paid for by changes.
-    credit: usize,
-    max_credit: usize,
+    /// By side: rows read in vain for all of its feeds alike, and not yet shared out among them.
+    unshared: [usize; 2],
+    max_batch_rows: usize,
 }
 
 /// A join value's partners at one moment, as places in the lists of a [`Pass`].
@@ -59,6 +61,10 @@ struct Pass<'a> {
     arrived: FxHashSet<&'a [u8]>,
     /// The join values of both.
     disturbed: BTreeSet<Datum<'a>>,
+    /// Those of them at which some feed may have gained or lost a partner.
+    unsettled: BTreeSet<Datum<'a>>,
+    /// What this pass adds to [`Join::unshared`].
+    unshared: [usize; 2],
     /// Before the batch, and after it.
     known: FxHashMap<Datum<'a>, [Partners; 2]>,
     rows: Vec<RowRef<'a>>,
@@ -66,19 +72,19 @@ struct Pass<'a> {
 }
 
 impl Join {
-    pub(super) fn new(link: Link, hasher: &FixedState, max_credit: usize) -> Self {
+    pub(super) fn new(link: Link, hasher: &FixedState, max_batch_rows: usize) -> Self {
         Self {
             link,
-            feeds: BTreeSet::new(),
+            feeds: Default::default(),
             matchers: [OUTPUT, PARTNER].map(|_| Matcher::new(hasher.clone())),
             tested: ColumnCounts::default(),
-            credit: max_credit,
-            max_credit,
+            unshared: [0; 2],
+            max_batch_rows,
         }
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.feeds.is_empty()
+        self.feeds.iter().all(BTreeSet::is_empty)
     }
 
     pub(super) fn matcher(&self, side: usize) -> &Matcher {
@@ -86,14 +92,16 @@ impl Join {
     }
 
     pub(super) fn insert(&mut self, feed: FeedId, on_partner: &Filter, anchors: Option<&Anchors>) {
-        self.feeds.insert(feed);
-        self.matchers[anchors.map_or(PARTNER, |it| it.side)].insert(feed, anchors);
+        let side = anchors.map_or(PARTNER, |it| it.side);
+        self.feeds[side].insert(feed);
+        self.matchers[side].insert(feed, anchors);
         self.tested.add(on_partner.columns(PARTNER));
     }
 
     pub(super) fn remove(&mut self, feed: FeedId, on_partner: &Filter, anchors: Option<&Anchors>) {
-        self.feeds.remove(&feed);
-        self.matchers[anchors.map_or(PARTNER, |it| it.side)].remove(feed, anchors);
+        let side = anchors.map_or(PARTNER, |it| it.side);
+        self.feeds[side].remove(&feed);
+        self.matchers[side].remove(feed, anchors);
         self.tested.remove(on_partner.columns(PARTNER));
     }
 
@@ -110,14 +118,26 @@ impl Join {
             return;
         }
 
-        let mut pass = Pass::new(self, open, tables, self.credit.saturating_add(earned));
+        let rows = self.max_batch_rows.saturating_add(earned);
+        let mut pass = Pass::new(self, open, tables, rows);
         pass.note_partners(partners);
         let followed = pass.follow_changed_rows(outputs, outbox);
         let followed = followed.and_then(|()| pass.follow_unchanged_rows(outputs, outbox));
 
-        self.credit = pass.budget.rows.min(self.max_credit);
+        let unshared = pass.unshared;
+        self.share_out(unshared, open);
         if followed.is_err() {
-            outbox.give_up_on(self.feeds.iter().copied());
+            outbox.give_up_on(self.feeds.iter().flatten().copied());
+        }
+    }
+
+    fn share_out(&mut self, rows: [usize; 2], open: &mut OpenFeeds) {
+        for ((feeds, unshared), rows) in self.feeds.iter().zip(&mut self.unshared).zip(rows) {
+            *unshared += rows;
+            if (1..=*unshared).contains(&feeds.len()) {
+                let share = std::mem::take(unshared) / feeds.len();
+                feeds.iter().for_each(|&feed| open.charge(feed, share));
+            }
         }
     }
 }
@@ -135,6 +155,8 @@ impl<'a> Pass<'a> {
             departed: Vec::new(),
             arrived: FxHashSet::default(),
             disturbed: BTreeSet::new(),
+            unsettled: BTreeSet::new(),
+            unshared: [0; 2],
             known: FxHashMap::default(),
             rows: Vec::new(),
             feeds: Vec::new(),
@@ -150,9 +172,15 @@ impl<'a> Pass<'a> {
         let (table, column) = (self.table(PARTNER), self.join.link[PARTNER].column);
         let watched = self.join.tested.columns().with(column);
         for step in steps.iter().filter(|step| step.touches(table, watched)) {
-            let versions = [step.before, step.after].into_iter().flatten();
-            self.disturbed
-                .extend(versions.map(|row| RowRef::new(table, row).datum(column)));
+            for row in [step.before, step.after].into_iter().flatten() {
+                let row = RowRef::new(table, row);
+                self.disturbed.insert(row.datum(column));
+                let mut is_wanted = !self.join.feeds[OUTPUT].is_empty();
+                self.join.matchers[PARTNER].candidates(row, |_| is_wanted = true);
+                if is_wanted {
+                    self.unsettled.insert(row.datum(column));
+                }
+            }
             self.arrived.extend(step.after);
             let before = step.before.map(|row| RowRef::new(table, row));
             self.departed
@@ -170,6 +198,7 @@ impl<'a> Pass<'a> {
         let (table, column) = (self.table(OUTPUT), self.join.link[OUTPUT].column);
         let mut members = [Vec::new(), Vec::new()];
         for step in steps {
+            let start = (self.budget.rows, outbox.sent());
             for (moment, row) in [step.before, step.after].into_iter().enumerate() {
                 members[moment].clear();
                 if let Some(row) = row.map(|row| RowRef::new(table, row)) {
@@ -178,6 +207,12 @@ impl<'a> Pass<'a> {
                 }
             }
             outbox.send_step(table, step, &members[0], &members[1]);
+            let unclaimed = self.charge_recipients(start, outbox);
+            let side = match self.join.feeds[PARTNER].is_empty() {
+                true => OUTPUT,
+                false => PARTNER,
+            };
+            self.unshared[side] += unclaimed;
         }
         Ok(())
     }
@@ -188,7 +223,7 @@ impl<'a> Pass<'a> {
         steps: &[Step<'a>],
         outbox: &mut Outbox,
     ) -> Result<(), Error> {
-        if self.disturbed.is_empty() || probe::planted("join-misses-other-side") {
+        if self.unsettled.is_empty() || probe::planted("join-misses-other-side") {
             return Ok(());
         }
         let table = self.table(OUTPUT);
@@ -196,13 +231,13 @@ impl<'a> Pass<'a> {
         let (mut rows, mut key, mut had, mut have) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
 
-        for value in self.disturbed.clone() {
+        for value in std::mem::take(&mut self.unsettled) {
+            let start = (self.budget.rows, outbox.sent());
             let [before, after] = self.partners(value.clone())?;
             let is_settled = self.feeds[before.feeds.clone()] == self.feeds[after.feeds.clone()];
-            if is_settled && self.join.matchers[OUTPUT].is_empty() {
-                continue;
+            if !is_settled || !self.join.feeds[OUTPUT].is_empty() {
+                self.join.link[OUTPUT].collect(self.tables, &value, &mut self.budget, &mut rows)?;
             }
-            self.join.link[OUTPUT].collect(self.tables, &value, &mut self.budget, &mut rows)?;
 
             for row in rows.drain(..).filter(|row| !changed.contains(row.bytes)) {
                 self.find(row, &before, &mut had)?;
@@ -211,8 +246,42 @@ impl<'a> Pass<'a> {
                 table.write_key(&mut key, IndexId::PRIMARY, row.bytes);
                 outbox.send_moves(&key, Some(row.bytes), &had, &have);
             }
+            let unclaimed = self.charge_recipients(start, outbox);
+            if unclaimed > 0 {
+                self.charge_for_partners(&value, unclaimed);
+            }
         }
         Ok(())
+    }
+
+    /// Charges the feeds that have been sent something since `start` for what else has been read.
+    /// If there are none, returns those rows.
+    fn charge_recipients(&mut self, (rows, sent): (usize, usize), outbox: &Outbox) -> usize {
+        let read = (rows - self.budget.rows).saturating_sub(JOIN_ROWS_PER_CHANGE);
+        let recipients = outbox.recipients(sent);
+        if read == 0 || recipients.len() == 0 {
+            return read;
+        }
+        let share = (read / recipients.len()).saturating_sub(JOIN_ROWS_PER_OPERATION);
+        for feed in recipients {
+            self.open.refund_test(feed);
+            self.open.charge(feed, share);
+        }
+        0
+    }
+
+    /// Charges the feeds on whose account a change to these partners was followed.
+    fn charge_for_partners(&mut self, value: &Datum<'a>, rows: usize) {
+        let arrived = self.rows[self.known[value][1].rows.clone()].iter();
+        let arrived = arrived.filter(|row| self.arrived.contains(row.bytes));
+        let mut feeds = Vec::new();
+        for &row in arrived.chain(departed_from(&self.departed, value)) {
+            self.join.matchers[PARTNER].candidates(row, |feed| feeds.push(feed));
+        }
+        match feeds.len() {
+            0 => self.unshared[OUTPUT] += rows,
+            count => (feeds.iter()).for_each(|&feed| self.open.charge(feed, rows / count)),
+        }
     }
 
     /// The partners with a join value, before the batch and after it.
@@ -241,11 +310,7 @@ impl<'a> Pass<'a> {
                 self.rows.push(self.rows[place]);
             }
         }
-        let first = self.departed.partition_point(|(other, _)| other < value);
-        let departed = self.departed[first..]
-            .iter()
-            .take_while(|(other, _)| other == value);
-        self.rows.extend(departed.map(|(_, row)| *row));
+        self.rows.extend(departed_from(&self.departed, value));
     }
 
     fn match_rows_from(&mut self, start: usize) -> Partners {
@@ -290,4 +355,14 @@ impl<'a> Pass<'a> {
         members.retain(|&feed| self.open.test(feed, OUTPUT, row));
         Ok(())
     }
+}
+
+/// The earlier forms of the partners that had this join value.
+fn departed_from<'a, 'b>(
+    departed: &'b [(Datum<'a>, RowRef<'a>)],
+    value: &'b Datum<'a>,
+) -> impl Iterator<Item = &'b RowRef<'a>> {
+    let first = departed.partition_point(|(other, _)| other < value);
+    let same = (departed[first..].iter()).take_while(move |(other, _)| other == value);
+    same.map(|(_, row)| row)
 }

@@ -1,8 +1,9 @@
 //! The open feeds by id, and the work that each has caused for nothing.
 //!
 //! Anchors cannot tell `id > 0 AND x < y` from a query that is really narrow, and a thousand of
-//! those would each be tried on every change. So tests that lead to no output are counted, and when
-//! there are too many for the changes seen, the feeds most to blame are given up on.
+//! those would each be tried on every change. So tests that lead to no output are counted, as are
+//! the rows that a join reads in vain, and when there are too many for the changes seen, the feeds
+//! most to blame are given up on.
 
 use super::LiveQuery;
 use super::anchor::Anchors;
@@ -156,6 +157,26 @@ impl OpenFeeds {
         is_passed
     }
 
+    /// Counts work that was done for a feed, and sent it nothing.
+    pub(super) fn charge(&mut self, id: FeedId, work: usize) {
+        self.idle[id.place()] += work;
+        self.total_idle += work;
+    }
+
+    /// Takes back the charge for a partner that passed, now that something has come of it.
+    pub(super) fn refund_test(&mut self, id: FeedId) {
+        let work = self.get(id).comparisons.min(self.idle[id.place()]);
+        self.idle[id.place()] -= work;
+        self.total_idle -= work;
+    }
+
+    pub(super) fn begin_window(&mut self) {
+        if self.total_idle > 0 {
+            self.idle.fill(0);
+        }
+        (self.total_idle, self.window_changes) = (0, 0);
+    }
+
     /// Ends a batch, and names any feeds that are to be given up on.
     pub(super) fn settle(&mut self, changes: usize) -> Vec<FeedId> {
         self.window_changes += changes;
@@ -168,8 +189,7 @@ impl OpenFeeds {
         };
 
         if is_over || self.window_changes >= IDLE_WINDOW_CHANGES {
-            self.idle.fill(0);
-            (self.total_idle, self.window_changes) = (0, 0);
+            self.begin_window();
         }
         culprits
     }

@@ -124,6 +124,16 @@ impl Outbox {
         }
     }
 
+    /// How many operations have been found in this batch, counting one for each feed that gets it.
+    pub(super) fn sent(&self) -> usize {
+        self.deliveries.len()
+    }
+
+    /// The feed of each operation since there were `sent`.
+    pub(super) fn recipients(&self, sent: usize) -> impl ExactSizeIterator<Item = FeedId> {
+        self.deliveries[sent..].iter().map(|(feed, _)| *feed)
+    }
+
     pub(super) fn give_up_on(&mut self, feeds: impl IntoIterator<Item = FeedId>) {
         self.overrun.extend(feeds);
     }

@@ -184,9 +184,9 @@ impl LiveQuery {
     ) -> Result<BTreeSet<Datum<'a>>, Error> {
         let column = self.link().expect("only a join is asked")[side].column;
         let mut values = BTreeSet::new();
-        access.read(tables, budget, |row, _| {
-            if self.side(side).filter.accepts(row) {
-                values.insert(row.datum(column));
+        access.read(tables, budget, |row, budget| {
+            if self.side(side).filter.accepts(row) && values.insert(row.datum(column)) {
+                budget.spend_bytes(size_of::<Datum<'_>>())?;
             }
             Ok::<_, Error>(())
         })?;

@@ -12,7 +12,7 @@ use crate::{Budget, bad_query};
 /// A row of each table, in the order of the scope.
 pub(super) type Joined<'a> = [RowRef<'a>; MAX_JOINED_TABLES];
 
-type Visit<'v, 'a> = dyn FnMut(&Joined<'a>) -> Result<(), Halt> + 'v;
+type Visit<'v, 'a> = dyn FnMut(&Joined<'a>, &mut Budget) -> Result<(), Halt> + 'v;
 
 /// Why a search ends early.
 pub(super) enum Halt {
@@ -214,7 +214,7 @@ impl<'a> Search<'_, 'a> {
             return Ok(());
         }
         let Some((probe, rest)) = rest.split_first() else {
-            return (self.visit)(&self.rows);
+            return (self.visit)(&self.rows, budget);
         };
 
         let mut prefix = Vec::new();

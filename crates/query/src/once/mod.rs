@@ -87,8 +87,11 @@ impl Query {
     pub fn spend(&self, tables: &Tables, budget: &mut Budget) -> Result<Vec<Bytes>, Error> {
         match &self.output.projection {
             _ if self.limit == 0 => Ok(Vec::new()),
+            Projection::Columns(columns) if self.sort.is_empty() => {
+                self.as_found(columns, tables, budget)
+            }
             Projection::Columns(columns) => {
-                let found = self.find(tables, budget)?;
+                let found = self.sorted(tables, budget)?;
                 let wanted = found.iter().skip(self.offset).take(self.limit);
                 wanted.map(|rows| project(columns, rows, budget)).collect()
             }
@@ -97,15 +100,41 @@ impl Query {
         }
     }
 
-    /// The matching rows in order, at least as far as the limit.
-    fn find<'a>(&self, tables: &'a Tables, budget: &mut Budget) -> Result<Vec<Joined<'a>>, Error> {
-        let enough = self.offset.saturating_add(self.limit);
-        let mut found = Vec::new();
-        self.plan.run(tables, budget, &mut |rows| {
-            found.push(*rows);
-            if self.sort.is_empty() && found.len() == enough {
-                return Err(Halt::Enough);
+    /// The result, when the plan finds rows in the right order. Nothing else is held.
+    fn as_found(
+        &self,
+        columns: &[Column],
+        tables: &Tables,
+        budget: &mut Budget,
+    ) -> Result<Vec<Bytes>, Error> {
+        let (mut result, mut to_skip) = (Vec::new(), self.offset);
+        self.plan.run(tables, budget, &mut |rows, budget| {
+            match to_skip {
+                0 => result.push(project(columns, rows, budget)?),
+                _ => to_skip -= 1,
             }
+            match result.len() == self.limit {
+                true => Err(Halt::Enough),
+                false => Ok(()),
+            }
+        })?;
+        Ok(result)
+    }
+
+    /// The matching rows in order, at least as far as the limit.
+    fn sorted<'a>(
+        &self,
+        tables: &'a Tables,
+        budget: &mut Budget,
+    ) -> Result<Vec<Joined<'a>>, Error> {
+        let enough = self.offset.saturating_add(self.limit);
+        let (mut found, mut paid_for) = (Vec::new(), 0);
+        self.plan.run(tables, budget, &mut |rows, budget| {
+            if found.len() == paid_for {
+                budget.spend_bytes(size_of::<Joined<'_>>())?;
+                paid_for += 1;
+            }
+            found.push(*rows);
             // Only the best `enough` can be in the result, so a leaderboard holds few rows.
             if found.len() / 2 >= enough {
                 found.select_nth_unstable_by(enough, |left, right| self.compare(left, right));
@@ -113,9 +142,7 @@ impl Query {
             }
             Ok(())
         })?;
-        if !self.sort.is_empty() {
-            found.sort_unstable_by(|left, right| self.compare(left, right));
-        }
+        found.sort_unstable_by(|left, right| self.compare(left, right));
         Ok(found)
     }
 
@@ -149,7 +176,7 @@ impl Query {
             Some(table) if totals.iter().all(|total| *total == Total::Rows) => {
                 tallies.fill(Tally::of_rows(tables.len(table)));
             }
-            _ => self.plan.run(tables, budget, &mut |rows| {
+            _ => self.plan.run(tables, budget, &mut |rows, _| {
                 (tallies.iter_mut().zip(totals)).for_each(|(tally, total)| tally.add(*total, rows));
                 Ok(())
             })?,
@@ -165,11 +192,10 @@ impl Query {
 }
 
 fn project(columns: &[Column], rows: &Joined<'_>, budget: &mut Budget) -> Result<Bytes, Error> {
-    let mut row = Vec::new();
-    for column in columns {
-        let packed = rows[column.side].packed(column.place);
-        budget.spend_bytes(packed.len())?;
-        row.extend_from_slice(packed);
-    }
+    let values = || (columns.iter()).map(|column| rows[column.side].packed(column.place));
+    let length = values().map(<[u8]>::len).sum();
+    budget.spend_bytes(size_of::<Bytes>() + length)?;
+    let mut row = Vec::with_capacity(length);
+    values().for_each(|packed| row.extend_from_slice(packed));
     Ok(row.into())
 }

@@ -185,7 +185,12 @@ impl Story {
 
         let opened = feeds.open(watch.query.clone());
         let feed = opened
-            .map_err(|error| assert_eq!(error.code, ErrorCode::QueryTooCostly))
+            .map_err(|error| {
+                assert!(matches!(
+                    error.code,
+                    ErrorCode::Overloaded | ErrorCode::QueryTooCostly
+                ))
+            })
             .ok()?;
         Some((feed, watch, view))
     }

@@ -1,6 +1,8 @@
 //! Opening feeds, what they are told, and what they may cost.
 
-use reprise_query::limits::{IDLE_WINDOW_CHANGES, MAX_JOIN_CREDIT_ROWS, MAX_UNINDEXED_COMPARISONS};
+use reprise_query::limits::{
+    IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES, MAX_UNINDEXED_COMPARISONS,
+};
 use reprise_types::ErrorCode;
 use serde_json::json;
 
@@ -74,7 +76,7 @@ fn queries_that_cannot_be_indexed_are_rationed_and_the_others_are_not() {
     let one_more = game.live(ANN, &unindexed(9999));
     assert_eq!(
         game.feeds.open(one_more.clone()).unwrap_err().code,
-        ErrorCode::QueryTooCostly
+        ErrorCode::Overloaded
     );
     for sql in [
         "SELECT * FROM location",
@@ -124,7 +126,7 @@ fn a_join_that_reads_far_more_than_changes_is_given_up_on_and_harms_no_other() {
         "SELECT a.* FROM location a JOIN location b ON a.chunk = b.chunk WHERE b.entity = 7";
     let (costly, cheap) = (game.watch(ANN, neighbours), game.watch(BOB, &avatars_in(0)));
 
-    for round in 1..MAX_JOIN_CREDIT_ROWS / 4000 {
+    for round in 1..IDLE_WINDOW_CHANGES * IDLE_COMPARISONS_PER_CHANGE / 4000 {
         game.put("location", json!([0, 0, round, 0]));
         game.put("avatar", json!([0, round.to_string()]));
         let changes = game.advance();
@@ -135,6 +137,46 @@ fn a_join_that_reads_far_more_than_changes_is_given_up_on_and_harms_no_other() {
         assert_eq!(told(&changes, costly), ["patch 0 0100"]);
     }
     panic!("the join was never given up on");
+}
+
+fn neighbours_of(entity: u32) -> String {
+    format!(
+        "SELECT a.* FROM location a JOIN location b ON a.chunk = b.chunk WHERE b.entity = {entity}"
+    )
+}
+
+#[test]
+fn a_row_that_thousands_of_joins_reach_can_change_for_ever() {
+    let mut game = Game::new();
+    (0..2000).for_each(|entity| game.put("location", json!([entity, 0, 0, 0])));
+    game.commit();
+    let feeds = Vec::from_iter((0..2000).map(|it| game.watch(ANN, &neighbours_of(it))));
+
+    for round in 1..=IDLE_WINDOW_CHANGES {
+        game.put("location", json!([0, 0, round, 0]));
+        let changes = game.advance();
+        assert_eq!(changes.overrun(), []);
+        assert_eq!(changes.iter().count(), feeds.len());
+    }
+}
+
+#[test]
+fn a_wasteful_feed_is_given_up_on_and_the_others_on_its_join_are_kept() {
+    let mut game = Game::new();
+    (0..5000).for_each(|entity| game.put("location", json!([entity, 0, 0, 0])));
+    game.put("location", json!([5000, 1, 0, 0]));
+    game.commit();
+    let wasteful = game.watch(ANN, &neighbours_of(7));
+    let honest = game.watch(BOB, &neighbours_of(5000));
+
+    let overrun = (1..IDLE_WINDOW_CHANGES).find_map(|round| {
+        game.put("location", json!([0, 0, round, 0]));
+        game.put("location", json!([5000, 1, round, 0]));
+        let changes = game.advance();
+        assert_eq!(told(&changes, honest), ["patch 5000 0100"]);
+        Some(changes.overrun().to_vec()).filter(|feeds| !feeds.is_empty())
+    });
+    assert_eq!(overrun, Some(vec![wasteful]));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The public port. Requests go to a gateway, and so do sockets once they are WebSockets.
 //! `docs/HTTP.md` describes the API. A client that begins as PostgreSQL's do is passed to [`postgres`].
 
+mod bodies;
 mod console;
 mod probes;
 mod routes;
@@ -14,22 +15,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use http_body_util::Full;
-use hyper::body::{Body, Incoming};
+use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, LOCATION, RETRY_AFTER};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use reprise_node::{Bearer, Config, Request};
-use reprise_types::limits::MAX_MODULE_BYTES;
 use reprise_types::protocol::Rows;
-use reprise_types::{Bytes, Error, ErrorCode, Identity};
+use reprise_types::{Bytes, Error, ErrorCode};
 use rustls::ServerConfig;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::either::Either;
 
+use self::bodies::{Bodies, Body};
 use self::console::Historian;
 use self::probes::Probe;
 use self::routes::Open;
@@ -57,8 +58,7 @@ pub(crate) struct Front {
     visitors: Visitors,
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
-    /// A permit for each byte of a large body.
-    room: Semaphore,
+    bodies: Arc<Bodies>,
     historian: Historian,
     /// A permit for each player who has signed in by PostgreSQL's protocol.
     pub(crate) postgres_places: Semaphore,
@@ -81,7 +81,7 @@ impl Front {
             visitors: Visitors::new(settings.defences.addresses.clone(), sockets),
             door: Arc::default(),
             postgres_places: Semaphore::new(limits::MAX_POSTGRES_CONNECTIONS),
-            room: Semaphore::new(limits::MAX_BODY_BYTES_IN_FLIGHT),
+            bodies: Arc::default(),
             historian: Historian::default(),
         })
     }
@@ -149,7 +149,7 @@ impl Front {
         if let Some(world) = Historian::subject(&request) {
             return self.history(&world, &mut request, visit).await;
         }
-        let (world, token, kind, _room) = match routes::read_open(&request) {
+        let (world, token, kind, body) = match routes::read_open(&request) {
             Some(Open::Connect(world)) => {
                 let (gateway, seat) = self.seats.take(self.pass()?, visit.clone());
                 return upgrade::accept(
@@ -165,18 +165,22 @@ impl Front {
             }
             None => {
                 let (bearer, token) = self.authenticate(&mut request, visit).await?;
-                let room = self.reserve_room(&request, bearer.identity)?;
+                let body = self.bodies.begin(bearer.identity);
+                request.extensions_mut().insert(body.clone());
                 let (world, kind) = routes::read(&mut request, bearer.identity).await?;
-                (world, Some(token), kind, Some(room))
+                (world, Some(token), kind, Some(body))
             }
         };
-        Ok(
-            match self.ask(Box::new(Request { world, token, kind })).await? {
-                Answer::Json(json) => respond(200, &json),
-                Answer::Rows(rows) => respond_with_rows(&rows),
-                Answer::Elsewhere(node) => redirect(&node, request.uri()),
-            },
-        )
+        let asked = Box::new(Request { world, token, kind });
+        let answer = match body.filter(|it| it.is_large()) {
+            Some(body) => self.ask_with_large(body, asked).await?,
+            None => self.ask(asked).await?,
+        };
+        Ok(match answer {
+            Answer::Json(json) => respond(200, &json),
+            Answer::Rows(rows) => respond_with_rows(&rows),
+            Answer::Elsewhere(node) => redirect(&node, request.uri()),
+        })
     }
 
     /// Comes before the body, so that a stranger takes none of a node's memory or a gateway's time.
@@ -208,20 +212,18 @@ impl Front {
         identified.inspect_err(|_| visit.charge(now.steady))
     }
 
-    fn reserve_room(
-        &self,
-        request: &HttpRequest,
-        caller: Identity,
-    ) -> Result<SemaphorePermit<'_>, Error> {
-        let most = match caller {
-            Identity::OWNER => 0,
-            _ if caller.is_owner() => MAX_MODULE_BYTES,
-            _ => limits::MAX_JSON_BYTES,
-        };
-        let length = request.body().size_hint().upper().unwrap_or(u64::MAX);
-        let bytes = (length.min(most as u64)).saturating_sub(limits::SMALL_BODY_BYTES as u64);
-        let refusal = |_| ErrorCode::Overloaded.because("too many large requests are waiting");
-        self.room.try_acquire_many(bytes as u32).map_err(refusal)
+    /// The gateway holds a body until it has answered, so hanging up must not end the charge for it.
+    async fn ask_with_large(
+        self: &Arc<Self>,
+        body: Arc<Body>,
+        request: Box<Request>,
+    ) -> Result<Answer, Error> {
+        let front = self.clone();
+        let asking = tokio::spawn(async move {
+            let _charged = body;
+            front.ask(request).await
+        });
+        asking.await.map_err(|_| stopping(ErrorCode::Unknown))?
     }
 
     pub(crate) async fn ask(&self, request: Box<Request>) -> Result<Answer, Error> {

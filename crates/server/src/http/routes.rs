@@ -6,6 +6,7 @@ use http_body_util::BodyExt;
 use reprise_node::{
     Duty, FleetRequest, Grant, Newcomer, Publication, RequestKind, TokenRequest, Until,
 };
+use reprise_sandbox::DEFAULT_CEILING_US;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Identity, Position, wire};
@@ -13,6 +14,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::HttpRequest;
+use super::bodies::Collector;
 use crate::limits::{BODY_TIMEOUT, MAX_JSON_BYTES, MAX_RESTORE_BYTES};
 
 /// What anyone may ask for, with no token.
@@ -232,6 +234,8 @@ fn grant(name: &str, body: &[u8]) -> Result<Grant, Error> {
         worlds: Vec<String>,
         #[serde(default)]
         write: bool,
+        ceiling_us: Option<u32>,
+        quota_bytes: Option<u64>,
     }
     let body: Body = serde_json::from_slice(body)
         .map_err(|error| malformed(format!("that does not describe a token: {error}")))?;
@@ -239,19 +243,21 @@ fn grant(name: &str, body: &[u8]) -> Result<Grant, Error> {
         name: name.to_owned(),
         worlds: body.worlds,
         may_write: body.write,
+        ceiling_us: body.ceiling_us.unwrap_or(DEFAULT_CEILING_US),
+        quota_bytes: body.quota_bytes,
     })
 }
 
 /// What is over the limit is still read, and thrown away: a client that is cut off while it sends
 /// never sees the reason.
 pub(super) async fn body(http: &mut HttpRequest, limit: usize) -> Result<Vec<u8>, Error> {
-    let (mut kept, mut length) = (Vec::new(), 0);
+    let (mut kept, mut length) = (Collector::new(http.extensions().get().cloned()), 0);
     let read = async {
         while let Some(frame) = http.body_mut().frame().await {
             let data = frame?.into_data().unwrap_or_default();
             length += data.len();
             if length <= limit {
-                kept.extend_from_slice(&data);
+                kept.push(&data);
             }
         }
         Ok::<_, hyper::Error>(())
@@ -260,7 +266,7 @@ pub(super) async fn body(http: &mut HttpRequest, limit: usize) -> Result<Vec<u8>
         _ if length > limit => {
             Err(ErrorCode::TooLarge.because(format!("this body may have at most {limit} bytes")))
         }
-        Ok(Ok(())) => Ok(kept),
+        Ok(Ok(())) => kept.finish(),
         Ok(Err(error)) => Err(malformed(format!("the body cannot be read: {error}"))),
         Err(_) => Err(malformed("the body took too long to arrive")),
     }

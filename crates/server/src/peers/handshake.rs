@@ -22,6 +22,8 @@ pub(crate) struct Credentials {
     pub(crate) cluster: ClusterId,
     pub(crate) node: NodeId,
     pub(crate) secret: [u8; 32],
+    /// A peer may prove this one instead, while the secret is being rotated.
+    pub(crate) other_secret: Option<[u8; 32]>,
     pub(crate) tls: Option<PeerTls>,
 }
 
@@ -36,6 +38,7 @@ struct Hello {
 
 pub(super) struct Handshake {
     secret: [u8; 32],
+    other_secret: Option<[u8; 32]>,
     ours: Hello,
     theirs: Option<Hello>,
 }
@@ -60,6 +63,7 @@ impl Handshake {
         };
         let handshake = Self {
             secret: credentials.secret,
+            other_secret: credentials.other_secret,
             ours,
             theirs: None,
         };
@@ -69,7 +73,8 @@ impl Handshake {
     /// Takes the other side's next message. An error says why it is refused.
     pub(super) fn step(&mut self, message: &[u8]) -> Result<Step, &'static str> {
         if let Some(theirs) = &self.theirs {
-            let is_proven = self.proof(theirs, &self.ours) == *message;
+            let mut secrets = [&self.secret].into_iter().chain(&self.other_secret);
+            let is_proven = secrets.any(|secret| proof(secret, theirs, &self.ours) == *message);
             let proven = is_proven.then_some(Step::Proven(theirs.node));
             return proven.ok_or("it does not know this cluster's secret");
         }
@@ -90,11 +95,11 @@ impl Handshake {
             return Err("someone stands between two nodes, and has dialled both");
         }
         self.theirs = Some(theirs);
-        let proof = self.proof(&self.ours, &theirs);
+        let proof = proof(&self.secret, &self.ours, &theirs);
         Ok(Step::Reply(proof.as_bytes().to_vec()))
     }
+}
 
-    fn proof(&self, prover: &Hello, judge: &Hello) -> blake3::Hash {
-        blake3::keyed_hash(&self.secret, &wire::encode(&("peer proof", prover, judge)))
-    }
+fn proof(secret: &[u8; 32], prover: &Hello, judge: &Hello) -> blake3::Hash {
+    blake3::keyed_hash(secret, &wire::encode(&("peer proof", prover, judge)))
 }

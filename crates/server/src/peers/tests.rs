@@ -27,6 +27,7 @@ impl End {
             cluster: ClusterId(1),
             node,
             secret: [secret; 32],
+            other_secret: None,
             tls: None,
         };
         let address = listener.local_addr().unwrap();

@@ -73,6 +73,8 @@ impl Simulation {
             name: format!("token-{}", self.administrator.asked.len()),
             worlds: vec!["*".to_owned()],
             may_write: false,
+            ceiling_us: reprise_sandbox::DEFAULT_CEILING_US,
+            quota_bytes: None,
         });
         self.ask_with(
             ADMIN_TOKEN.into(),

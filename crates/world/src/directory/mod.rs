@@ -24,7 +24,9 @@ pub use self::rows::*;
 pub(crate) use self::rules::run;
 pub(crate) use self::schema::schema;
 use self::schema::{BURDENS, BY_NAME, BY_NODE, COPIES, NODES, PLACEMENTS, WORLDS};
-pub use self::tokens::{Grant, grant_to, grantee, grants, issue_token, revoke_token};
+pub use self::tokens::{
+    Grant, grant_to, grantee, grants, issue_token, quota, revoke_token, set_quota,
+};
 
 /// The ids up to this one belong to the nodes that found a cluster, which know each other without
 /// the directory and are its first voters.

@@ -16,6 +16,7 @@ pub(super) const COPIES: TableId = TableId(2);
 pub(super) const PLACEMENTS: TableId = TableId(3);
 pub(super) const BURDENS: TableId = TableId(4);
 pub(super) const TOKENS: TableId = TableId(5);
+pub(super) const QUOTAS: TableId = TableId(6);
 /// Of worlds, nodes and tokens.
 pub(super) const BY_NAME: IndexId = IndexId(1);
 /// Of copies.
@@ -39,10 +40,11 @@ pub(super) enum Rule {
     RemoveCopy,
     IssueToken,
     RevokeToken,
+    SetQuota,
 }
 
 impl Rule {
-    const ALL: [Self; 15] = [
+    const ALL: [Self; 16] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -58,6 +60,7 @@ impl Rule {
         Self::RemoveCopy,
         Self::IssueToken,
         Self::RevokeToken,
+        Self::SetQuota,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -95,6 +98,10 @@ impl Rule {
             Self::RemoveCopy => ("remove_copy", vec![world, node]),
             Self::IssueToken => ("issue_token", tokens().columns),
             Self::RevokeToken => ("revoke_token", vec![field::<u64>("id")]),
+            Self::SetQuota => {
+                let bytes = field::<Option<u64>>("bytes");
+                ("set_quota", vec![field::<String>("world"), bytes])
+            }
         };
         Reducer {
             name: name.into(),
@@ -123,6 +130,7 @@ pub(crate) fn schema() -> Arc<Schema> {
                 table::<Placement>("placement", vec![unique("world", &[0])]),
                 table::<Burden>("burden", vec![unique("node", &[0])]),
                 tokens(),
+                quotas(),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
         })
@@ -145,9 +153,18 @@ fn tokens() -> Table {
             field::<String>("name"),
             field::<Vec<String>>("worlds"),
             field::<bool>("may_write"),
+            field::<u32>("ceiling_us"),
+            field::<Option<u64>>("quota_bytes"),
         ],
         auto_increment: None,
         ..named::<()>("token")
+    }
+}
+
+fn quotas() -> Table {
+    Table {
+        columns: vec![field::<String>("world"), field::<u64>("bytes")],
+        ..table::<()>("quota", vec![unique("world", &[0])])
     }
 }
 

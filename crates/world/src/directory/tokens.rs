@@ -1,14 +1,17 @@
 //! What each administrator's token may do. The tokens themselves are not kept, so neither a log
 //! nor a backup gives one away.
+//!
+//! The quotas that the owner has set are here too. They go by name, so they outlive their worlds.
 
+use reprise_sandbox::DEFAULT_BUDGET_US;
 use reprise_store::{Store, Tables};
-use reprise_types::Identity;
 use reprise_types::input::Invocation;
+use reprise_types::{Data, Identity};
 
 use super::rules::{Refusal, check_name};
-use super::schema::{BY_NAME, Rule, TOKENS};
+use super::schema::{BY_NAME, QUOTAS, Rule, TOKENS};
 use super::{key, unpack};
-use crate::limits::{MAX_TOKEN_WORLDS, MAX_TOKENS};
+use crate::limits::{MAX_CEILING_US, MAX_TOKEN_WORLDS, MAX_TOKENS};
 
 /// What one token allows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +22,10 @@ pub struct Grant {
     pub worlds: Vec<String>,
     /// Whether it may change those worlds, and not only read them.
     pub may_write: bool,
+    /// The largest budget that a module of its may have, in nominal microseconds.
+    pub ceiling_us: u32,
+    /// The quota of each world that it gives a first module, if that is not the nodes' own.
+    pub quota_bytes: Option<u64>,
 }
 
 /// Every token that has not been revoked, with the identity of its holder.
@@ -45,8 +52,10 @@ pub fn issue_token(number: u64, grant: &Grant) -> Invocation {
         name,
         worlds,
         may_write,
+        ceiling_us,
+        quota_bytes,
     } = grant.clone();
-    Rule::IssueToken.call(&(number, name, worlds, may_write))
+    Rule::IssueToken.call(&(number, name, worlds, may_write, ceiling_us, quota_bytes))
 }
 
 /// Ends a token for good.
@@ -54,11 +63,45 @@ pub fn revoke_token(number: u64) -> Invocation {
     Rule::RevokeToken.call(&number)
 }
 
+/// The quota that the owner has set for any world of this name.
+pub fn quota(tables: &Tables, world: &str) -> Option<u64> {
+    let (_, bytes): (String, u64) = unpack(tables.get(QUOTAS, &key(world))?);
+    Some(bytes)
+}
+
+/// Sets that quota, or takes it away.
+pub fn set_quota(world: &str, bytes: Option<u64>) -> Invocation {
+    Rule::SetQuota.call(&(world.to_owned(), bytes))
+}
+
+pub(super) fn keep_quota(
+    store: &mut Store,
+    (world, bytes): (String, Option<u64>),
+) -> Result<(), Refusal> {
+    store.delete(QUOTAS, &key(world.as_str()));
+    if let Some(bytes) = bytes {
+        store.insert(QUOTAS, &(world, bytes).to_packed())?;
+    }
+    Ok(())
+}
+
 pub(super) fn issue(store: &mut Store, row: &[u8]) -> Result<(), Refusal> {
-    let (holder, Grant { name, worlds, .. }) = unpack_grant(row);
+    let (
+        holder,
+        Grant {
+            name,
+            worlds,
+            ceiling_us,
+            ..
+        },
+    ) = unpack_grant(row);
     check_name("token", &name)?;
     if !(1..=MAX_TOKEN_WORLDS).contains(&worlds.len()) {
         let problem = format!("a token names 1 to {MAX_TOKEN_WORLDS} worlds; `*` is all of them");
+        return Err(Refusal(problem));
+    }
+    if !(DEFAULT_BUDGET_US..=MAX_CEILING_US).contains(&ceiling_us) {
+        let problem = format!("a token's ceiling is {DEFAULT_BUDGET_US} to {MAX_CEILING_US} µs");
         return Err(Refusal(problem));
     }
     for world in worlds.iter().filter(|world| *world != "*") {
@@ -82,11 +125,13 @@ pub(super) fn revoke(store: &mut Store, number: &[u8]) {
 }
 
 fn unpack_grant(row: &[u8]) -> (Identity, Grant) {
-    let (number, name, worlds, may_write) = unpack(row);
+    let (number, name, worlds, may_write, ceiling_us, quota_bytes) = unpack(row);
     let grant = Grant {
         name,
         worlds,
         may_write,
+        ceiling_us,
+        quota_bytes,
     };
     (Identity::administrator(number), grant)
 }

@@ -40,6 +40,7 @@ impl Running {
             self.announce_bars(since, effects);
             if let Some(views) = &mut self.views {
                 views.age_history(self.world.tables(), self.world.position(), since);
+                views.age_charges(since);
             }
             (self.meter).on_work(self.world.tables().schema(), &self.output, since);
         }

@@ -44,6 +44,11 @@ impl Gateway {
             let problem = "this node does not know the rules that the module was metered by";
             return Err(ErrorCode::BadModule.because(problem));
         }
+        if matches!(step, Restoration::Begin { .. })
+            && let Some(step) = self.impose_quota(world, ticket, errand)
+        {
+            return step;
+        }
         self.propose(
             world,
             ticket,

@@ -8,6 +8,7 @@ mod cut_off;
 mod fleet;
 mod load;
 mod publish;
+mod quotas;
 mod steps;
 mod tokens;
 
@@ -18,7 +19,8 @@ use reprise_types::input::Input;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
 use reprise_types::{
-    Answer, Epoch, Error, ErrorCode, Identity, LogIndex, Moment, Position, RequestId, Type, WorldId,
+    Answer, Bytes, Epoch, Error, ErrorCode, Identity, LogIndex, Moment, Position, RequestId, Type,
+    WorldId,
 };
 use serde_json::Value as Json;
 
@@ -46,6 +48,10 @@ pub(super) struct Errand {
     synced: Option<WorldId>,
     /// The module of a publish, once it is known to be fit.
     compiled: Option<Arc<Module>>,
+    /// Whether the quota that must be recorded before its own input has been.
+    has_kept_quota: bool,
+    /// The module that a job is to compile. If the errand ends first, the job is left with nothing.
+    offered: Option<Arc<Bytes>>,
     wait: Wait,
 }
 
@@ -157,6 +163,8 @@ impl Gateway {
             began_at: self.now,
             synced: None,
             compiled: None,
+            has_kept_quota: false,
+            offered: None,
             wait: Wait::Result,
         };
         let ticket = self.issue_ticket(0);
@@ -225,7 +233,13 @@ impl Gateway {
         if !self.errands.get(&ticket).is_some_and(is_awaited) {
             return;
         }
-        let errand = self.errands.remove(&ticket).expect("it was just seen");
+        let mut errand = self.errands.remove(&ticket).expect("it was just seen");
+        if errand.is_keeping_quota() && matches!(answer, Answer::Ran(_)) {
+            // A repeat's answer must not be taken for that of the next input to the same world.
+            errand.has_kept_quota = true;
+            let ticket = self.issue_ticket(0);
+            return self.proceed(ticket, errand);
+        }
         let Wait::Answer {
             returns,
             is_repeated,

@@ -44,12 +44,15 @@ pub enum Until {
 
 impl Gateway {
     /// Finds what is wrong with a module before a world is created for it or it reaches a log.
-    pub(super) fn compile(&mut self, ticket: Ticket, module: Bytes) -> Step {
-        let process = self.process.clone();
-        let check = move || Done::Compiled(check_module(&process, &module));
-        self.effects.push(Effect::job("compile", move || {
-            ticket.done(WorldId::DIRECTORY, check())
-        }));
+    pub(super) fn compile(&mut self, ticket: Ticket, errand: &mut Errand, module: Bytes) -> Step {
+        let (process, module) = (self.process.clone(), Arc::new(module));
+        let offered = Arc::downgrade(&module);
+        errand.offered = Some(module);
+        self.effects
+            .push(Effect::compile_job(errand.caller, move || {
+                let checked = check_module(&process, &offered.upgrade()?);
+                Some(ticket.done(WorldId::DIRECTORY, Done::Compiled(checked)))
+            }));
         Step::Wait(Wait::Result)
     }
 
@@ -69,6 +72,9 @@ impl Gateway {
         let consent = errand.plan(live)?.check_consent(&publication.destroy);
         consent.map_err(|problem| ErrorCode::BadModule.because(problem))?;
 
+        if let Some(step) = self.impose_quota(world, ticket, errand) {
+            return step;
+        }
         let publish = Action::Publish {
             module: publication.module.clone(),
             metering: METERING_VERSION,
@@ -163,13 +169,10 @@ fn check_module(process: &Process, module: &[u8]) -> Result<Arc<Module>, Error> 
             ErrorCode::TooLarge.because(format!("a module is at most {MAX_MODULE_BYTES} bytes"))
         );
     }
-    let module = process
-        .runtime
-        .load(module, METERING_VERSION)
-        .map_err(|error| match error {
-            LoadError::Invalid(problem) => ErrorCode::BadModule.because(problem),
-            LoadError::Host(fault) => ErrorCode::Unavailable.because(fault.to_string()),
-        })?;
+    let module = process.runtime.admit(module).map_err(|error| match error {
+        LoadError::Invalid(problem) => ErrorCode::BadModule.because(problem),
+        LoadError::Host(fault) => ErrorCode::Unavailable.because(fault.to_string()),
+    })?;
     let catalog = Catalog::new(module.schema().clone());
     catalog.map_err(|error| ErrorCode::BadModule.because(error.message))?;
     Ok(module)

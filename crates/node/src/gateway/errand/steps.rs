@@ -35,17 +35,23 @@ impl Gateway {
             RequestKind::Health => return self.health(),
             RequestKind::Publish(publication) => match (&errand.wait, errand.world) {
                 _ if errand.compiled.is_none() => {
-                    return Ok(self.compile(ticket, publication.module.clone()));
+                    return Ok(self.compile(ticket, errand, publication.module.clone()));
                 }
                 (&Wait::Upgrade(began), Some(world)) => {
                     return self.follow_upgrade(world, began, publication.until);
                 }
-                _ => {}
+                _ => self.check_ceiling(errand, publication.ceiling_us)?,
             },
             RequestKind::Restore {
-                step: Restoration::Begin { module, .. },
+                step:
+                    Restoration::Begin {
+                        module, ceiling_us, ..
+                    },
                 ..
-            } if errand.compiled.is_none() => return Ok(self.compile(ticket, module.clone())),
+            } => match errand.compiled {
+                None => return Ok(self.compile(ticket, errand, module.clone())),
+                Some(_) => self.check_ceiling(errand, Some(*ceiling_us))?,
+            },
             RequestKind::Fleet(request) => return self.manage(ticket, errand, request),
             RequestKind::Tokens(request) => return self.manage_tokens(ticket, errand, request),
             _ => {}
@@ -155,9 +161,7 @@ impl Gateway {
                 is_whole,
                 ..
             } => self.import(world, ticket, errand, (table, rows, *is_whole)),
-            &RequestKind::SetQuota { bytes } => {
-                self.propose(world, ticket, errand, Action::SetQuota(bytes), Type::UNIT)
-            }
+            &RequestKind::SetQuota { bytes } => self.set_quota(world, ticket, errand, bytes),
             RequestKind::Failover => Ok(self.fail_over(world, errand)),
             RequestKind::Status
             | RequestKind::FailInput { .. }
@@ -264,7 +268,7 @@ impl Gateway {
             | RequestKind::Restore { key: Some(key), .. }
             | RequestKind::Import { key: Some(key), .. }
             | RequestKind::Publish(Publication { key: Some(key), .. })
-                if world != WorldId::DIRECTORY =>
+                if world != WorldId::DIRECTORY && !matches!(action, Action::SetQuota(_)) =>
             {
                 let hash = blake3::hash(key.as_bytes());
                 u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))

@@ -80,5 +80,7 @@ fn describe((holder, grant): (Identity, Grant)) -> Json {
         "identity": holder.to_string(),
         "worlds": grant.worlds,
         "write": grant.may_write,
+        "ceiling_us": grant.ceiling_us,
+        "quota_bytes": grant.quota_bytes,
     })
 }

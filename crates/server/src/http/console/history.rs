@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use reprise_archive::{Archive, Bucket};
 use reprise_past::{Deed, Filter, Past, Point};
-use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Bytes, Error, ErrorCode, Identity, Position};
 use serde_json::{Value as Json, json};
 use tokio::sync::{Semaphore, oneshot};
@@ -96,7 +95,7 @@ fn make_page(archive: Archive, to: Point, filter: &Filter) -> anyhow::Result<Jso
     }
     let past = Past {
         recording: Box::new(archive),
-        runtime: Runtime::new(Compilation::Serial)?,
+        runtime: crate::compiler::runtime()?,
         threads: 1,
     };
     let (deeds, earlier) = past.page(to, filter, HISTORY_PAGE_TRANSACTIONS)?;

@@ -51,6 +51,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8]) -> Ruled<Vec<u8>> {
         Rule::RemoveCopy => copies::remove(store, unpack(arguments))?,
         Rule::IssueToken => tokens::issue(store, arguments)?,
         Rule::RevokeToken => tokens::revoke(store, arguments),
+        Rule::SetQuota => tokens::keep_quota(store, unpack(arguments))?,
     }
     Ok(Vec::new())
 }

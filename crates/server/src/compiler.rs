@@ -1,0 +1,138 @@
+//! Compiles each module in a child process of this same program, under bounds that the kernel keeps.
+//!
+//! The compiler's time and memory cannot be told from a module's size, and it cannot be stopped from
+//! within. The child reads the WebAssembly from its standard input, and writes the machine code to its
+//! standard output. `journal/tenants.md` has the numbers.
+
+use std::io::{self, Read, Write};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
+use std::process::{Command, Output, Stdio};
+use std::sync::Arc;
+use std::{env, thread};
+
+use anyhow::{Result, anyhow};
+use reprise_sandbox::{Compilation, Compiler, HostFault, LoadError, Runtime, Source};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::limits::{
+    COMPILE_CPU, COMPILE_MEMORY_BYTES, COMPILER_NICENESS, COMPILER_THREADS, LOGGED_MODULE_LEEWAY,
+    MAX_MACHINE_CODE_BYTES, STACK_BYTES,
+};
+
+/// A program that runs a node must call [`compile_for_parent`] when this is its first argument.
+pub const COMPILER_ARGUMENT: &str = "compile-for-parent";
+/// The child's exit code when it has written what is wrong with the module, and no code.
+const INVALID: i32 = 65;
+
+struct ChildCompiler;
+
+/// A runtime for a node.
+pub(crate) fn runtime() -> Result<Arc<Runtime>, HostFault> {
+    Runtime::with_compiler(Arc::new(ChildCompiler))
+}
+
+// SAFETY: the bytes come over a pipe from this same program, which exits with success only once it
+// has written all that `Runtime::compile` gave.
+unsafe impl Compiler for ChildCompiler {
+    fn compile(&self, wasm: &[u8], source: Source) -> Result<Vec<u8>, LoadError> {
+        let fault = |why: String| HostFault(format!("the compiler's process failed: {why}"));
+        let output = run_child(wasm, source).map_err(|error| fault(error.to_string()))?;
+        let (status, stderr) = (output.status, String::from_utf8_lossy(&output.stderr));
+
+        let excess = match (status.code(), status.signal(), source) {
+            (Some(0), _, Source::Request) if output.stdout.len() > MAX_MACHINE_CODE_BYTES => {
+                format!("gives over {} MiB of code", MAX_MACHINE_CODE_BYTES >> 20)
+            }
+            (Some(0), ..) => return Ok(output.stdout),
+            (Some(INVALID), ..) => {
+                return Err(String::from_utf8_lossy(&output.stdout).into_owned().into());
+            }
+            (_, Some(libc::SIGXCPU), Source::Request) => {
+                format!("takes over {} s of processor time", COMPILE_CPU.as_secs())
+            }
+            // That is how a program in Rust ends when it is refused memory.
+            (_, Some(libc::SIGABRT), Source::Request) => {
+                format!("takes over {} MiB of memory", COMPILE_MEMORY_BYTES >> 20)
+            }
+            _ => return Err(fault(format!("{status}: {:.200}", stderr.trim())).into()),
+        };
+        Err(format!(
+            "compiling the module {excess}; make it smaller, or split its largest functions"
+        )
+        .into())
+    }
+}
+
+fn run_child(wasm: &[u8], source: Source) -> io::Result<Output> {
+    let mut command = Command::new(own_program()?);
+    command.arg0("reprise").arg(COMPILER_ARGUMENT);
+    command.args((source == Source::Log).then_some("logged"));
+    // What the allocator reserves counts against the bound, and by default that is a gigabyte.
+    command.env_clear().env("MIMALLOC_ARENA_RESERVE", "32MiB");
+    command.stdin(Stdio::piped()).stdout(Stdio::piped());
+    // Ctrl-C at the node's terminal must not look like a failure of the machine.
+    let mut child = command.stderr(Stdio::piped()).process_group(0).spawn()?;
+
+    // It reads everything before it writes. If it has died first, its status says why.
+    let sent = child.stdin.take().expect("it is piped").write_all(wasm);
+    let output = child.wait_with_output()?;
+    match output.status.code() {
+        Some(0 | INVALID) => sent.map(|()| output),
+        _ => Ok(output),
+    }
+}
+
+/// On Linux this is the program that is running, even if an upgrade has since replaced its file.
+fn own_program() -> io::Result<PathBuf> {
+    match cfg!(target_os = "linux") {
+        true => Ok("/proc/self/exe".into()),
+        false => env::current_exe(),
+    }
+}
+
+/// The whole life of the child.
+pub fn compile_for_parent() -> Result<()> {
+    confine(match env::args().nth(2) {
+        None => Source::Request,
+        Some(_) => Source::Log,
+    })?;
+    let mut wasm = Vec::new();
+    io::stdin().read_to_end(&mut wasm)?;
+
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(COMPILER_THREADS);
+    threads.build_global()?;
+    let compile = move || Runtime::new(Compilation::Parallel)?.compile(&wasm);
+    let compiling = thread::Builder::new()
+        .stack_size(STACK_BYTES)
+        .spawn(compile)?;
+    let (bytes, code) = match compiling.join().map_err(|_| anyhow!("it panicked"))? {
+        Ok(machine_code) => (machine_code, 0),
+        Err(LoadError::Invalid(problem)) => (problem.into_bytes(), INVALID),
+        Err(LoadError::Host(fault)) => return Err(fault.into()),
+    };
+    io::stdout().write_all(&bytes)?;
+    io::stdout().flush()?;
+    std::process::exit(code)
+}
+
+/// The time is the processor's, so that a busy machine refuses no more than an idle one. A module that
+/// one node has accepted must load on every other, and a world may be waiting for it.
+fn confine(source: Source) -> io::Result<()> {
+    let leeway = match source {
+        Source::Request => {
+            rustix::process::nice(COMPILER_NICENESS)?;
+            1
+        }
+        Source::Log => LOGGED_MODULE_LEEWAY,
+    };
+    lower(Resource::Core, 0)?;
+    lower(Resource::Cpu, COMPILE_CPU.as_secs() * leeway)?;
+    lower(Resource::Data, COMPILE_MEMORY_BYTES * leeway)
+}
+
+fn lower(resource: Resource, to: u64) -> io::Result<()> {
+    let Rlimit { current, maximum } = getrlimit(resource);
+    let current = Some(current.map_or(to, |it| it.min(to)));
+    Ok(setrlimit(resource, Rlimit { current, maximum })?)
+}
