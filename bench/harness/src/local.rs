@@ -149,6 +149,11 @@ impl LocalCluster {
         command
     }
 
+    /// Acts as the owner with this token from now on, as after a rotation of the secrets.
+    pub fn set_token(&mut self, token: &str) {
+        token.clone_into(&mut self.cluster.token);
+    }
+
     /// Gives a node's later runs another binary.
     pub fn set_binary(&mut self, node: usize, binary: &Path) {
         self.nodes[node].command[0] = binary.display().to_string();

@@ -1,6 +1,6 @@
 //! The compiler and its settings, and the modules that it has already compiled.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use wasmtime::{Config, Engine, Linker};
 
@@ -51,6 +51,8 @@ pub struct Runtime {
 struct Slot {
     hash: [u8; 32],
     module: Mutex<Option<Arc<Module>>>,
+    /// Why it was not admitted, so that a retry costs nothing. It binds no module that is in a log.
+    refusal: OnceLock<String>,
 }
 
 impl Runtime {
@@ -125,17 +127,25 @@ impl Runtime {
         if let Some(module) = &*module {
             return Ok(module.clone());
         }
-        let compiled = match &self.compiler {
-            None => self.compile_here(wasm)?,
-            Some(compiler) => {
-                let code = compiler.compile(wasm, source)?;
-                // SAFETY: a `Compiler` returns only what `Module::serialize` gave in this program.
-                unsafe { wasmtime::Module::deserialize(self.linker.engine(), code) }
-                    .map_err(HostFault::from)?
-            }
+        if let (Some(problem), Source::Request) = (slot.refusal.get(), source) {
+            return Err(problem.clone().into());
+        }
+        let built = self.machine_code(wasm, source);
+        let built = built.and_then(|code| Module::build(&self.linker, &code, slot.hash));
+        if let Err(LoadError::Invalid(problem)) = &built {
+            slot.refusal.get_or_init(|| problem.clone());
+        }
+        Ok(module.insert(Arc::new(built?)).clone())
+    }
+
+    fn machine_code(&self, wasm: &[u8], source: Source) -> Result<wasmtime::Module, LoadError> {
+        let Some(compiler) = &self.compiler else {
+            return self.compile_here(wasm);
         };
-        let built = Module::build(&self.linker, &compiled, slot.hash)?;
-        Ok(module.insert(Arc::new(built)).clone())
+        let code = compiler.compile(wasm, source)?;
+        // SAFETY: a `Compiler` returns only what `Module::serialize` gave in this program.
+        let loaded = unsafe { wasmtime::Module::deserialize(self.linker.engine(), code) };
+        Ok(loaded.map_err(HostFault::from)?)
     }
 
     fn slot(&self, hash: [u8; 32]) -> Arc<Slot> {
@@ -144,8 +154,12 @@ impl Runtime {
             Some(place) => slots.remove(place),
             None => {
                 drop_oldest_unused(&mut slots);
-                let module = Mutex::new(None);
-                Arc::new(Slot { hash, module })
+                let (module, refusal) = Default::default();
+                Arc::new(Slot {
+                    hash,
+                    module,
+                    refusal,
+                })
             }
         };
         slots.push(slot.clone());

@@ -104,11 +104,6 @@ impl Settings {
         *room = (2 * module_bytes).max(*room);
     }
 
-    /// Whether the worlds are large enough, beside the limit, for a live query to be closed.
-    pub(crate) fn may_overrun(&self) -> bool {
-        self.tuning.advance_bytes < Tuning::default().advance_bytes
-    }
-
     /// Whether there are more nodes than seats, so that copies move.
     pub(crate) fn is_fleet(&self) -> bool {
         self.voting_nodes > FOUNDERS.len() as u64

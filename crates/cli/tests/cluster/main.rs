@@ -29,6 +29,7 @@ mod rig;
 mod runaways;
 mod security;
 mod snapshots;
+mod tenants;
 mod throttling;
 mod time_travel;
 mod tutorial;

@@ -8,7 +8,6 @@ use reprise_world::NoticeBody;
 use super::outbox::write_delay;
 use super::{Advance, Gateway, Ticket};
 use crate::executor::ToExecutor;
-use crate::limits::OVERRUN_PENALTY;
 use crate::{Effect, Report};
 
 impl Gateway {
@@ -64,7 +63,7 @@ impl Gateway {
                 self.tell_executor(world, ToExecutor::Blame(viewer));
                 let message = format!("live query {} is too costly to follow", watcher.query);
                 let error = ErrorCode::Throttled.because(message);
-                self.close(watcher.slot as usize, error.retry_after(OVERRUN_PENALTY));
+                self.close(watcher.slot as usize, error);
             }
         }
     }

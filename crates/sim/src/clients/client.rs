@@ -19,8 +19,6 @@ pub(super) struct Client {
     pub(super) core: Core,
     /// Who its token says that it is.
     known_as: Option<Identity>,
-    /// Whether the seed's limit on live queries is low enough for it to meet.
-    may_overrun: bool,
     pub(super) socket: Option<ConnectionId>,
     pub(super) calls: SessionCalls,
     pub(super) view: ViewCheck,
@@ -33,11 +31,10 @@ pub(super) struct Client {
 }
 
 impl Client {
-    pub(super) fn new(core: Core, known_as: Option<Identity>, may_overrun: bool) -> Self {
+    pub(super) fn new(core: Core, known_as: Option<Identity>) -> Self {
         Self {
             core,
             known_as,
-            may_overrun,
             socket: None,
             calls: SessionCalls::default(),
             view: ViewCheck::default(),
@@ -77,13 +74,8 @@ impl Client {
             && who.map_or(!turned_away.is_empty(), |who| turned_away.contains(&who))
     }
 
-    /// So does a view that cannot be followed.
-    pub(super) fn has_overrun(&self, error: &Error) -> bool {
-        self.may_overrun && error.code == ErrorCode::QueryTooCostly
-    }
-
     fn excuse(&self, error: &Error, history: &History) -> Checked {
-        match self.is_turned_away(error, history) || self.has_overrun(error) {
+        match self.is_turned_away(error, history) {
             true => Ok(()),
             false => excuse(error, history),
         }

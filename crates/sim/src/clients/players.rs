@@ -118,7 +118,6 @@ impl Simulation {
                 player.client = Some(Client::new(
                     Core::new(config, dice.number(), now),
                     player.identity,
-                    self.settings.may_overrun(),
                 ));
             }
             None => {}
@@ -164,16 +163,15 @@ impl Simulation {
             }
             Output::Event(News::Closed(reason)) => {
                 let history = &self.checker.histories[player.realm];
-                let has_overrun = reason.as_ref().is_some_and(|it| client.has_overrun(it));
                 let is_fair = reason
                     .as_ref()
                     .is_none_or(|it| client.is_turned_away(it, history));
                 require!(
                     Promise::OnlyForward,
-                    is_fair || has_overrun,
+                    is_fair,
                     "player {id} gives up: {reason:?}"
                 );
-                player.is_banned = is_calm && !has_overrun;
+                player.is_banned = is_calm;
                 player.quit();
             }
             Output::Event(news) => {

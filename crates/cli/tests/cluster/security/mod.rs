@@ -1,6 +1,8 @@
 //! What `docs/SECURITY.md` promises, tried by those who would break it.
 
+mod escaping;
 mod players;
+mod rotation;
 mod sign_in;
 mod strangers;
 mod tls;

@@ -1,0 +1,68 @@
+//! Replacing the cluster's secret and its admin token while it is being played.
+
+use reprise_types::ErrorCode;
+
+use super::{ask, refusal};
+use crate::rig::{Crowd, NODES, Player, Stage, assert_says, json_lines, output};
+
+fn rotate(stage: &Stage, step: &str) -> std::process::Command {
+    let mut command = stage.command();
+    let file = stage.data(0).with_file_name("secrets.json");
+    command.args(["cluster", "rotate", step]).arg(file);
+    command
+}
+
+/// Each node is stopped in turn, so the other two, which may be a step apart, must work together.
+fn take_step(stage: &mut Stage, step: &str, crowd: &Crowd) {
+    let token = json_lines(&mut rotate(stage, step))[0]["token"].take();
+    stage.set_token(token.as_str().unwrap());
+    for node in NODES {
+        stage.terminate(node).unwrap();
+        crowd.make_progress();
+        stage.restart(node).unwrap();
+        stage.wait_to_serve(node);
+    }
+}
+
+#[test]
+fn the_secret_is_rotated_under_load_and_then_the_old_one_is_worth_nothing() {
+    let mut stage = Stage::with("mischief");
+    let crowd = Crowd::gather(&stage);
+    let old_owner = stage.token.clone();
+    let issue = |stage: &Stage, name| {
+        let issued = stage.order(&format!("token issue {name} --worlds=*"));
+        issued["token"].as_str().unwrap().to_owned()
+    };
+    let old_support = issue(&stage, "support");
+    let guest = Player::starting_at(&stage, 0);
+    let (identity, old_guest) = (guest.identity, guest.token.clone());
+    let statuses = |stage: &Stage, token: &str| {
+        NODES.map(|node| ask(stage, node, token, "GET worlds/mischief/schema", "").status)
+    };
+
+    assert_says(output(&mut rotate(&stage, "switch")).unwrap_err(), "`add`");
+    take_step(&mut stage, "add", &crowd);
+    assert_says(
+        output(&mut rotate(&stage, "finish")).unwrap_err(),
+        "`switch`",
+    );
+    take_step(&mut stage, "switch", &crowd);
+    for token in [&old_owner, &old_support, &old_guest] {
+        assert_eq!(statuses(&stage, token), [200; 3]);
+    }
+    let new_support = issue(&stage, "support-2");
+    let new_guest = Player::connect(&stage.guest_at(0).token(&old_guest), "mischief").token;
+    let support = Player::connect(&stage.guest_at(0).token(&old_support), "mischief");
+    assert_eq!(support.token, old_support, "it is not traded for a new one");
+
+    take_step(&mut stage, "finish", &crowd);
+    for token in [&old_owner, &old_support, &old_guest] {
+        assert_eq!(statuses(&stage, token), [401; 3]);
+    }
+    let stale = refusal(&stage.guest_at(1).token(&old_guest), "mischief");
+    assert_eq!(stale.code, ErrorCode::Unauthenticated);
+    assert_eq!(statuses(&stage, &new_support), [200; 3]);
+    let returned = Player::connect(&stage.guest_at(2).token(&new_guest), "mischief");
+    assert_eq!(returned.identity, identity);
+    crowd.disperse().assert_kept(&stage);
+}

@@ -1,0 +1,78 @@
+//! Ceilings and quotas are the operator's, whatever a token does to its worlds.
+
+use reprise_builder::bundled_module;
+use reprise_sandbox::METERING_VERSION;
+use reprise_types::input::Restoration;
+use reprise_types::wire;
+use serde_json::{Value as Json, json};
+
+use super::{ask, spinning_module, tenant};
+use crate::rig::{Stage, assert_says};
+
+fn restore(module: &[u8], ceiling_us: u32) -> Vec<u8> {
+    wire::encode(&Restoration::Begin {
+        module: module.to_vec().into(),
+        metering: METERING_VERSION,
+        ceiling_us,
+    })
+}
+
+#[test]
+fn a_token_cannot_go_over_the_ceiling_that_it_was_granted() {
+    let stage = Stage::with("bank");
+    let usual = tenant(&stage, "usual", &["--worlds=t-*"]);
+    let trusted = tenant(&stage, "trusted", &["--worlds=t-*", "--ceiling-us=50000"]);
+    let [brief, long] = [10_000, 50_000].map(|budget_us| spinning_module(budget_us, ""));
+    let refused = |token, request, body: &[u8]| {
+        let response = ask(&stage, token, request, body);
+        assert_eq!(response.status, 403, "{request}: {}", response.body);
+        assert_says(response.body, "this token's ceiling");
+    };
+
+    refused(&usual, "POST worlds/t-1/publish?ceiling_us=10001", &brief);
+    refused(&usual, "POST worlds/t-1/restore", &restore(&brief, 10_001));
+    refused(&trusted, "POST worlds/t-1/publish?ceiling_us=50001", &long);
+    assert_eq!(
+        ask(&stage, &usual, "GET worlds/t-1/status", b"").status,
+        404
+    );
+
+    let raise = "POST worlds/t-1/publish?ceiling_us=50000";
+    ask(&stage, &trusted, raise, &brief).success().unwrap();
+    refused(&usual, "POST worlds/t-1/publish", &long);
+    let upgrade = ask(&stage, &trusted, "POST worlds/t-1/publish", &long);
+    upgrade.success().unwrap();
+}
+
+#[test]
+fn a_quota_outlives_its_world() {
+    let stage = Stage::with("bank");
+    let token = tenant(&stage, "studio", &["--worlds=t-*", "--quota-mb=3"]);
+    let module = bundled_module("mischief").unwrap();
+    let run = |request, body: &[u8]| ask(&stage, &token, request, body).success().unwrap();
+    let quota = || -> Json { run("GET worlds/t-1/status", b"")["quota_bytes"].take() };
+
+    run("POST worlds/t-1/publish", &module);
+    assert_eq!(quota(), 3 << 20, "the token's");
+
+    let set = "PUT worlds/t-1/quota?bytes=2000";
+    assert_eq!(ask(&stage, &token, set, b"").status, 403);
+    ask(&stage, &stage.token, set, b"").success().unwrap();
+    run("DELETE worlds/t-1", b"");
+    run("POST worlds/t-1/publish", &module);
+    assert_eq!(quota(), 2000, "the name's");
+    let fill = json!({"count": 1000}).to_string();
+    let filled = ask(&stage, &token, "POST worlds/t-1/call/fill", fill.as_bytes());
+    assert_says(filled.body, "would pass its quota");
+
+    run("DELETE worlds/t-1", b"");
+    run("PUT worlds/t-1", b"");
+    run("POST worlds/t-1/restore", &restore(&module, 10_000));
+    assert_eq!(quota(), 2000, "after a restore too");
+
+    let lifted = ask(&stage, &stage.token, "DELETE worlds/t-1/quota", b"");
+    lifted.success().unwrap();
+    run("DELETE worlds/t-1", b"");
+    run("POST worlds/t-1/publish", &module);
+    assert_eq!(quota(), 3 << 20);
+}

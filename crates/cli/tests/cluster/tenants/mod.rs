@@ -1,0 +1,62 @@
+//! What one player, or the holder of one token, cannot do to the others.
+
+mod bodies;
+mod grants;
+mod modules;
+mod reads;
+
+use reprise_harness::Response;
+use reprise_types::{Reducer, Schema, Trigger, Type, wire};
+
+use crate::rig::{Stage, output};
+
+/// Issues a token that may write.
+fn tenant(stage: &Stage, name: &str, arguments: &[&str]) -> String {
+    let mut command = stage.command();
+    command.args(["token", "issue", name, "--write"]);
+    output(command.args(arguments)).unwrap().trim().to_owned()
+}
+
+/// Sends a request such as `DELETE worlds/bank`, until the answer is final.
+#[track_caller]
+fn ask(stage: &Stage, token: &str, request: &str, body: &[u8]) -> Response {
+    let (method, path) = request.split_once(' ').unwrap();
+    stage.insist([0], |node| stage.http(node, method, path, token, body))
+}
+
+/// A module whose one reducer, `spin`, loops over a slow instruction. It also has `functions`.
+fn spinning_module(budget_us: u32, functions: &str) -> Vec<u8> {
+    let spin = Reducer {
+        name: "spin".into(),
+        trigger: Trigger::Owner,
+        parameters: Vec::new(),
+        returns: Type::UNIT,
+        budget_us: Some(budget_us),
+    };
+    let schema = wire::encode(&Schema {
+        tables: Vec::new(),
+        reducers: vec![spin],
+    });
+    let length = schema.len();
+    let schema = String::from_iter(schema.iter().map(|byte| format!("\\{byte:02x}")));
+    let module = format!(
+        r#"(module
+            (import "reprise_v1" "finish" (func $finish (param i32 i32 i32)))
+            (memory (export "memory") 1) (table 1 funcref) (data (i32.const 0) "{schema}")
+            (func (export "reprise_describe")
+                (call $finish (i32.const 0) (i32.const 0) (i32.const {length})))
+            (func (export "reprise_call") (param i32 i32)
+                (loop (f64.store (i32.const 4096) (f64.sqrt (f64.load (i32.const 4096)))) (br 0)))
+            {functions})"#
+    );
+    wat::parse_str(module).unwrap()
+}
+
+/// The most memory that a node has ever had, in megabytes.
+fn peak_megabytes(stage: &Stage, node: usize) -> u64 {
+    let path = format!("/proc/{}/status", stage.pid(node).unwrap());
+    let status = std::fs::read_to_string(path).unwrap();
+    let (_, rest) = status.split_once("VmHWM:").unwrap();
+    let kilobytes: u64 = rest.split_whitespace().next().unwrap().parse().unwrap();
+    kilobytes >> 10
+}

@@ -1,0 +1,126 @@
+//! Joins on a column whose values many rows share.
+
+use std::thread;
+
+use mischief::scores::Score;
+use reprise_client::Event;
+use reprise_types::ErrorCode;
+use serde_json::json;
+
+use super::peak_megabytes;
+use crate::rig::{Player, Stage, find, finish, wait_until};
+
+fn score(ticket: u32, level: u8, points: i32) -> Score {
+    let player = ticket.to_string();
+    Score {
+        player,
+        level,
+        points,
+        ticket,
+    }
+}
+
+/// Tickets below `crowded` are on level 1, and the next alone is on level 2.
+fn stage_with_scores(crowded: u32) -> Stage {
+    let stage = Stage::with("mischief");
+    let row = |ticket: u32| {
+        let (player, level) = (ticket.to_string(), 1 + ticket / crowded);
+        json!({"player": player, "level": level, "points": 0, "ticket": ticket}).to_string()
+    };
+    let rows = String::from_iter((0..=crowded).map(row));
+    let imported = stage.post(0, "import/score", &stage.token, rows.as_bytes());
+    imported.success().unwrap();
+    stage
+}
+
+fn rivals_of(ticket: u32) -> String {
+    format!("SELECT a.* FROM score a JOIN score b ON a.level = b.level WHERE b.ticket = {ticket}")
+}
+
+fn points_seen(player: &Player, ticket: u32) -> Option<i32> {
+    let scores = player.sees::<Score>("score").into_iter();
+    scores
+        .filter(|it| it.ticket == ticket)
+        .map(|it| it.points)
+        .next()
+}
+
+fn was_closed_as_costly(player: &Player) -> bool {
+    let is_it =
+        |it: &Event| matches!(it, Event::Disconnected(why) if why.message.contains("costly"));
+    player.events().iter().any(is_it)
+}
+
+#[test]
+fn a_player_who_changes_a_row_that_many_joins_reach_ends_nobodys_view() {
+    const CROWD: u32 = 2000;
+    let stage = stage_with_scores(CROWD);
+    let watchers = [0, 1, 2, CROWD].map(|ticket| {
+        let watcher = Player::bound_to(&stage, 0);
+        watcher.watch(&[&rivals_of(ticket)]);
+        watcher
+    });
+
+    let vandal = Player::bound_to(&stage, 0);
+    for points in 1..=500 {
+        vandal.run::<()>("change_score", &(score(7, 1, points),));
+    }
+    for watcher in &watchers {
+        watcher.catch_up();
+        assert!(!was_closed_as_costly(watcher));
+    }
+    assert_eq!(points_seen(&watchers[0], 7), Some(500));
+}
+
+#[test]
+fn a_join_that_is_too_costly_to_follow_is_closed_alone_and_comes_back() {
+    const CROWD: u32 = 20_000;
+    let stage = stage_with_scores(CROWD);
+    let [costly, bystander, vandal] = [0; 3].map(|node| Player::bound_to(&stage, node));
+    // Every row passes each of these, and every test counts, so one change is over the allowance.
+    let tests =
+        (1..=100).map(|number| format!(" AND (b.points > -{number} OR b.ticket = {number})"));
+    let tests = String::from_iter(tests);
+    let join = "SELECT a.* FROM score a JOIN score b ON a.level = b.level";
+    costly.watch(&[&format!("{join} WHERE b.level = 1 AND a.points > 0{tests}")]);
+    bystander.watch(&[&rivals_of(CROWD)]);
+
+    let mut points = 0;
+    wait_until("the join to be closed", || {
+        points += 1;
+        vandal.run::<()>("change_score", &(score(7, 1, points),));
+        was_closed_as_costly(&costly)
+    });
+
+    wait_until("the view to come back", || {
+        points_seen(&costly, 7) == Some(points)
+    });
+    bystander.catch_up();
+    assert!(!was_closed_as_costly(&bystander));
+}
+
+#[test]
+fn what_a_query_holds_on_its_way_is_bounded_like_its_result() {
+    let stage = stage_with_scores(5000);
+    let guests = [0; 16].map(|node| Player::bound_to(&stage, node));
+    let before = peak_megabytes(&stage, 0);
+
+    for order in ["", " ORDER BY b.ticket"] {
+        let sql = format!("SELECT a.level FROM score a JOIN score b ON a.level = b.level{order}");
+        let ask = |guest: &Player| {
+            let error = find("a verdict", || {
+                let error = finish(guest.client.query(&sql)).unwrap_err();
+                (!error.code.is_transient()).then_some(error)
+            });
+            assert_eq!(error.code, ErrorCode::QueryTooCostly);
+        };
+        thread::scope(|scope| {
+            for guest in &guests {
+                scope.spawn(|| ask(guest));
+            }
+        });
+    }
+    let after = peak_megabytes(&stage, 0);
+    eprintln!("from {before} MB to {after}");
+    assert!(after < before + 400, "from {before} MB to {after}");
+}
