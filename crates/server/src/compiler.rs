@@ -7,17 +7,17 @@
 use std::io::{self, Read, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
-use std::process::{Command, Output, Stdio};
-use std::sync::Arc;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Arc, mpsc};
 use std::{env, thread};
 
 use anyhow::{Result, anyhow};
-use reprise_sandbox::{Compilation, Compiler, HostFault, LoadError, Runtime, Source};
+use reprise_sandbox::{Compilation, Compiler, HostFault, Interrupt, LoadError, Runtime, Source};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::limits::{
-    COMPILE_CPU, COMPILE_MEMORY_BYTES, COMPILER_NICENESS, COMPILER_THREADS, LOGGED_MODULE_LEEWAY,
-    MAX_MACHINE_CODE_BYTES, STACK_BYTES,
+    COMPILE_CPU, COMPILE_MEMORY_BYTES, COMPILER_NICENESS, COMPILER_THREADS, INTERRUPT_TICK,
+    LOGGED_MODULE_LEEWAY, MAX_MACHINE_CODE_BYTES, STACK_BYTES,
 };
 
 /// A program that runs a node must call [`compile_for_parent`] when this is its first argument.
@@ -76,11 +76,30 @@ fn run_child(wasm: &[u8], source: Source) -> io::Result<Output> {
 
     // It reads everything before it writes. If it has died first, its status says why.
     let sent = child.stdin.take().expect("it is piped").write_all(wasm);
-    let output = child.wait_with_output()?;
+    let stdout = read_unless_interrupted(&mut child).inspect_err(|_| _ = child.kill());
+    let mut output = child.wait_with_output()?;
+    output.stdout = stdout?;
     match output.status.code() {
         Some(0 | INVALID) => sent.map(|()| output),
         _ => Ok(output),
     }
+}
+
+/// A world that is waiting for its module has an executor's thread, which it must give up if it is deleted.
+fn read_unless_interrupted(child: &mut Child) -> io::Result<Vec<u8>> {
+    let (mut pipe, (sender, read)) = (child.stdout.take().expect("it is piped"), mpsc::channel());
+    thread::Builder::new()
+        .name("compile".to_owned())
+        .spawn(move || {
+            let mut bytes = Vec::new();
+            sender.send(pipe.read_to_end(&mut bytes).map(|_| bytes))
+        })?;
+    while !Interrupt::is_raised_here() {
+        if let Ok(bytes) = read.recv_timeout(INTERRUPT_TICK) {
+            return bytes;
+        }
+    }
+    Err(io::ErrorKind::Interrupted.into())
 }
 
 /// On Linux this is the program that is running, even if an upgrade has since replaced its file.

@@ -186,6 +186,7 @@ impl Process {
                 revision: Revision::NEWEST,
             },
             secret: [1; 32],
+            also_accepted: None,
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
             gateways: 1,

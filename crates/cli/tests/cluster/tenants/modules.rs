@@ -1,12 +1,13 @@
 //! Modules that are made to take a node's memory or its threads.
 
+use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
 use reprise_harness::Usage;
 
 use super::{ask, peak_megabytes, spinning_module, tenant};
-use crate::rig::{Crowd, Stage, assert_says, wait_until};
+use crate::rig::{Crowd, Stage, assert_says, find, run, wait_until};
 
 /// Each `call_indirect` is a few bytes, which the compiler makes into several blocks.
 fn hungry_module() -> Vec<u8> {
@@ -15,9 +16,12 @@ fn hungry_module() -> Vec<u8> {
 }
 
 /// The compiler's time grows with the square of a function's branches.
-fn slow_module() -> Vec<u8> {
-    let branches = "(br_if 0 (local.get 0))".repeat(95_000);
-    spinning_module(1000, &format!("(func (param i32) {branches})").repeat(24))
+fn slow_module(functions: usize) -> Vec<u8> {
+    let branches = "(br_if 0 (local.get 0))".repeat(40_000);
+    spinning_module(
+        1000,
+        &format!("(func (param i32) {branches})").repeat(functions),
+    )
 }
 
 #[test]
@@ -29,7 +33,7 @@ fn a_module_that_is_too_costly_to_compile_is_refused_and_the_node_does_not_grow(
 
     for (module, excess) in [
         (hungry_module(), "of memory"),
-        (slow_module(), "takes over"),
+        (slow_module(24), "of processor time"),
     ] {
         let response = ask(
             &stage,
@@ -38,12 +42,10 @@ fn a_module_that_is_too_costly_to_compile_is_refused_and_the_node_does_not_grow(
             &module,
         );
         assert_eq!(response.body["error"]["code"], "bad_module");
-        eprintln!("{}", response.body);
         assert_says(response.body, excess);
         crowd.make_progress();
     }
     let after = peak_megabytes(&stage, 0);
-    eprintln!("from {before} MB to {after}");
     assert!(after < before + 300, "from {before} MB to {after}");
 
     let fit = spinning_module(1000, "");
@@ -84,8 +86,36 @@ fn a_deleted_worlds_call_is_interrupted() {
     assert!(!stage.log(0).unwrap().contains("interrupted"));
 }
 
+#[test]
+fn a_deleted_world_stops_waiting_for_its_module_to_be_compiled() {
+    let stage = Stage::with("bank");
+    let token = tenant(&stage, "studio", &["--worlds=t-*"]);
+    let module = slow_module(1);
+    let compiler = || {
+        let children = of_each_thread(&stage, 1, "children").collect::<String>();
+        children.split_whitespace().next().map(str::to_owned)
+    };
+
+    thread::scope(|scope| {
+        scope.spawn(|| stage.http(0, "POST", "worlds/t-1/publish", &token, &module));
+        let pid = find("another node to compile it", compiler);
+        run(Command::new("sh").args(["-c", &format!("kill -STOP {pid}")]));
+
+        ask(&stage, &token, "DELETE worlds/t-1", b"")
+            .success()
+            .unwrap();
+        wait_until("the compiler to be ended", || compiler().is_none());
+    });
+    assert!(!stage.log(1).unwrap().contains("interrupted"));
+}
+
+/// A file of `/proc` for each of a node's threads.
+fn of_each_thread(stage: &Stage, node: usize, file: &str) -> impl Iterator<Item = String> {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", stage.pid(node).unwrap())).unwrap();
+    threads.flat_map(move |it| std::fs::read_to_string(it?.path().join(file)))
+}
+
 fn has_a_running_executor(stage: &Stage) -> bool {
-    let threads = std::fs::read_dir(format!("/proc/{}/task", stage.pid(0).unwrap())).unwrap();
-    let mut states = threads.flat_map(|it| std::fs::read_to_string(it?.path().join("stat")));
+    let mut states = of_each_thread(stage, 0, "stat");
     states.any(|state| state.contains("(executor) R"))
 }

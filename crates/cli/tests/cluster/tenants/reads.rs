@@ -121,6 +121,5 @@ fn what_a_query_holds_on_its_way_is_bounded_like_its_result() {
         });
     }
     let after = peak_megabytes(&stage, 0);
-    eprintln!("from {before} MB to {after}");
     assert!(after < before + 400, "from {before} MB to {after}");
 }
