@@ -16,8 +16,8 @@ fn hungry_module() -> Vec<u8> {
 }
 
 /// The compiler's time grows with the square of a function's branches.
-fn slow_module(functions: usize) -> Vec<u8> {
-    let branches = "(br_if 0 (local.get 0))".repeat(40_000);
+fn slow_module(functions: usize, branches: usize) -> Vec<u8> {
+    let branches = "(br_if 0 (local.get 0))".repeat(branches);
     spinning_module(
         1000,
         &format!("(func (param i32) {branches})").repeat(functions),
@@ -33,7 +33,7 @@ fn a_module_that_is_too_costly_to_compile_is_refused_and_the_node_does_not_grow(
 
     for (module, excess) in [
         (hungry_module(), "of memory"),
-        (slow_module(24), "of processor time"),
+        (slow_module(24, 40_000), "of processor time"),
     ] {
         let response = ask(
             &stage,
@@ -90,10 +90,14 @@ fn a_deleted_worlds_call_is_interrupted() {
 fn a_deleted_world_stops_waiting_for_its_module_to_be_compiled() {
     let stage = Stage::with("bank");
     let token = tenant(&stage, "studio", &["--worlds=t-*"]);
-    let module = slow_module(1);
+    let module = slow_module(1, 12_000);
+    let parent = stage.pid(1).unwrap().to_string();
     let compiler = || {
-        let children = of_each_thread(&stage, 1, "children").collect::<String>();
-        children.split_whitespace().next().map(str::to_owned)
+        states_in("/proc").find_map(|state| {
+            let (own, rest) = state.rsplit_once(") ")?;
+            let pid = own.split(' ').next()?;
+            (rest.split(' ').nth(1)? == parent).then(|| pid.to_owned())
+        })
     };
 
     thread::scope(|scope| {
@@ -109,13 +113,13 @@ fn a_deleted_world_stops_waiting_for_its_module_to_be_compiled() {
     assert!(!stage.log(1).unwrap().contains("interrupted"));
 }
 
-/// A file of `/proc` for each of a node's threads.
-fn of_each_thread(stage: &Stage, node: usize, file: &str) -> impl Iterator<Item = String> {
-    let threads = std::fs::read_dir(format!("/proc/{}/task", stage.pid(node).unwrap())).unwrap();
-    threads.flat_map(move |it| std::fs::read_to_string(it?.path().join(file)))
+/// The `stat` of each process or thread in a folder of `/proc`.
+fn states_in(folder: &str) -> impl Iterator<Item = String> + use<> {
+    let entries = std::fs::read_dir(folder).unwrap();
+    entries.flat_map(|it| std::fs::read_to_string(it?.path().join("stat")))
 }
 
 fn has_a_running_executor(stage: &Stage) -> bool {
-    let mut states = of_each_thread(stage, 0, "stat");
+    let mut states = states_in(&format!("/proc/{}/task", stage.pid(0).unwrap()));
     states.any(|state| state.contains("(executor) R"))
 }
