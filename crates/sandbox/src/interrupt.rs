@@ -6,16 +6,14 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use wasmtime::UpdateDeadline;
-
 use crate::HostFault;
 
 thread_local! {
     static GUARD: RefCell<Option<Interrupt>> = const { RefCell::new(None) };
 }
 
-/// Lets one thread stop the calls that another is making. They notice at the next
-/// [`Runtime::tick`](crate::Runtime::tick).
+/// Lets one thread stop the calls that another is making. No further call begins, and one with a
+/// long budget stops at the next [`Runtime::tick`](crate::Runtime::tick).
 #[derive(Clone, Default)]
 pub struct Interrupt(Arc<AtomicUsize>);
 
@@ -48,10 +46,10 @@ impl Interrupt {
     }
 }
 
-/// What a running call does at each tick.
-pub(crate) fn on_tick() -> wasmtime::Result<UpdateDeadline> {
+/// Each call looks as it begins, and a long one at each tick too.
+pub(crate) fn check() -> Result<(), HostFault> {
     match Interrupt::is_raised_here() {
-        true => Err(HostFault("the call was interrupted".into()).into()),
-        false => Ok(UpdateDeadline::Continue(1)),
+        true => Err(HostFault("the call was interrupted".into())),
+        false => Ok(()),
     }
 }

@@ -1,7 +1,7 @@
 //! One running copy of a rewritten module: its memory, its globals and its way in.
 
 use reprise_types::{Bytes, Failure, abi, probe};
-use wasmtime::{Global, InstancePre, TypedFunc};
+use wasmtime::{Global, InstancePre, TypedFunc, UpdateDeadline};
 
 use crate::host::{Handles, Host};
 use crate::image::Image;
@@ -31,7 +31,10 @@ impl Machine {
     pub(crate) fn new(linked: &InstancePre<Host>) -> wasmtime::Result<Self> {
         const ADDED: &str = "the rewriting pass exports it";
         let mut runtime = wasmtime::Store::new(linked.module().engine(), Host::new());
-        runtime.epoch_deadline_callback(|_| interrupt::on_tick());
+        runtime.epoch_deadline_callback(|_| {
+            interrupt::check()?;
+            Ok(UpdateDeadline::Continue(1))
+        });
         let instance = linked.instantiate(&mut runtime)?;
 
         let [memory, panel] = [export::MEMORY, export::PANEL]
@@ -85,6 +88,7 @@ impl Machine {
         fuel: i64,
         enter: impl FnOnce(&mut Self) -> wasmtime::Result<()>,
     ) -> Result<Ran, HostFault> {
+        interrupt::check()?;
         self.panel().start(fuel, MAX_STACK_BYTES);
         let ended = enter(self);
 

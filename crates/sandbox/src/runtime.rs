@@ -5,7 +5,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use wasmtime::{Config, Engine, Linker};
 
 use crate::host::{self, Host};
-use crate::limits::{MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES};
+use crate::limits::{
+    DEFAULT_CEILING_US, MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES,
+};
 use crate::rewrite::rewrite;
 use crate::{HostFault, LoadError, METERING_VERSION, Module};
 
@@ -40,7 +42,10 @@ pub unsafe trait Compiler: Send + Sync {
 
 /// Loads modules. One serves a whole process.
 pub struct Runtime {
-    linker: Linker<Host>,
+    /// For most modules, whose budgets end every call soon enough.
+    plain: Linker<Host>,
+    /// For those that declare long budgets. Its code looks for a [tick](Self::tick) in every loop.
+    interruptible: Linker<Host>,
     /// Without one, it compiles in this process, and with no bound but the module's own limits.
     compiler: Option<Arc<dyn Compiler>>,
     /// The most recently wanted last.
@@ -70,20 +75,9 @@ impl Runtime {
         compilation: Compilation,
         compiler: Option<Arc<dyn Compiler>>,
     ) -> Result<Arc<Self>, HostFault> {
-        let mut config = Config::new();
-        config
-            .parallel_compilation(compilation == Compilation::Parallel)
-            .cranelift_nan_canonicalization(true)
-            .epoch_interruption(true)
-            .max_wasm_stack(NATIVE_STACK_BYTES)
-            // A module's data is small, and copying it is cheaper than mapping and faulting it.
-            .memory_init_cow(false)
-            // Nothing reads native backtraces, and a failing call should not pay for one.
-            .wasm_backtrace_max_frames(None)
-            .generate_address_map(false);
-
         Ok(Arc::new(Self {
-            linker: host::linker(&Engine::new(&config)?)?,
+            plain: linker(compilation, false)?,
+            interruptible: linker(compilation, true)?,
             compiler,
             slots: Mutex::default(),
         }))
@@ -106,19 +100,23 @@ impl Runtime {
 
     /// Does all that loading does, and returns the machine code. This is a [`Compiler`]'s work.
     pub fn compile(&self, wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
-        let compiled = self.compile_here(wasm)?;
-        Module::build(&self.linker, &compiled, [0; 32])?;
-        Ok(compiled.serialize().map_err(HostFault::from)?)
+        let mut compiled = compile_for(&self.plain, wasm)?;
+        // Only by running a module can its budgets be known.
+        let module = Module::build(&self.plain, &compiled, [0; 32])?;
+        let mut budgets = module.schema().reducers.iter().map(|it| it.budget_us);
+        let is_interruptible = budgets.any(|it| it > Some(DEFAULT_CEILING_US));
+        if is_interruptible {
+            compiled = compile_for(&self.interruptible, wasm)?;
+        }
+        let mut code = compiled.serialize().map_err(HostFault::from)?;
+        code.push(is_interruptible.into());
+        Ok(code)
     }
 
-    /// Has every running call look at its [`Interrupt`](crate::Interrupt).
+    /// Has running calls look at their [`Interrupt`](crate::Interrupt), if a [`Compiler`] made their
+    /// code and their module declares a budget over the default ceiling.
     pub fn tick(&self) {
-        self.linker.engine().increment_epoch();
-    }
-
-    fn compile_here(&self, wasm: &[u8]) -> Result<wasmtime::Module, LoadError> {
-        let compiled = wasmtime::Module::new(self.linker.engine(), rewrite(wasm)?);
-        Ok(compiled.map_err(HostFault::from)?)
+        self.interruptible.engine().increment_epoch();
     }
 
     fn find_or_build(&self, wasm: &[u8], source: Source) -> Result<Arc<Module>, LoadError> {
@@ -130,22 +128,25 @@ impl Runtime {
         if let (Some(problem), Source::Request) = (slot.refusal.get(), source) {
             return Err(problem.clone().into());
         }
-        let built = self.machine_code(wasm, source);
-        let built = built.and_then(|code| Module::build(&self.linker, &code, slot.hash));
+        let built = self.build(wasm, source, slot.hash);
         if let Err(LoadError::Invalid(problem)) = &built {
             slot.refusal.get_or_init(|| problem.clone());
         }
         Ok(module.insert(Arc::new(built?)).clone())
     }
 
-    fn machine_code(&self, wasm: &[u8], source: Source) -> Result<wasmtime::Module, LoadError> {
+    fn build(&self, wasm: &[u8], source: Source, hash: [u8; 32]) -> Result<Module, LoadError> {
         let Some(compiler) = &self.compiler else {
-            return self.compile_here(wasm);
+            return Module::build(&self.plain, &compile_for(&self.plain, wasm)?, hash);
         };
-        let code = compiler.compile(wasm, source)?;
+        let mut code = compiler.compile(wasm, source)?;
+        let linker = match code.pop() {
+            Some(1) => &self.interruptible,
+            _ => &self.plain,
+        };
         // SAFETY: a `Compiler` returns only what `Module::serialize` gave in this program.
-        let loaded = unsafe { wasmtime::Module::deserialize(self.linker.engine(), code) };
-        Ok(loaded.map_err(HostFault::from)?)
+        let loaded = unsafe { wasmtime::Module::deserialize(linker.engine(), code) };
+        Module::build(linker, &loaded.map_err(HostFault::from)?, hash)
     }
 
     fn slot(&self, hash: [u8; 32]) -> Arc<Slot> {
@@ -165,6 +166,26 @@ impl Runtime {
         slots.push(slot.clone());
         slot
     }
+}
+
+fn linker(compilation: Compilation, is_interruptible: bool) -> wasmtime::Result<Linker<Host>> {
+    let mut config = Config::new();
+    config
+        .parallel_compilation(compilation == Compilation::Parallel)
+        .cranelift_nan_canonicalization(true)
+        .epoch_interruption(is_interruptible)
+        .max_wasm_stack(NATIVE_STACK_BYTES)
+        // A module's data is small, and copying it is cheaper than mapping and faulting it.
+        .memory_init_cow(false)
+        // Nothing reads native backtraces, and a failing call should not pay for one.
+        .wasm_backtrace_max_frames(None)
+        .generate_address_map(false);
+    host::linker(&Engine::new(&config)?)
+}
+
+fn compile_for(linker: &Linker<Host>, wasm: &[u8]) -> Result<wasmtime::Module, LoadError> {
+    let compiled = wasmtime::Module::new(linker.engine(), rewrite(wasm)?);
+    Ok(compiled.map_err(HostFault::from)?)
 }
 
 fn drop_oldest_unused(slots: &mut Vec<Arc<Slot>>) {
