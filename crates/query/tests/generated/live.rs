@@ -186,10 +186,12 @@ impl Story {
         let opened = feeds.open(watch.query.clone());
         let feed = opened
             .map_err(|error| {
-                assert!(matches!(
-                    error.code,
-                    ErrorCode::Overloaded | ErrorCode::QueryTooCostly
-                ))
+                // A refusal is final only if the query would not fit even alone.
+                let expected = match Feeds::new(0, usize::MAX).open(watch.query.clone()) {
+                    Ok(_) => ErrorCode::Overloaded,
+                    Err(_) => ErrorCode::QueryTooCostly,
+                };
+                assert_eq!(error.code, expected);
             })
             .ok()?;
         Some((feed, watch, view))

@@ -91,14 +91,7 @@ fn a_deleted_world_stops_waiting_for_its_module_to_be_compiled() {
     let stage = Stage::with("bank");
     let token = tenant(&stage, "studio", &["--worlds=t-*"]);
     let module = slow_module(1, 12_000);
-    let parent = stage.pid(1).unwrap().to_string();
-    let compiler = || {
-        states_in("/proc").find_map(|state| {
-            let (own, rest) = state.rsplit_once(") ")?;
-            let pid = own.split(' ').next()?;
-            (rest.split(' ').nth(1)? == parent).then(|| pid.to_owned())
-        })
-    };
+    let compiler = || compiler_of(&stage, 1);
 
     thread::scope(|scope| {
         scope.spawn(|| stage.http(0, "POST", "worlds/t-1/publish", &token, &module));
@@ -111,6 +104,44 @@ fn a_deleted_world_stops_waiting_for_its_module_to_be_compiled() {
         wait_until("the compiler to be ended", || compiler().is_none());
     });
     assert!(!stage.log(1).unwrap().contains("interrupted"));
+}
+
+/// As when the system runs out of memory, and picks the compiler.
+#[test]
+fn a_compiler_that_is_killed_decides_nothing() {
+    let stage = Stage::with("bank");
+    let module = slow_module(1, 12_000);
+    let publish = || stage.http(0, "POST", "worlds/t-1/publish", &stage.token, &module);
+    let kill_compiler_of = |node| {
+        let pid = find("a compiler", || compiler_of(&stage, node));
+        run(Command::new("sh").args(["-c", &format!("kill -KILL {pid}")]));
+    };
+
+    thread::scope(|scope| {
+        let offer = scope.spawn(publish);
+        kill_compiler_of(0);
+        let refusal = offer.join().unwrap().unwrap();
+        assert_eq!(refusal.body["error"]["code"], "unavailable");
+    });
+    thread::scope(|scope| {
+        scope.spawn(|| ask(&stage, &stage.token, "POST worlds/t-1/publish", &module));
+        kill_compiler_of(1);
+    });
+    for node in 0..3 {
+        wait_until("every copy to have the module", || {
+            let schema = stage.http(node, "GET", "worlds/t-1/schema", &stage.token, b"");
+            schema.is_ok_and(|it| it.body.to_string().contains("spin"))
+        });
+    }
+}
+
+fn compiler_of(stage: &Stage, node: usize) -> Option<String> {
+    let parent = stage.pid(node).unwrap().to_string();
+    states_in("/proc").find_map(|state| {
+        let (own, rest) = state.rsplit_once(") ")?;
+        let pid = own.split(' ').next()?;
+        (rest.split(' ').nth(1)? == parent).then(|| pid.to_owned())
+    })
 }
 
 /// The `stat` of each process or thread in a folder of `/proc`.
