@@ -30,6 +30,9 @@ in the count of idle comparisons that already picks out the worst queries. That 
 is least in a quiet world that has time to spare, so it now also starts afresh each second. A partner that no query could
 match no longer causes a read at all.
 
+The price is that a wasteful join is borne for longer: two million rows in a second, where it was 250,000 in all. The old figure
+would close the three honest watchers of the test's attack, for whom a million rows are read.
+
 No rule of blame is right in every case, because a join's cost takes a watcher and a writer. That is why the other half
 matters more: being closed is never final. The simulator used to excuse a client that was ended for a costly view, and no longer does.
 
@@ -66,7 +69,12 @@ We expected many functions of 95,000 branches to test the bound on time. Four at
 The fuel lives in a register, so another thread cannot take it away. Handing it out in slices would need a new import and
 new rules of metering. We use the runtime's epochs, with a tick every 0.1 s. They are not free: pure loops in the `prices`
 example took about 10 to 20% longer. A Lanternfall action took 4.57 µs at best of twelve runs, with them and without, on a machine
-too busy to show a few per cent. If that ever matters, only modules that declare long budgets need them.
+too busy to show a few per cent. That is too much to charge every game, so only a module that declares a budget over the default
+ceiling of 10 ms is compiled with them. The others keep the machine code that they always had: their budgets end a call soon enough,
+and the interrupt is looked at as each call begins. Budgets are known only once a module has run, so a long one is compiled twice.
+
+Our own counter could also carry it, if each check of the fuel compared with a floor in the panel that another thread could raise.
+We did not build that: it adds a load to every loop, and a write to memory that the executor's thread holds mutably.
 
 Advancing the epoch only when there is something to interrupt would save the tick, but a call that is just renewing its
 deadline could miss it. The first version also forgot that a new world waits for its module on the same thread; that wait is
@@ -77,6 +85,10 @@ now interrupted too.
 A quota in the token alone would not have stopped the attack, in which the operator had set it on the world. Forbidding
 deletion would have stopped honest tenants. So the directory keeps the operator's quota by name, and the token's is the default.
 The gateway logs it in the world just before the first module, as the input that already existed, so no format of a world changed.
+
+A quota for each world bounds nothing while a token for `eu-*` can make any number, so a grant has a number of worlds too.
+The directory's own rule checks it, because gateways that each checked would let simultaneous requests through. It counts the
+worlds whose names the token covers. Recording each world's creator would need a column, and would forgive a reissued token.
 
 ## Rotating the secret
 

@@ -32,6 +32,9 @@ pub(crate) enum Tokens {
         /// The quota of each world that it gives a first module [default: the nodes']
         #[arg(long, value_name = "MB", requires = "write")]
         quota_mb: Option<u32>,
+        /// It may create a world only while it is for fewer than this many [default: 100]
+        #[arg(long, value_name = "COUNT", requires = "write")]
+        max_worlds: Option<u32>,
         #[command(flatten)]
         cluster: Cluster,
     },
@@ -56,6 +59,7 @@ impl Tokens {
                 write,
                 ceiling_us,
                 quota_mb,
+                max_worlds,
                 cluster,
             } => {
                 let body = json!({
@@ -63,6 +67,7 @@ impl Tokens {
                     "write": write,
                     "ceiling_us": ceiling_us,
                     "quota_bytes": quota_mb.map(quota::in_bytes),
+                    "max_worlds": max_worlds,
                 });
                 let body = body.to_string();
                 let answer = cluster.send(&Request::post(format!("tokens/{name}"), body))?;
@@ -79,6 +84,7 @@ impl Tokens {
             "write",
             "ceiling_us",
             "quota_bytes",
+            "max_worlds",
             "identity",
         ];
         output.show(&answer, || table(&columns, list(&answer["tokens"])))

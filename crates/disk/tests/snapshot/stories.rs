@@ -45,6 +45,7 @@ fn a_world_comes_back_with_its_receipts_and_carries_on() {
             may_write: false,
             ceiling_us: 10_000,
             quota_bytes: None,
+            max_worlds: 0,
         };
         let keyed = Keyed {
             origin: Origin {

@@ -1,7 +1,7 @@
 //! What each request needs, and whether a bearer has it.
 
 use reprise_types::{Error, ErrorCode, Identity};
-use reprise_world::directory;
+use reprise_world::directory::{self, covers};
 
 use super::Bearer;
 use crate::listing::Listing;
@@ -73,14 +73,6 @@ impl Bearer {
         };
         Err(ErrorCode::Forbidden.because(problem))
     }
-}
-
-fn covers(patterns: &[String], world: &str) -> bool {
-    let matches = |pattern: &String| match pattern.strip_suffix('*') {
-        Some(start) => world.starts_with(start),
-        None => pattern == world && !world.is_empty(),
-    };
-    patterns.iter().any(matches)
 }
 
 pub(crate) fn revoked() -> Error {

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::HttpRequest;
 use super::bodies::Collector;
-use crate::limits::{BODY_TIMEOUT, MAX_JSON_BYTES, MAX_RESTORE_BYTES};
+use crate::limits::{BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES};
 
 /// What anyone may ask for, with no token.
 pub(super) enum Open {
@@ -236,6 +236,7 @@ fn grant(name: &str, body: &[u8]) -> Result<Grant, Error> {
         write: bool,
         ceiling_us: Option<u32>,
         quota_bytes: Option<u64>,
+        max_worlds: Option<u32>,
     }
     let body: Body = serde_json::from_slice(body)
         .map_err(|error| malformed(format!("that does not describe a token: {error}")))?;
@@ -245,6 +246,7 @@ fn grant(name: &str, body: &[u8]) -> Result<Grant, Error> {
         may_write: body.write,
         ceiling_us: body.ceiling_us.unwrap_or(DEFAULT_CEILING_US),
         quota_bytes: body.quota_bytes,
+        max_worlds: body.max_worlds.unwrap_or(DEFAULT_TOKEN_WORLDS),
     })
 }
 

@@ -43,6 +43,7 @@ promises! {
     Revisions = "revisions", "a world goes on to a revision once every node can run it, and no other node runs it";
     SoundTime = "assigned time", "one wrong clock cannot throw a world's time far ahead";
     Revocation = "revocation", "a token works on every node from its issue, and on none after its revocation";
+    Grants = "grants", "a token creates no more worlds than it was granted";
     Backup = "backups", "an archive restores a world to what it was";
     Progress = "liveness", "a cluster that is healthy enough makes progress";
     NoBreakdown = "no breakdown", "nothing panics or stops without a fault to excuse it";

@@ -1,8 +1,11 @@
 //! An owner who issues tokens and revokes them in the middle of the storm, and their holders, who
-//! go on trying them at every node.
+//! go on trying them at every node, and try to create more worlds than they were granted.
 
-use reprise_node::{GatewayEvent, GatewayId, Grant, Request, RequestKind, TokenRequest};
+use reprise_node::{
+    FleetRequest, GatewayEvent, GatewayId, Grant, Request, RequestKind, TokenRequest,
+};
 use reprise_types::{Error, ErrorCode, NodeId, RequestId};
+use reprise_world::directory;
 use serde_json::Value as Json;
 
 use crate::checks::{Checked, Promise, require};
@@ -12,6 +15,10 @@ use crate::simulation::{Event, Simulation};
 
 /// Tells these requests from the callers'.
 const FIRST_REQUEST: u64 = 1 << 62;
+/// Starts the names of the worlds that the tokens create.
+const TENANT: &str = "tenant-";
+/// That counts the game that they read, for as long as it exists.
+const MAX_WORLDS: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Administrator {
@@ -71,10 +78,11 @@ impl Simulation {
     fn issue_token(&mut self, node: NodeId) {
         let issue = TokenRequest::Issue(Grant {
             name: format!("token-{}", self.administrator.asked.len()),
-            worlds: vec!["*".to_owned()],
-            may_write: false,
+            worlds: vec![self.checker.histories[1].name.clone(), format!("{TENANT}*")],
+            may_write: true,
             ceiling_us: reprise_sandbox::DEFAULT_CEILING_US,
             quota_bytes: None,
+            max_worlds: MAX_WORLDS,
         });
         self.ask_with(
             ADMIN_TOKEN.into(),
@@ -94,14 +102,20 @@ impl Simulation {
     fn use_token(&mut self, node: NodeId, place: usize) {
         let Token { text, standing, .. } = &self.administrator.tokens[place];
         let (text, asked) = (text.clone(), Asked::Use(place, *standing));
-        self.ask_with(text, node, RequestKind::Schema, asked);
+        self.ask_with(text.clone(), node, RequestKind::Schema, asked);
+        let create = RequestKind::Fleet(FleetRequest::CreateWorld);
+        self.ask_with(text, node, create, asked);
     }
 
     fn ask_with(&mut self, token: String, node: NodeId, kind: RequestKind, asked: Asked) {
         let id = RequestId(FIRST_REQUEST + self.administrator.asked.len() as u64);
         self.administrator.asked.push(asked);
+        let world = match kind {
+            RequestKind::Fleet(_) => format!("{TENANT}{}", self.administrator.asked.len()),
+            _ => self.checker.histories[1].name.clone(),
+        };
         let request = Box::new(Request {
-            world: self.checker.histories[1].name.clone(),
+            world,
             token: Some(token),
             kind,
         });
@@ -111,6 +125,14 @@ impl Simulation {
     }
 
     pub(crate) fn administered(&mut self, id: RequestId, answer: Result<Json, Error>) -> Checked {
+        let worlds = directory::worlds(self.directory());
+        let created = worlds.filter(|it| it.name.starts_with(TENANT)).count();
+        require!(
+            Promise::Grants,
+            created <= MAX_WORLDS as usize,
+            "the tokens have created {created} worlds"
+        );
+
         let Administrator { tokens, asked } = &mut self.administrator;
         let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
         match (asked[(id.0 - FIRST_REQUEST) as usize], answer) {

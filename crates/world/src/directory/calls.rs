@@ -2,7 +2,7 @@
 
 use reprise_types::input::Invocation;
 use reprise_types::roster::Roster;
-use reprise_types::{BootId, NodeId, WorldId};
+use reprise_types::{BootId, Identity, NodeId, WorldId};
 
 use super::schema::Rule;
 use super::{Newcomer, Placement, Seating, Sighting, Weight};
@@ -33,8 +33,9 @@ pub fn retire(node: NodeId) -> Invocation {
 }
 
 /// Adds and places a world, unless one has that name. Either way its value is the world's id.
-pub fn create_world(name: &str, boots: &[BootId]) -> Invocation {
-    Rule::CreateWorld.call(&(name.to_owned(), boots.to_vec()))
+pub fn create_world(name: &str, boots: &[BootId], creator: Identity) -> Invocation {
+    let token = creator.administrator_number();
+    Rule::CreateWorld.call(&(name.to_owned(), boots.to_vec(), token))
 }
 
 /// Removes a world, and so has every node drop its copy.

@@ -25,7 +25,7 @@ pub(crate) use self::rules::run;
 pub(crate) use self::schema::schema;
 use self::schema::{BURDENS, BY_NAME, BY_NODE, COPIES, NODES, PLACEMENTS, WORLDS};
 pub use self::tokens::{
-    Grant, grant_to, grantee, grants, issue_token, quota, revoke_token, set_quota,
+    Grant, covers, grant_to, grantee, grants, issue_token, quota, revoke_token, set_quota,
 };
 
 /// The ids up to this one belong to the nodes that found a cluster, which know each other without

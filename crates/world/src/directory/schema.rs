@@ -84,7 +84,8 @@ impl Rule {
             Self::Retire => ("retire", vec![node]),
             Self::CreateWorld => {
                 let boots = field::<Vec<BootId>>("boots");
-                ("create_world", vec![field::<String>("name"), boots])
+                let token = field::<Option<u64>>("token");
+                ("create_world", vec![field::<String>("name"), boots, token])
             }
             Self::DeleteWorld => ("delete_world", vec![world]),
             Self::Order => {
@@ -155,6 +156,7 @@ fn tokens() -> Table {
             field::<bool>("may_write"),
             field::<u32>("ceiling_us"),
             field::<Option<u64>>("quota_bytes"),
+            field::<u32>("max_worlds"),
         ],
         auto_increment: None,
         ..named::<()>("token")

@@ -10,7 +10,7 @@ use reprise_types::{Data, Identity};
 
 use super::rules::{Refusal, check_name};
 use super::schema::{BY_NAME, QUOTAS, Rule, TOKENS};
-use super::{key, unpack};
+use super::{key, unpack, worlds};
 use crate::limits::{MAX_CEILING_US, MAX_TOKEN_WORLDS, MAX_TOKENS};
 
 /// What one token allows.
@@ -26,6 +26,17 @@ pub struct Grant {
     pub ceiling_us: u32,
     /// The quota of each world that it gives a first module, if that is not the nodes' own.
     pub quota_bytes: Option<u64>,
+    /// It may create a world only while it covers fewer than this many.
+    pub max_worlds: u32,
+}
+
+/// Whether any of these names or patterns is for the world of this name.
+pub fn covers(patterns: &[String], world: &str) -> bool {
+    let matches = |pattern: &String| match pattern.strip_suffix('*') {
+        Some(start) => world.starts_with(start),
+        None => pattern == world && !world.is_empty(),
+    };
+    patterns.iter().any(matches)
 }
 
 /// Every token that has not been revoked, with the identity of its holder.
@@ -54,8 +65,11 @@ pub fn issue_token(number: u64, grant: &Grant) -> Invocation {
         may_write,
         ceiling_us,
         quota_bytes,
+        max_worlds,
     } = grant.clone();
-    Rule::IssueToken.call(&(number, name, worlds, may_write, ceiling_us, quota_bytes))
+    // A tuple is packed as its parts are, so this is the flat row.
+    let limits = (ceiling_us, quota_bytes, max_worlds);
+    Rule::IssueToken.call(&(number, name, worlds, may_write, limits))
 }
 
 /// Ends a token for good.
@@ -83,6 +97,22 @@ pub(super) fn keep_quota(
         store.insert(QUOTAS, &(world, bytes).to_packed())?;
     }
     Ok(())
+}
+
+/// Worlds are counted whoever made them, so no record of that is needed, and a new token for the
+/// same names gains nothing.
+pub(super) fn check_room_for_world(tables: &Tables, token: u64) -> Result<(), Refusal> {
+    let grant = grant_to(tables, Identity::administrator(token));
+    let grant = grant.ok_or_else(|| Refusal("this token has been revoked".into()))?;
+    let covered = worlds(tables).filter(|world| covers(&grant.worlds, &world.name));
+    match covered.count() < grant.max_worlds as usize {
+        true => Ok(()),
+        false => Err(Refusal(format!(
+            "this token's limit on worlds is {}; delete one, or ask for a token with a higher \
+             `--max-worlds`",
+            grant.max_worlds
+        ))),
+    }
 }
 
 pub(super) fn issue(store: &mut Store, row: &[u8]) -> Result<(), Refusal> {
@@ -125,13 +155,14 @@ pub(super) fn revoke(store: &mut Store, number: &[u8]) {
 }
 
 fn unpack_grant(row: &[u8]) -> (Identity, Grant) {
-    let (number, name, worlds, may_write, ceiling_us, quota_bytes) = unpack(row);
+    let (number, name, worlds, may_write, (ceiling_us, quota_bytes, max_worlds)) = unpack(row);
     let grant = Grant {
         name,
         worlds,
         may_write,
         ceiling_us,
         quota_bytes,
+        max_worlds,
     };
     (Identity::administrator(number), grant)
 }

@@ -9,7 +9,7 @@ use crate::recorder;
 use crate::stage::*;
 
 fn create(name: &str, boot: u64) -> Action {
-    Action::Invoke(calls::create_world(name, &[BootId(boot)]))
+    Action::Invoke(calls::create_world(name, &[BootId(boot)], Identity::OWNER))
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use reprise_store::Tables;
 use reprise_types::input::{Action, Invocation};
 use reprise_types::roster::Roster;
-use reprise_types::{BootId, NodeId, Revision, WorldId};
+use reprise_types::{BootId, Identity, NodeId, Revision, WorldId};
 use reprise_world::directory::{
     self, Duty, Machine, Observed, Placement, Plan, Sighting, Survey, Weight, calls,
 };
@@ -36,7 +36,11 @@ impl Fleet {
         };
         (1..=nodes).for_each(|node| fleet.add_node(node));
         for world in 1..=worlds {
-            fleet.call(calls::create_world(&format!("w{world}"), &[]));
+            fleet.call(calls::create_world(
+                &format!("w{world}"),
+                &[],
+                Identity::OWNER,
+            ));
         }
         for Placement {
             world,
@@ -201,7 +205,7 @@ fn a_new_world_goes_to_a_draining_node_rather_than_to_one_that_is_down() {
     fleet.call(calls::drain(NodeId(2), true));
     fleet.call(calls::sight(NodeId(3), Sighting::default()));
 
-    fleet.call(calls::create_world("late", &[]));
+    fleet.call(calls::create_world("late", &[], Identity::OWNER));
 
     assert_eq!(fleet.voters(1), [4, 1, 2].map(NodeId));
 }

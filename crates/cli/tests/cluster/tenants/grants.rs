@@ -1,5 +1,7 @@
 //! Ceilings and quotas are the operator's, whatever a token does to its worlds.
 
+use std::thread;
+
 use reprise_builder::bundled_module;
 use reprise_sandbox::METERING_VERSION;
 use reprise_types::input::Restoration;
@@ -42,6 +44,32 @@ fn a_token_cannot_go_over_the_ceiling_that_it_was_granted() {
     refused(&usual, "POST worlds/t-1/publish", &long);
     let upgrade = ask(&stage, &trusted, "POST worlds/t-1/publish", &long);
     upgrade.success().unwrap();
+}
+
+#[test]
+fn a_token_creates_no_more_worlds_than_it_was_granted_even_on_several_nodes_at_once() {
+    let stage = Stage::with("bank");
+    let token = tenant(&stage, "studio", &["--worlds=t-*", "--max-worlds=2"]);
+    let create = |number: usize| {
+        let path = format!("worlds/t-{number}");
+        let send = |node| stage.http(node, "PUT", &path, &token, b"");
+        stage.insist([number % 3], send).success().is_ok()
+    };
+    let created = thread::scope(|scope| {
+        let attempts = Vec::from_iter((0..9).map(|it| scope.spawn(move || (it, create(it)))));
+        let answers = attempts.into_iter().map(|it| it.join().unwrap());
+        Vec::from_iter(answers.filter_map(|(number, is_created)| is_created.then_some(number)))
+    });
+    assert_eq!(created.len(), 2, "{created:?}");
+    assert!(create(created[0]), "a world that exists needs no room");
+
+    let module = spinning_module(1000, "");
+    let publish = || ask(&stage, &token, "POST worlds/t-new/publish", &module);
+    assert_says(publish().body, "limit on worlds is 2");
+    let delete = format!("DELETE worlds/t-{}", created[0]);
+    ask(&stage, &token, &delete, b"").success().unwrap();
+    publish().success().unwrap();
+    (ask(&stage, &stage.token, "PUT worlds/t-owners", b"").success()).unwrap();
 }
 
 #[test]

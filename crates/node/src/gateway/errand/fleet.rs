@@ -23,7 +23,7 @@ impl Gateway {
             return Ok(self.sync(WorldId::DIRECTORY, ticket));
         }
         let is_logged = matches!(errand.wait, Wait::Answer { .. });
-        if !is_logged && let Some(change) = self.change_for(request, &errand.name)? {
+        if !is_logged && let Some(change) = self.change_for(request, errand)? {
             let change = Action::Invoke(change);
             return self.propose(WorldId::DIRECTORY, ticket, errand, change, Type::UNIT);
         }
@@ -46,14 +46,19 @@ impl Gateway {
         errand.synced.is_some() && directory::is_founded(self.listing.tables())
     }
 
-    fn change_for(&self, request: &FleetRequest, world: &str) -> Result<Option<Invocation>, Error> {
+    fn change_for(
+        &self,
+        request: &FleetRequest,
+        errand: &Errand,
+    ) -> Result<Option<Invocation>, Error> {
+        let world = &errand.name;
         let id = || self.listed_world(world).map(|row| row.id);
         Ok(Some(match request {
             FleetRequest::Nodes | FleetRequest::Worlds | FleetRequest::Copies => return Ok(None),
             FleetRequest::Join(newcomer) => calls::join(newcomer),
             FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
             FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
-            FleetRequest::CreateWorld => calls::create_world(world, &self.boots),
+            FleetRequest::CreateWorld => calls::create_world(world, &self.boots, errand.caller),
             FleetRequest::DeleteWorld => calls::delete_world(id()?),
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,

@@ -75,8 +75,11 @@ impl Gateway {
                 errand.show_plan(None)
             }
             (None, RequestKind::Publish(_) | RequestKind::Restore { .. }) => {
-                let create =
-                    Action::Invoke(directory::calls::create_world(&errand.name, &self.boots));
+                let create = Action::Invoke(directory::calls::create_world(
+                    &errand.name,
+                    &self.boots,
+                    errand.caller,
+                ));
                 self.propose(WorldId::DIRECTORY, ticket, errand, create, Type::U64)
             }
             (None, _) => Err(unknown_world(&errand.name)),

@@ -82,5 +82,6 @@ fn describe((holder, grant): (Identity, Grant)) -> Json {
         "write": grant.may_write,
         "ceiling_us": grant.ceiling_us,
         "quota_bytes": grant.quota_bytes,
+        "max_worlds": grant.max_worlds,
     })
 }

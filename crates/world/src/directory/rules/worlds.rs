@@ -11,7 +11,7 @@ use super::{Refusal, Ruled, check_name, copies};
 use crate::directory::chart::Chart;
 use crate::directory::schema::{BURDENS, COPIES, PLACEMENTS, WORLDS};
 use crate::directory::{
-    self, Burden, CopyRow, Duty, Placement, Seating, Weight, WorldRow, copy_key, key,
+    self, Burden, CopyRow, Duty, Placement, Seating, Weight, WorldRow, copy_key, key, tokens,
 };
 
 /// Every world has as many voters as the cluster had founders.
@@ -23,12 +23,15 @@ pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
 
 pub(super) fn create(
     store: &mut Store,
-    (name, mut boots): (String, Vec<BootId>),
+    (name, mut boots, token): (String, Vec<BootId>, Option<u64>),
 ) -> Ruled<WorldId> {
     check_name("world", &name)?;
     let tables = store.tables();
     if let Some(world) = directory::find(tables, &name) {
         return Ok(world.id);
+    }
+    if let Some(token) = token {
+        tokens::check_room_for_world(tables, token)?;
     }
     let voters = Chart::of(tables).voters_for_new_world(seats(tables)?);
     let rows = voters.iter().filter_map(|&it| directory::node(tables, it));
