@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use reprise_disk::snapshot::SnapshotOptions;
-use reprise_types::ration::Ration;
 use reprise_types::{ClusterId, NodeId, Revision};
 use reprise_world::directory::Machine;
 use serde::{Deserialize, Serialize};
@@ -103,8 +102,13 @@ pub struct Tuning {
     pub merge_bytes: usize,
     /// How much is kept for it before it is disconnected.
     pub client_backlog_bytes: usize,
-    /// What a world throttles its reducers by. The primary logs it, so every copy uses the same.
-    pub ration: Ration,
+    /// The most that a world's rows may come to, packed, unless it has a quota of its own. The
+    /// primary logs it, so every copy uses the same.
+    pub quota_bytes: u64,
+    /// How long a call may wait for its turn before it is refused.
+    pub call_patience: Duration,
+    /// How long a guest must play without being throttled to have an account of their own.
+    pub probation: Duration,
     /// The rows that one player's queries and changes of view may read in a second, on one copy.
     pub reader_rows_per_s: u64,
     /// How long calls may keep waiting for a world's thread and a gateway's before some are refused.
@@ -159,7 +163,9 @@ impl Default for Tuning {
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
-            ration: Ration::default(),
+            quota_bytes: 32 << 30,
+            call_patience: Duration::from_secs(1),
+            probation: Duration::from_secs(30),
             reader_rows_per_s: 400_000,
             queue_delay: Duration::from_millis(50),
             least_window: 16,

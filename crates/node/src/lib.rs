@@ -21,9 +21,11 @@ mod limits;
 mod listing;
 pub mod metrics;
 mod pending;
+mod proposal;
 mod refusals;
 mod replicator;
 mod report;
+mod scheduler;
 mod status;
 mod verify;
 
@@ -51,6 +53,7 @@ pub use replicator::{Archiving, Replicator, ReplicatorEvent, leadership_claimed}
 pub use report::{ArchiveNews, Report, Severity, Shortfall};
 pub use reprise_query::Outline;
 pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
+pub use scheduler::Stopwatch;
 pub use status::Role;
 pub use verify::{Verified, Verifier, condemned};
 

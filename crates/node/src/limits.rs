@@ -23,6 +23,41 @@ pub(crate) const MAX_WAITING_READS: usize = 1 << 16;
 /// No retry waits longer than this, however many have gone before.
 pub(crate) const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
 
+/// A call that takes this long costs as much again for the waiting that it causes.
+pub(crate) const LONG_CALL: Duration = Duration::from_micros(400);
+/// A call that uses up its budget achieves nothing, and costs this many times as much.
+pub(crate) const EXHAUSTED_COST_FACTOR: u32 = 4;
+/// A call is never charged for more than this many times its metered work.
+pub(crate) const MAX_TIME_OVER_METERED: u32 = 100;
+/// What each byte of arguments costs, beyond the first few. It comes to 5 MB a second.
+pub(crate) const BYTE_COST: Duration = Duration::from_nanos(200);
+pub(crate) const FREE_BYTES: usize = 128;
+/// The accounts whose latest calls tell what a reducer usually costs.
+pub(crate) const COST_SAMPLES: usize = 4;
+/// The credit that a reducer's queue can spend at once.
+pub(crate) const CREDIT_BURST: Duration = Duration::from_millis(5);
+/// While the executor is further behind than this, only accounts whose use is light are served.
+pub(crate) const MAX_SCHEDULED_LAG: Duration = Duration::from_millis(5);
+pub(crate) const LIGHT_USE: Duration = Duration::from_millis(30);
+/// The budgets that one account may have in the log and not yet run.
+pub(crate) const MAX_WINDOW_US: u32 = 128_000;
+pub(crate) const MAX_OWNER_WINDOW_US: u32 = 8_000_000;
+/// After a call that costs this much, its account has one in flight at a time, and earns more anew.
+pub(crate) const COSTLY_CALL: Duration = Duration::from_millis(2);
+/// Use and debts halve in this many of `Tuning::call_patience`, which is also the largest debt.
+pub(crate) const HALF_LIFE_PATIENCES: u32 = 10;
+/// An account that has made no call for so many half-lives is dropped.
+pub(crate) const IDLE_HALF_LIVES: u32 = 10;
+/// How often in one `Tuning::call_patience` calls that have waited too long are looked for.
+pub(crate) const SWEEPS_PER_PATIENCE: u32 = 4;
+/// The least that a throttled caller is told to wait.
+pub(crate) const LEAST_RETRY_AFTER: Duration = Duration::from_millis(50);
+/// The calls that wait for their turn, in one account and in all. More are dropped, and repeated.
+pub(crate) const MAX_ACCOUNT_BYTES: usize = 4 << 20;
+pub(crate) const MAX_SCHEDULED_BYTES: usize = 64 << 20;
+/// What each counts there, beside its arguments.
+pub(crate) const WAITING_CALL_BYTES: usize = 256;
+
 /// A gateway's unanswered calls to one world.
 pub(crate) const MAX_CALLS_IN_FLIGHT: usize = 1 << 15;
 /// The bytes of their arguments.
@@ -30,8 +65,11 @@ pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
 /// For how many of `Tuning::queue_delay` calls must keep waiting too long before any is refused. A
 /// failover, a publish or a pause makes a queue too, but one that drains.
 pub(crate) const PATIENCE_DELAYS: u32 = 10;
-/// The callers that a gateway remembers as barred. The world itself turns away any others.
-pub(crate) const MAX_BARS: usize = 1 << 14;
+/// The bytes of one player's unanswered calls.
+pub(crate) const MAX_SESSION_CALL_BYTES: usize = 1 << 20;
+/// Once half of a gateway's room is taken, the rest is for small calls by those with fewer than this.
+pub(crate) const FEW_CALLS: usize = 16;
+pub(crate) const SMALL_CALL_BYTES: usize = 2 << 10;
 /// A gateway that cannot keep up closes the connections that take one part in this many of its work.
 pub(crate) const SHED_ONE_IN: usize = 4;
 /// A gateway's unanswered HTTP requests and queries.

@@ -19,6 +19,7 @@ use crate::clock;
 use crate::limits::EXECUTOR_SLICE;
 use crate::pool::Pool;
 use crate::router::{Addresses, Router};
+use crate::stopwatch::ThreadStopwatch;
 use crate::supervisor::panic_message;
 
 pub(crate) struct Executors {
@@ -53,7 +54,13 @@ impl Executors {
         Self { pool, worlds }
     }
 
-    pub(crate) fn start(&self, world: WorldId, executor: Box<Executor>, addresses: Arc<Addresses>) {
+    pub(crate) fn start(
+        &self,
+        world: WorldId,
+        mut executor: Box<Executor>,
+        addresses: Arc<Addresses>,
+    ) {
+        executor.set_stopwatch(Box::new(ThreadStopwatch::new()));
         let idle = Some(Box::new(Running {
             executor,
             router: Router::of_world(world, addresses),

@@ -33,6 +33,7 @@ mod router;
 mod settings;
 mod socket;
 mod start;
+mod stopwatch;
 mod supervisor;
 mod tls;
 mod verify;

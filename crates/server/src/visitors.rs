@@ -47,6 +47,7 @@ struct Book {
 
 /// Each of an address's connections holds one reference to this.
 struct Tab {
+    address: IpAddr,
     cost: Duration,
     paid_at: Mutex<Moment>,
 }
@@ -124,6 +125,7 @@ impl Book {
         }
         let tab = self.tabs.entry(address).or_insert_with(|| {
             Arc::new(Tab {
+                address,
                 cost: Duration::from_secs(1) / limits.arrivals_per_s,
                 paid_at: Mutex::new(now),
             })
@@ -133,6 +135,11 @@ impl Book {
 }
 
 impl Visit {
+    /// Where it comes from, unless that address is trusted to speak for many.
+    pub(crate) fn address(&self) -> Option<IpAddr> {
+        self.tab.as_ref().map(|tab| tab.address)
+    }
+
     /// Counts an arrival, if the address may have another.
     pub(crate) fn arrive(&self) -> Result<(), Error> {
         let now = clock::steady();

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use reprise_disk::snapshot::SnapshotOptions;
 use reprise_node::{Config, Machine, Member, Tuning};
-use reprise_types::ration::{Allowance, Allowances, Ration};
 use reprise_types::{ClusterId, NodeId, Revision};
 
 use crate::dice::Dice;
@@ -211,7 +210,9 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
             shard_bytes: dice.magnitude(500..=100_000) as usize,
         },
         load_jobs: dice.within(1..=4),
-        ration: draw_ration(dice),
+        quota_bytes: usual.quota_bytes,
+        call_patience: dice.millis(1..=1000),
+        probation: dice.millis(1..=5000),
         reader_rows_per_s: dice.magnitude(100..=1 << 20),
         queue_delay: Duration::from_micros(dice.magnitude(10..=50_000)),
         least_window: dice.magnitude(1..=16) as usize,
@@ -219,27 +220,6 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),
-    }
-}
-
-/// So strict that one costly call may be too many, but with no bar that outlasts the calm.
-fn draw_ration(dice: &mut Dice) -> Ration {
-    const LEAST_SHARE: u16 = 400;
-    let mut allowance = || Allowance {
-        one_in: dice.within(1..=LEAST_SHARE),
-        burst_us: dice.magnitude(1..=2000) as u32,
-    };
-    let mut allowances = || Allowances {
-        work: allowance(),
-        waste: allowance(),
-    };
-    let (caller, crowd) = (allowances(), allowances());
-    Ration {
-        caller,
-        crowd,
-        long_waste_weight: (LEAST_SHARE / crowd.waste.one_in).min(4) as u8,
-        probation: dice.millis(1..=5000),
-        ..Ration::default()
     }
 }
 

@@ -7,7 +7,6 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ration::Ration;
 use crate::roster::Roster;
 use crate::whereabouts::Place;
 use crate::{
@@ -139,8 +138,8 @@ pub enum Input {
     },
     /// Runs what is due by the batch's time: timers, and the expiry of sessions and receipts.
     Tick,
-    /// Sets what the world throttles by. Until the first of these it throttles nothing.
-    Ration(Box<Ration>),
+    /// Sets the quota, in bytes, that holds unless the world has one of its own.
+    DefaultQuota(u64),
     /// A copy has compiled the module of an upgrade.
     Compiled {
         /// Where the upgrade began.
@@ -158,6 +157,32 @@ pub enum Input {
     /// What each node that holds the world can run. Later inputs run under the newest revision that
     /// they all can, unless the world is beyond that already.
     Revise(Vec<Pledge>),
+    /// The primary had no time for an input, and logged this in its place.
+    Throttled(Box<Throttled>),
+}
+
+/// An attempt that is answered with `throttled`, and runs nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Throttled {
+    /// Who awaits the answer.
+    pub attempt: Attempt,
+    /// Who made it.
+    pub caller: Identity,
+    /// The reducer that it named, if any.
+    pub reducer: String,
+    /// When another attempt might be let in.
+    pub retry_after_ms: u32,
+}
+
+/// What is left of an input that was [`Throttled`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attempt {
+    /// A session's call, without its invocation. The refusal settles it, unless it has already run.
+    Call(Call),
+    /// A [`Keyed`] request, which keeps no receipt.
+    Request(Origin),
+    /// An [`Attach`].
+    Attach(Origin),
 }
 
 /// A reducer and its packed arguments.
@@ -221,7 +246,7 @@ pub enum Action {
     Restore(Restoration),
     /// Writes the owner's rows into a table, all or none.
     Import(Import),
-    /// Gives the world a quota of its own, in bytes, or with `None` goes back to its ration's.
+    /// Gives the world a quota of its own, in bytes, or with `None` goes back to the default.
     SetQuota(Option<u64>),
 }
 

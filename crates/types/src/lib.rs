@@ -16,7 +16,6 @@ mod outcome;
 mod packing;
 pub mod probe;
 pub mod protocol;
-pub mod ration;
 mod revision;
 pub mod roster;
 pub mod row;

@@ -95,7 +95,7 @@ impl Game {
             let sleepers = (first, 200u32, 1u64);
             self.order(Action::Invoke(invocation("load_sleepers", sleepers)));
         }
-        self.apply(vec![Input::Ration(Box::default())]);
+        self.apply(vec![Input::DefaultQuota(32 << 30)]);
         (0..players).for_each(|_| self.admit(side));
     }
 

@@ -8,11 +8,10 @@ use reprise_types::{Bytes, Position, Revision, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
-use crate::game::{FrozenRules, FrozenUpgrades, Game};
+use crate::game::{FrozenRules, FrozenUpgrades, Game, Limits};
 use crate::inputs::known;
 use crate::keys::Keys;
 use crate::sessions::{Session, Sessions};
-use crate::tabs::Tabs;
 use crate::{Hashes, World};
 
 /// It shares its memory with the living world, and may be read on another thread.
@@ -41,7 +40,7 @@ pub struct Header {
     pub hashes: Hashes,
     rules: FrozenRules,
     sessions: Vec<triomphe::Arc<Session>>,
-    tabs: Tabs,
+    limits: Limits,
     upgrades: FrozenUpgrades,
 }
 
@@ -69,7 +68,7 @@ impl World {
                 hashes: self.hashes(),
                 rules,
                 sessions: self.sessions.freeze(),
-                tabs: self.game.tabs.clone(),
+                limits: self.game.limits.clone(),
                 upgrades: self.game.upgrades.freeze(),
             },
             module,
@@ -97,7 +96,7 @@ impl World {
             keys: Keys::restore(frozen.receipts)
                 .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
         };
-        world.game.tabs = header.tabs;
+        world.game.limits = header.limits;
         match world.hashes() == header.hashes {
             true => Ok(world),
             false => Err(inconsistent(

@@ -19,13 +19,11 @@ pub mod limits;
 mod output;
 mod rerun;
 mod sessions;
-mod tabs;
 mod world;
 
 pub use frozen::{Frozen, Header, RestoreError};
 pub use game::Candidate;
 pub use game::Room;
-pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Run, Transaction};
+pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Pause, Refusal, Run, Transaction};
 pub use reprise_sandbox::{Event, HostFault};
-pub use tabs::{Bar, Cause, Party};
 pub use world::{Hashes, World};

@@ -7,17 +7,10 @@ use crate::directory::Weight;
 
 /// The highest that the owner may set the ceiling on budgets, in nominal microseconds.
 pub const MAX_CEILING_US: u32 = 10_000_000;
-/// A transaction that does more work than this has its [`Cost`](crate::Cost) reported, and the
-/// excess counts towards throttling.
+/// A transaction that does more work than this has its [`Cost`](crate::Cost) reported.
 pub const NOTABLE_WORK_US: u32 = 100;
-/// Work that is wasted beyond this in one call counts more on a crowd's tab.
-pub const LONG_WASTE_US: u32 = 1_000;
-/// A caller's share is modest if this many such callers fit in their crowd's.
-pub const MODEST_CALLERS: u32 = 1000;
-/// However much a caller has taken, they count as modest again after this long.
-pub const LONGEST_GREED: Duration = Duration::from_secs(600);
-/// How often tabs that have been paid are dropped.
-pub const TAB_SWEEP: Duration = Duration::from_secs(1);
+/// A timer that loops or breeds pauses its reducer's timers for this many times its work.
+pub const TIMER_PAUSE_FACTOR: u64 = 50;
 
 /// The most work that one step of an upgrade can be told to do.
 pub const MAX_SLICE_US: u32 = 10_000;

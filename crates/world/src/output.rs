@@ -9,10 +9,8 @@ use reprise_types::input::Origin;
 use reprise_types::upgrade::Plan;
 use reprise_types::{
     Answer, Bytes, Error, Identity, LogLine, Position, ReducerId, Schema, Sequence, SessionId,
-    TableId,
+    TableId, Timestamp,
 };
-
-use crate::{Bar, Cause};
 
 /// What some batches did, in order. [`World::apply`](crate::World::apply) appends to it.
 #[derive(Debug, Default)]
@@ -31,11 +29,13 @@ pub struct Output {
     pub runs: Vec<Run>,
     /// The transactions that were costly.
     pub costs: Vec<Cost>,
-    /// Who has been throttled for them.
-    pub bars: Vec<Bar>,
+    /// The calls that were throttled.
+    pub refusals: Vec<Refusal>,
+    /// The reducers whose timers have been paused.
+    pub pauses: Vec<Pause>,
     /// How many timers fired.
     pub timers_fired: u32,
-    /// Whether a module became live. The changes, events, costs and bars from before that were
+    /// Whether a module became live. The changes, events, costs and refusals from before that were
     /// dropped, since their ids belonged to the old schema.
     pub published: bool,
     /// How the old tables became the new ones, if that was an upgrade.
@@ -128,7 +128,7 @@ pub struct Run {
     pub work_us: u32,
 }
 
-/// A transaction that did enough work to be worth throttling.
+/// A transaction that did enough work to be worth reporting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cost {
     /// What ran.
@@ -141,13 +141,24 @@ pub struct Cost {
     pub exhausted: bool,
 }
 
-impl Cost {
-    pub(crate) fn cause(self) -> Cause {
-        match self.exhausted {
-            true => Cause::Runaway,
-            false => Cause::Heavy,
-        }
-    }
+/// A call that the scheduler turned away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    /// What it would have run.
+    pub reducer: ReducerId,
+    /// For whom.
+    pub caller: Identity,
+}
+
+/// News that a reducer's timers will wait, because one of them looped or bred.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pause {
+    /// Where that timer ran.
+    pub position: Position,
+    /// Which reducer.
+    pub reducer: ReducerId,
+    /// In the world's time.
+    pub until: Timestamp,
 }
 
 impl Output {
@@ -180,7 +191,8 @@ impl Output {
         self.events.clear();
         self.runs.clear();
         self.costs.clear();
-        self.bars.clear();
+        self.refusals.clear();
+        self.pauses.clear();
     }
 
     #[inline]

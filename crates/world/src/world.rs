@@ -5,9 +5,8 @@ use std::sync::Arc;
 use reprise_sandbox::{HostFault, Runtime};
 use reprise_store::Tables;
 use reprise_types::input::Batch;
-use reprise_types::ration::Ration;
 use reprise_types::upgrade::Standing;
-use reprise_types::{BootId, Digest, NodeId, Position, SessionId, Timestamp, whereabouts};
+use reprise_types::{BootId, Digest, NodeId, Position, Timestamp, whereabouts};
 use serde::{Deserialize, Serialize};
 
 use crate::Output;
@@ -30,8 +29,8 @@ pub struct World {
 pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
-    /// Sessions, the receipts of calls and keyed requests, who is throttled, the latest upgrade, and
-    /// the revision.
+    /// Sessions, the receipts of calls and keyed requests, the quota, paused timers, the latest
+    /// upgrade, and the revision.
     pub receipts: Digest,
 }
 
@@ -60,11 +59,22 @@ impl World {
     /// A fault is this machine's trouble and not an outcome. It leaves the batch half done, so
     /// this copy, and all that it appended to `out`, must be thrown away.
     pub fn apply(&mut self, batch: &Batch, out: &mut Output) -> Result<(), HostFault> {
+        self.apply_with(batch, out, |_| {})
+    }
+
+    /// The same, calling `after_each` as each input ends, so that the inputs can be timed.
+    pub fn apply_with(
+        &mut self,
+        batch: &Batch,
+        out: &mut Output,
+        mut after_each: impl FnMut(&Output),
+    ) -> Result<(), HostFault> {
         if !batch.inputs.is_empty() {
-            self.game.tabs.on_stamp(batch.time, &self.clock);
             self.clock.begin_batch(batch);
         }
-        (batch.inputs.chunks(LOOK_AHEAD)).try_for_each(|inputs| self.apply_inputs(inputs, out))?;
+        for inputs in batch.inputs.chunks(LOOK_AHEAD) {
+            self.apply_inputs(inputs, out, &mut after_each)?;
+        }
         whereabouts::move_to(None);
         Ok(())
     }
@@ -118,7 +128,7 @@ impl World {
     /// Both are kept current as the world changes, so this reads no row.
     pub fn hashes(&self) -> Hashes {
         let receipts = self.sessions.hash().wrapping_add(self.keys.hash());
-        let receipts = receipts.wrapping_add(self.game.tabs.hash());
+        let receipts = receipts.wrapping_add(self.game.limits.hash());
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());
         Hashes {
@@ -134,19 +144,14 @@ impl World {
         all.into_iter().flatten().min()
     }
 
-    /// What the world throttles by, if it has been told.
-    pub fn ration(&self) -> Option<Ration> {
-        self.game.tabs.ration()
+    /// The quota that holds unless it has one of its own, if it has been told.
+    pub fn default_quota_bytes(&self) -> Option<u64> {
+        self.game.limits.default_quota_bytes
     }
 
     /// How much of its quota it has used.
     pub fn room(&self) -> Room {
         self.game.room()
-    }
-
-    /// The sessions up to this one are past their probation.
-    pub fn last_regular(&self) -> SessionId {
-        self.game.tabs.last_regular()
     }
 
     /// The processes that have sessions attached, and so need a `NodeLost` if they die.

@@ -114,7 +114,7 @@ impl Clients {
             let (connection, world) = (ConnectionId(self.positions.len() as u64), WORLD.into());
             self.positions.push(Position(0));
             self.cluster
-                .tell_gateway(GatewayEvent::Opened { connection, world });
+                .tell_gateway(GatewayEvent::Opened { connection, world, address: None });
             connection
         });
         self.cluster.tell_gateway(event(connection));

@@ -18,7 +18,6 @@ use anyhow::{Context, Result, ensure};
 use reprise_node::{Config, Duty, MAX_FOUNDERS, Member, Newcomer, Tuning};
 use reprise_server::{Secrets, Settings, default_mark_folder, mark_path};
 use reprise_types::NodeId;
-use reprise_types::ration::Ration;
 
 use self::archive::ArchiveFlags;
 pub(crate) use self::file::read_arguments;
@@ -274,11 +273,7 @@ impl Node {
                 .moves_per_node
                 .map_or(usual.moves_per_node, usize::from),
             write_delay: (self.write_delay_ms).map_or(usual.write_delay, Duration::from_millis),
-            ration: Ration {
-                quota_bytes: (self.world_quota_mb)
-                    .map_or(usual.ration.quota_bytes, crate::quota::in_bytes),
-                ..usual.ration
-            },
+            quota_bytes: (self.world_quota_mb).map_or(usual.quota_bytes, crate::quota::in_bytes),
             ..usual
         }
     }

@@ -10,6 +10,7 @@ mod quotas;
 mod reader;
 mod resumes;
 mod running;
+mod timings;
 mod views;
 
 use std::sync::Arc;
@@ -23,8 +24,10 @@ pub use self::event::ExecutorEvent;
 pub(crate) use self::event::{Edition, Incarnation, State, ToExecutor, Watch};
 pub(crate) use self::quotas::Purpose;
 use self::running::Running;
+use self::timings::Metered;
+pub(crate) use self::timings::Timings;
 use crate::replicator::{Fault, ToReplicator};
-use crate::{Actor, Effect, Now, Process, ReplicatorEvent};
+use crate::{Actor, Effect, Now, Process, ReplicatorEvent, Stopwatch};
 
 /// Runs one world on this node.
 pub struct Executor {
@@ -34,6 +37,7 @@ pub struct Executor {
     seed: u64,
     /// `None` until it is given a state, and after that state is found wanting.
     running: Option<Box<Running>>,
+    stopwatch: Box<dyn Stopwatch>,
 }
 
 impl Actor for Executor {
@@ -50,7 +54,8 @@ impl Actor for Executor {
             }
             (ExecutorEvent::Retire, _) => self.retire(effects),
             (ExecutorEvent::Committed { first, entries, at }, Some(running)) => {
-                let applied = running.apply(first, &entries, at, effects);
+                self.stopwatch.start();
+                let applied = running.apply(first, &entries, at, &mut *self.stopwatch, effects);
                 let place = whereabouts::leave().map(|(_, place)| place);
                 if applied.is_err() && Interrupt::is_raised_here() {
                     // A `Retire` is on its way, and nothing is wrong with the input.
@@ -87,7 +92,13 @@ impl Executor {
             process,
             seed,
             running: None,
+            stopwatch: Box::new(Metered),
         }
+    }
+
+    /// Has it time its inputs with this. Without one, calls are scheduled by their metered work.
+    pub fn set_stopwatch(&mut self, stopwatch: Box<dyn Stopwatch>) {
+        self.stopwatch = stopwatch;
     }
 
     /// This copy of the world, as of the last entry that it was given, if it has a state.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use reprise_types::{Moment, Schema, WorldId};
-use reprise_world::{Bar, Party};
+use reprise_world::{Output, Pause, Refusal};
 
 use crate::limits::{MAX_REPORTED_OFFENDERS, REPORT_GAP};
 use crate::{Effect, Report};
@@ -31,14 +31,15 @@ impl Offenders {
     }
 }
 
-pub(super) fn describe(bar: &Bar, schema: &Schema) -> String {
-    let reducer = &schema.reducer(bar.reducer).name;
-    let subject = match bar.party {
-        Party::Caller(caller) => format!("calls to `{reducer}` by {caller}"),
-        Party::Regulars => format!("calls to `{reducer}`"),
-        Party::Greedy => format!("calls to `{reducer}` by those who have called it most"),
-        Party::Newcomers => format!("calls to `{reducer}` by newcomers"),
-        Party::Timers => format!("timers for `{reducer}`"),
-    };
-    format!("{subject} {}", bar.cause.describe())
+/// Only the first refusal is put into words, since a flood is refused thousands of times.
+pub(super) fn describe(output: &Output, schema: &Schema) -> impl Iterator<Item = String> {
+    let calls = output.refusals.first().map(|&Refusal { reducer, caller }| {
+        let name = &schema.reducer(reducer).name;
+        format!("calls to `{name}` by {caller} have been taking too much of the world's time")
+    });
+    let timers = output.pauses.iter().map(|&Pause { reducer, .. }| {
+        let name = &schema.reducer(reducer).name;
+        format!("timers for `{name}` use up their budget, or are set faster than they can fire")
+    });
+    calls.into_iter().chain(timers)
 }

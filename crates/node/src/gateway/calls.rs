@@ -9,17 +9,24 @@ use std::time::Duration;
 use reprise_types::input::{Call, Input, Invocation};
 use reprise_types::limits::MAX_UNSETTLED_CALLS;
 use reprise_types::probe::reached;
-use reprise_types::{Error, ErrorCode, Identity, Moment, Sequence, SessionId};
+use reprise_types::{Answer, Error, ErrorCode, Moment, ReducerId, Sequence, SessionId};
 
 use super::venue::Venue;
 use crate::Tuning;
-use crate::limits::MAX_RETRY_WAIT;
+use crate::limits::{MAX_RETRY_WAIT, MAX_SESSION_CALL_BYTES};
+use crate::proposal::Proposal;
+use crate::scheduler::Payer;
 
 pub(super) struct Calls {
     session: SessionId,
-    caller: Identity,
+    payer: Payer,
+    /// When the payer's probation began, or began again.
+    newcomer_since: Moment,
+    /// The reducer that was last throttled, until when, and why. It is refused here until then.
+    throttled: Option<(Option<ReducerId>, Moment, Error)>,
     /// In order of sequence.
     unanswered: VecDeque<Unanswered>,
+    unanswered_bytes: usize,
     acknowledged: Sequence,
     /// When a call was last proposed or answered, and how long to wait from then.
     stirred_at: Moment,
@@ -30,14 +37,18 @@ struct Unanswered {
     sequence: Sequence,
     /// `None` for a withdrawal.
     invocation: Option<Invocation>,
+    payer: Payer,
     admitted_at: Moment,
 }
 
 impl Calls {
-    pub(super) fn new(session: SessionId, caller: Identity) -> Self {
+    pub(super) fn new(session: SessionId, payer: Payer, now: Moment) -> Self {
         Self {
             session,
-            caller,
+            payer,
+            newcomer_since: now,
+            throttled: None,
+            unanswered_bytes: 0,
             unanswered: VecDeque::new(),
             acknowledged: Sequence(0),
             stirred_at: Moment::default(),
@@ -45,11 +56,16 @@ impl Calls {
         }
     }
 
+    /// Who pays for the session's inputs.
+    pub(super) fn payer(&self) -> Payer {
+        self.payer
+    }
+
     /// The client has given up on any of these calls that it has no answer to.
     pub(super) fn acknowledge(&mut self, through: Sequence, venue: &mut Venue) {
         self.acknowledged = self.acknowledged.max(through);
         while let Some(call) = self.unanswered.pop_front_if(|it| it.sequence <= through) {
-            venue.in_flight.remove(bytes_of(&call.invocation));
+            self.release(&call, venue);
         }
     }
 
@@ -71,26 +87,37 @@ impl Calls {
         if self.unanswered.len() as u64 >= MAX_UNSETTLED_CALLS {
             return Err(ErrorCode::Overloaded.because("the session has too many calls waiting"));
         }
-        venue.check_room(tuning)?;
+        let bytes = bytes_of(&invocation);
+        if self.unanswered_bytes >= MAX_SESSION_CALL_BYTES && !self.payer.caller.is_owner() {
+            return Err(ErrorCode::Overloaded.because("the session has too many bytes waiting"));
+        }
+        venue.check_room(self.unanswered.len(), bytes, tuning)?;
+
+        // Calls keep their order only within one account, so it changes while none is in flight.
+        if self.unanswered.is_empty() && now >= self.newcomer_since + tuning.probation {
+            self.payer.address = None;
+        }
+        let mut payer = self.payer;
         if let (Some(invocation), Some(catalog)) = (&invocation, &venue.catalog) {
             let schema = catalog.schema();
-            let reducer = schema.callable(&invocation.reducer, self.caller)?;
+            let reducer = schema.callable(&invocation.reducer, payer.caller)?;
             schema
                 .reducer(reducer)
                 .check_arguments(&invocation.arguments)?;
-            venue
-                .bars
-                .check(reducer, (self.caller, Some(self.session)), schema, now)?;
-            venue.check_time(self.caller, self.unanswered.len(), tuning, now)?;
+            payer = payer.running(reducer, schema);
+            self.check_throttled(payer.reducer, now)?;
+            venue.check_time(payer.caller, self.unanswered.len(), tuning, now)?;
         }
 
         if self.unanswered.is_empty() {
             self.stirred_at = now;
         }
-        venue.in_flight.add(bytes_of(&invocation));
+        venue.in_flight.add(bytes);
+        self.unanswered_bytes += bytes;
         let call = Unanswered {
             sequence,
             invocation,
+            payer,
             admitted_at: now,
         };
         self.unanswered.insert(place, call);
@@ -98,8 +125,31 @@ impl Calls {
         Ok(())
     }
 
+    fn check_throttled(&self, reducer: Option<ReducerId>, now: Moment) -> Result<(), Error> {
+        match &self.throttled {
+            Some((throttled, until, error)) if *throttled == reducer && now < *until => {
+                reached("node: a call is throttled before the log");
+                Err(error
+                    .clone()
+                    .retry_after(until.since(now).max(Duration::from_millis(1))))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn release(&mut self, call: &Unanswered, venue: &mut Venue) {
+        self.unanswered_bytes -= bytes_of(&call.invocation);
+        venue.in_flight.remove(bytes_of(&call.invocation));
+    }
+
     /// Returns whether the call was waiting for an answer. It may be given more than one.
-    pub(super) fn settle(&mut self, sequence: Sequence, venue: &mut Venue, now: Moment) -> bool {
+    pub(super) fn settle(
+        &mut self,
+        sequence: Sequence,
+        answer: &Answer,
+        venue: &mut Venue,
+        now: Moment,
+    ) -> bool {
         let Some(call) = self
             .place_of(sequence)
             .ok()
@@ -107,7 +157,14 @@ impl Calls {
         else {
             return false;
         };
-        venue.in_flight.remove(bytes_of(&call.invocation));
+        self.release(&call, venue);
+        if let Answer::NeverRuns(error) = answer
+            && error.code == ErrorCode::Throttled
+        {
+            let wait = Duration::from_millis(error.retry_after_ms.unwrap_or(0).into());
+            self.throttled = Some((call.payer.reducer, now + wait, error.clone()));
+            self.newcomer_since = now;
+        }
         venue.on_answer(now.since(call.admitted_at));
         (self.stirred_at, self.retries) = (now, 0);
         true
@@ -142,7 +199,7 @@ impl Calls {
         }
     }
 
-    fn input(&self, place: usize) -> Input {
+    fn input(&self, place: usize) -> Proposal {
         let call = &self.unanswered[place];
         let (sequence, invocation) = (call.sequence, call.invocation.clone());
         let after = place
@@ -153,13 +210,13 @@ impl Calls {
             acknowledged,
             ..
         } = *self;
-        Input::Call(Call {
+        call.payer.propose(Input::Call(Call {
             session,
             sequence,
             after,
             acknowledged,
             invocation,
-        })
+        }))
     }
 }
 

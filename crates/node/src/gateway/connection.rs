@@ -1,10 +1,14 @@
 //! One client's socket: the messages that come in, the frames that go out, and its end.
 
+use std::net::IpAddr;
+
 use reprise_query::merge_delta;
 use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
 use reprise_types::protocol::{ClientMessage, ServerMessage};
-use reprise_types::{Answer, Error, ErrorCode, Identity, Moment, Sequence, SessionId, WorldId};
+use reprise_types::{
+    Answer, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
+};
 
 use super::calls::Calls;
 use super::greeting::Greeting;
@@ -15,6 +19,7 @@ use super::view::View;
 use super::{Gateway, Ticket};
 use crate::access::only_reads;
 use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
+use crate::proposal::Proposal;
 use crate::{ConnectionId, Effect};
 
 pub(super) struct Connection {
@@ -76,13 +81,13 @@ impl Connection {
 }
 
 impl Gateway {
-    pub(super) fn open(&mut self, id: ConnectionId, world: String) {
+    pub(super) fn open(&mut self, id: ConnectionId, world: String, address: Option<IpAddr>) {
         let slot = self.connections.vacant_key();
         if slot >= MAX_SLOTS {
             return self.effects.push(Effect::CloseClient(id));
         }
         let ticket = self.issue_ticket(slot);
-        let stage = Stage::Greeting(Box::new(Greeting::new(world, self.now)));
+        let stage = Stage::Greeting(Box::new(Greeting::new(world, address, self.now)));
         self.connections.insert(Connection {
             outbox: Outbox::default(),
             id,
@@ -300,19 +305,18 @@ impl Gateway {
             self.venues.get(world).traffic.left.add(1);
             calls.acknowledge(Sequence(u64::MAX), self.venues.get(world));
             self.end_view(world, (ticket, identity), view);
-            self.detach(
-                world,
-                ticket,
-                Input::Detach {
-                    session,
-                    attachment,
-                    for_good,
-                },
-            );
+            // It follows the session's calls through the scheduler, so as not to cut them off.
+            let payer = (self.venues.get(world)).for_hook(calls.payer(), Trigger::Disconnect);
+            let detach = Input::Detach {
+                session,
+                attachment,
+                for_good,
+            };
+            self.detach(world, ticket, payer.propose(detach));
         }
     }
 
-    pub(super) fn detach(&mut self, world: WorldId, ticket: Ticket, detach: Input) {
+    pub(super) fn detach(&mut self, world: WorldId, ticket: Ticket, detach: Proposal) {
         let venue = self.venues.get(world);
         venue.proposals.push(detach.clone());
         venue.partings.insert(

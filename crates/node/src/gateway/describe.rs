@@ -100,7 +100,7 @@ impl Gateway {
             "overloaded": status.is_outrun || venue.admission.is_limiting(),
             "refused": self.process.refusals.describe(),
             "upgrade": catalog.and(venue.upgrade.as_deref()).map(upgrade),
-            "throttled": catalog.map(|catalog| venue.bars.describe(catalog.schema())),
+            "throttled": catalog.and(world).map(|it| self.process.metrics.meter(it).describe_throttled()),
         })
     }
 }

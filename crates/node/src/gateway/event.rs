@@ -1,5 +1,6 @@
 //! What can happen to a gateway.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use reprise_query::{Catalog, FeedChanges, FeedId};
@@ -8,11 +9,10 @@ use reprise_types::input::Restoration;
 use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::upgrade::Standing;
 use reprise_types::{
-    BootId, Bytes, Error, Identity, LogLine, Moment, Position, RequestId, SessionId, Timestamp,
-    WorldId,
+    BootId, Bytes, Error, Identity, LogLine, Moment, Position, RequestId, WorldId,
 };
 use reprise_world::directory::{Grant, Newcomer};
-use reprise_world::{Bar, Hashes, Notice, Room};
+use reprise_world::{Hashes, Notice, Room};
 
 use super::{Publication, Switch, Ticket};
 use crate::ConnectionId;
@@ -27,6 +27,8 @@ pub enum GatewayEvent {
     Opened {
         connection: ConnectionId,
         world: String,
+        /// As in a [`Request`].
+        address: Option<IpAddr>,
     },
     /// It sent a binary frame.
     Frame {
@@ -62,6 +64,8 @@ pub struct Request {
     pub world: String,
     /// The bearer token.
     pub token: Option<String>,
+    /// Where it comes from, unless that is a proxy which speaks for many.
+    pub address: Option<IpAddr>,
     /// What is wanted.
     pub kind: RequestKind,
 }
@@ -177,8 +181,6 @@ pub enum ToGateway {
     Switched(Arc<Switch>),
     /// The world has moved on.
     Advanced(Arc<Advance>),
-    /// The world has throttled someone, and this was its time.
-    Barred(Edition, Timestamp, Arc<[Bar]>),
     /// The result of something that the gateway asked for.
     Done(Ticket, Done),
 }
@@ -186,8 +188,6 @@ pub enum ToGateway {
 /// What a run of transactions did, for every gateway to share.
 pub struct Advance {
     pub(crate) position: Position,
-    /// The sessions up to this one are past their probation.
-    pub(crate) last_regular: SessionId,
     /// When the first of the transactions was handed to the executor.
     pub(crate) waiting_since: Moment,
     pub(crate) changes: FeedChanges,

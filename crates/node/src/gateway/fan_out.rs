@@ -26,7 +26,6 @@ impl Gateway {
 
     fn note_delay(&mut self, world: WorldId, advance: &Advance) {
         let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
-        venue.bars.last_regular = advance.last_regular;
         (venue.admission).on_advance(advance.waiting_since, tuning, self.now);
         venue.backlog.add(advance.waiting_since);
 
@@ -73,7 +72,11 @@ impl Gateway {
             (NoticeBody::Reply { sequence, answer }, Some(slot)) => {
                 let connection = &mut self.connections[slot];
                 let venue = self.venues.get(world);
-                if connection.player().calls.settle(*sequence, venue, self.now) {
+                if connection
+                    .player()
+                    .calls
+                    .settle(*sequence, answer, venue, self.now)
+                {
                     connection.outbox.reach(position);
                     self.reply(slot, world, *sequence, answer.clone());
                 }
@@ -99,7 +102,8 @@ impl Gateway {
                             session,
                             attachment,
                             for_good: false,
-                        },
+                        }
+                        .into(),
                     );
                 }
             }

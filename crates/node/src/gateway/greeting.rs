@@ -3,23 +3,28 @@
 //! The claim to a session goes through the log. So by the time that it is welcomed, this copy has
 //! executed everything that the client can have seen elsewhere (promise 5).
 
+use std::net::IpAddr;
+
 use rand::Rng;
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::protocol::{ServerMessage, Welcome};
-use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, WorldId};
+use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};
 use reprise_world::directory;
 
 use super::calls::Calls;
 use super::connection::{Player, Stage};
+use super::venue::Venue;
 use super::view::View;
 use super::{Gateway, unknown_world};
 use crate::Bearer;
 use crate::access::{Need, revoked};
 use crate::listing::Listing;
 use crate::replicator::ToReplicator;
+use crate::scheduler::Payer;
 
 pub(super) struct Greeting {
     name: String,
+    address: Option<IpAddr>,
     pub opened_at: Moment,
     /// `None` until the client has said hello.
     attach: Option<Attach>,
@@ -32,9 +37,10 @@ pub(super) struct Greeting {
 }
 
 impl Greeting {
-    pub(super) fn new(name: String, now: Moment) -> Self {
+    pub(super) fn new(name: String, address: Option<IpAddr>, now: Moment) -> Self {
         Self {
             name,
+            address,
             opened_at: now,
             attach: None,
             bearer: None,
@@ -52,10 +58,12 @@ impl Greeting {
         self.bearer.as_ref().map(|bearer| bearer.identity)
     }
 
-    pub(super) fn input(&self) -> Option<Input> {
-        self.attach
-            .clone()
-            .map(|attach| Input::Attach(Box::new(attach)))
+    pub(super) fn propose(&self, venue: &mut Venue) {
+        if let Some(attach) = self.attach.clone() {
+            let payer = Payer::new(attach.identity, self.address);
+            let payer = venue.for_hook(payer, Trigger::Connect);
+            (venue.proposals).push(payer.propose(Input::Attach(Box::new(attach))));
+        }
     }
 }
 
@@ -126,7 +134,7 @@ impl Gateway {
             };
         }
         (greeting.world, greeting.proposed_at) = (Some(world), self.now);
-        venue.proposals.extend(greeting.input());
+        greeting.propose(venue);
     }
 
     /// Closes the connections of the administrators whom the directory has just ceased to list.
@@ -178,7 +186,7 @@ impl Gateway {
             session,
             attachment,
             may_call: greeting.may_call,
-            calls: Calls::new(session, identity),
+            calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
             view: View::default(),
             queries_in_flight: 0,
         }));

@@ -2,7 +2,6 @@
 //! and the changes to their views. A node has several, each with its share of the sockets.
 
 mod admission;
-mod bars;
 mod calls;
 mod connection;
 mod describe;
@@ -83,7 +82,11 @@ impl Actor for Gateway {
     fn handle(&mut self, event: GatewayEvent, now: Now, effects: &mut Vec<Effect>) {
         (self.now, self.wall) = (now.steady, now.wall);
         match event {
-            GatewayEvent::Opened { connection, world } => self.open(connection, world),
+            GatewayEvent::Opened {
+                connection,
+                world,
+                address,
+            } => self.open(connection, world, address),
             GatewayEvent::Frame { connection, bytes } => {
                 self.with_slot(connection, |this, slot| this.on_frame(slot, &bytes));
             }
@@ -174,14 +177,6 @@ impl Gateway {
             ToGateway::Switched(switch) if switch.edition < self.venues.get(world).edition => {}
             ToGateway::Switched(switch) => self.on_switch(world, &switch),
             ToGateway::Upgrade(standing) => self.on_upgrade(world, standing),
-            ToGateway::Barred(edition, time, bars) => {
-                // A copy that is replaying its log passes bars that ended long ago.
-                let venue = self.venues.get(world);
-                if edition == venue.edition && venue.refusal().is_none() {
-                    bars.iter()
-                        .for_each(|bar| venue.bars.add(bar, time, self.now));
-                }
-            }
             ToGateway::Advanced(advance) => self.on_advance(world, &advance),
             ToGateway::Done(ticket, Done::Watching(result)) => {
                 self.on_watching(world, ticket, result);

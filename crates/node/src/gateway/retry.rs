@@ -23,7 +23,7 @@ impl Gateway {
             .filter(|(_, it)| it.world() == Some(world))
         {
             match &mut connection.stage {
-                Stage::Greeting(greeting) => venue.proposals.extend(greeting.input()),
+                Stage::Greeting(greeting) => greeting.propose(venue),
                 Stage::Playing(player) => player.calls.propose_again(venue, self.now),
             }
         }
@@ -71,7 +71,7 @@ impl Gateway {
                         && now >= greeting.proposed_at + tuning.input_retry
                     {
                         greeting.proposed_at = now;
-                        self.venues.get(world).proposals.extend(greeting.input());
+                        greeting.propose(self.venues.get(world));
                     }
                 }
                 Stage::Playing(player) if !player.calls.is_empty() => {

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_query::{Catalog, FeedId};
-use reprise_types::input::Input;
 use reprise_types::upgrade::Standing;
-use reprise_types::{Error, ErrorCode, Identity, Moment, QueryId};
+use reprise_types::{Error, ErrorCode, Identity, Moment, QueryId, Trigger};
 
 use super::Ticket;
 use super::admission::Admission;
-use super::bars::Bars;
 use super::shedding::Backlog;
 use crate::Tuning;
 use crate::executor::Edition;
-use crate::limits::{MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT};
+use crate::limits::{FEW_CALLS, MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT, SMALL_CALL_BYTES};
 use crate::metrics::Traffic;
+use crate::proposal::Proposal;
+use crate::scheduler::Payer;
 use crate::status::{Role, Status};
 
 #[derive(Default)]
@@ -29,14 +29,13 @@ pub(super) struct Venue {
     pub upgrade: Option<Arc<Standing>>,
     pub watchers: Watchers,
     /// For the replicator, at the next poll.
-    pub proposals: Vec<Input>,
+    pub proposals: Vec<Proposal>,
     pub in_flight: InFlight,
     /// Held by each HTTP call that is in flight, so that they can be counted.
     pub requests: Arc<()>,
     pub admission: Admission,
     /// Whether the operator was last told that calls are being refused.
     pub is_reported_overloaded: bool,
-    pub bars: Bars,
     pub backlog: Backlog,
     pub traffic: Arc<Traffic>,
     /// Closed connections whose sessions the world still takes for attached.
@@ -44,7 +43,7 @@ pub(super) struct Venue {
 }
 
 pub(super) struct Parting {
-    pub detach: Input,
+    pub detach: Proposal,
     pub tries_left: u8,
 }
 
@@ -68,7 +67,6 @@ pub(super) struct Watcher {
 impl Venue {
     pub(super) fn adopt(&mut self, edition: Edition, catalog: Arc<Catalog>) {
         (self.edition, self.catalog) = (edition, Some(catalog));
-        self.bars.clear();
     }
 
     /// Why clients should go elsewhere, if they should.
@@ -107,9 +105,22 @@ impl Venue {
         Arc::strong_count(&self.requests) - 1
     }
 
-    /// Whether there is room for one more input.
-    pub(super) fn check_room(&self, tuning: &Tuning) -> Result<(), Error> {
-        let InFlight { calls, bytes } = self.in_flight;
+    /// The payer, for an input that runs the module's reducer for `trigger` if it has one.
+    pub(super) fn for_hook(&self, payer: Payer, trigger: Trigger) -> Payer {
+        let schema = self.catalog.as_ref().map(|catalog| catalog.schema());
+        let hook = schema.and_then(|it| Some(payer.running(it.reducer_for(trigger)?, it)));
+        hook.unwrap_or(payer)
+    }
+
+    /// Whether there is room for an input of `size` bytes, from a sender who has `own` in flight.
+    /// Half of the room is kept for modest senders, so that no others can fill it.
+    pub(super) fn check_room(&self, own: usize, size: usize, tuning: &Tuning) -> Result<(), Error> {
+        let scale = if own < FEW_CALLS && size <= SMALL_CALL_BYTES {
+            1
+        } else {
+            2
+        };
+        let (calls, bytes) = (self.in_flight.calls * scale, self.in_flight.bytes * scale);
         let error = if self
             .status
             .as_ref()

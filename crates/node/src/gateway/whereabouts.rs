@@ -73,7 +73,10 @@ impl Gateway {
                     key: self.random.random(),
                     action: Action::Invoke(directory::calls::mark_ready(world, node)),
                 }));
-                self.venues.get(WorldId::DIRECTORY).proposals.push(input);
+                self.venues
+                    .get(WorldId::DIRECTORY)
+                    .proposals
+                    .push(input.into());
             }
         }
         !worlds.is_empty()

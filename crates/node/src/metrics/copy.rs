@@ -87,6 +87,10 @@ impl CopyMeter {
         lock(&self.work).add(schema, output, now);
     }
 
+    pub(crate) fn describe_throttled(&self) -> serde_json::Value {
+        lock(&self.work).describe_throttled()
+    }
+
     pub(crate) fn on_throttled_reader(&self, viewer: Identity, now: Moment) {
         lock(&self.work).add_throttled_reader(viewer, now);
     }

@@ -6,8 +6,9 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use reprise_types::{Identity, Moment, ReducerId, Schema};
-use reprise_world::{Output, Party};
+use reprise_types::{Identity, Moment, Reducer, ReducerId, Schema};
+use reprise_world::{Output, Refusal};
+use serde_json::{Value as Json, json};
 
 use super::{Family, Page};
 use crate::limits::{CALLER_MEMORY, MAX_NAMED_CALLERS, MAX_NAMED_REDUCERS, MAX_WATCHED_CALLERS};
@@ -23,17 +24,17 @@ const REDUCER_FAILURES: Family = Family(
     "Those that were rolled back.",
 );
 const REDUCER_WORK: Family = Family("reprise_reducer_work_seconds_total", "Their metered work.");
-const REDUCER_BARS: Family = Family(
+const REDUCER_THROTTLES: Family = Family(
     "reprise_reducer_throttles_total",
-    "How often someone has been barred from the reducer.",
+    "Calls to it that were throttled, and pauses of its timers.",
 );
 const CALLER_WORK: Family = Family(
     "reprise_caller_work_seconds_total",
     "The work of a recent offender's costly calls to a reducer.",
 );
-const CALLER_BARS: Family = Family(
+const CALLER_THROTTLES: Family = Family(
     "reprise_caller_throttles_total",
-    "How often that caller alone has been barred from it.",
+    "That caller's calls to it that were throttled.",
 );
 
 #[derive(Clone, Default)]
@@ -49,7 +50,8 @@ struct Usage {
     calls: u64,
     failures: u64,
     work_us: u64,
-    bars: u64,
+    throttles: u64,
+    last_throttled: Option<Identity>,
 }
 
 /// A caller, and the reducer that they call. With none, it is their queries that cost.
@@ -78,16 +80,34 @@ impl Work {
         for cost in &output.costs {
             self.caller((cost.caller, Some(cost.reducer)), now).work_us += u64::from(cost.work_us);
         }
-        for bar in &output.bars {
-            self.reducers[usize::from(bar.reducer.0)].bars += 1;
-            if let Party::Caller(caller) = bar.party {
-                self.caller((caller, Some(bar.reducer)), now).bars += 1;
-            }
+        for &Refusal { reducer, caller } in &output.refusals {
+            let usage = &mut self.reducers[usize::from(reducer.0)];
+            (usage.throttles, usage.last_throttled) = (usage.throttles + 1, Some(caller));
+            self.caller((caller, Some(reducer)), now).throttles += 1;
+        }
+        for pause in &output.pauses {
+            self.reducers[usize::from(pause.reducer.0)].throttles += 1;
         }
     }
 
+    /// For the world's status.
+    pub(super) fn describe_throttled(&self) -> Json {
+        let describe = |(reducer, usage): (&Reducer, &Usage)| {
+            json!({
+                "reducer": reducer.name,
+                "throttles": usage.throttles,
+                "last_caller": usage.last_throttled.map(|caller| caller.to_string()),
+            })
+        };
+        let reducers = self.schema.reducers.iter().zip(&self.reducers);
+        reducers
+            .filter(|(_, it)| it.throttles > 0)
+            .map(describe)
+            .collect()
+    }
+
     pub(super) fn add_throttled_reader(&mut self, viewer: Identity, now: Moment) {
-        self.caller((viewer, None), now).bars += 1;
+        self.caller((viewer, None), now).throttles += 1;
     }
 
     /// A newcomer takes the place of whoever matters least, so a crowd of petty callers only ever
@@ -124,7 +144,7 @@ impl Work {
             page.add(REDUCER_CALLS, labels, usage.calls);
             page.add(REDUCER_FAILURES, labels, usage.failures);
             page.add_micros(REDUCER_WORK, labels, usage.work_us);
-            page.add(REDUCER_BARS, labels, usage.bars);
+            page.add(REDUCER_THROTTLES, labels, usage.throttles);
         }
 
         self.callers.retain(|it| it.is_recent(now));
@@ -134,7 +154,7 @@ impl Work {
             let reducer = who.1.map_or("(query)", |id| &self.schema.reducer(id).name);
             let labels = &[world, ("reducer", reducer), ("caller", &caller)];
             page.add_micros(CALLER_WORK, labels, usage.work_us);
-            page.add(CALLER_BARS, labels, usage.bars);
+            page.add(CALLER_THROTTLES, labels, usage.throttles);
         }
     }
 }
@@ -142,7 +162,7 @@ impl Work {
 impl Usage {
     /// Those that have been throttled come first, and then the costliest.
     fn rank(&self) -> Reverse<(bool, u64)> {
-        Reverse((self.bars > 0, self.work_us))
+        Reverse((self.throttles > 0, self.work_us))
     }
 }
 
@@ -154,7 +174,7 @@ impl Caller {
 
 #[cfg(test)]
 mod tests {
-    use reprise_types::{Reducer, Trigger, Type};
+    use reprise_types::{Trigger, Type};
     use reprise_world::Cost;
 
     use super::*;

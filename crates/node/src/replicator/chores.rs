@@ -1,4 +1,4 @@
-//! What a copy has logged on the world's own behalf: its revision, ration, timers, the loss of a node,
+//! What a copy has logged on the world's own behalf: its revision, quota, timers, the loss of a node,
 //! upgrades and hash checks.
 
 use std::time::Duration;
@@ -97,9 +97,9 @@ impl Chores {
         }
 
         let mut inputs = Vec::from_iter(self.reviser.advance(progress.revision, turn));
-        let ration = turn.tuning().ration;
-        if progress.ration != Some(ration) && turn.world != WorldId::DIRECTORY {
-            inputs.push(Input::Ration(Box::new(ration)));
+        let quota_bytes = turn.tuning().quota_bytes;
+        if progress.default_quota_bytes != Some(quota_bytes) && turn.world != WorldId::DIRECTORY {
+            inputs.push(Input::DefaultQuota(quota_bytes));
         }
         for &(node, boot) in &progress.processes {
             if is_lost(node, boot, self.reign_began, turn) {

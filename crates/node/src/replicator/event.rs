@@ -2,16 +2,15 @@
 
 use std::sync::Arc;
 
-use reprise_types::input::Input;
-use reprise_types::ration::Ration;
 use reprise_types::upgrade::Standing;
 use reprise_types::whereabouts::Place;
 use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_world::Candidate;
 
-use crate::executor::{CheckProgress, Divergence, Incarnation};
+use crate::executor::{CheckProgress, Divergence, Edition, Incarnation, Timings};
 use crate::gateway::Ticket;
 use crate::listing::Listing;
+use crate::proposal::Proposal;
 
 /// An event for the [`Replicator`](super::Replicator).
 pub enum ReplicatorEvent {
@@ -45,7 +44,7 @@ pub enum ReplicatorEvent {
 /// From a gateway or an executor.
 pub enum ToReplicator {
     /// Logs these, or loses them.
-    Propose(Vec<Input>),
+    Propose(Vec<Proposal>),
     /// Tells the ticket's gateway when this copy has executed all that was committed before now.
     Sync(Ticket),
     /// Makes another copy the primary, if this one is.
@@ -70,7 +69,10 @@ pub struct Progress {
     pub(crate) position: Position,
     pub(crate) revision: Revision,
     pub(crate) next_due: Option<Timestamp>,
-    pub(crate) ration: Option<Ration>,
+    pub(crate) default_quota_bytes: Option<u64>,
+    pub(crate) edition: Edition,
+    /// Of the inputs since the last report.
+    pub(crate) timings: Timings,
     /// The processes that have sessions attached.
     pub(crate) processes: Vec<(NodeId, BootId)>,
     /// The upgrade that is under way.

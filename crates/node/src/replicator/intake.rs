@@ -1,4 +1,5 @@
-//! Inputs on their way to the log: the primary stamps them, and any other copy forwards them.
+//! Inputs on their way to the log: the primary schedules and stamps them, and any other copy
+//! forwards them.
 //!
 //! Nothing here is reliable. Whoever wants an input repeats it until they hear its result.
 
@@ -10,22 +11,28 @@ use reprise_types::input::{Action, Batch, Check, Import, Input, Restoration};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, WorldId, wire};
 
+use super::Progress;
+use super::delivery::Delivery;
 use super::group::Group;
 use super::message::Message;
+use super::scheduling::{Ready, Scheduling};
 use super::turn::Turn;
 use crate::limits::{BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, MAX_WAITING_INPUTS};
+use crate::proposal::Proposal;
 
 #[derive(Default)]
 pub(super) struct Intake {
-    inputs: VecDeque<Input>,
+    inputs: VecDeque<Proposal>,
     checks: Vec<Check>,
+    /// `None` unless this copy is the primary.
+    scheduling: Option<Scheduling>,
     next_batch_at: Moment,
     /// Whether inputs were coming faster than batches, at the last of those.
     is_busy: bool,
 }
 
 impl Intake {
-    pub(super) fn add(&mut self, inputs: Vec<Input>, checks: Vec<Check>) {
+    pub(super) fn add(&mut self, inputs: Vec<Proposal>, checks: Vec<Check>) {
         if self.inputs.len() < MAX_WAITING_INPUTS {
             self.inputs.extend(inputs);
         }
@@ -35,29 +42,69 @@ impl Intake {
     pub(super) fn clear(&mut self) {
         self.inputs.clear();
         self.checks.clear();
+        self.scheduling = None;
     }
 
     fn is_empty(&self) -> bool {
         self.inputs.is_empty() && self.checks.is_empty()
     }
 
-    pub(super) fn submit(&mut self, group: &mut Group, turn: &mut Turn<'_>) {
+    pub(super) fn on_executed(&mut self, progress: &Progress, turn: &Turn<'_>) {
+        if let Some(scheduling) = &mut self.scheduling {
+            scheduling.on_executed(progress, turn.now());
+        }
+    }
+
+    pub(super) fn submit(&mut self, group: &mut Group, delivery: &Delivery, turn: &mut Turn<'_>) {
         let Some(primary) = group.primary() else {
             return self.clear();
         };
+        (self.scheduling).take_if(|it| !group.is_primary() || it.epoch != group.epoch());
         let is_handing_over = group.is_primary() && !group.takes_entries();
-        if self.is_empty() || is_handing_over || !self.is_due(turn) {
+        let is_idle = self.is_empty()
+            && self
+                .scheduling
+                .as_ref()
+                .is_none_or(|it| it.scheduler.is_idle());
+        if is_idle || is_handing_over || !self.is_due(turn) {
             return;
         }
 
+        if group.is_primary() {
+            return self.log(group, delivery, turn);
+        }
         while !self.is_empty() {
-            let (inputs, checks) = (self.take_batch(turn), std::mem::take(&mut self.checks));
-            if !group.is_primary() {
-                turn.send(primary, Message::Forward { inputs, checks });
-            } else if !group.propose(stamp(inputs, checks, turn)) {
-                reached("node: the primary has no room for inputs");
-                self.clear();
+            let count = batch_length(self.inputs.iter().map(|it| &it.input), turn);
+            let inputs = self.inputs.drain(..count).collect();
+            let checks = std::mem::take(&mut self.checks);
+            turn.send(primary, Message::Forward { inputs, checks });
+        }
+    }
+
+    fn log(&mut self, group: &mut Group, delivery: &Delivery, turn: &mut Turn<'_>) {
+        let scheduling =
+            (self.scheduling).get_or_insert_with(|| Scheduling::new(group.epoch(), turn));
+        let mut ready = VecDeque::<Ready>::new();
+        for Proposal { input, payer } in self.inputs.drain(..) {
+            let bytes = payload_bytes(&input);
+            match payer {
+                Some(payer) => scheduling.scheduler.add(input, payer, bytes, turn.now()),
+                None => ready.push_back((input, None)),
             }
+        }
+        scheduling.decide(&mut ready, delivery, turn);
+
+        let mut has_room = true;
+        while !ready.is_empty() || !self.checks.is_empty() {
+            let count = batch_length(ready.iter().map(|it| &it.0), turn);
+            let (inputs, grants) = ready.drain(..count).unzip();
+            let checks = std::mem::take(&mut self.checks);
+            has_room = has_room && group.propose(stamp(inputs, checks, turn));
+            scheduling.on_proposed(grants, has_room.then(|| group.last_index()), turn.now());
+        }
+        if !has_room {
+            reached("node: the primary has no room for inputs");
+            turn.wake_after(turn.tuning().peer_retry);
         }
     }
 
@@ -76,22 +123,17 @@ impl Intake {
         self.next_batch_at = now + gap;
         true
     }
+}
 
-    fn take_batch(&mut self, turn: &Turn<'_>) -> Vec<Input> {
-        let tuning = turn.tuning();
-        let mut bytes = 0;
-        let fitting = self
-            .inputs
-            .iter()
-            .take(tuning.entry_inputs)
-            .take_while(|input| {
-                let has_room = bytes <= tuning.message_bytes;
-                bytes += payload_bytes(input);
-                has_room
-            });
-        let count = fitting.count();
-        self.inputs.drain(..count).collect()
-    }
+/// How many of these fit in one entry or message.
+fn batch_length<'a>(inputs: impl Iterator<Item = &'a Input>, turn: &Turn<'_>) -> usize {
+    let (tuning, mut bytes) = (turn.tuning(), 0);
+    let fitting = inputs.take(tuning.entry_inputs).take_while(|input| {
+        let has_room = bytes <= tuning.message_bytes;
+        bytes += payload_bytes(input);
+        has_room
+    });
+    fitting.count()
 }
 
 /// Each of the directory's entries goes to every node. Spacing them by as much keeps what its primary

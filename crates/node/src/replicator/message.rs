@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Proof;
-use reprise_types::input::{Check, Input};
+use reprise_types::input::Check;
 use reprise_types::roster::Roster;
 use reprise_types::{BootId, Bytes, Epoch, LogIndex, NodeId, Revision, Timestamp, WorldId, wire};
 use serde::{Deserialize, Serialize};
@@ -76,7 +76,7 @@ pub(super) enum Message {
     Raft(RaftMessage),
     /// Inputs for the primary to log.
     Forward {
-        inputs: Vec<Input>,
+        inputs: Vec<crate::proposal::Proposal>,
         checks: Vec<Check>,
     },
     /// The primary would have sent entries that it has trimmed. Its log goes on after `base`.

@@ -26,6 +26,7 @@ mod reads;
 mod reel;
 mod revisions;
 mod rosters;
+mod scheduling;
 mod service;
 mod stage;
 mod steward;
@@ -316,7 +317,8 @@ impl Replicator {
     fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
         loop {
             if !self.host.directory_calls.is_empty() {
-                let calls = ToReplicator::Propose(std::mem::take(&mut self.host.directory_calls));
+                let calls = self.host.directory_calls.drain(..).map(Into::into);
+                let calls = ToReplicator::Propose(calls.collect());
                 self.with_copy(WorldId::DIRECTORY, now, effects, |copy, turn| {
                     copy.on_local(calls, turn)
                 });

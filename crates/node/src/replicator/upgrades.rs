@@ -71,7 +71,7 @@ impl Upgrade {
         let (upgrade, node) = (self.began, turn.config().node);
         let is_owed = matches!(&standing.stage, Stage::Compiling(nodes) if !nodes.contains(&node));
         if is_owed && self.compiled.is_some() && turn.has_come(self.tell_at) {
-            intake.add(vec![Input::Compiled { upgrade, node }], Vec::new());
+            intake.add(vec![Input::Compiled { upgrade, node }.into()], Vec::new());
             self.tell_at = turn.wake_after(turn.tuning().input_retry);
         }
     }

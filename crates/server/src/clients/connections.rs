@@ -84,6 +84,7 @@ impl Connections {
         let Ok(socket) = watched.and_then(|()| Socket::new(stream)?.limit_unsent()) else {
             return;
         };
+        let address = upgraded.seat.address();
         let connection = Connection {
             id,
             socket: socket.secure(upgraded.tls),
@@ -95,6 +96,7 @@ impl Connections {
         self.shared.news.push(GatewayEvent::Opened {
             connection: id,
             world: upgraded.world,
+            address,
         });
         self.with(id, |it, shared| it.receive(&upgraded.early, shared));
     }

@@ -171,7 +171,12 @@ impl Front {
                 (world, Some(token), kind, Some(body))
             }
         };
-        let asked = Box::new(Request { world, token, kind });
+        let asked = Box::new(Request {
+            world,
+            token,
+            address: visit.address(),
+            kind,
+        });
         let answer = match body.filter(|it| it.is_large()) {
             Some(body) => self.ask_with_large(body, asked).await?,
             None => self.ask(asked).await?,

@@ -60,6 +60,7 @@ impl Front {
         let request = Request {
             world: String::new(),
             token: None,
+            address: None,
             kind: RequestKind::Health,
         };
         self.ask(Box::new(request)).await.map(drop)

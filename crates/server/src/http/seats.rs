@@ -3,6 +3,7 @@
 //! Every batch of changes wakes each gateway that has a watcher, and a wake-up costs as much as
 //! several writes. So players are packed onto as few gateways as can serve them promptly.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use super::Pass;
@@ -13,10 +14,16 @@ use crate::visitors::Visit;
 pub(crate) struct Seat {
     _counted: Arc<()>,
     _pass: Pass,
-    _visit: Arc<Visit>,
+    visit: Arc<Visit>,
 }
 
 pub(crate) struct Seats(Vec<Arc<()>>);
+
+impl Seat {
+    pub(crate) fn address(&self) -> Option<IpAddr> {
+        self.visit.address()
+    }
+}
 
 impl Seats {
     pub(crate) fn new(gateways: usize) -> Self {
@@ -24,7 +31,7 @@ impl Seats {
     }
 
     /// The first gateway that is not yet busy, or else the least busy.
-    pub(crate) fn take(&self, _pass: Pass, _visit: Arc<Visit>) -> (usize, Seat) {
+    pub(crate) fn take(&self, _pass: Pass, visit: Arc<Visit>) -> (usize, Seat) {
         let load = |(_, seats): &(usize, &Arc<()>)| {
             Arc::strong_count(seats).max(SOCKETS_BEFORE_NEXT_GATEWAY)
         };
@@ -39,7 +46,7 @@ impl Seats {
             Seat {
                 _counted: seats.clone(),
                 _pass,
-                _visit,
+                visit,
             },
         )
     }

@@ -135,7 +135,12 @@ impl Reader<'_> {
         let (world, token) = (self.world.clone(), Some(self.token.clone()));
         match self
             .front
-            .ask(Box::new(Request { world, token, kind }))
+            .ask(Box::new(Request {
+                world,
+                token,
+                address: None,
+                kind,
+            }))
             .await?
         {
             Answer::Elsewhere(url) => Err(ErrorCode::Elsewhere.because(format!(

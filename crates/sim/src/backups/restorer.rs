@@ -84,6 +84,7 @@ impl Simulation {
         let id = restorer.request();
         let key = Some(id.to_string());
         let request = Box::new(Request {
+            address: None,
             world: NAME.to_owned(),
             token: Some(ADMIN_TOKEN.into()),
             kind: RequestKind::Restore { step, key },

@@ -316,12 +316,7 @@ impl History {
             schema: (output.published).then(|| self.replay.tables().schema().clone()),
             timers_fired: output.timers_fired,
             end: position,
-            bars: output.bars.clone(),
-            is_throttled: match input {
-                // A call whose player has no connection is answered only in its receipt.
-                Input::Call(_) if told.is_empty() => output.runs.is_empty(),
-                _ => told.iter().any(|(_, told)| told.is_throttled()),
-            },
+            pauses: output.pauses.clone(),
         };
         let before = model.state.clone();
         let step = model.apply(input, batch.time, batch.seed, hints);

@@ -115,6 +115,7 @@ impl Simulation {
             _ => self.checker.histories[1].name.clone(),
         };
         let request = Box::new(Request {
+            address: None,
             world,
             token: Some(token),
             kind,

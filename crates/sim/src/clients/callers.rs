@@ -250,6 +250,7 @@ impl Simulation {
         self.requests.count += 1;
         let request = *task.attempt.insert(RequestId(self.requests.count));
         let body = Box::new(Request {
+            address: super::address_of(id),
             world: history.name.clone(),
             token: caller.credentials.as_ref().map(|(_, token)| token.clone()),
             kind: task.errand.request(history),

@@ -7,6 +7,7 @@ mod errands;
 mod players;
 mod sockets;
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use reprise_types::input::Invocation;
@@ -70,4 +71,10 @@ fn excuse(error: &Error, history: &History) -> Checked {
         history.name
     );
     Ok(())
+}
+
+/// Clients share a few addresses, and some come through a trusted proxy.
+fn address_of(client: usize) -> Option<IpAddr> {
+    let number = (client % 4) as u8;
+    (number > 0).then(|| IpAddr::from([192, 0, 2, number]))
 }

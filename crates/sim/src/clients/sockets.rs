@@ -119,7 +119,11 @@ impl Simulation {
         let world = self.checker.histories[self.players[player].realm]
             .name
             .clone();
-        let opened = GatewayEvent::Opened { connection, world };
+        let opened = GatewayEvent::Opened {
+            connection,
+            world,
+            address: super::address_of(player),
+        };
         self.deliver(node, Mail::Gateway(gateway, opened));
         self.pass_to_player(connection, PlayerEvent::Opened);
     }

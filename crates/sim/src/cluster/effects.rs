@@ -3,6 +3,7 @@
 use reprise_node::{ArchiveNews, Effect, ExecutorEvent, Report, Role};
 use reprise_types::{ErrorCode, NodeId, WorldId, json};
 
+use super::stopwatch::Skewed;
 use super::{Address, Internal, Mail};
 use crate::backups::is_restorers;
 use crate::checks::{Checked, Promise, require};
@@ -31,7 +32,8 @@ impl Simulation {
                 let generation = self.process(node).generation(world);
                 self.pass(node, sender, Mail::Executor(world, generation, event));
             }
-            Effect::StartExecutor(world, executor) => {
+            Effect::StartExecutor(world, mut executor) => {
+                executor.set_stopwatch(Box::new(Skewed::new(self.dice.fork())));
                 self.process(node).start_executor(world, *executor);
                 self.wake(node, Address::Executor(world));
             }

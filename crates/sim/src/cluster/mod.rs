@@ -7,6 +7,7 @@ mod audit;
 mod effects;
 mod lifecycle;
 mod process;
+mod stopwatch;
 mod writer;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -121,6 +121,7 @@ impl Simulation {
         let position = poison.place.and_then(|place| place.position);
         let history = self.checker.history(poison.world);
         let request = Box::new(Request {
+            address: None,
             world: history.expect("the world is listed").name.clone(),
             token: Some(ADMIN_TOKEN.to_owned()),
             kind: RequestKind::FailInput {

@@ -153,6 +153,7 @@ impl Simulation {
         });
 
         let request = Box::new(Request {
+            address: None,
             world,
             token: Some(ADMIN_TOKEN.into()),
             kind: RequestKind::Fleet(order),

@@ -25,7 +25,7 @@ pub(super) struct Session {
 }
 
 impl Model {
-    pub(super) fn call(&mut self, call: &Call) {
+    pub(super) fn call(&mut self, call: &Call, is_throttled: bool) {
         let Some(session) = (self.sessions.get_mut(&call.session)).filter(|it| it.is_present)
         else {
             return;
@@ -38,7 +38,9 @@ impl Model {
         }
 
         session.settled = session.settled.max(call.sequence);
-        if let Some(invocation) = call.invocation.as_ref().filter(|_| is_new) {
+        if is_throttled && is_new {
+            (session.outcomes).insert(call.sequence, Fate::NotRun(ErrorCode::Throttled));
+        } else if let Some(invocation) = call.invocation.as_ref().filter(|_| is_new) {
             let (caller, source) = (session.identity, Source::Call(call.session, call.sequence));
             let fate = self.invoke(invocation, caller, source);
             (self.session(call.session).outcomes).insert(call.sequence, fate);

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use reprise_types::{Identity, ReducerId, TableId, TableKind, Timestamp, Value};
-use reprise_world::Party;
 use reprise_world::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
 
 use super::{Model, Row, Source};
@@ -44,7 +43,7 @@ impl Model {
         }
     }
 
-    /// The earliest that is not throttled, and of those the first by table and then by key.
+    /// The earliest that is not paused, and of those the first by table and then by key.
     fn first_timer(&self) -> Option<Timer> {
         let mut timers = Vec::new();
         for (table, declared) in (0..).map(TableId).zip(&self.state.schema().tables) {
@@ -69,7 +68,7 @@ impl Model {
                 reducer,
             }));
         }
-        timers.retain(|timer| !self.bars.holds(timer.reducer, Party::Timers, self.time));
+        timers.retain(|it| (self.paused_until.get(&it.reducer)).is_none_or(|&at| at <= self.time));
         timers.into_iter().min_by_key(|timer| timer.due)
     }
 

@@ -86,7 +86,7 @@ impl Model {
             "an upgrade has passed the quota"
         );
         self.state = upgraded;
-        self.bars.lift_all();
+        self.paused_until.clear();
         self.hook(Trigger::Upgrade, Identity::OWNER);
     }
 

@@ -4,15 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
-use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
+use reprise_types::input::{Action, Attempt, Input, Invocation, Keyed, Origin};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
     Bytes, ErrorCode, FailureKind, Identity, Position, Reducer, ReducerId, Revision, Schema,
     Sequence, SessionId, Timestamp, Trigger, Type, Value,
 };
-use reprise_world::Bar;
+use reprise_world::Pause;
 
-use super::bars::Bars;
 use super::sessions::Session;
 use super::upgrades::Modules;
 use super::{State, Transaction, pack_all};
@@ -32,8 +31,10 @@ pub(crate) struct Model {
     pub(super) time: Timestamp,
     pub(super) sessions: BTreeMap<SessionId, Session>,
     pub(super) step: Step,
-    pub(super) bars: Bars,
-    /// The world's own. No run comes near the ration's.
+    pub(super) paused_until: BTreeMap<ReducerId, Timestamp>,
+    /// Those that the present input leads to.
+    coming_pauses: Vec<Pause>,
+    /// The world's own. No run comes near the default.
     pub(super) quota: Option<u64>,
     seed: [u8; 16],
     revision: Revision,
@@ -49,10 +50,8 @@ pub(crate) struct Hints {
     pub(crate) timers_fired: u32,
     /// And likewise disconnects, which this bounds.
     pub(crate) end: Position,
-    /// Who the input's transactions get barred.
-    pub(crate) bars: Vec<Bar>,
-    /// Whether the input itself is turned away by a bar.
-    pub(crate) is_throttled: bool,
+    /// A timer that loops or breeds pauses others, for a time that rests on its metered work.
+    pub(crate) pauses: Vec<Pause>,
 }
 
 /// What one input did.
@@ -105,18 +104,6 @@ struct Receipt {
     expires: Timestamp,
 }
 
-impl Told {
-    pub(crate) fn is_throttled(&self) -> bool {
-        use ErrorCode::Throttled;
-        matches!(
-            self,
-            Self::Reply(_, Fate::NotRun(Throttled))
-                | Self::Answered(Fate::NotRun(Throttled))
-                | Self::Rejected(Throttled)
-        )
-    }
-}
-
 impl Model {
     pub(crate) fn new(game: Box<dyn Game>) -> Self {
         Self {
@@ -129,7 +116,8 @@ impl Model {
             time: Timestamp::default(),
             sessions: BTreeMap::new(),
             step: Step::default(),
-            bars: Bars::default(),
+            paused_until: BTreeMap::new(),
+            coming_pauses: Vec::new(),
             quota: None,
             seed: [0; 16],
             revision: Revision::FIRST,
@@ -150,12 +138,11 @@ impl Model {
         seed: [u8; 16],
         hints: Hints,
     ) -> Step {
-        self.bars.on_stamp(time, self.time);
         (self.time, self.seed) = (self.time.max(time), seed);
         self.position.0 += 1;
-        self.bars.expect(hints.bars, hints.is_throttled);
+        self.coming_pauses = hints.pauses;
         match *input {
-            Input::Call(ref call) => self.call(call),
+            Input::Call(ref call) => self.call(call, false),
             Input::Keyed(ref keyed) => self.keyed(keyed, hints.schema),
             Input::Attach(ref attach) => self.attach(attach),
             Input::Detach {
@@ -179,7 +166,8 @@ impl Model {
                 let least = pledges.iter().map(|pledge| pledge.revision).min();
                 self.revision = self.revision.max(least.unwrap_or_default());
             }
-            Input::Ration(_) | Input::Compiled { .. } => {}
+            Input::Throttled(ref throttled) => self.throttle(&throttled.attempt),
+            Input::DefaultQuota(_) | Input::Compiled { .. } => {}
         }
         mem::take(&mut self.step)
     }
@@ -206,13 +194,23 @@ impl Model {
                     fate: fate.clone(),
                     expires: self.expiry(),
                 };
-                if fate != Fate::NotRun(ErrorCode::Throttled) {
-                    self.receipts.insert((keyed.caller, keyed.key), receipt);
-                }
+                self.receipts.insert((keyed.caller, keyed.key), receipt);
                 fate
             }
         };
         self.step.told.push((keyed.origin, Told::Answered(fate)));
+    }
+
+    fn throttle(&mut self, attempt: &Attempt) {
+        let code = ErrorCode::Throttled;
+        match *attempt {
+            Attempt::Call(ref call) => self.call(call, true),
+            Attempt::Request(to) => self
+                .step
+                .told
+                .push((to, Told::Answered(Fate::NotRun(code)))),
+            Attempt::Attach(to) => self.step.told.push((to, Told::Rejected(code))),
+        }
     }
 
     fn set_quota(&mut self, bytes: Option<u64>) -> Fate {
@@ -241,8 +239,7 @@ impl Model {
             return Fate::NotRun(ErrorCode::UnknownWorld);
         }
         let schema = self.state.schema().clone();
-        let mut reducers = (0..).map(ReducerId).zip(&schema.reducers);
-        let Some((id, reducer)) = reducers.find(|(_, it)| it.name == call.reducer) else {
+        let Some(reducer) = schema.reducers.iter().find(|it| it.name == call.reducer) else {
             return Fate::NotRun(ErrorCode::UnknownReducer);
         };
         match reducer.trigger {
@@ -255,19 +252,12 @@ impl Model {
         let Ok(Value::Struct(arguments)) = Value::from_packed(&parameters, &call.arguments) else {
             return Fate::NotRun(ErrorCode::BadArguments);
         };
-        if self.bars.stops(id, caller, self.time) {
-            return Fate::NotRun(ErrorCode::Throttled);
-        }
         let result = self.run(reducer, &arguments, caller, source);
         Fate::Ran(self.position, result)
     }
 
     /// Asks the game to let a player in.
     pub(super) fn connect(&mut self, caller: Identity) -> Result<(), ErrorCode> {
-        let reducer = self.state.schema().reducer_for(Trigger::Connect);
-        if reducer.is_some_and(|it| self.bars.stops(it, caller, self.time)) {
-            return Err(ErrorCode::Throttled);
-        }
         (self.hook(Trigger::Connect, caller).then_some(())).ok_or(ErrorCode::Forbidden)
     }
 
@@ -293,7 +283,11 @@ impl Model {
         source: Source,
     ) -> Result<Bytes, FailureKind> {
         self.position = self.next_position();
-        self.bars.raise(self.position);
+        let pauses = self
+            .coming_pauses
+            .iter()
+            .filter(|it| it.position == self.position);
+        (self.paused_until).extend(pauses.map(|it| (it.reducer, it.until)));
         let mut transaction = Transaction {
             state: self.state.clone(),
             events: Vec::new(),

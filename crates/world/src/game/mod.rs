@@ -2,9 +2,9 @@
 //! transaction at a time.
 
 mod import;
+mod limits;
 mod publish;
 mod quota;
-mod rationed;
 mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
@@ -21,10 +21,11 @@ use reprise_store::{Store, Tables, Trail};
 use reprise_types::input::Invocation;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
-    Outcome, Reducer, ReducerId, SessionId, Trigger,
+    Outcome, Reducer, ReducerId, Trigger,
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;
@@ -32,7 +33,6 @@ use self::upgrade::Upgrades;
 use crate::clock::Clock;
 use crate::fingerprint::Fingerprint;
 use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
-use crate::tabs::Tabs;
 use crate::{Cost, Footprint, Output, Run, Transaction, directory};
 
 const CONDEMNED: &str = "it tripped a fault in the server, and an operator had it fail unrun";
@@ -44,7 +44,7 @@ pub(crate) struct Game {
     /// Empty between transactions.
     emitted: Emitted,
     /// No reducer can see these, so they are hashed with the receipts.
-    pub(crate) tabs: Tabs,
+    pub(crate) limits: Limits,
     pub(crate) upgrades: Upgrades,
 }
 
@@ -103,7 +103,7 @@ impl Game {
             store,
             rules,
             emitted: Emitted::default(),
-            tabs: Tabs::default(),
+            limits: Limits::default(),
             upgrades: Upgrades::default(),
         }
     }
@@ -156,7 +156,6 @@ impl Game {
         &mut self,
         invocation: &Invocation,
         caller: Identity,
-        session: Option<SessionId>,
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
@@ -167,19 +166,10 @@ impl Game {
             Ok(reducer) => reducer,
             Err(error) => return Ok(never_runs(error)),
         };
-        let ran = self.run_rationed(
-            reducer,
-            &invocation.arguments,
-            (caller, session),
-            clock,
-            out,
-        )?;
+        let Finished { result, .. } =
+            self.run(reducer, &invocation.arguments, caller, clock, out)?;
         let position = clock.position;
-        Ok(
-            ran.map_or_else(Answer::NeverRuns, |Finished { result, .. }| {
-                Answer::Ran(Outcome { position, result })
-            }),
-        )
+        Ok(Answer::Ran(Outcome { position, result }))
     }
 
     /// Runs the module's reducer for `trigger`. Without one, it succeeds and takes no position.

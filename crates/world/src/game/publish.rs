@@ -82,7 +82,7 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<(), LoadError> {
-        next.tabs.set_quota(self.tabs.quota_bytes());
+        next.limits.own_quota_bytes = self.limits.quota_bytes();
         let transcript = out.transcript.take();
         let mut first = Output {
             transcript,

@@ -16,7 +16,7 @@ use crate::limits::QUOTA_LEEWAY_DIVISOR;
 pub struct Room {
     /// The size of all its rows, packed.
     pub used_bytes: u64,
-    /// It has none until it has been given a ration.
+    /// It has none until it has been given a default.
     pub quota_bytes: Option<u64>,
 }
 
@@ -24,7 +24,7 @@ impl Game {
     pub(crate) fn room(&self) -> Room {
         Room {
             used_bytes: self.tables().logical_bytes(),
-            quota_bytes: self.tabs.quota_bytes(),
+            quota_bytes: self.limits.quota_bytes(),
         }
     }
 
@@ -32,7 +32,7 @@ impl Game {
         if clock.is_condemned() {
             return condemned();
         }
-        self.tabs.set_quota(bytes);
+        self.limits.own_quota_bytes = bytes;
         let (position, result) = (clock.position, Ok(Bytes::new()));
         Answer::Ran(Outcome { position, result })
     }
@@ -58,7 +58,7 @@ impl Game {
         if growth.sum::<i64>() <= 0 && !planted("refuse-deletes-over-quota") {
             return Ok(());
         }
-        let Some(quota) = self.tabs.quota_bytes() else {
+        let Some(quota) = self.limits.quota_bytes() else {
             return Ok(());
         };
         let used = self.tables().logical_bytes();
@@ -71,7 +71,7 @@ impl Game {
     /// Fails if an upgrade's tables are already larger than the world, and than its quota.
     pub(super) fn check_room_for(&self, converted_bytes: u64) -> Result<(), String> {
         let is_passed = |quota: &u64| converted_bytes > self.tables().logical_bytes().max(*quota);
-        let passed = self.tabs.quota_bytes().filter(is_passed);
+        let passed = self.limits.quota_bytes().filter(is_passed);
         passed.map_or(Ok(()), |quota| Err(over(quota).message))
     }
 

@@ -11,13 +11,13 @@ use reprise_types::{
 
 use super::{Game, cost};
 use crate::clock::Clock;
-use crate::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
-use crate::{Cause, Cost, Output, Party};
+use crate::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD, NOTABLE_WORK_US, TIMER_PAUSE_FACTOR};
+use crate::{Output, Pause};
 
 /// The first row of a timer table.
 struct Timer<'a> {
     due: Timestamp,
-    /// Later than that, if its reducer is throttled.
+    /// Later than that, if its reducer is paused.
     ready: Timestamp,
     id: TableId,
     table: &'a Table,
@@ -64,31 +64,25 @@ impl Game {
         }
         let finished = self.run(reducer, &row, Identity::WORLD, clock, out)?;
         let has_bred = backlog.is_some_and(|before| self.count_timers() > before);
-        self.charge_timers(reducer, &finished, has_bred, clock, out);
+        if has_bred {
+            probe::reached("world: an overdue timer breeds");
+        }
+        if has_bred || cost(reducer, Identity::WORLD, &finished).is_some_and(|it| it.exhausted) {
+            self.pause_timers(reducer, finished.work_us, clock, out);
+        }
         Ok(Some(finished))
     }
 
-    fn charge_timers(
-        &mut self,
-        reducer: ReducerId,
-        finished: &Finished,
-        has_bred: bool,
-        clock: &Clock,
-        out: &mut Output,
-    ) {
-        let caller = Identity::WORLD;
-        if has_bred {
-            probe::reached("world: an overdue timer breeds");
-            let cost = Cost {
-                reducer,
-                caller,
-                work_us: finished.work_us,
-                exhausted: false,
-            };
-            (self.tabs).charge(Party::Timers, cost, Cause::Breeding, clock, out);
-        } else if let Some(cost) = cost(reducer, caller, finished) {
-            (self.tabs).charge(Party::Timers, cost, cost.cause(), clock, out);
-        }
+    /// Lets other reducers' timers pass. The scheduler cannot, since a tick names no reducer.
+    fn pause_timers(&mut self, reducer: ReducerId, work_us: u32, clock: &Clock, out: &mut Output) {
+        let pause_us = u64::from(work_us.max(NOTABLE_WORK_US)) * TIMER_PAUSE_FACTOR;
+        let (position, until) = (clock.position, clock.time + Duration::from_micros(pause_us));
+        self.limits.paused_until.insert(reducer, until);
+        out.pauses.push(Pause {
+            position,
+            reducer,
+            until,
+        });
     }
 
     fn count_timers(&self) -> u64 {
@@ -112,10 +106,10 @@ impl Game {
             };
             let (index, key) = (due, tables.first_key(id, due)?);
             let due = Timestamp::unpack(&mut Reader::new(key)).expect("the schema was checked");
-            let bar = self.tabs.bar(reducer, Party::Timers);
+            let paused_until = self.limits.paused_until.get(&reducer);
             Some(Timer {
                 due,
-                ready: bar.map_or(due, |(until, _)| due.max(until)),
+                ready: paused_until.map_or(due, |&until| due.max(until)),
                 id,
                 table,
                 key,

@@ -118,13 +118,9 @@ impl World {
         attach: &Attach,
         out: &mut Output,
     ) -> Result<Result<(), Error>, HostFault> {
-        let Some(reducer) = self.tables().schema().reducer_for(Trigger::Connect) else {
-            return Ok(Ok(()));
-        };
-        let caller = (attach.identity, None);
-        let ran = (self.game).run_rationed(reducer, &[], caller, &mut self.clock, out)?;
+        let ran = (self.game).hook(Trigger::Connect, attach.identity, &mut self.clock, out)?;
         let forbid = |failure: Failure| ErrorCode::Forbidden.because(failure.message);
-        Ok(ran.and_then(|ran| ran.result.map(drop).map_err(forbid)))
+        Ok(ran.result.map(drop).map_err(forbid))
     }
 
     pub(super) fn detach(

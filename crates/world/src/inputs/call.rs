@@ -2,7 +2,7 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::Call;
-use reprise_types::{Answer, ErrorCode, Identity, probe};
+use reprise_types::{Answer, Error, ErrorCode, Identity, probe};
 
 use crate::clock::Clock;
 use crate::game::Game;
@@ -10,12 +10,25 @@ use crate::sessions::{Receipts, Trails, Turn};
 use crate::{NoticeBody, Output, World};
 
 impl World {
+    /// If the call is new, it runs, or is answered with `refusal` if there is one.
     #[inline]
-    pub(super) fn call(&mut self, call: &Call, out: &mut Output) -> Result<(), HostFault> {
+    pub(super) fn settle(
+        &mut self,
+        call: &Call,
+        refusal: Option<&Error>,
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
         let (game, clock) = (&mut self.game, &mut self.clock);
         let handled =
             (self.sessions).with_receipts(call.session, |caller, presence, receipts, trails| {
-                let answer = answer(call, caller, (receipts, trails), game, clock, out)?;
+                let answer = answer(
+                    (call, refusal),
+                    caller,
+                    (receipts, trails),
+                    game,
+                    clock,
+                    out,
+                )?;
                 if let (Some(answer), Some(origin)) = (answer, presence.connection()) {
                     let sequence = call.sequence;
                     out.tell(origin, NoticeBody::Reply { sequence, answer });
@@ -31,7 +44,7 @@ impl World {
 
 #[inline]
 fn answer(
-    call: &Call,
+    (call, refusal): (&Call, Option<&Error>),
     caller: Identity,
     (receipts, trails): (&mut Receipts, &mut Trails),
     game: &mut Game,
@@ -47,19 +60,22 @@ fn answer(
             answer.clone()
         }
         (Turn::Settled(None), _) => superseded(),
-        (Turn::Next, None) => {
+        (Turn::Next, None) if refusal.is_none() => {
             receipts.skip(call.sequence);
             superseded()
         }
-        (Turn::Next, Some(_)) if receipts.is_full() => {
+        (Turn::Next, _) if receipts.is_full() => {
             receipts.skip(call.sequence);
             let problem = "the session holds too many answers that it has not acknowledged";
             Answer::NeverRuns(ErrorCode::Overloaded.because(problem))
         }
-        (Turn::Next, Some(invocation)) => {
-            let answer = game.leaving(trails.renew(&invocation.reducer), |game| {
-                game.invoke(invocation, caller, Some(call.session), clock, out)
-            })?;
+        (Turn::Next, invocation) => {
+            let answer = match (refusal, invocation) {
+                (None, Some(it)) => game.leaving(trails.renew(&it.reducer), |game| {
+                    game.invoke(it, caller, clock, out)
+                })?,
+                _ => refusal.cloned().map_or_else(superseded, Answer::NeverRuns),
+            };
             receipts.keep(call.sequence, answer.clone());
             answer
         }

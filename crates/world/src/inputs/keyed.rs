@@ -25,18 +25,13 @@ impl World {
                 let problem = "the world has no room for more receipts; retry with the same key";
                 Answer::Refused(ErrorCode::Unknown.because(problem))
             }
-            None => match self.act(keyed, out)? {
-                // A receipt would refuse the very retry that the caller is told to make.
-                Answer::NeverRuns(error) if error.code == ErrorCode::Throttled => {
-                    Answer::Refused(error)
-                }
-                answer => {
-                    let receipt = KeyedReceipt { action, answer };
-                    let expires = self.clock.receipt_expiry();
-                    self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
-                    receipt.answer
-                }
-            },
+            None => {
+                let answer = self.act(keyed, out)?;
+                let receipt = KeyedReceipt { action, answer };
+                let expires = self.clock.receipt_expiry();
+                self.keys.keep(keyed.caller, keyed.key, expires, &receipt);
+                receipt.answer
+            }
         };
         out.tell(keyed.origin, NoticeBody::Answered(answer));
         Ok(())
@@ -45,9 +40,7 @@ impl World {
     fn act(&mut self, keyed: &Keyed, out: &mut Output) -> Result<Answer, HostFault> {
         let (game, clock) = (&mut self.game, &mut self.clock);
         match keyed.action {
-            Action::Invoke(ref invocation) => {
-                game.invoke(invocation, keyed.caller, None, clock, out)
-            }
+            Action::Invoke(ref invocation) => game.invoke(invocation, keyed.caller, clock, out),
             _ if !keyed.caller.is_owner() => {
                 let problem = "that needs the admin token";
                 Ok(Answer::NeverRuns(ErrorCode::Forbidden.because(problem)))

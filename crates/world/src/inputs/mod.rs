@@ -5,6 +5,7 @@ mod call;
 mod keyed;
 mod restore;
 mod revise;
+mod throttled;
 mod tick;
 
 use reprise_sandbox::HostFault;
@@ -19,6 +20,7 @@ impl World {
         &mut self,
         inputs: &[Input],
         out: &mut Output,
+        after_each: &mut impl FnMut(&Output),
     ) -> Result<(), HostFault> {
         let calls = inputs.iter().filter_map(|input| match input {
             Input::Call(call) => Some(call),
@@ -30,13 +32,12 @@ impl World {
         ahead.next().inspect(|call| self.sessions.warm(call));
         inputs.iter().try_for_each(|input| {
             ahead.next().inspect(|call| self.sessions.warm(call));
-            self.apply_input(input, out)
+            self.apply_input(input, out).map(|()| after_each(out))
         })
     }
 
     #[inline]
     fn apply_input(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
-        self.game.tabs.keep_up(&self.clock);
         self.clock.begin_input();
         self.carry_out(input, out)?;
         match self.game.upgrades.candidate() {
@@ -48,7 +49,7 @@ impl World {
     #[inline]
     fn carry_out(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
         match *input {
-            Input::Call(ref call) => self.call(call, out),
+            Input::Call(ref call) => self.settle(call, None, out),
             Input::Keyed(ref keyed) => self.keyed(keyed, out),
             Input::Attach(ref attach) => self.attach(attach, out),
             Input::Detach {
@@ -69,8 +70,9 @@ impl World {
             }
             Input::Revise(ref pledges) => self.revise(pledges),
             Input::Tick => self.tick(out),
-            Input::Ration(ref ration) => {
-                self.game.tabs.set_ration(**ration);
+            Input::Throttled(ref throttled) => self.throttle(throttled, out),
+            Input::DefaultQuota(bytes) => {
+                self.game.limits.default_quota_bytes = Some(bytes);
                 Ok(())
             }
         }

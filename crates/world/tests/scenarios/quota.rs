@@ -1,22 +1,18 @@
 //! A world at its quota.
 
 use reprise_types::input::{Action, Input};
-use reprise_types::ration::Ration;
 use reprise_types::{Answer, ErrorCode, FailureKind, Identity, Outcome};
 use reprise_world::World;
 
 use crate::stage::*;
 
-/// A world with some notes, under a ration that it has all but used up.
+/// A world with some notes, under a quota that it has all but used up.
 fn crowded() -> Stage {
     let mut stage = Stage::unpublished();
     let module = reprise_builder::bundled_module("mischief").unwrap();
     value(stage.ask(publish(module.into(), None)));
     value(stage.ask(invoke("fill", 100u32)));
-    stage.apply([Input::Ration(Box::new(Ration {
-        quota_bytes: stage.world.room().used_bytes + 200,
-        ..Ration::default()
-    }))]);
+    stage.apply([Input::DefaultQuota(stage.world.room().used_bytes + 200)]);
     stage
 }
 

@@ -37,7 +37,7 @@ impl Running {
         self.announce_upgrade(effects);
         if let Some(since) = self.waiting_since.take() {
             self.fan_out(since, effects);
-            self.announce_bars(since, effects);
+            self.report_offenders(since, effects);
             if let Some(views) = &mut self.views {
                 views.age_history(self.world.tables(), self.world.position(), since);
                 views.age_charges(since);
@@ -65,7 +65,9 @@ impl Running {
             position: self.world.position(),
             revision: self.world.revision(),
             next_due: self.world.next_due(),
-            ration: self.world.ration(),
+            default_quota_bytes: self.world.default_quota_bytes(),
+            edition: self.edition,
+            timings: std::mem::take(&mut self.timings),
             processes: self.world.attached_processes().collect(),
             upgrade: (self.world.candidate())
                 .and_then(|it| Some((self.upgrade.clone()?, it.clone()))),
@@ -100,7 +102,6 @@ impl Running {
         let has_changes = changes.iter().next().is_some() || !changes.overrun().is_empty();
         let advance = Arc::new(Advance {
             position: self.world.position(),
-            last_regular: self.world.last_regular(),
             waiting_since,
             changes,
             notices,
@@ -125,20 +126,9 @@ impl Running {
         }
     }
 
-    /// Lets the gateways refuse what the world would only turn away.
-    fn announce_bars(&mut self, now: Moment, effects: &mut Vec<Effect>) {
-        if self.output.bars.is_empty() {
-            return;
+    fn report_offenders(&mut self, now: Moment, effects: &mut Vec<Effect>) {
+        for offence in offenders::describe(&self.output, self.world.tables().schema()) {
+            effects.extend(self.offenders.report(self.applied.world, offence, now));
         }
-        let (world, schema) = (self.applied.world, self.world.tables().schema());
-        for bar in &self.output.bars {
-            effects.extend(
-                self.offenders
-                    .report(world, offenders::describe(bar, schema), now),
-            );
-        }
-        let (time, bars) = (self.world.time(), Arc::<[_]>::from(&self.output.bars[..]));
-        let news = || ToGateway::Barred(self.edition, time, bars.clone());
-        self.process.tell_gateways(world, effects, news);
     }
 }

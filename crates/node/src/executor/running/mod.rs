@@ -19,12 +19,13 @@ use self::editions::is_step_of_upgrade;
 use super::checks::{Checks, Divergence, Jury};
 use super::offenders::Offenders;
 use super::quotas::Quotas;
+use super::timings::{Timings, apply_timed};
 use super::views::Views;
 use super::{Edition, Incarnation, State};
 use crate::limits::{FIRST_UNANNOUNCED, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
 use crate::metrics::CopyMeter;
 use crate::replicator::{Effort, Fault};
-use crate::{Effect, Process, Report};
+use crate::{Effect, Process, Report, Stopwatch};
 
 pub(super) struct Running {
     pub world: World,
@@ -34,6 +35,7 @@ pub(super) struct Running {
     seed: u64,
     /// What the entries after `announced` did.
     output: Output,
+    timings: Timings,
     announced: Option<LogIndex>,
     /// The first actions of a flush have waited longest for the disks, and decide the tail. So they
     /// are announced soon, and those behind them in larger and cheaper runs.
@@ -88,6 +90,7 @@ impl Running {
             process,
             seed,
             output: Output::default(),
+            timings: Timings::new(),
             announced: None,
             unannounced_limit: FIRST_UNANNOUNCED,
             rested_at: None,
@@ -124,6 +127,7 @@ impl Running {
         first: LogIndex,
         entries: &[Entry],
         at: Moment,
+        stopwatch: &mut dyn Stopwatch,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Fault> {
         assert_eq!(first.0, self.applied.index.0 + 1, "entries arrive in order");
@@ -146,7 +150,7 @@ impl Running {
             if let Some(batch) = batch {
                 let batch = batch.map_err(|error| self.fault(error))?;
                 self.effort.log_bytes += entry.data.len() as u64;
-                self.run(batch, effects)?;
+                self.run(batch, stopwatch, effects)?;
             }
             if self.output.changes.len() + self.output.notices.len() > self.unannounced_limit {
                 self.unannounced_limit = MAX_UNANNOUNCED.min(self.unannounced_limit * 3);
@@ -156,11 +160,23 @@ impl Running {
         Ok(())
     }
 
-    fn run(&mut self, batch: Batch, effects: &mut Vec<Effect>) -> Result<(), Fault> {
+    fn run(
+        &mut self,
+        batch: Batch,
+        stopwatch: &mut dyn Stopwatch,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Fault> {
         let from = self.world.position();
         let (changes, events) = (self.output.changes.len(), self.output.events.len());
         let revision = self.world.revision();
-        let applied = self.world.apply(&batch, &mut self.output);
+        let entry = (self.applied.index, &batch);
+        let applied = apply_timed(
+            &mut self.world,
+            entry,
+            &mut self.output,
+            stopwatch,
+            &mut self.timings,
+        );
         if self.world.revision() != revision {
             self.on_revised(effects)?;
         }

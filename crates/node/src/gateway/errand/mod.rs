@@ -12,10 +12,10 @@ mod quotas;
 mod steps;
 mod tokens;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use reprise_sandbox::Module;
-use reprise_types::input::Input;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
 use reprise_types::{
@@ -29,6 +29,7 @@ use self::steps::Stepped;
 use super::{Done, Gateway, Request, RequestKind, Ticket, describe};
 use crate::access::Need;
 use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};
+use crate::proposal::Proposal;
 use crate::{Bearer, Effect};
 
 /// An errand that has changed nothing gives up this many times sooner on a copy that is not serving.
@@ -57,8 +58,8 @@ pub(super) struct Errand {
 
 #[derive(Clone, Copy)]
 enum Asker {
-    /// With the world that it names, if this node knew of it when it came.
-    Http(RequestId, Option<WorldId>),
+    /// With the world that it names, if this node knew of it when it came, and its address.
+    Http(RequestId, Option<WorldId>, Option<IpAddr>),
     Client(Ticket, RequestId),
 }
 
@@ -68,7 +69,7 @@ enum Wait {
     Sync(WorldId),
     Answer {
         world: WorldId,
-        input: Input,
+        input: Proposal,
         returns: Type,
         proposed_at: Moment,
         /// Whether the log may hold it more than once.
@@ -92,7 +93,12 @@ enum Step {
 
 impl Gateway {
     pub(super) fn on_request(&mut self, id: RequestId, request: Request) {
-        let Request { world, token, kind } = request;
+        let Request {
+            world,
+            token,
+            address,
+            kind,
+        } = request;
         let caller = match (kind.need(), token) {
             (None, _) => Ok((Identity::WORLD, None)),
             (Some(need), Some(token)) => (self.process.config.identify(&token, self.wall))
@@ -101,7 +107,7 @@ impl Gateway {
                 Err(ErrorCode::Unauthenticated.because("send `Authorization: Bearer TOKEN`"))
             }
         };
-        let asker = Asker::Http(id, self.listing.world(&world));
+        let asker = Asker::Http(id, self.listing.world(&world), address);
         match caller {
             Ok(caller) => self.begin(asker, caller, world, None, kind),
             Err(error) => self.fail(asker, error),
@@ -191,7 +197,7 @@ impl Gateway {
             }
             Ok(Step::Respond(json)) => self.respond(errand.asker, Ok(json)),
             Ok(Step::Redirect(url)) => match errand.asker {
-                Asker::Http(id, _) => self.effects.push(Effect::Redirect(id, url)),
+                Asker::Http(id, ..) => self.effects.push(Effect::Redirect(id, url)),
                 asker => self.fail(asker, ErrorCode::Unavailable.because(format!("ask {url}"))),
             },
             Err(error) => self.fail(errand.asker, error),
@@ -387,7 +393,7 @@ impl Gateway {
 
     fn respond_with_rows(&mut self, asker: Asker, result: Result<Rows, Error>) {
         let (ticket, request, result) = match (asker, result) {
-            (Asker::Http(id, _), Ok(rows)) => return self.effects.push(Effect::Found(id, rows)),
+            (Asker::Http(id, ..), Ok(rows)) => return self.effects.push(Effect::Found(id, rows)),
             (Asker::Http(..), Err(error)) => return self.respond(asker, Err(error)),
             (Asker::Client(ticket, request), result) => (ticket, request, result),
         };
@@ -401,7 +407,7 @@ impl Gateway {
     }
 
     fn respond(&mut self, asker: Asker, result: Result<Json, Error>) {
-        let Asker::Http(id, world) = asker else {
+        let Asker::Http(id, world, _) = asker else {
             unreachable!("a WebSocket's errands are all queries")
         };
         if let Err(error) = &result {

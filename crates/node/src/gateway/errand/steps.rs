@@ -13,10 +13,12 @@ use reprise_types::{Error, ErrorCode, Type, WorldId, json};
 use reprise_world::directory;
 use serde_json::{Value as Json, json};
 
-use super::{Errand, Publication, Step, Until, Wait};
+use super::{Asker, Errand, Publication, Step, Until, Wait};
 use crate::executor::ToExecutor;
 use crate::gateway::{Gateway, RequestKind, Ticket, describe, unknown_world};
+use crate::proposal::Proposal;
 use crate::replicator::ToReplicator;
+use crate::scheduler::Payer;
 
 pub(super) type Stepped = Result<Step, Error>;
 
@@ -197,9 +199,6 @@ impl Gateway {
 
         // All HTTP calls count as one sender's, since a sender can make them on any gateway.
         let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
-        venue
-            .bars
-            .check(id, (errand.caller, None), schema, self.now)?;
         venue.check_time(errand.caller, venue.requests_in_flight(), tuning, self.now)?;
 
         let invoke = Action::Invoke(Invocation {
@@ -261,9 +260,8 @@ impl Gateway {
         action: Action,
         returns: Type,
     ) -> Stepped {
-        self.venues
-            .get(world)
-            .check_room(&self.process.config.tuning)?;
+        (self.venues.get(world)).check_room(0, 0, &self.process.config.tuning)?;
+        let payer = self.payer(world, errand, &action);
 
         // Without the client's key, one of our own still makes our own retries safe.
         let key = match &errand.kind {
@@ -285,6 +283,7 @@ impl Gateway {
             key,
             action,
         }));
+        let input = Proposal { input, payer };
         self.venues.get(world).proposals.push(input.clone());
         Ok(Step::Wait(Wait::Answer {
             world,
@@ -294,6 +293,16 @@ impl Gateway {
             is_repeated: false,
             _counted: self.venues.get(world).requests.clone(),
         }))
+    }
+
+    /// Only calls to a module's reducers wait for a turn.
+    fn payer(&mut self, world: WorldId, errand: &Errand, action: &Action) -> Option<Payer> {
+        let (Action::Invoke(call), Asker::Http(.., address)) = (action, errand.asker) else {
+            return None;
+        };
+        let catalog = self.venues.get(world).catalog.as_ref();
+        let schema = catalog.filter(|_| world != WorldId::DIRECTORY)?.schema();
+        Some(Payer::new(errand.caller, address).running(schema.reducer_id(&call.reducer)?, schema))
     }
 
     pub(super) fn sync(&mut self, world: WorldId, ticket: Ticket) -> Step {

@@ -116,7 +116,10 @@ impl WorldCopy {
                 .into_iter()
                 .for_each(|it| it.request_failover(None, turn)),
             ToReplicator::Condemn(position) => self.poison.request(position),
-            ToReplicator::Executed(progress) => self.delivery.on_executed(*progress),
+            ToReplicator::Executed(progress) => {
+                self.intake.on_executed(&progress, turn);
+                self.delivery.on_executed(*progress);
+            }
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
                 self.keeper.on_fault(*fault, &mut self.delivery, turn);
             }
@@ -268,7 +271,7 @@ impl WorldCopy {
 
         self.chores
             .propose(group, &self.delivery, &mut self.intake, turn);
-        self.intake.submit(group, turn);
+        self.intake.submit(group, &self.delivery, turn);
         self.reads.ask(group, turn);
         group.advance(turn);
         let has_moved = self.moves.lead(group, self.delivery.progress().index, turn);

@@ -254,7 +254,7 @@ impl Game {
         self.hand_over(next, Trigger::Upgrade, clock, out)?;
 
         probe::reached("world: a module was replaced");
-        self.tabs.forgive();
+        self.limits.paused_until.clear();
         out.plan = Some(plan);
         Ok(())
     }

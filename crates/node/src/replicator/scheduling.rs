@@ -1,0 +1,105 @@
+//! Joins the primary's scheduler to the log: it notes where each admitted call was logged, so that
+//! the executor's timing finds its way back.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_types::input::{Action, Attempt, Input, Throttled};
+use reprise_types::{Epoch, LogIndex, Moment};
+
+use super::Progress;
+use super::delivery::Delivery;
+use super::turn::Turn;
+use crate::executor::Edition;
+use crate::limits::MAX_SCHEDULED_LAG;
+use crate::scheduler::{Decision, Grant, Payer, Scheduler};
+
+/// An input that is ready for the log.
+pub(super) type Ready = (Input, Option<Grant>);
+
+/// One primary's scheduler. The next starts afresh, and the gateways repeat what was waiting.
+pub(super) struct Scheduling {
+    pub epoch: Epoch,
+    pub scheduler: Scheduler<Input>,
+    /// By entry, and place in it.
+    logged: VecDeque<((LogIndex, usize), Grant)>,
+    edition: Edition,
+}
+
+impl Scheduling {
+    pub(super) fn new(epoch: Epoch, turn: &Turn<'_>) -> Self {
+        Self {
+            epoch,
+            scheduler: Scheduler::new(turn.tuning().call_patience),
+            logged: VecDeque::new(),
+            edition: Edition::default(),
+        }
+    }
+
+    pub(super) fn decide(
+        &mut self,
+        ready: &mut VecDeque<Ready>,
+        delivery: &Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        let now = turn.now();
+        let is_behind = (delivery.behind_since()).is_some_and(|it| now >= it + MAX_SCHEDULED_LAG);
+        if let Some(alarm) = self.scheduler.poll(is_behind, now) {
+            turn.wake_after(alarm.since(now));
+        }
+        ready.extend(self.scheduler.decisions().map(|decision| match decision {
+            Decision::Admit(input, grant) => (input, Some(grant)),
+            Decision::Refuse(input, payer, wait) => (refusal(input, &payer, wait), None),
+        }));
+    }
+
+    /// The inputs with these grants are in `entry`, or have been lost.
+    pub(super) fn on_proposed(
+        &mut self,
+        grants: Vec<Option<Grant>>,
+        entry: Option<LogIndex>,
+        now: Moment,
+    ) {
+        for (place, grant) in grants.into_iter().enumerate() {
+            match (grant, entry) {
+                (Some(grant), Some(entry)) => self.logged.push_back(((entry, place), grant)),
+                (Some(grant), None) => self.scheduler.settle(grant, None, now),
+                (None, _) => {}
+            }
+        }
+    }
+
+    pub(super) fn on_executed(&mut self, progress: &Progress, now: Moment) {
+        let mut timings = progress.timings.iter().peekable();
+        while let Some((at, grant)) = self.logged.pop_front_if(|(at, _)| at.0 <= progress.index) {
+            while timings.next_if(|it| it.0 < at).is_some() {}
+            let timing = timings.next_if(|it| it.0 == at).map(|it| it.1);
+            self.scheduler.settle(grant, timing, now);
+        }
+        if std::mem::replace(&mut self.edition, progress.edition) != progress.edition {
+            self.scheduler.forgive();
+        }
+    }
+}
+
+/// What to log in place of an input that is refused. A withdrawal or a detach never is.
+fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
+    let (attempt, reducer) = match input {
+        Input::Call(mut call) => match call.invocation.take() {
+            Some(invocation) => (Attempt::Call(call), invocation.reducer),
+            None => return Input::Call(call),
+        },
+        Input::Keyed(keyed) => match keyed.action {
+            Action::Invoke(invocation) => (Attempt::Request(keyed.origin), invocation.reducer),
+            _ => return Input::Keyed(keyed),
+        },
+        Input::Attach(attach) => (Attempt::Attach(attach.origin), String::new()),
+        input => return input,
+    };
+    Input::Throttled(Box::new(Throttled {
+        attempt,
+        caller: payer.caller,
+        reducer,
+        retry_after_ms: wait.as_millis().try_into().unwrap_or(u32::MAX),
+    }))
+}

@@ -1,0 +1,188 @@
+//! One payer: its waiting calls, what it has lately used, and what it still owes.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use reprise_types::{Identity, Moment};
+use serde::{Deserialize, Serialize};
+
+use super::Reducer;
+use super::cost::{self, Cost};
+use super::queue::Place;
+use crate::limits::{
+    COSTLY_CALL, IDLE_HALF_LIVES, MAX_ACCOUNT_BYTES, MAX_OWNER_WINDOW_US, MAX_WINDOW_US,
+    SMALL_CALL_BYTES, WAITING_CALL_BYTES,
+};
+
+/// Who pays for an input, and for what. Its gateway says, since the log does not.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Payer {
+    pub(crate) caller: Identity,
+    /// Identities are free, so a guest who is new shares the account of their address.
+    pub(crate) address: Option<IpAddr>,
+    pub(crate) reducer: Reducer,
+    /// The most metered work that the input can do.
+    pub(crate) budget_us: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum AccountId {
+    Identity(Identity),
+    Address(IpAddr),
+}
+
+pub(super) struct Account<T> {
+    waiting: VecDeque<Waiting<T>>,
+    waiting_bytes: usize,
+    /// Where the first of those stands, unless the window holds it back.
+    pub place: Option<(Reducer, Place)>,
+    /// Time and bytes. This and the debts halve as they age.
+    used: Duration,
+    /// What its calls to each reducer cost beyond their prices.
+    debts: Vec<(Reducer, Duration)>,
+    aged_at: Moment,
+    in_flight: usize,
+    in_flight_us: u32,
+    /// A call cannot be stopped once it is logged. So the budgets in flight are bounded by this,
+    /// which grows with each cheap call and starts again after a costly one.
+    window_us: u32,
+}
+
+pub(super) struct Waiting<T> {
+    pub call: T,
+    pub payer: Payer,
+    pub bytes: usize,
+    pub since: Moment,
+}
+
+impl Payer {
+    pub(super) fn account(&self) -> AccountId {
+        (self.address).map_or(AccountId::Identity(self.caller), AccountId::Address)
+    }
+}
+
+impl<T> Waiting<T> {
+    pub(super) fn size(&self) -> usize {
+        WAITING_CALL_BYTES + self.bytes
+    }
+}
+
+impl<T: PartialEq> Account<T> {
+    pub(super) fn new(now: Moment) -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            place: None,
+            used: Duration::ZERO,
+            debts: Vec::new(),
+            aged_at: now,
+            in_flight: 0,
+            in_flight_us: 0,
+            window_us: 0,
+        }
+    }
+
+    pub(super) fn age(&mut self, half_life: Duration, now: Moment) {
+        while now >= self.aged_at + half_life {
+            self.aged_at = self.aged_at + half_life;
+            self.used /= 2;
+            self.debts.iter_mut().for_each(|(_, debt)| *debt /= 2);
+        }
+    }
+
+    pub(super) fn is_forgotten(&self, half_life: Duration, now: Moment) -> bool {
+        let is_idle = self.waiting.is_empty() && self.in_flight == 0;
+        is_idle && now >= self.aged_at + half_life * IDLE_HALF_LIVES
+    }
+
+    pub(super) fn forgive(&mut self) {
+        self.debts.clear();
+    }
+
+    /// When the scheduler is full, there is still room for one small call from each account.
+    pub(super) fn has_room_for(&self, new: &Waiting<T>, is_roomy: bool) -> bool {
+        match self.waiting.front() {
+            None => is_roomy || new.bytes <= SMALL_CALL_BYTES,
+            Some(first) => {
+                let is_modest = self.waiting_bytes < MAX_ACCOUNT_BYTES;
+                is_roomy && (is_modest || new.payer.caller.is_owner()) && first.call != new.call
+            }
+        }
+    }
+
+    pub(super) fn push(&mut self, waiting: Waiting<T>) {
+        self.waiting_bytes += waiting.size();
+        self.waiting.push_back(waiting);
+    }
+
+    pub(super) fn first(&self) -> Option<&Waiting<T>> {
+        self.waiting.front()
+    }
+
+    pub(super) fn pop(&mut self) -> Waiting<T> {
+        let waiting = self.waiting.pop_front().expect("it had a place");
+        self.waiting_bytes -= waiting.size();
+        waiting
+    }
+
+    /// What its first call costs beyond the usual for that reducer.
+    pub(super) fn extra_price(&self) -> Duration {
+        self.first().map_or(Duration::ZERO, |first| {
+            let debt = self.debts.iter().find(|it| it.0 == first.payer.reducer);
+            debt.map_or(Duration::ZERO, |it| it.1) + cost::of_bytes(first.bytes, &first.payer)
+        })
+    }
+
+    pub(super) fn next_place(&self) -> Option<(Reducer, Place)> {
+        let first = self
+            .first()
+            .filter(|_| self.in_flight_us <= self.window_us)?;
+        let extra = self.extra_price();
+        let place = Place {
+            rank: self.used + extra,
+            since: first.since,
+            account: first.payer.account(),
+            extra,
+        };
+        Some((first.payer.reducer, place))
+    }
+
+    /// Takes the first call, whose price has been paid.
+    pub(super) fn admit(&mut self) -> Waiting<T> {
+        let waiting = self.pop();
+        self.debts.retain(|it| it.0 != waiting.payer.reducer);
+        self.used += cost::of_bytes(waiting.bytes, &waiting.payer);
+        self.in_flight += 1;
+        self.in_flight_us += waiting.payer.budget_us;
+        waiting
+    }
+
+    pub(super) fn on_settled(
+        &mut self,
+        payer: &Payer,
+        cost: Cost,
+        prepaid: Duration,
+        most_debt: Duration,
+    ) {
+        self.in_flight -= 1;
+        self.in_flight_us -= payer.budget_us;
+        self.used += cost.time;
+
+        let most_us = if payer.caller.is_owner() {
+            MAX_OWNER_WINDOW_US
+        } else {
+            MAX_WINDOW_US
+        };
+        self.window_us = match cost.total < COSTLY_CALL {
+            true => most_us.min(self.window_us + payer.budget_us),
+            false => 0,
+        };
+
+        let owed = cost.total.saturating_sub(prepaid);
+        match self.debts.iter_mut().find(|it| it.0 == payer.reducer) {
+            Some((_, debt)) => *debt = most_debt.min(*debt + owed),
+            None => self.debts.push((payer.reducer, most_debt.min(owed))),
+        }
+    }
+}

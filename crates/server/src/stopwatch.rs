@@ -1,0 +1,64 @@
+//! Times a world's inputs, leaving out the time for which its thread was not running.
+//!
+//! The thread's own clock needs a system call, so it is read only after a lap that looks long.
+
+use std::time::{Duration, Instant};
+
+use reprise_node::Stopwatch;
+use rustix::time::{ClockId, clock_gettime};
+
+const LONG_LAP: Duration = Duration::from_micros(100);
+
+pub(crate) struct ThreadStopwatch {
+    lap_began: Instant,
+    /// Both clocks, when the thread's was last read.
+    checked: (Instant, Duration),
+}
+
+impl ThreadStopwatch {
+    pub(crate) fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            lap_began: now,
+            checked: (now, thread_time()),
+        }
+    }
+}
+
+impl Stopwatch for ThreadStopwatch {
+    fn start(&mut self) {
+        *self = Self::new();
+    }
+
+    fn lap(&mut self, _: Duration) -> Duration {
+        let now = Instant::now();
+        let lap = now - std::mem::replace(&mut self.lap_began, now);
+        if lap < LONG_LAP {
+            return lap;
+        }
+        let (then, had_run) = std::mem::replace(&mut self.checked, (now, thread_time()));
+        let absent = (now - then).saturating_sub(self.checked.1.saturating_sub(had_run));
+        lap.saturating_sub(absent)
+    }
+}
+
+fn thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lap_counts_the_time_spent_running_and_not_the_time_spent_waiting() {
+        const SPAN: Duration = Duration::from_millis(50);
+        let mut stopwatch = ThreadStopwatch::new();
+        std::thread::sleep(SPAN * 4);
+        assert!(stopwatch.lap(Duration::ZERO) < SPAN);
+
+        let began = thread_time();
+        while thread_time() < began + SPAN * 2 {}
+        assert!(stopwatch.lap(Duration::ZERO) > SPAN);
+    }
+}

@@ -1,0 +1,28 @@
+//! The limits that a world keeps in its own state, because they decide what its inputs do.
+
+use std::collections::BTreeMap;
+
+use reprise_types::{ReducerId, Timestamp, wire};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Limits {
+    pub(crate) default_quota_bytes: Option<u64>,
+    pub(crate) own_quota_bytes: Option<u64>,
+    /// Until when each reducer's timers wait, after one of them looped or bred.
+    pub(crate) paused_until: BTreeMap<ReducerId, Timestamp>,
+}
+
+impl Limits {
+    pub(crate) fn quota_bytes(&self) -> Option<u64> {
+        self.own_quota_bytes.or(self.default_quota_bytes)
+    }
+
+    pub(crate) fn hash(&self) -> u128 {
+        match *self == Self::default() {
+            true => 0,
+            false => xxh3_128(&wire::encode(self)),
+        }
+    }
+}
