@@ -32,8 +32,11 @@ pub(crate) const MAX_TIME_OVER_METERED: u32 = 100;
 /// What each byte of arguments costs, beyond the first few. It comes to 5 MB a second.
 pub(crate) const BYTE_COST: Duration = Duration::from_nanos(200);
 pub(crate) const FREE_BYTES: usize = 128;
-/// The accounts whose latest calls tell what a reducer usually costs.
-pub(crate) const COST_SAMPLES: usize = 4;
+/// It takes this many accounts in a row to show that a reducer is usually as costly as this...
+pub(crate) const LEAST_COST_SAMPLES: usize = 3;
+pub(crate) const FIRST_USUAL_COST: Duration = Duration::from_millis(1);
+/// ...and this many are remembered.
+pub(crate) const COST_SAMPLES: usize = 12;
 /// The credit that a reducer's queue can spend at once.
 pub(crate) const CREDIT_BURST: Duration = Duration::from_millis(5);
 /// While the executor is further behind than this, only accounts whose use is light are served.

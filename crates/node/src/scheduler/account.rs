@@ -36,7 +36,11 @@ pub(super) struct Account<T> {
     waiting: VecDeque<Waiting<T>>,
     waiting_bytes: usize,
     /// Where the first of those stands, unless the window holds it back.
-    pub place: Option<(Reducer, Place)>,
+    place: Option<(Reducer, Place)>,
+    /// How long it has had a place, in all, up to `placed_at`. This leaves out waiting for the log,
+    /// which is no reason to refuse a call.
+    queued_for: Duration,
+    placed_at: Moment,
     /// Time and bytes. This and the debts halve as they age.
     used: Duration,
     /// What its calls to each reducer cost beyond their prices.
@@ -54,6 +58,8 @@ pub(super) struct Waiting<T> {
     pub payer: Payer,
     pub bytes: usize,
     pub since: Moment,
+    /// What its account had been queued for by then.
+    pub queued_before: Duration,
 }
 
 impl Payer {
@@ -74,6 +80,8 @@ impl<T: PartialEq> Account<T> {
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             place: None,
+            queued_for: Duration::ZERO,
+            placed_at: now,
             used: Duration::ZERO,
             debts: Vec::new(),
             aged_at: now,
@@ -134,7 +142,25 @@ impl<T: PartialEq> Account<T> {
         })
     }
 
-    pub(super) fn next_place(&self) -> Option<(Reducer, Place)> {
+    pub(super) fn place(&self) -> Option<(Reducer, Place)> {
+        self.place
+    }
+
+    pub(super) fn queued_for(&self, now: Moment) -> Duration {
+        self.queued_for
+            + self
+                .place
+                .map_or(Duration::ZERO, |_| now.since(self.placed_at))
+    }
+
+    /// Gives up any place that it had, and takes one for its first call if the window allows.
+    pub(super) fn take_place(&mut self, now: Moment) -> Option<(Reducer, Place)> {
+        (self.queued_for, self.placed_at) = (self.queued_for(now), now);
+        self.place = self.next_place();
+        self.place
+    }
+
+    fn next_place(&self) -> Option<(Reducer, Place)> {
         let first = self
             .first()
             .filter(|_| self.in_flight_us <= self.window_us)?;

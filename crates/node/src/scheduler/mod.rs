@@ -15,6 +15,7 @@ mod cost;
 mod queue;
 #[cfg(test)]
 mod tests;
+mod usual_cost;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -87,6 +88,7 @@ impl<T: PartialEq> Scheduler<T> {
             payer,
             bytes,
             since: now,
+            queued_before: account.queued_for(now),
         };
         if !account.has_room_for(&waiting, self.waiting_bytes < MAX_SCHEDULED_BYTES) {
             return;
@@ -94,7 +96,7 @@ impl<T: PartialEq> Scheduler<T> {
         self.waiting_bytes += waiting.size();
         account.push(waiting);
 
-        match account.place {
+        match account.place() {
             None => self.enqueue(id, now),
             Some((reducer, place)) if reducer != payer.reducer => {
                 self.give_way(reducer, place, now)
@@ -112,7 +114,7 @@ impl<T: PartialEq> Scheduler<T> {
 
         let account = (self.accounts.get_mut(&id)).expect("an account is kept while it is in use");
         account.on_settled(&payer, cost, prepaid, self.patience * HALF_LIFE_PATIENCES);
-        if account.place.is_none() {
+        if account.place().is_none() {
             self.enqueue(id, now);
         }
     }
@@ -126,9 +128,6 @@ impl<T: PartialEq> Scheduler<T> {
     /// Decides what can be decided now, and returns when to do so again if nothing happens before.
     /// While the thread `is_behind`, only light users are let in.
     pub(crate) fn poll(&mut self, is_behind: bool, now: Moment) -> Option<Moment> {
-        if now >= self.sweep_at {
-            self.sweep(now);
-        }
         let mut waits = BTreeMap::new();
         while let Some(reducer) = self.busy.pop_first() {
             let wait = self.serve(reducer, is_behind, now);
@@ -136,6 +135,10 @@ impl<T: PartialEq> Scheduler<T> {
             waits.extend(wait.map(|wait| (reducer, wait)));
         }
         self.busy.extend(waits.keys());
+        if now >= self.sweep_at {
+            self.sweep(now);
+            return self.poll(is_behind, now);
+        }
         let wait = waits.into_values().min()?;
         Some(
             now + wait.clamp(
@@ -165,9 +168,7 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Gives the account's next call a place, unless it must wait for those that are in flight.
     fn enqueue(&mut self, id: AccountId, now: Moment) {
-        let account = self.account(id);
-        account.place = account.next_place();
-        if let Some((reducer, place)) = account.place {
+        if let Some((reducer, place)) = self.account(id).take_place(now) {
             self.queue(reducer, now).insert(place, now);
             self.busy.insert(reducer);
         }
@@ -179,8 +180,8 @@ impl<T: PartialEq> Scheduler<T> {
             let queue = self.queues.get_mut(&reducer)?;
             let place = queue.first()?;
             let account = self.accounts.get_mut(&place.account)?;
-            let (prepaid, extra) = (queue.typical_cost(), account.extra_price());
-            if queue.is_on_trial() || (is_behind && place.rank + prepaid > LIGHT_USE) {
+            let (prepaid, extra) = (queue.usual_cost(), account.extra_price());
+            if queue.is_full() || (is_behind && place.rank + prepaid > LIGHT_USE) {
                 return Some(Duration::MAX);
             }
             if let Err(shortfall) = queue.pay_for_first(prepaid + extra, now) {
@@ -218,13 +219,14 @@ impl<T: PartialEq> Scheduler<T> {
         let patience = self.patience;
         self.sweep_at = now + patience / SWEEPS_PER_PATIENCE;
         for reducer in self.busy.clone() {
-            let is_late = |it: &Waiting<T>| now.since(it.since) > patience;
-            for place in self.queue(reducer, now).held_back(now) {
+            for place in self.queue(reducer, now).competing() {
+                let queued_for = self.account(place.account).queued_for(now);
+                let is_late = |it: &Waiting<T>| {
+                    it.payer.reducer == reducer && queued_for > it.queued_before + patience
+                };
                 if self.account(place.account).first().is_some_and(is_late) {
                     reached("node: a call has waited too long for its turn");
-                    self.refuse(reducer, place, now, |it| {
-                        it.payer.reducer == reducer && is_late(it)
-                    });
+                    self.refuse(reducer, place, now, is_late);
                 }
             }
         }

@@ -1,12 +1,13 @@
 //! The accounts that wait to call one reducer, and the credit that pays for their calls.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_types::Moment;
 
 use super::account::AccountId;
-use crate::limits::{COST_SAMPLES, CREDIT_BURST};
+use super::usual_cost::UsualCost;
+use crate::limits::CREDIT_BURST;
 
 /// An account's place in a queue. The least is first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,22 +29,15 @@ pub(super) struct Queue {
     busy_since: Moment,
     credit: Duration,
     credited_at: Moment,
-    /// The latest cost for each of the last few accounts.
-    samples: VecDeque<(AccountId, Duration)>,
-    knowledge: Knowledge,
+    usual_cost: UsualCost,
+    /// Whether no call to the reducer has ended yet.
+    is_untried: bool,
+    in_flight: usize,
     overflowed_at: Option<Moment>,
 }
 
-/// Until a reducer has been timed, only one call to it is let in.
-#[derive(PartialEq)]
-enum Knowledge {
-    Untried,
-    OnTrial,
-    Known,
-}
-
 impl Queue {
-    pub(super) fn new(needs_trial: bool, patience: Duration, now: Moment) -> Self {
+    pub(super) fn new(is_untried: bool, patience: Duration, now: Moment) -> Self {
         Self {
             patience,
             places: BTreeSet::new(),
@@ -51,12 +45,9 @@ impl Queue {
             busy_since: now,
             credit: patience,
             credited_at: now,
-            samples: VecDeque::new(),
-            knowledge: if needs_trial {
-                Knowledge::Untried
-            } else {
-                Knowledge::Known
-            },
+            usual_cost: UsualCost::default(),
+            is_untried,
+            in_flight: 0,
             overflowed_at: None,
         }
     }
@@ -65,27 +56,24 @@ impl Queue {
         self.places.first().copied()
     }
 
-    pub(super) fn is_on_trial(&self) -> bool {
-        self.knowledge == Knowledge::OnTrial
+    /// A reducer that is untried, or has just been costly, has one call in flight at a time.
+    pub(super) fn is_full(&self) -> bool {
+        self.in_flight > 0 && (self.is_untried || self.usual_cost.is_suspect())
     }
 
-    /// The least of the samples, so a reducer is thought costly only if it is so for everyone. It
-    /// is bounded, so that whoever is first can always have a turn, and prove it cheap again.
-    pub(super) fn typical_cost(&self) -> Duration {
-        let least = self.samples.iter().map(|&(_, cost)| cost).min();
-        least.unwrap_or_default().min(self.patience / 2)
+    /// It is bounded, so that whoever is first can have a turn, and prove the reducer cheap again.
+    pub(super) fn usual_cost(&self) -> Duration {
+        self.usual_cost.estimate().min(self.patience / 2)
     }
 
     pub(super) fn forget_costs(&mut self) {
-        self.samples.clear();
+        self.usual_cost = UsualCost::default();
     }
 
     pub(super) fn on_settled(&mut self, account: AccountId, cost: Option<Duration>) {
-        self.knowledge = Knowledge::Known;
+        (self.is_untried, self.in_flight) = (false, self.in_flight - 1);
         if let Some(cost) = cost {
-            self.samples.retain(|it| it.0 != account);
-            self.samples.truncate(COST_SAMPLES - 1);
-            self.samples.push_front((account, cost));
+            self.usual_cost.add(account, cost);
         }
     }
 
@@ -101,7 +89,7 @@ impl Queue {
     pub(super) fn remove(&mut self, place: Place) -> Duration {
         self.places.remove(&place);
         self.extras -= place.extra;
-        (self.typical_cost() + place.extra).saturating_sub(self.credit)
+        (self.usual_cost() + place.extra).saturating_sub(self.credit)
     }
 
     /// Removes the first place, or says how much credit is lacking.
@@ -114,16 +102,14 @@ impl Queue {
             .places
             .pop_first()
             .map_or(Duration::ZERO, |it| it.extra);
-        if self.knowledge == Knowledge::Untried {
-            self.knowledge = Knowledge::OnTrial;
-        }
+        self.in_flight += 1;
         Ok(())
     }
 
     /// The last place, if it could not be paid for in time.
     pub(super) fn overflow(&mut self, now: Moment) -> Option<Place> {
         self.earn(now);
-        let prices = self.extras + self.typical_cost() * self.places.len() as u32;
+        let prices = self.extras + self.usual_cost() * self.places.len() as u32;
         let last = (self.places.last()).filter(|_| prices > self.credit + self.patience)?;
         // One debtor who cannot pay says nothing of the others' hopes.
         if last.extra <= self.patience {
@@ -136,10 +122,13 @@ impl Queue {
         (self.overflowed_at).is_some_and(|at| now < at + self.patience)
     }
 
-    /// Those who wait for want of time, and not just for the log: that is no fault of theirs.
-    pub(super) fn held_back(&self, now: Moment) -> Vec<Place> {
-        let is_held = !self.is_on_trial() && self.busy_since < now;
-        self.places.iter().copied().filter(|_| is_held).collect()
+    /// Those who wait for a reducer's first call are waiting only for the log, and are left out.
+    pub(super) fn competing(&self) -> Vec<Place> {
+        self.places
+            .iter()
+            .copied()
+            .filter(|_| !self.is_untried)
+            .collect()
     }
 
     fn earn(&mut self, now: Moment) {

@@ -1,1 +1,356 @@
+//! The scheduler in front of a model of the log and the thread.
 
+use std::collections::VecDeque;
+use std::net::IpAddr;
+
+use reprise_types::Identity;
+
+use super::*;
+
+const STEP: Duration = Duration::from_micros(200);
+const STEPS_PER_SECOND: u32 = 5000;
+const MILLISECOND: Duration = Duration::from_millis(1);
+const CHEAP: Duration = Duration::from_micros(5);
+const HONEST: u128 = 1_000_000;
+
+#[derive(Clone, Copy, PartialEq)]
+struct Call {
+    number: u64,
+    is_honest: bool,
+    made_at: Moment,
+    takes: Duration,
+    loops: bool,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Tally {
+    waits: Vec<Duration>,
+    refused: usize,
+    time: Duration,
+    bytes: usize,
+}
+
+struct Model {
+    scheduler: Scheduler<Call>,
+    now: Moment,
+    calls: u64,
+    commit_time: Duration,
+    /// With when each is committed, and when it will have run.
+    log: VecDeque<(Call, Grant, Moment, Moment)>,
+    honest: Tally,
+    hostile: Tally,
+}
+
+fn payer(number: u128, reducer: u16) -> Payer {
+    Payer {
+        caller: Identity::guest(number),
+        address: None,
+        reducer: Some(ReducerId(reducer)),
+        budget_us: 1000,
+    }
+}
+
+impl Call {
+    fn honest(takes: Duration) -> Self {
+        Self {
+            number: 0,
+            is_honest: true,
+            made_at: Moment(0),
+            takes,
+            loops: false,
+            bytes: 0,
+        }
+    }
+
+    fn hostile(takes: Duration) -> Self {
+        Self {
+            is_honest: false,
+            ..Self::honest(takes)
+        }
+    }
+
+    fn looping(takes: Duration) -> Self {
+        Self {
+            loops: true,
+            ..Self::hostile(takes)
+        }
+    }
+}
+
+impl Tally {
+    fn p99(&mut self) -> Duration {
+        self.waits.sort();
+        self.waits[self.waits.len() * 99 / 100]
+    }
+}
+
+impl Model {
+    fn new() -> Self {
+        Self {
+            scheduler: Scheduler::new(Duration::from_secs(1)),
+            now: Moment(0),
+            calls: 0,
+            commit_time: 4 * MILLISECOND,
+            log: VecDeque::new(),
+            honest: Tally::default(),
+            hostile: Tally::default(),
+        }
+    }
+
+    fn send(&mut self, payer: Payer, call: Call) {
+        self.calls += 1;
+        let call = Call {
+            number: self.calls,
+            made_at: self.now,
+            ..call
+        };
+        self.scheduler.add(call, payer, call.bytes, self.now);
+    }
+
+    fn tally(&mut self, call: &Call) -> &mut Tally {
+        if call.is_honest {
+            &mut self.honest
+        } else {
+            &mut self.hostile
+        }
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + STEP;
+        let now = self.now;
+        while let Some((call, grant, _, ended)) = self.log.pop_front_if(|it| it.3 <= now) {
+            let timing = Timing {
+                elapsed: call.takes,
+                metered: call.takes.min(MILLISECOND),
+                has_run: true,
+                is_exhausted: call.loops,
+            };
+            self.scheduler.settle(grant, Some(timing), now);
+            let tally = self.tally(&call);
+            tally.waits.push(ended.since(call.made_at));
+            (tally.time, tally.bytes) = (tally.time + call.takes, tally.bytes + call.bytes);
+        }
+
+        let is_behind = (self.log.front()).is_some_and(|it| now.since(it.2) > 5 * MILLISECOND);
+        self.scheduler.poll(is_behind, now);
+        for decision in self.scheduler.decisions().collect::<Vec<_>>() {
+            match decision {
+                Decision::Admit(call, grant) => {
+                    let committed = now + self.commit_time;
+                    let begun = self.log.back().map_or(committed, |it| committed.max(it.3));
+                    self.log
+                        .push_back((call, grant, committed, begun + call.takes));
+                }
+                Decision::Refuse(call, ..) => self.tally(&call).refused += 1,
+            }
+        }
+    }
+
+    fn wait(&mut self, seconds: u32) {
+        (0..seconds * STEPS_PER_SECOND).for_each(|_| self.step());
+    }
+
+    /// 1,000 honest players call reducer 0 five times a second each, while `attack` does each step.
+    fn play(&mut self, seconds: u32, mut attack: impl FnMut(&mut Self, u32)) {
+        for step in 0..seconds * STEPS_PER_SECOND {
+            self.send(
+                payer(HONEST + u128::from(step % 1000), 0),
+                Call::honest(CHEAP),
+            );
+            attack(self, step);
+            self.step();
+        }
+    }
+
+    #[track_caller]
+    fn assert_unharmed(&mut self) {
+        let p99 = self.honest.p99();
+        assert!(p99 <= 11 * MILLISECOND, "the honest p99 is {p99:?}");
+        assert_eq!(self.honest.refused, 0);
+    }
+}
+
+#[test]
+fn calls_that_take_sixty_times_their_metered_work_hardly_ever_run() {
+    let mut model = Model::new();
+    model.play(20, |model, step| {
+        if step % 10 == 0 {
+            model.send(payer(2, 0), Call::hostile(60 * MILLISECOND));
+        }
+    });
+    model.assert_unharmed();
+    assert!((1..=3).contains(&model.hostile.waits.len()));
+}
+
+#[test]
+fn of_four_thousand_looping_calls_sent_at_once_few_run_and_all_are_decided() {
+    let mut model = Model::new();
+    (0..4000).for_each(|_| model.send(payer(2, 0), Call::looping(MILLISECOND)));
+    model.play(3, |_, _| {});
+
+    model.assert_unharmed();
+    let ran = model.hostile.waits.len();
+    assert!(ran < 200, "{ran}");
+    assert_eq!(ran + model.hostile.refused, 4000);
+}
+
+#[test]
+fn cheap_calls_earn_only_a_bounded_window_for_looping_ones() {
+    let mut model = Model::new();
+    (0..4000).for_each(|_| model.send(payer(2, 0), Call::honest(CHEAP)));
+    model.wait(1);
+    (0..4000).for_each(|_| model.send(payer(2, 0), Call::looping(MILLISECOND)));
+    (0..10).for_each(|_| model.step());
+    assert_eq!(model.log.len(), 129);
+}
+
+#[test]
+fn large_calls_are_held_to_a_few_megabytes_a_second() {
+    let mut model = Model::new();
+    model.play(10, |model, step| {
+        let call = Call {
+            bytes: 300_000,
+            ..Call::hostile(CHEAP)
+        };
+        if step % 25 == 0 {
+            model.send(payer(2, 0), call);
+        }
+    });
+    model.assert_unharmed();
+    assert!((30 << 20..55 << 20).contains(&model.hostile.bytes));
+}
+
+#[test]
+fn guests_of_one_address_get_no_more_than_one_guest_does() {
+    let time_taken = |guests: u32| {
+        let mut model = Model::new();
+        model.play(10, |model, step| {
+            let address = Some(IpAddr::from([192, 0, 2, 1]));
+            let guest = Payer {
+                address,
+                ..payer((2 + step / 10 % guests).into(), 0)
+            };
+            if step % 10 == 0 {
+                model.send(guest, Call::looping(10 * MILLISECOND));
+            }
+        });
+        model.assert_unharmed();
+        model.hostile.time
+    };
+    assert_eq!(time_taken(1000), time_taken(1));
+}
+
+#[test]
+fn a_hundred_accounts_that_make_a_reducer_loop_do_not_shut_it_for_a_newcomer() {
+    let mut model = Model::new();
+    model.play(10, |model, step| {
+        if step % 5 == 0 {
+            let call = Call {
+                bytes: 524_000,
+                ..Call::looping(MILLISECOND)
+            };
+            model.send(payer((2 + step / 5 % 100).into(), 1), call);
+        }
+        if step % 500 == 499 {
+            model.send(payer((2000 + step).into(), 1), Call::honest(CHEAP));
+        }
+    });
+    model.assert_unharmed();
+}
+
+#[test]
+fn a_few_accounts_that_loop_in_a_row_do_not_raise_the_price_for_the_rest() {
+    let mut model = Model::new();
+    model.play(10, |model, step| {
+        for vandal in (2..8).filter(|_| step % 2500 == 0) {
+            model.send(payer(vandal, 1), Call::looping(10 * MILLISECOND));
+        }
+        if step % 250 == 0 {
+            model.send(payer((2000 + step).into(), 1), Call::honest(CHEAP));
+        }
+    });
+    assert_eq!(model.honest.refused, 0);
+}
+
+#[test]
+fn a_reducer_that_loops_for_everyone_delays_no_other_call_and_recovers_by_itself() {
+    let mut model = Model::new();
+    let gather = |call| {
+        move |model: &mut Model, step: u32| {
+            if step % 3 == 0 {
+                model.send(payer(HONEST + u128::from(step * 7 % 1000), 1), call);
+            }
+        }
+    };
+    model.play(1, gather(Call::hostile(CHEAP)));
+    model.play(10, gather(Call::looping(MILLISECOND)));
+    model.assert_unharmed();
+    assert!(model.hostile.time < Duration::from_secs(1));
+
+    model.play(1, gather(Call::hostile(CHEAP)));
+    model.play(2, gather(Call::honest(CHEAP)));
+    assert_eq!(model.honest.refused, 0);
+}
+
+#[test]
+fn hundreds_of_accounts_that_each_loop_now_and_then_share_one_allowance_of_long_calls() {
+    let mut model = Model::new();
+    model.play(15, |model, step| {
+        if step % 16 == 0 {
+            model.send(
+                payer((2 + step / 16 % 300).into(), 1),
+                Call::looping(10 * MILLISECOND),
+            );
+        }
+    });
+    model.assert_unharmed();
+}
+
+#[test]
+fn a_short_burst_of_heavy_calls_is_queued_and_not_refused() {
+    let mut model = Model::new();
+    (0..100).for_each(|_| model.send(payer(2, 0), Call::honest(MILLISECOND)));
+    (0..100).for_each(|it| model.send(payer(3 + it, 0), Call::honest(MILLISECOND)));
+    model.wait(2);
+    assert_eq!((model.honest.waits.len(), model.honest.refused), (200, 0));
+}
+
+#[test]
+fn a_stalled_log_causes_no_refusal() {
+    let mut model = Model::new();
+    model.commit_time = Duration::from_secs(3);
+    for player in 2..12 {
+        (0..4).for_each(|_| model.send(payer(player, 0), Call::honest(CHEAP)));
+    }
+    model.wait(20);
+    assert_eq!((model.honest.waits.len(), model.honest.refused), (40, 0));
+}
+
+#[test]
+fn whoever_has_used_least_goes_first() {
+    let mut model = Model::new();
+    let heavy = Duration::from_micros(300);
+    model.play(10, |model, step| {
+        model.send(payer(2 + u128::from(step % 20), 1), Call::hostile(heavy));
+        if step % 1000 == 999 {
+            model.send(payer(100, 1), Call::honest(heavy));
+        }
+    });
+    model.honest.waits.sort();
+    assert!(model.honest.waits.last() < Some(&(50 * MILLISECOND)));
+    assert_eq!(model.honest.refused, 0);
+    assert!(model.hostile.refused > 0 && model.hostile.time > Duration::from_secs(5));
+}
+
+#[test]
+fn idle_accounts_are_forgotten() {
+    let mut model = Model::new();
+    model.play(1, |_, _| {});
+    model.wait(1);
+    model
+        .scheduler
+        .poll(false, model.now + Duration::from_secs(200));
+    assert!(model.scheduler.accounts.is_empty() && model.scheduler.is_idle());
+    assert_eq!(model.scheduler.waiting_bytes, 0);
+}
