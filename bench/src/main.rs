@@ -55,6 +55,8 @@ enum Scenario {
     LargeWorld,
     /// The busy world, while one reducer after another loops
     Runaway,
+    /// The busy world and a quiet neighbour, while players and tenants make one attack after another
+    Hostile(scenarios::hostile::Plan),
     /// The busy world at twice the pace that it can take, with some clients not reading
     Overload,
     /// The bank: 64 connections with 40 transfers each in flight, and the same on other databases
@@ -144,6 +146,11 @@ fn main() -> ExitCode {
         ),
         Scenario::LargeWorld => measure(scenarios::large_world::run, &options, seed),
         Scenario::Runaway => measure(scenarios::runaway::run, &options, seed),
+        Scenario::Hostile(plan) => measure(
+            |options, seed| scenarios::hostile::run(&plan, options, seed),
+            &options,
+            seed,
+        ),
         Scenario::Overload => measure(scenarios::overload::run, &options, seed),
         Scenario::Transfer(plan) => measure(
             |options, seed| scenarios::transfer::run(&plan, options, seed),

@@ -6,6 +6,7 @@ pub(crate) mod capacity;
 pub(crate) mod crowd;
 pub(crate) mod failover;
 pub(crate) mod fleet;
+pub(crate) mod hostile;
 pub(crate) mod large_world;
 pub(crate) mod overload;
 pub(crate) mod runaway;

@@ -92,7 +92,7 @@ fn vandalise(
     ))
 }
 
-/// The cure is a change of data and not a publish, which would lift every bar by itself.
+/// The cure is a change of data and not a publish, which would make the scheduler start afresh.
 fn blight(venue: &Venue, length: Duration) -> Result<Window> {
     let (owner, start) = (Owner::connect(venue)?, clock::now());
     owner.call_all("set_blight", [true])?;

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::net::IpAddr;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 use reprise_types::Identity;
 
 use super::*;
@@ -35,6 +37,7 @@ struct Model {
     scheduler: Scheduler<Call>,
     now: Moment,
     calls: u64,
+    random: ChaCha12Rng,
     commit_time: Duration,
     /// With when each is committed, and when it will have run.
     log: VecDeque<(Call, Grant, Moment, Moment)>,
@@ -91,6 +94,7 @@ impl Model {
             scheduler: Scheduler::new(Duration::from_secs(1)),
             now: Moment(0),
             calls: 0,
+            random: ChaCha12Rng::seed_from_u64(0),
             commit_time: 4 * MILLISECOND,
             log: VecDeque::new(),
             honest: Tally::default(),
@@ -106,6 +110,12 @@ impl Model {
             ..call
         };
         self.scheduler.add(call, payer, call.bytes, self.now);
+    }
+
+    /// From one of 1,000 honest players.
+    fn send_from_anyone(&mut self, reducer: u16, call: Call) {
+        let player = HONEST + self.random.random_range(0..1000);
+        self.send(payer(player, reducer), call);
     }
 
     fn tally(&mut self, call: &Call) -> &mut Tally {
@@ -154,10 +164,7 @@ impl Model {
     /// 1,000 honest players call reducer 0 five times a second each, while `attack` does each step.
     fn play(&mut self, seconds: u32, mut attack: impl FnMut(&mut Self, u32)) {
         for step in 0..seconds * STEPS_PER_SECOND {
-            self.send(
-                payer(HONEST + u128::from(step % 1000), 0),
-                Call::honest(CHEAP),
-            );
+            self.send_from_anyone(0, Call::honest(CHEAP));
             attack(self, step);
             self.step();
         }
@@ -279,7 +286,7 @@ fn a_reducer_that_loops_for_everyone_delays_no_other_call_and_recovers_by_itself
     let gather = |call| {
         move |model: &mut Model, step: u32| {
             if step % 3 == 0 {
-                model.send(payer(HONEST + u128::from(step * 7 % 1000), 1), call);
+                model.send_from_anyone(1, call);
             }
         }
     };
