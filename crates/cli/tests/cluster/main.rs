@@ -27,6 +27,7 @@ mod read_copies;
 mod revisions;
 mod rig;
 mod runaways;
+mod scheduling;
 mod security;
 mod snapshots;
 mod tenants;

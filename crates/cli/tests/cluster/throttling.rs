@@ -30,7 +30,7 @@ fn a_player_who_floods_a_looping_reducer_is_throttled_and_named_and_no_one_else_
     });
     assert_throttled(
         refusal.unwrap(),
-        "your calls to `dither` keep using up their budget",
+        "calls to `dither` have been taking too much of the world's time",
     );
     assert!(refusal.unwrap().retry_after_ms.is_some());
 
@@ -63,17 +63,23 @@ fn a_throttled_http_call_is_told_when_to_retry_and_then_runs_under_the_same_key(
         stage.call(
             0,
             stage.world(),
-            "dither",
-            &json!({"for_ever": true}),
+            "write_then_loop_long",
+            &json!({}),
             Some(key),
         )
     };
     let mut keys = (0..).map(|number: u32| number.to_string());
 
+    // One at a time would only be made to wait.
     let (key, refusal) = find("a refusal", || {
-        let key = keys.next()?;
-        let response = call(&key).ok().filter(|it| it.status == 429)?;
-        Some((key, response))
+        let keys: Vec<_> = keys.by_ref().take(16).collect();
+        std::thread::scope(|scope| {
+            let attempts: Vec<_> = keys.iter().map(|key| scope.spawn(|| call(key))).collect();
+            let responses = attempts.into_iter().map(|it| it.join().unwrap());
+            let mut responses = keys.iter().zip(responses);
+            responses
+                .find_map(|(key, it)| Some((key.clone(), it.ok().filter(|it| it.status == 429)?)))
+        })
     });
     assert_eq!(refusal.body["error"]["code"], "throttled");
     assert!(refusal.body["error"]["retry_after_ms"].is_u64());

@@ -1,250 +1,101 @@
-//! Calls and timers that take too much, and everyone else.
+//! Attempts that the scheduler has refused, and timers that take too much.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use reprise_types::input::{Claim, Input, Invocation};
-use reprise_types::ration::Ration;
-use reprise_types::{Answer, ErrorCode, Identity, SessionId};
-use reprise_world::{Cause, NoticeBody, Party, World};
+use reprise_types::input::{Attempt, Call, Input, Throttled};
+use reprise_types::{Answer, Error, ErrorCode, Identity, SessionId};
+use reprise_world::{NoticeBody, World};
 
 use crate::stage::*;
 
-/// A world with the usual ration, and the number of each session's latest call.
-struct Town {
-    stage: Stage,
-    sequences: BTreeMap<SessionId, u64>,
+fn mischief() -> Stage {
+    let mut stage = Stage::unpublished();
+    let module = reprise_builder::bundled_module("mischief").unwrap();
+    value(stage.ask(publish(module.into(), None)));
+    stage
 }
 
-impl Town {
-    fn new() -> Self {
-        let mut stage = Stage::unpublished();
-        stage.apply([Input::Ration(Box::default())]);
-        value(stage.ask(publish(module(), None)));
-        let sequences = BTreeMap::new();
-        Self { stage, sequences }
-    }
+fn throttled(attempt: Attempt) -> Input {
+    Input::Throttled(Box::new(Throttled {
+        attempt,
+        caller: Identity(2),
+        reducer: "dither".to_owned(),
+        retry_after_ms: 70,
+    }))
+}
 
-    fn join(&mut self, player: u8) -> SessionId {
-        self.stage.attached(open(player, 1))
-    }
+/// A session's call, and what is logged in its place if it is refused.
+fn attempts(session: SessionId, sequence: u64) -> [Input; 2] {
+    let call = call(session, sequence, invocation("dither", false));
+    let refused = Attempt::Call(Call {
+        invocation: None,
+        ..call.clone()
+    });
+    [Input::Call(call), throttled(refused)]
+}
 
-    fn end_probation(&mut self) {
-        for _ in 0..2 {
-            self.stage.wait(Ration::default().probation);
-            self.stage.apply([Input::Tick]);
-        }
-    }
-
-    /// Makes all the calls in one batch, and says how many ran. The rest must be throttled.
-    fn call(&mut self, sessions: &[SessionId], invocation: &Invocation) -> usize {
-        let input = |&session| {
-            let sequence = self.sequences.entry(session).or_default();
-            *sequence += 1;
-            Input::Call(call(session, *sequence, invocation.clone()))
-        };
-        let inputs: Vec<_> = sessions.iter().map(input).collect();
-        let has_run = |(_, body): &(u64, NoticeBody)| match body {
-            NoticeBody::Reply {
-                answer: Answer::Ran(_),
-                ..
-            } => true,
-            NoticeBody::Reply {
-                answer: Answer::NeverRuns(error),
-                ..
-            } if error.code == ErrorCode::Throttled => false,
-            other => panic!("neither run nor throttled: {other:?}"),
-        };
-        self.stage.apply(inputs).into_iter().filter(has_run).count()
+fn reply(stage: &mut Stage, input: Input) -> Answer {
+    match stage.apply([input]).pop() {
+        Some((_, NoticeBody::Reply { answer, .. })) => answer,
+        other => panic!("no reply: {other:?}"),
     }
 }
 
-fn module() -> reprise_types::Bytes {
-    reprise_builder::bundled_module("mischief").unwrap().into()
-}
-
-fn dither(for_ever: bool) -> Invocation {
-    invocation("dither", for_ever)
-}
-
-#[test]
-fn of_a_thousand_looping_calls_already_in_the_log_a_few_run_and_only_their_caller_is_barred() {
-    let mut town = Town::new();
-    let [vandal, neighbour] = [2, 3].map(|player| town.join(player));
-
-    assert_eq!(town.call(&[vandal; 1000], &dither(true)), 5);
-    let parties: Vec<_> = town
-        .stage
-        .out
-        .bars
-        .iter()
-        .map(|bar| (bar.party, bar.cause))
-        .collect();
-    assert_eq!(parties, [(Party::Caller(Identity(2)), Cause::Runaway)]);
-
-    assert_eq!(town.call(&[neighbour], &dither(false)), 1);
-    assert_eq!(town.call(&[vandal], &dither(false)), 0);
-    assert_eq!(town.call(&[vandal], &invocation("count_calls", ())), 1);
-    town.stage.wait(SECOND);
-    assert_eq!(town.call(&[vandal], &dither(false)), 1);
-}
-
-#[test]
-fn a_reducer_that_loops_for_everyone_gets_a_fiftieth_of_the_time_and_recovers_once_it_stops() {
-    let mut town = Town::new();
-    let players: Vec<_> = (2..=201).map(|player| town.join(player)).collect();
-    assert_eq!(town.call(&players, &dither(true)), 17);
-
-    let mut runs = 0;
-    for group in players.chunks(3).cycle().take(1000) {
-        town.stage.wait(MILLISECOND);
-        runs += town.call(group, &dither(true));
-    }
-    assert_eq!(runs, 20);
-
-    town.stage.wait(50 * MILLISECOND);
-    assert_eq!(town.call(&players, &dither(false)), 200);
-}
-
-#[test]
-fn a_long_reducer_that_loops_for_everyone_holds_up_the_world_far_less_often() {
-    let mut town = Town::new();
-    let players: Vec<_> = (2..=201).map(|player| town.join(player)).collect();
-    let long = invocation("write_then_loop_long", ());
-    assert_eq!(town.call(&players, &long), 2);
-
-    let mut runs = 0;
-    for group in players.chunks(3).cycle().take(1000) {
-        town.stage.wait(10 * MILLISECOND);
-        runs += town.call(group, &long);
-    }
-    assert_eq!(runs, 5);
-}
-
-#[test]
-fn no_number_of_fresh_guests_shuts_a_reducer_for_the_regulars_or_the_owner() {
-    let mut town = Town::new();
-    let regular = town.join(2);
-    town.end_probation();
-    let guests: Vec<_> = (3..=200).map(|player| town.join(player)).collect();
-
-    assert!(town.call(&guests, &dither(true)) < 20);
-    assert_eq!(town.call(&guests, &dither(false)), 0);
-    assert_eq!(town.call(&[regular], &dither(false)), 1);
-    value(town.stage.ask(invoke("dither", false)));
-}
-
-/// For how many of a hundred tenths of a second an honest regular is refused, while these regulars
-/// make a costly call as often as they can.
-fn refusals_under_siege(
-    vandals: impl Iterator<Item = u8>,
-    costly: &Invocation,
-    cheap: &Invocation,
-) -> usize {
-    let mut town = Town::new();
-    let honest = town.join(2);
-    let open = |(nonce, player)| {
-        let mut input = open(player, 1);
-        if let Input::Attach(attach) = &mut input {
-            attach.claim = Claim::Open { nonce };
-        }
-        town.stage.attached(input)
-    };
-    let vandals: Vec<_> = (1..).zip(vandals).map(open).collect();
-    town.end_probation();
-
-    let is_refused = |_: &u32| {
-        town.stage.wait(100 * MILLISECOND);
-        town.call(&vandals, costly);
-        town.call(&[honest], cheap) == 0
-    };
-    (0..100).filter(is_refused).count()
-}
-
-#[test]
-fn one_player_with_many_sessions_shuts_a_reducer_for_no_one_else() {
-    let sessions = std::iter::repeat_n(3, 200);
+#[track_caller]
+fn assert_throttled(error: &Error) {
     assert_eq!(
-        refusals_under_siege(sessions, &dither(true), &dither(false)),
-        0
+        (error.code, error.retry_after_ms),
+        (ErrorCode::Throttled, Some(70))
     );
+    assert!(error.message.contains("`dither`"), "{error}");
 }
 
 #[test]
-fn patient_vandals_shut_a_reducer_only_until_each_has_been_seen() {
-    // Each is seen after one loop of 1 ms, and the regulars may waste 20 ms a second.
-    let refusals = refusals_under_siege(3..43, &dither(true), &dither(false));
-    assert!(refusals <= 15, "{refusals}");
+fn a_call_that_was_throttled_never_runs_though_a_repeat_is_let_in() {
+    let mut stage = mischief();
+    let session = stage.attached(open(2, 1));
+    let [admitted, refused] = attempts(session, 1);
 
-    let [heavy, light] = [1000u32, 0].map(|rows| invocation("fill", rows));
-    let refusals = refusals_under_siege(3..23, &heavy, &light);
-    assert!(refusals <= 2, "{refusals}");
+    let answer = reply(&mut stage, refused);
+    let Answer::NeverRuns(error) = &answer else {
+        panic!("{answer:?}");
+    };
+    assert_throttled(error);
+    let mut stage = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
+    assert_eq!(reply(&mut stage, admitted), answer);
+
+    let [next, _] = attempts(session, 2);
+    assert!(matches!(reply(&mut stage, next), Answer::Ran(_)));
 }
 
 #[test]
-fn one_call_with_the_largest_budget_bars_no_one_but_its_caller() {
-    let mut town = Town::new();
-    let [vandal, neighbour] = [2, 3].map(|player| town.join(player));
-    let long = invocation("write_then_loop_long", ());
+fn a_call_that_has_run_keeps_its_outcome_though_a_repeat_is_throttled() {
+    let mut stage = mischief();
+    let [admitted, refused] = attempts(stage.attached(open(2, 1)), 1);
 
-    assert_eq!(town.call(&[vandal; 10], &long), 1);
-    assert_eq!(town.call(&[neighbour], &long), 1);
+    let answer = reply(&mut stage, admitted);
+    assert!(matches!(answer, Answer::Ran(_)));
+    assert_eq!(reply(&mut stage, refused), answer);
 }
 
 #[test]
-fn heavy_work_is_throttled_for_a_player_and_not_for_the_owner() {
-    let mut town = Town::new();
-    let player = town.join(2);
+fn a_throttled_request_runs_when_it_is_repeated_with_its_key() {
+    let mut stage = mischief();
+    let request = keyed(Identity(2), 9, invoke("dither", false));
+    let Input::Keyed(keyed) = &request else {
+        unreachable!()
+    };
 
-    let runs = town.call(&[player; 100], &invocation("fill", 1000u32));
-    assert!((2..50).contains(&runs), "{runs}");
-    for _ in 0..100 {
-        value(town.stage.ask(invoke("fill", 1000u32)));
-    }
-}
-
-#[test]
-fn a_throttled_request_runs_when_it_is_repeated_with_its_key_after_the_hint() {
-    let mut stage = Town::new().stage;
-    stage.ask(invoke("write_then_loop_long", ()));
-    let request = keyed(Identity::OWNER, 9, invoke("write_then_loop_long", ()));
-
-    let Answer::Refused(error) = stage.answer(request.clone()) else {
+    let Answer::Refused(error) = stage.answer(throttled(Attempt::Request(keyed.origin))) else {
         panic!("it was not refused");
     };
-    assert_eq!(error.code, ErrorCode::Throttled);
-    stage.wait(Duration::from_millis(error.retry_after_ms.unwrap().into()));
+    assert_throttled(&error);
     assert!(matches!(stage.answer(request), Answer::Ran(_)));
 }
 
 #[test]
-fn a_bar_outlasts_a_snapshot_and_ends_with_an_upgrade() {
-    let mut town = Town::new();
-    let vandal = town.join(2);
-    town.call(&[vandal; 10], &dither(true));
-
-    town.stage = Stage::over(World::restore(runtime(), town.stage.world.freeze()).unwrap());
-    assert_eq!(town.call(&[vandal], &dither(false)), 0);
-
-    town.stage.upgrade(module(), Some(20_000)).unwrap();
-    assert_eq!(town.call(&[vandal], &dither(false)), 1);
-}
-
-#[test]
-fn a_bar_ends_on_time_though_the_clocks_have_been_put_back() {
-    let mut town = Town::new();
-    let vandal = town.join(2);
-    town.stage.now = town.stage.now - 3600 * SECOND;
-    town.call(&[vandal; 10], &dither(true));
-
-    assert_eq!(town.call(&[vandal], &dither(false)), 0);
-    town.stage.wait(SECOND);
-    assert_eq!(town.call(&[vandal], &dither(false)), 1);
-}
-
-#[test]
 fn timers_that_breed_are_held_back_and_others_fire_on_time() {
-    let mut stage = Town::new().stage;
+    let mut stage = mischief();
     let count = |stage: &Stage, name: &str| {
         let tables = stage.world.tables();
         let place = tables.schema().tables.iter().position(|it| it.name == name);

@@ -115,5 +115,6 @@ fn costly_timers_starve_neither_calls_nor_disconnects() {
 
     assert_eq!(stage.rows::<TimerRow>(ALARMS).len(), 4);
     assert_eq!(stage.ran(), ["disconnect(3)", "act(7)"]);
-    assert_eq!(stage.world.next_due(), Some(START));
+    let pause = Duration::from_micros(1000 * reprise_world::limits::TIMER_PAUSE_FACTOR);
+    assert_eq!(stage.world.next_due(), Some(stage.now + pause));
 }
