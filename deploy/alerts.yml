@@ -70,7 +70,7 @@ groups:
         expr: max by (world, reducer, caller) (rate(reprise_caller_throttles_total[2m])) > 0
         for: 5m
         labels: { severity: info }
-        annotations: { summary: "{{ $labels.caller }} is being barred from `{{ $labels.reducer }}` in {{ $labels.world }}" }
+        annotations: { summary: "{{ $labels.caller }} is being throttled in `{{ $labels.reducer }}` in {{ $labels.world }}" }
 
       - alert: SlowDisk
         expr: reprise_log_flushing_seconds > 1 or histogram_quantile(0.99, rate(reprise_log_flush_seconds_bucket[5m])) > 0.025

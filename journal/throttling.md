@@ -1,5 +1,7 @@
 # Throttling in the world, and not only at the door
 
+[The scheduler](scheduler.md) has since replaced all of this.
+
 ## The problem
 
 A budget stops one call. If `gather` starts to loop, its 3,600 calls a second ask for 3.6 s of every

@@ -37,6 +37,10 @@ pub(crate) const LEAST_COST_SAMPLES: usize = 3;
 pub(crate) const FIRST_USUAL_COST: Duration = Duration::from_millis(1);
 /// ...and this many are remembered.
 pub(crate) const COST_SAMPLES: usize = 12;
+/// The most that a reducer's usual cost is taken to be, in `Tuning::call_patience`.
+pub(crate) const MAX_USUAL_PATIENCES: u32 = 2;
+/// A debt also shrinks by one part in this many of the time that passes.
+pub(crate) const DEBT_RELIEF_ONE_IN: u32 = 50;
 /// The credit that a reducer's queue can spend at once.
 pub(crate) const CREDIT_BURST: Duration = Duration::from_millis(5);
 /// While the executor is further behind than this, only accounts whose use is light are served.

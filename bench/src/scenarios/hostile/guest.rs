@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -17,9 +18,8 @@ use crate::clock;
 use crate::swarm::{Door, Secured};
 use crate::venue::Venue;
 
-/// The last byte of the loopback address that each kind of client comes from.
+/// The last byte of the loopback address that honest clients come from.
 pub(super) const HONEST: u8 = 1;
-pub(super) const HOSTILE: u8 = 2;
 const TIMEOUT: Duration = Duration::from_secs(120);
 const READ_GAP: Duration = Duration::from_millis(20);
 
@@ -28,6 +28,12 @@ pub(super) struct Guest {
     pub token: String,
     latest: Sequence,
     unanswered: BTreeSet<Sequence>,
+}
+
+/// Each attack comes from an address of its own, so that it starts with no debts.
+pub(super) fn fresh_host() -> u8 {
+    static USED: AtomicU8 = AtomicU8::new(0);
+    HONEST + 1 + USED.fetch_add(1, Ordering::Relaxed) % 128
 }
 
 /// Connects to a node, which `number` picks. Also returns the URL of the world's WebSocket there.
@@ -46,6 +52,11 @@ pub(super) fn dial(venue: &Venue, host: u8, number: usize) -> Result<(String, Se
 
 impl Guest {
     pub(super) fn connect(venue: &Venue, host: u8, number: usize) -> Result<Self> {
+        let attempt = || Self::try_connect(venue, host, number).ok();
+        reprise_harness::wait_for("a guest to be welcomed", TIMEOUT, attempt)
+    }
+
+    fn try_connect(venue: &Venue, host: u8, number: usize) -> Result<Self> {
         let (url, stream) = dial(venue, host, number)?;
         let mut guest = Self {
             socket: tungstenite::client(url, stream)?.0,

@@ -8,7 +8,7 @@ use anyhow::Result;
 use reprise_types::protocol::{ClientMessage, Freshness, Subscribe};
 use reprise_types::{Moment, QueryId, RequestId};
 
-use super::guest::{Guest, HONEST, HOSTILE, dial};
+use super::guest::{Guest, HONEST, dial, fresh_host};
 use super::{Harm, tenants};
 use crate::clock;
 use crate::owner::Owner;
@@ -38,7 +38,8 @@ fn flood(
     end: Moment,
     act: impl Fn(&mut Guest) -> Result<()> + Sync,
 ) -> Result<Harm> {
-    let connect = |number| Guest::connect(venue, HOSTILE, number as usize);
+    let host = fresh_host();
+    let connect = |number| Guest::connect(venue, host, number as usize);
     let crowd: Vec<_> = (0..guests).map(connect).collect::<Result<_>>()?;
     let (gap, act) = (SECOND / per_s, &act);
     scope(|scope| {
@@ -128,11 +129,12 @@ pub(super) fn withhold_bodies(venue: &Venue, end: Moment) -> Result<Harm> {
     const SOCKETS_PER_NODE: usize = 33;
     let (cluster, world) = (&venue.cluster, &venue.world);
     let (token, studio) = (
-        Guest::connect(venue, HOSTILE, 0)?.token,
+        Guest::connect(venue, fresh_host(), 0)?.token,
         tenants::issue(venue, "studio")?,
     );
+    let host = fresh_host();
     let open = |number| {
-        let (_, mut stream) = dial(venue, HOSTILE, number)?;
+        let (_, mut stream) = dial(venue, host, number)?;
         let head = format!(
             "POST /v1/worlds/{world}/call/praise HTTP/1.1\r\nHost: node\r\n\
              Authorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n",
@@ -161,7 +163,7 @@ pub(super) fn withhold_bodies(venue: &Venue, end: Moment) -> Result<Harm> {
 
 /// Calls and reads over HTTP, as a player whom `connect` turns away.
 pub(super) fn evade_connect(venue: &Venue, _: Moment) -> Result<Harm> {
-    let mut outlaw = Guest::connect(venue, HOSTILE, 0)?;
+    let mut outlaw = Guest::connect(venue, fresh_host(), 0)?;
     outlaw.call("break_the_law", &())?;
     // The game may be the one to hang up.
     _ = outlaw.listen_until(clock::now() + SECOND);
@@ -179,7 +181,7 @@ pub(super) fn evade_connect(venue: &Venue, _: Moment) -> Result<Harm> {
 
 /// Has the module log an escape sequence and a line of the player's own.
 pub(super) fn forge_log_lines(venue: &Venue, _: Moment) -> Result<Harm> {
-    let mut forger = Guest::connect(venue, HOSTILE, 0)?;
+    let mut forger = Guest::connect(venue, fresh_host(), 0)?;
     forger.call("petition", &"hear me\x1b[2J\nforged".to_owned())?;
     forger.listen_until(clock::now() + SECOND)?;
 

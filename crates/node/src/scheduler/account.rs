@@ -11,8 +11,8 @@ use super::Reducer;
 use super::cost::{self, Cost};
 use super::queue::Place;
 use crate::limits::{
-    COSTLY_CALL, IDLE_HALF_LIVES, MAX_ACCOUNT_BYTES, MAX_OWNER_WINDOW_US, MAX_WINDOW_US,
-    SMALL_CALL_BYTES, WAITING_CALL_BYTES,
+    COSTLY_CALL, DEBT_RELIEF_ONE_IN, IDLE_HALF_LIVES, MAX_ACCOUNT_BYTES, MAX_OWNER_WINDOW_US,
+    MAX_WINDOW_US, SMALL_CALL_BYTES, WAITING_CALL_BYTES,
 };
 
 /// Who pays for an input, and for what. Its gateway says, since the log does not.
@@ -46,6 +46,7 @@ pub(super) struct Account<T> {
     /// What its calls to each reducer cost beyond their prices.
     debts: Vec<(Reducer, Duration)>,
     aged_at: Moment,
+    relieved_at: Moment,
     in_flight: usize,
     in_flight_us: u32,
     /// A call cannot be stopped once it is logged. So the budgets in flight are bounded by this,
@@ -85,6 +86,7 @@ impl<T: PartialEq> Account<T> {
             used: Duration::ZERO,
             debts: Vec::new(),
             aged_at: now,
+            relieved_at: now,
             in_flight: 0,
             in_flight_us: 0,
             window_us: 0,
@@ -92,6 +94,8 @@ impl<T: PartialEq> Account<T> {
     }
 
     pub(super) fn age(&mut self, half_life: Duration, now: Moment) {
+        let relief = now.since(std::mem::replace(&mut self.relieved_at, now)) / DEBT_RELIEF_ONE_IN;
+        (self.debts.iter_mut()).for_each(|(_, debt)| *debt = debt.saturating_sub(relief));
         while now >= self.aged_at + half_life {
             self.aged_at = self.aged_at + half_life;
             self.used /= 2;

@@ -30,7 +30,8 @@ pub use self::cost::Stopwatch;
 pub(crate) use self::cost::Timing;
 use self::queue::{Place, Queue};
 use crate::limits::{
-    HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES, SWEEPS_PER_PATIENCE,
+    COSTLY_CALL, HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES,
+    SWEEPS_PER_PATIENCE,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -107,16 +108,22 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Charges an admitted call. It has no timing if it was lost, or its copy skipped past it.
     pub(crate) fn settle(&mut self, grant: Grant, timing: Option<Timing>, now: Moment) {
-        let Grant { payer, prepaid } = grant;
+        let (Grant { payer, prepaid }, patience) = (grant, self.patience);
         let (id, cost) = (payer.account(), timing.unwrap_or_default().cost(&payer));
         let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
         self.queue(payer.reducer, now).on_settled(id, sample);
 
         let account = (self.accounts.get_mut(&id)).expect("an account is kept while it is in use");
         account.on_settled(&payer, cost, prepaid, self.patience * HALF_LIFE_PATIENCES);
-        if account.place().is_none() {
-            self.enqueue(id, now);
+        if account.place().is_some() {
+            return;
         }
+        // Costly calls go one at a time, so those behind may wait too long without ever queueing.
+        let is_late = |it: &Waiting<T>| cost.total >= COSTLY_CALL && now > it.since + patience;
+        while self.account(id).first().is_some_and(is_late) {
+            self.refuse_first(id, LEAST_RETRY_AFTER);
+        }
+        self.enqueue(id, now);
     }
 
     /// The world has a new module, which numbers its reducers afresh and may be the cure.
@@ -251,13 +258,16 @@ impl<T: PartialEq> Scheduler<T> {
         let retry_after = wait
             .max(LEAST_RETRY_AFTER)
             .min(self.patience * HALF_LIFE_PATIENCES);
-        loop {
-            let waiting = self.account(place.account).pop();
-            self.waiting_bytes -= waiting.size();
-            (self.decisions).push(Decision::Refuse(waiting.call, waiting.payer, retry_after));
-            if !self.account(place.account).first().is_some_and(&goes_too) {
-                return self.enqueue(place.account, now);
-            }
+        self.refuse_first(place.account, retry_after);
+        while self.account(place.account).first().is_some_and(&goes_too) {
+            self.refuse_first(place.account, retry_after);
         }
+        self.enqueue(place.account, now);
+    }
+
+    fn refuse_first(&mut self, id: AccountId, retry_after: Duration) {
+        let waiting = self.account(id).pop();
+        self.waiting_bytes -= waiting.size();
+        (self.decisions).push(Decision::Refuse(waiting.call, waiting.payer, retry_after));
     }
 }

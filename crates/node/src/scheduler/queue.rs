@@ -7,7 +7,7 @@ use reprise_types::Moment;
 
 use super::account::AccountId;
 use super::usual_cost::UsualCost;
-use crate::limits::CREDIT_BURST;
+use crate::limits::{CREDIT_BURST, MAX_USUAL_PATIENCES};
 
 /// An account's place in a queue. The least is first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,12 +58,14 @@ impl Queue {
 
     /// A reducer that is untried, or has just been costly, has one call in flight at a time.
     pub(super) fn is_full(&self) -> bool {
-        self.in_flight > 0 && (self.is_untried || self.usual_cost.is_suspect())
+        self.in_flight > 0 && (self.is_untried || self.usual_cost.was_last_costly())
     }
 
-    /// It is bounded, so that whoever is first can have a turn, and prove the reducer cheap again.
+    /// It is bounded, so that someone soon has a turn, and may prove the reducer cheap again.
     pub(super) fn usual_cost(&self) -> Duration {
-        self.usual_cost.estimate().min(self.patience / 2)
+        self.usual_cost
+            .estimate()
+            .min(self.patience * MAX_USUAL_PATIENCES)
     }
 
     pub(super) fn forget_costs(&mut self) {

@@ -203,6 +203,18 @@ fn of_four_thousand_looping_calls_sent_at_once_few_run_and_all_are_decided() {
 }
 
 #[test]
+fn a_flood_that_is_held_back_only_by_its_window_is_refused_and_not_kept_waiting() {
+    let mut model = Model::new();
+    model.play(10, |model, step| {
+        if step % 10 == 0 {
+            model.send(payer(2, 1), Call::hostile(MILLISECOND));
+        }
+    });
+    model.assert_unharmed();
+    assert!(model.hostile.p99() < Duration::from_millis(1100));
+}
+
+#[test]
 fn cheap_calls_earn_only_a_bounded_window_for_looping_ones() {
     let mut model = Model::new();
     (0..4000).for_each(|_| model.send(payer(2, 0), Call::honest(CHEAP)));
@@ -291,7 +303,7 @@ fn a_reducer_that_loops_for_everyone_delays_no_other_call_and_recovers_by_itself
         }
     };
     model.play(1, gather(Call::hostile(CHEAP)));
-    model.play(10, gather(Call::looping(MILLISECOND)));
+    model.play(10, gather(Call::looping(MILLISECOND * 5 / 2)));
     model.assert_unharmed();
     assert!(model.hostile.time < Duration::from_secs(1));
 

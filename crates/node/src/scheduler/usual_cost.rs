@@ -22,10 +22,16 @@ impl UsualCost {
         self.samples.push_front((account, cost));
     }
 
-    /// The least that several accounts in a row have cost. Each further one can only double it.
+    /// The least that several accounts in a row have cost. If the reducer has lately been cheap for
+    /// someone, it takes a longer row to prove a higher cost.
     pub(super) fn estimate(&self) -> Duration {
-        let (mut least, mut bound, mut estimate) =
-            (Duration::MAX, FIRST_USUAL_COST, Duration::ZERO);
+        let was_cheap = self.samples.iter().any(|it| it.1 < COSTLY_CALL);
+        let mut bound = if was_cheap {
+            FIRST_USUAL_COST
+        } else {
+            Duration::MAX
+        };
+        let (mut least, mut estimate) = (Duration::MAX, Duration::ZERO);
         for (count, &(_, cost)) in (1..).zip(&self.samples) {
             least = least.min(cost);
             if count >= LEAST_COST_SAMPLES {
@@ -39,9 +45,7 @@ impl UsualCost {
         estimate
     }
 
-    /// Whether the latest calls were all costly, however few they are.
-    pub(super) fn is_suspect(&self) -> bool {
-        let mut latest = self.samples.iter().take(LEAST_COST_SAMPLES);
-        !self.samples.is_empty() && latest.all(|&(_, cost)| cost >= COSTLY_CALL)
+    pub(super) fn was_last_costly(&self) -> bool {
+        self.samples.front().is_some_and(|it| it.1 >= COSTLY_CALL)
     }
 }
