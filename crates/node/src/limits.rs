@@ -35,8 +35,8 @@ pub(crate) const FREE_BYTES: usize = 128;
 /// It takes this many accounts in a row to show that a reducer is usually as costly as this...
 pub(crate) const LEAST_COST_SAMPLES: usize = 3;
 pub(crate) const FIRST_USUAL_COST: Duration = Duration::from_millis(1);
-/// ...and this many are remembered.
-pub(crate) const COST_SAMPLES: usize = 12;
+/// ...and each further one, up to this many, can show four times as much.
+pub(crate) const COST_SAMPLES: usize = 9;
 /// The most that a reducer's usual cost is taken to be, in `Tuning::call_patience`.
 pub(crate) const MAX_USUAL_PATIENCES: u32 = 2;
 /// A debt also shrinks by one part in this many of the time that passes.

@@ -22,15 +22,9 @@ impl UsualCost {
         self.samples.push_front((account, cost));
     }
 
-    /// The least that several accounts in a row have cost. If the reducer has lately been cheap for
-    /// someone, it takes a longer row to prove a higher cost.
+    /// The least that several accounts in a row have cost. It takes a longer row to prove more.
     pub(super) fn estimate(&self) -> Duration {
-        let was_cheap = self.samples.iter().any(|it| it.1 < COSTLY_CALL);
-        let mut bound = if was_cheap {
-            FIRST_USUAL_COST
-        } else {
-            Duration::MAX
-        };
+        let mut bound = FIRST_USUAL_COST;
         let (mut least, mut estimate) = (Duration::MAX, Duration::ZERO);
         for (count, &(_, cost)) in (1..).zip(&self.samples) {
             least = least.min(cost);
@@ -39,7 +33,7 @@ impl UsualCost {
                 if least <= bound {
                     break;
                 }
-                bound *= 2;
+                bound *= 4;
             }
         }
         estimate
