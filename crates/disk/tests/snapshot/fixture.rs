@@ -107,7 +107,7 @@ fn write_the_fixture() {
     let fill = Action::Invoke(invocation("fill", 300u32));
     apply(
         &mut world,
-        vec![Input::Ration(Box::default()), ask(1, publish), ask(2, fill)],
+        vec![Input::DefaultQuota(32 << 30), ask(1, publish), ask(2, fill)],
     );
     let first = save(&mut world, 1, None);
 
