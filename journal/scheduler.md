@@ -1,0 +1,73 @@
+# One scheduler, by measured time
+
+## The problem
+
+[Tabs](throttling.md) kept debts in the world's state, in metered work, for callers and for crowds of them. Three attacks on a
+running cluster went round them:
+
+- 100 guests of one address made the reducer that lets players in use up its budget. All newcomers shared a tab, so half of the
+  honest ones were refused.
+- One guest multiplied subnormal floats, where 1 ms of metered work takes 60 ms. The honest p99 was 18 s, with no throttle.
+- One guest sent failing calls of 300 kB. Bytes were on no tab, and another world's p99 went from 10 to 54 ms.
+
+Real time cannot be in replicated state, since no two copies agree on it. But the order of inputs is chosen before they are
+logged, so the primary can use it there. [LIMITS.md](../docs/LIMITS.md#taking-turns) has the rules that came of this.
+
+## Options
+
+Only the last was built. The others failed on paper, mostly against `runaway`.
+
+| Option | Why not |
+|---|---|
+| Plain fair queueing by identity | When `gather` loops, 5,000 players each ask for a modest 0.7 ms a second, and together for 3.6 threads. And with the thread always full of 10 ms calls, everyone waits for one |
+| A token bucket for each identity | The same crowd passes it, and identities multiply it |
+| A shared bucket for costly calls, charged afterwards | One 60 ms call leaves a debt that the next honest caller waits out |
+| One queue for all reducers | A looping reducer's callers have used least, so they starve a busy player's cheap calls |
+| **A queue for each reducer, where a call is paid for before it runs** | A debtor saves up at the back while others pass. The cost grows with the square of the time, so long calls are rare |
+
+Refusals go through the log. A message back to the gateway would be cheaper, but a repeat of the call might still run, and the
+session's next call would wait for one that never came.
+
+## Wrong guesses
+
+- **"A reducer usually costs the least of its last four callers."** A test against a model of the log showed that one attacker who
+  called first set the price for everyone: 2,489 honest calls were refused. It now takes a row of accounts, and a longer one for a
+  higher price. We later let three accounts prove any price for a reducer that had never been cheap, to stop long loops sooner.
+  Six attackers then had 41 honest calls refused, and that was taken out again.
+- **"A call has waited too long a second after it came."** In the simulator 40 of 200 seeds refused calls for that, and only 12 had
+  one that lacked credit. They had been waiting for the log. Only time in a queue counts now.
+- **That alone was wrong too.** A flood of 1 ms calls goes one at a time and never queues, so its backlog grew until a new guest of
+  the same address could not sign in within 5 s. Calls behind a costly one are now judged by their whole wait.
+- **"Three costly calls are soon enough to slow a reducer."** When `gather` began to loop, the others' p99 was 52 ms over 10 s. We
+  reckoned that some 50 loops had been logged by then. One costly call now suffices, and it was 7.8 ms over 15 s.
+- **"Debts need only halve."** In the same run 152 gathers were refused after the cure, probably by those whose calls had looped and
+  who all had to pay through one queue. With debts that also shrink by a fiftieth of the time, none was.
+
+## Measured
+
+One run each, on three nodes and an idle 32-core EPYC virtual machine, with 5,000 players and 0.1 GB. A loop takes over twice its
+budget there. That processor is not slow at subnormal floats, so that attack at its full 60 times is tested only against the model.
+
+| | Others' p99, ms | Neighbour's p99, ms | Honest calls refused |
+|---|---|---|---|
+| `hostile`: calm | 6.4 | 6.0 | 0 |
+| Huge names | 8.6 | 8.7 | 0 |
+| Floats | 8.3 | 6.7 | 0 |
+| Large failing calls | 7.4 | 6.9 | 0 |
+| `runaway`: one loop a second | 5.9 | | 0 |
+| Every gather loops | 7.8 | | 0 |
+| 300 guests loop for 10 ms | **29.7** | | 0 |
+
+The last misses its target of 15 ms. 16 long loops ran in 15 s, of about 23 ms each, where tabs let 10 run on another machine. Nine of
+the 16 are the evidence that the reducer is costly for everyone. That is the price of letting no few accounts shut a reducer.
+
+`transfer` gave 424,000 a second with a p99 of 10.2 ms, against 431,000 and 11.5 ms for `d455708` on the same machine. `overload`,
+before the last three changes above, had a goodput of 0.98, recovered in 1 s, and took 1.24 times the memory.
+
+## What it gave up
+
+Tabs could stop calls that were already in the log, and this cannot. A window for each account bounds them, but cheap calls
+can earn a window that loops then spend. A rule in the world that skips a session's calls after one uses up its budget would close that.
+
+Timers are still held back inside the world, by a pause for each reducer, because a tick does not say which timers it will fire.
+Once it names a reducer, it can be an account's call like any other, and the pauses can go.
