@@ -297,7 +297,7 @@ fn a_reducer_that_loops_for_everyone_delays_no_other_call_and_recovers_by_itself
     let mut model = Model::new();
     let gather = |call| {
         move |model: &mut Model, step: u32| {
-            if step % 3 == 0 {
+            if step.is_multiple_of(3) {
                 model.send_from_anyone(1, call);
             }
         }

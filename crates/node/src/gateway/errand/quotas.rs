@@ -86,7 +86,9 @@ impl Errand {
         };
         match self.kind {
             RequestKind::SetQuota { .. } => *world == WorldId::DIRECTORY,
-            _ => matches!(input, Input::Keyed(it) if matches!(it.action, Action::SetQuota(_))),
+            _ => {
+                matches!(&input.input, Input::Keyed(it) if matches!(it.action, Action::SetQuota(_)))
+            }
         }
     }
 }
