@@ -60,13 +60,14 @@ budget there. That processor is not slow at subnormal floats, so that attack at 
 
 The last misses its target of 15 ms. 16 long loops ran in 15 s, of about 23 ms each, where tabs let 10 run on another machine. Nine of
 the 16 are the evidence that the reducer is costly for everyone. That is the price of letting no few accounts shut a reducer.
+We have no figure for `d455708` on this machine: twice its run had not ended when we stopped it, after 150 and 160 s.
 
 `transfer` gave 424,000 a second with a p99 of 10.2 ms, against 431,000 and 11.5 ms for `d455708` on the same machine. `overload`,
 before the last three changes above, had a goodput of 0.98, recovered in 1 s, and took 1.24 times the memory.
 
 ## What it gave up
 
-Tabs could stop calls that were already in the log, and this cannot. A window for each account bounds them, but cheap calls
+It is about 850 lines, where tabs and bars were about 500. Tabs could stop calls that were already in the log, and this cannot. A window for each account bounds them, but cheap calls
 can earn a window that loops then spend. A rule in the world that skips a session's calls after one uses up its budget would close that.
 
 Timers are still held back inside the world, by a pause for each reducer, because a tick does not say which timers it will fire.
