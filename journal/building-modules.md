@@ -34,3 +34,14 @@ to get wrong, and natively it is a plain library: Clippy checks it, and clients 
 
 That machine had Debian's packages already and no rustup server, so the steps that install things, here
 and in `./x`, have been read but never run.
+
+## One project's code, published as another's
+
+Every new project's library is named `game`, and Cargo names a `cdylib` without a hash. With a shared
+`CARGO_TARGET_DIR`, the second project overwrote `game.wasm`. Cargo still took the first for fresh, so
+we read the wrong file and published it. Our own tests never had two projects.
+
+Naming the library after the project is not enough. Two checkouts of one game have one name, and Cargo
+tells packages apart by their paths within the workspace, so it also shares their fingerprints. A folder
+for each package is safe, but this repository would compile the SDK once for each of its modules. So
+each workspace has an output folder, and a member whose library's name is not unique has its own.

@@ -16,6 +16,10 @@ The crates are not on crates.io, and a binary may be far from the source that it
 | Unpacked in the project, and committed | Goes stale when the binary is upgraded |
 | **Unpacked in `.reprise/`, ignored by Git, and put right by every build** | After a fresh clone, `cargo test` works only once `reprise` has built the module |
 
+We later changed our minds. A fresh clone failed `cargo check`, and so did every editor and CI job, which
+is worse than a stale copy. The folder is now committed and is still put right by every build, so an
+upgrade of the binary shows as a change to commit.
+
 The build script follows the manifests from `reprise-module` and `reprise-testing`, so the list of crates
 cannot go stale. The project also gets this repository's lock file, and so versions that were tested.
 

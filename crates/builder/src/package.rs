@@ -1,5 +1,6 @@
 //! What Cargo knows about a module's folder.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -11,7 +12,8 @@ use crate::toolchain::TARGET;
 
 pub(crate) struct Package {
     pub(crate) folder: PathBuf,
-    /// Apart from native builds, whose flags and perhaps whose compiler differ.
+    /// Apart from native builds, whose flags and perhaps whose compiler differ, and from any other
+    /// project's.
     pub(crate) output: PathBuf,
     /// Folders outside the workspace that sources come from, each with a name to show instead.
     pub(crate) sources: Vec<(PathBuf, String)>,
@@ -58,11 +60,9 @@ impl Package {
         let member = (metadata.packages.iter())
             .find(|member| member.manifest_path == manifest)
             .with_context(|| format!("{} declares no package", manifest.display()))?;
-        let library = (member.targets.iter())
-            .find(|target| target.kind.iter().any(|kind| kind.ends_with("lib")))
-            .with_context(|| {
-                format!("a module is a library: add {}/src/lib.rs", folder.display())
-            })?;
+        let library = member.library().with_context(|| {
+            format!("a module is a library: add {}/src/lib.rs", folder.display())
+        })?;
 
         // Cargo already names the workspace's own files by relative paths.
         let sources = (member.dependencies.iter())
@@ -70,8 +70,8 @@ impl Package {
             .filter(|(path, _)| !path.starts_with(&metadata.workspace_root));
         Ok(Self {
             sources: sources.collect(),
-            library: library.name.replace('-', "_"),
-            output: metadata.target_directory.join("modules"),
+            output: metadata.output(&folder, &library),
+            library,
             folder,
         })
     }
@@ -79,6 +79,28 @@ impl Package {
     pub(crate) fn wasm_path(&self) -> PathBuf {
         let file = format!("{}.wasm", self.library);
         self.output.join(TARGET).join("release").join(file)
+    }
+}
+
+impl Metadata {
+    /// Cargo names what it builds after the library, and tells packages apart only by their paths
+    /// within the workspace. So a folder is shared only by the members of one workspace whose
+    /// libraries have different names, however `CARGO_TARGET_DIR` is set.
+    fn output(&self, folder: &Path, library: &str) -> PathBuf {
+        let libraries = self.packages.iter().filter_map(Member::library);
+        let owner = match libraries.filter(|it| it == library).count() {
+            1 => &self.workspace_root,
+            _ => folder,
+        };
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(owner);
+        self.target_directory.join(format!("modules/{hash:016x}"))
+    }
+}
+
+impl Member {
+    fn library(&self) -> Option<String> {
+        let is_library = |it: &&Target| it.kind.iter().any(|kind| kind.ends_with("lib"));
+        Some(self.targets.iter().find(is_library)?.name.replace('-', "_"))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod api;
 mod backup;
+mod build;
 mod cluster;
 mod completions;
 mod fleet;
@@ -54,6 +55,8 @@ enum Command {
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Build a module, and write it to a file
+    Build(build::Build),
     /// Build a module, and create a world with it or upgrade worlds that are being played
     Publish(publish::Publish),
     /// Write typed bindings for a module, and the client that they need
@@ -114,6 +117,7 @@ impl Command {
             Self::Dev(dev) => dev.run(output),
             Self::Node(node) => node.run(output),
             Self::Cluster(command) => command.run(output),
+            Self::Build(build) => build.run(output),
             Self::Publish(publish) => publish.run(output),
             Self::Generate(generate) => generate.run(output),
             Self::Call(call) => call.run(output),
@@ -136,7 +140,10 @@ impl Command {
             Self::Import(import) => import.run(output),
             Self::Copy(command) => command.run(output),
             Self::Token(command) => command.run(output),
-            Self::Sim(sim) => sim.run(output.json),
+            Self::Sim(sim) => {
+                sim.module.as_deref().map_or(Ok(()), project::refresh_sdk)?;
+                sim.run(output.json)
+            }
             Self::Completions(completions) => completions.run(Arguments::command()),
         }
     }

@@ -38,7 +38,7 @@ pub struct Command {
     workload: Option<String>,
     /// Play your own module (a folder or a .wasm), with made-up calls and its invariant reducers
     #[arg(long, value_name = "PATH", conflicts_with = "workload")]
-    module: Option<PathBuf>,
+    pub module: Option<PathBuf>,
     /// Write a page that draws the seed's nodes, epochs and faults over time
     #[arg(long, value_name = "FILE", requires = "seed")]
     trace: Option<PathBuf>,

@@ -1,7 +1,7 @@
 //! A studio's project: the folder that `reprise new` makes and `reprise dev` runs.
 //!
-//! All that the binary keeps there is under `.reprise/`, which can be deleted at any time: the SDK
-//! that goes with this release, and the local cluster.
+//! All that the binary keeps there is under `.reprise/`: the local cluster, which Git ignores, and
+//! the SDK that goes with this release, which is committed so that Cargo alone can build a clone.
 
 mod dev;
 pub(crate) mod local;

@@ -32,6 +32,8 @@ struct Reader {
 #[test]
 fn the_tutorial_leads_from_an_empty_folder_to_two_tabs_that_share_a_changing_world() {
     let home = TempDir::new().unwrap();
+    // Each run is another project, whose module is built apart from the last one's.
+    _ = fs::remove_dir_all(Path::new(env!("CARGO_TARGET_TMPDIR")).join("tutorial/modules"));
     let mut reader = Reader {
         tabs: None,
         dev: None,
