@@ -3,7 +3,7 @@
 use reprise_types::{Field, Index, Reducer, Schema, Table, TableKind, Trigger, Type, Visibility};
 use serde::Serialize;
 
-use crate::names::{Scope, TypeNames, pascal_case};
+use crate::names::{Named, Scope, TypeNames, pascal_case};
 use crate::{Audience, Dialect, Role};
 
 #[derive(Serialize)]
@@ -84,9 +84,10 @@ impl Model {
         let tables = tables.iter().zip(rows);
         let tables = tables.map(|(table, row)| (table, speller.table(table, row)));
         let (events, tables): (Vec<_>, _) = tables.partition(|it| it.0.kind == TableKind::Events);
-        let shapes = |wanted: fn(&Type) -> bool| {
-            let named = speller.names.named.iter().filter(|(_, ty)| wanted(ty));
-            named.map(|(name, ty)| speller.shape(name, ty)).collect()
+        let named = speller.names.named.clone();
+        let mut shapes = |wanted: fn(&Type) -> bool| {
+            let named = named.iter().filter(|it| wanted(&it.ty));
+            named.map(|it| speller.shape(it)).collect()
         };
         Self {
             structs: shapes(|ty| matches!(ty, Type::Struct(_))),
@@ -128,6 +129,7 @@ fn name_types(
         names.visit(&table.name, &row(table));
     }
     for reducer in reducers {
+        names.reducer = Some(reducer.name.clone());
         for Field { name, ty } in &reducer.parameters {
             names.visit(&format!("{}_{name}", reducer.name), ty);
         }
@@ -142,7 +144,8 @@ struct Speller<'a> {
 }
 
 impl Speller<'_> {
-    fn shape(&self, name: &str, ty: &Type) -> Shape {
+    fn shape(&mut self, Named { name, ty, reducer }: &Named) -> Shape {
+        self.names.reducer.clone_from(reducer);
         let (parts, role) = match ty {
             Type::Enum(variants) => (variants, Role::Variant),
             Type::Struct(fields) => (fields, Role::Field),
@@ -158,6 +161,7 @@ impl Speller<'_> {
     }
 
     fn table(&mut self, table: &Table, row: String) -> TableModel {
+        self.names.reducer = None;
         let title = pascal_case(&table.name);
         let columns = self.members(&table.columns, Role::Field, &row);
         let parameters = self.members(&table.columns, Role::Parameter, "");
@@ -188,7 +192,8 @@ impl Speller<'_> {
         }
     }
 
-    fn reducer(&self, reducer: &Reducer) -> ReducerModel {
+    fn reducer(&mut self, reducer: &Reducer) -> ReducerModel {
+        self.names.reducer = Some(reducer.name.clone());
         let returns = Field::new("value", reducer.returns.clone());
         ReducerModel {
             name: reducer.name.clone(),

@@ -1,7 +1,9 @@
 //! Names for a schema's structs and enums.
 //!
 //! A schema knows them only by their shapes, so each is named after the first place that it is
-//! used: `ItemKind` for the column `item.kind`, and `GatherResult` for what `gather` returns.
+//! used: `ItemKind` for the column `item.kind`, and `GatherResult` for what `gather` returns. A reducer
+//! shares the tables' types, and never another reducer's: two that happen to have one shape are
+//! unrelated, and adding one must not rename the other's.
 
 use heck::ToUpperCamelCase;
 use reprise_types::Type;
@@ -27,7 +29,17 @@ impl Scope {
 pub(crate) struct TypeNames {
     pub(crate) scope: Scope,
     /// In the order that they were met.
-    pub(crate) named: Vec<(String, Type)>,
+    pub(crate) named: Vec<Named>,
+    /// The reducer whose types are being named or looked up, if it is not the tables'.
+    pub(crate) reducer: Option<String>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Named {
+    pub(crate) name: String,
+    pub(crate) ty: Type,
+    /// The only reducer that uses it, or `None` for a type of the tables.
+    pub(crate) reducer: Option<String>,
 }
 
 impl TypeNames {
@@ -35,13 +47,18 @@ impl TypeNames {
         Self {
             scope: Scope::without(reserved),
             named: Vec::new(),
+            reducer: None,
         }
     }
 
     /// Names a struct or an enum, even if another of its shape has a name. Its parts get none yet.
     pub(crate) fn add(&mut self, place: &str, ty: &Type) -> String {
         let name = self.scope.claim(pascal_case(place));
-        self.named.push((name.clone(), ty.clone()));
+        self.named.push(Named {
+            name: name.clone(),
+            ty: ty.clone(),
+            reducer: self.reducer.clone(),
+        });
         name
     }
 
@@ -66,8 +83,9 @@ impl TypeNames {
     }
 
     fn find(&self, ty: &Type) -> Option<&str> {
-        let (name, _) = self.named.iter().find(|(_, named)| named == ty)?;
-        Some(name)
+        let is_in_scope = |it: &&Named| it.reducer.is_none() || it.reducer == self.reducer;
+        let mut in_scope = self.named.iter().filter(is_in_scope);
+        Some(&in_scope.find(|it| it.ty == *ty)?.name)
     }
 }
 

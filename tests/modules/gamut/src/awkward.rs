@@ -47,3 +47,24 @@ fn reducers(
     _ = (client, r#in);
     Ok(new)
 }
+
+/// `dig` and `fish` both return this, and each must have it under a name of its own.
+#[derive(Data, Default)]
+struct Haul {
+    finds: Vec<Find>,
+}
+
+#[derive(Data)]
+struct Find {
+    weight: u16,
+}
+
+#[reducer]
+fn dig(_tx: &mut Tx) -> Result<Haul> {
+    Ok(Haul::default())
+}
+
+#[reducer]
+fn fish(_tx: &mut Tx) -> Result<Haul> {
+    Ok(Haul::default())
+}

@@ -4,10 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{self, Command};
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use reprise_types::{ErrorCode, wire};
 
-use crate::rig::{repository, run};
+use crate::rig::{assert_says, repository, run};
 
 pub(super) fn typescript_player() -> Command {
     static FOLDER: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -33,8 +34,9 @@ pub(super) fn csharp_player() -> Command {
 }
 
 fn generate(language: &str) -> PathBuf {
-    // Some test runners give each test a process of its own.
-    let name = format!("bindings/{}-{language}", process::id());
+    // Some test runners give each test a process of its own, and others a thread.
+    static CALLS: AtomicUsize = AtomicUsize::new(0);
+    let name = format!("bindings/{}-{}", process::id(), CALLS.fetch_add(1, Relaxed));
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
     _ = fs::remove_dir_all(&folder);
     let mut command = Command::new(env!("CARGO_BIN_EXE_reprise"));
@@ -75,5 +77,28 @@ fn every_client_lists_every_error_code_in_order() {
         let source = fs::read_to_string(repository(path)).unwrap();
         let source: String = source.split_whitespace().collect();
         assert!(source.contains(&list), "{path} should list {list}");
+    }
+}
+
+/// All three players are compiled against these bindings.
+#[test]
+fn reducers_whose_results_have_one_shape_each_get_types_of_their_own() {
+    let read = |language, file| fs::read_to_string(generate(language).join(file)).unwrap();
+    let languages = [
+        (read("rust", "world.rs"), ["fn dig(", "fn fish("]),
+        (
+            read("typescript", "world.d.ts"),
+            ["readonly dig:", "readonly fish:"],
+        ),
+        (read("csharp", "World.cs"), ["> Dig(", "> Fish("]),
+    ];
+    for (text, reducers) in languages {
+        for (reducer, result) in reducers.into_iter().zip(["DigResult", "FishResult"]) {
+            assert_says(
+                text.lines().find(|it| it.contains(reducer)).unwrap(),
+                result,
+            );
+            assert_says(&text, &format!("{result}Finds"));
+        }
     }
 }

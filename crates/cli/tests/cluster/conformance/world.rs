@@ -36,6 +36,8 @@ impl typed::Bindings for Tables {
         ],
         reducers: &[
             ("bump", "{} -> u64"),
+            ("dig", "{} -> {finds: list<{weight: u16}>}"),
+            ("fish", "{} -> {finds: list<{weight: u16}>}"),
             ("place", "{tag: u32, zone: u32, worth: i64} -> {}"),
             ("reducers", "{new: option<(Value: u8 | Packing: {task: option<{}>} | WorldValue)>, client: list<u8>, in} -> option<(Value: u8 | Packing: {task: option<{}>} | WorldValue)>"),
             ("store", "{id: u32, sample: {id: u32, class: bool, byte: u8, short: u16, long: u64, tiny: i8, small: i16, int: i32, large: i64, float: f32, double: f64, type: string, blob: bytes, sample: identity, time: timestamp, span: duration, maybe: option<u32>, note: option<string>, mood: (Calm | Wild), figure: (Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>), pair: {0: u8, 1: option<(Calm | Wild)>}, grid: list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)>>>}} -> {id: u32, class: bool, byte: u8, short: u16, long: u64, tiny: i8, small: i16, int: i32, large: i64, float: f32, double: f64, type: string, blob: bytes, sample: identity, time: timestamp, span: duration, maybe: option<u32>, note: option<string>, mood: (Calm | Wild), figure: (Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>), pair: {0: u8, 1: option<(Calm | Wild)>}, grid: list<list<option<(Nothing | Circle: u32 | Path: list<{x: f32, y: f32}>)>>>}"),
@@ -68,6 +70,14 @@ impl std::convert::From<typed::Caller> for Reducers {
 impl Reducers {
     pub fn bump(&self) -> typed::Call<u64> {
         self.0.call("bump", &[])
+    }
+
+    pub fn dig(&self) -> typed::Call<DigResult> {
+        self.0.call("dig", &[])
+    }
+
+    pub fn fish(&self) -> typed::Call<FishResult> {
+        self.0.call("fish", &[])
     }
 
     pub fn place(&self, tag: u32, zone: u32, worth: i64) -> typed::Call<()> {
@@ -570,6 +580,30 @@ pub struct SampleFigurePath {
 pub struct SamplePair {
     pub item_0: u8,
     pub item_1: Option<SampleMood>,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct DigResult {
+    pub finds: Vec<DigResultFinds>,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct DigResultFinds {
+    pub weight: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct FishResult {
+    pub finds: Vec<FishResultFinds>,
+}
+
+#[derive(Clone, Debug, PartialEq, typed::Data)]
+#[data(crate = types)]
+pub struct FishResultFinds {
+    pub weight: u16,
 }
 
 #[derive(Clone, Copy, Eq, Hash, Debug, PartialEq, typed::Data)]
