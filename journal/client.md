@@ -59,3 +59,20 @@ the nodes onto two cores for 15 s then gave 23,814 moves, 194,804 misses and not
 of 2.6. Reading the code showed a likely cause: after one refused step, all those sent behind it are too
 far, and each failure sent the player back to start again, spoiling the fresh start as well. Now only a
 step sent after the last restart can cause another.
+
+## A refusal that was lost
+
+A node refuses call 5, lets call 6 through, and the connection breaks before the client reads either
+answer. It repeats both, and the world says of 5 that it is `superseded`. The protocol lists that code
+as final, so a game gave up on a call that had only met a busy moment. Our own benchmark had learned to
+excuse it, which hid the fault.
+
+| Option | Against |
+|---|---|
+| Send the call again under a new number | It runs after call 6. A step that is replayed late walks the player backwards, and calls are promised to run in order |
+| Log each refusal, so that a repeat gets the real reason | A node refuses calls because the log is too busy |
+| Let no call pass a refused one until the client has heard | One refusal stalls a session for a round trip, and every client must learn a new rule |
+| **The client reports `unavailable`** | The first reason is lost. If that was final, the game learns so on its next try |
+
+With the last, the game sees what it would have seen had the connection held: a passing refusal, of a
+call that never runs. The simulator and the benchmark now fail if a game is ever shown `superseded`.

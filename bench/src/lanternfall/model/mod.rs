@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use reprise_client::Verdict;
-use reprise_types::{ErrorCode, FailureKind, Identity, Moment, Position};
+use reprise_types::{FailureKind, Identity, Moment, Position};
 use rustc_hash::FxHashMap;
 
 use super::action::Action;
@@ -208,8 +208,6 @@ impl Model {
                 (*position, Err(&*failure.message))
             }
             Verdict::Refused(error) if error.code.is_transient() => return Ok(()),
-            // A passing refusal was lost with its connection, and a later call has run since.
-            Verdict::Refused(error) if error.code == ErrorCode::Superseded => return Ok(()),
             Verdict::Refused(_) => return Err("the call was sound".to_owned()),
             Verdict::Unknown(_) => return Err("the model cannot tell what followed".to_owned()),
         };

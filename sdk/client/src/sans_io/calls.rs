@@ -168,6 +168,10 @@ impl Calls {
                 Verdict::Unknown(error)
             }
             (Answer::NeverRuns(_), Stage::Withdrawing(reason)) => Verdict::Refused(reason.clone()),
+            (Answer::NeverRuns(error), _) if error.code == ErrorCode::Superseded => {
+                probe::reached("client: a refusal was lost");
+                Verdict::Refused(lost_refusal())
+            }
             (Answer::NeverRuns(error), _) => Verdict::Refused(error),
             (Answer::Refused(error), Stage::InDoubt) => {
                 probe::reached("client: call in doubt withdrawn");
@@ -233,6 +237,12 @@ impl Calls {
         }
         call
     }
+}
+
+/// A call that was never withdrawn is superseded only if a node refused it, the refusal was lost, and
+/// later calls went on. Sending it again would run it after them, so that is left to the game.
+fn lost_refusal() -> Error {
+    ErrorCode::Unavailable.because("a node refused the call just before the connection broke")
 }
 
 fn pop_due(timers: &mut BTreeSet<(Moment, Sequence)>, now: Moment) -> Option<Sequence> {

@@ -130,8 +130,16 @@ namespace Reprise
             // Without the session's receipts, the node cannot speak for earlier attempts.
             if (error.Code == ErrorCode.SessionExpired) return new Verdict<byte[]>(Outcome.Unknown, error);
             if (answer.Kind == AnswerKind.Refused) return null;
-            return new Verdict<byte[]>(Outcome.Refused, call.Refusal ?? error);
+            var reason = error.Code == ErrorCode.Superseded ? LostRefusal() : error;
+            return new Verdict<byte[]>(Outcome.Refused, call.Refusal ?? reason);
         }
+
+        /// <summary>
+        /// A call that was never withdrawn is superseded only if a node refused it, the refusal was lost, and
+        /// later calls went on. Sending it again would run it after them, so that is left to the game.
+        /// </summary>
+        private static RepriseException LostRefusal() =>
+            new RepriseException(ErrorCode.Unavailable, "a node refused the call just before the connection broke");
 
         public void LinkLost()
         {

@@ -171,5 +171,16 @@ function verdictOn(call: Call, answer: Answer): Verdict<Uint8Array> | undefined 
   if (kind === "refused" && call.stage !== "inDoubt") return { outcome: "refused", error };
   // Without the session's receipts, the node cannot speak for earlier attempts.
   if (error.code === "session_expired") return { outcome: "unknown", error };
-  return kind === "neverRuns" ? { outcome: "refused", error: call.refusal ?? error } : undefined;
+  if (kind === "refused") return undefined;
+  const reason = error.code === "superseded" ? lostRefusal() : error;
+  return { outcome: "refused", error: call.refusal ?? reason };
+}
+
+/**
+ * A call that was never withdrawn is superseded only if a node refused it, the refusal was lost, and
+ * later calls went on. Sending it again would run it after them, so that is left to the game.
+ */
+function lostRefusal(): RepriseError {
+  const message = "a node refused the call just before the connection broke";
+  return new RepriseError("unavailable", message);
 }

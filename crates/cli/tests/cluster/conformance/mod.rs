@@ -4,6 +4,7 @@
 
 mod builds;
 mod failover;
+mod lost_refusal;
 mod player;
 mod races;
 mod routes;

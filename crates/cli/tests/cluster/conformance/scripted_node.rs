@@ -43,8 +43,7 @@ impl ScriptedNode {
     pub(super) fn tell(view: &[(&str, &'static str)], story: impl Fn(&mut Self, &mut Player)) {
         for mut player in Player::all() {
             let mut node = Self::listen();
-            let url = format!("http://{}", node.listener.local_addr().unwrap());
-            player.tell(&format!("connect {url} gamut - patient"));
+            player.tell(&format!("connect {} gamut - patient", node.url()));
             assert!(matches!(node.welcome(10), Claim::Open { .. }));
             assert_eq!(player.answer(), format!("ok {PLAYER} key"));
 
@@ -62,7 +61,7 @@ impl ScriptedNode {
         }
     }
 
-    fn listen() -> Self {
+    pub(super) fn listen() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         Self {
@@ -76,15 +75,23 @@ impl ScriptedNode {
         }
     }
 
-    /// Hangs up, waits for the player to come back, and returns its claim.
-    pub(super) fn greet(&mut self) -> Claim {
+    pub(super) fn url(&self) -> String {
+        format!("http://{}", self.listener.local_addr().unwrap())
+    }
+
+    /// Hangs up, and waits for the player to come back.
+    pub(super) fn accept(&mut self) {
         self.socket = None;
         self.unread.clear();
         let (stream, _) = find("a connection", || self.listener.accept().ok());
         stream.set_nonblocking(false).unwrap();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         self.socket = Some(tungstenite::accept(stream).unwrap());
+    }
 
+    /// The same, and returns its claim.
+    pub(super) fn greet(&mut self) -> Claim {
+        self.accept();
         let ClientMessage::Hello {
             token,
             claim,
