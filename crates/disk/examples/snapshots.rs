@@ -168,6 +168,7 @@ impl Game {
             reducer: self.store.tables().schema().reducer_id(reducer).unwrap(),
             arguments,
             caller: Identity::OWNER,
+            session: None,
             time: Timestamp(0),
             position: Position(self.position),
             seed: [0; 16],

@@ -82,6 +82,8 @@ pub struct Tuning {
     pub input_retry: Duration,
     /// How long an HTTP request, a query or a sign-in may wait for the world.
     pub request_timeout: Duration,
+    /// How often a gateway checks that a client is still there. It gives up after four to five.
+    pub heartbeat_interval: Duration,
     /// How long after its commit a change may wait for others to share a write to a client.
     pub write_delay: Duration,
     /// The rows that a query may read on the world's thread before it moves to another.
@@ -143,6 +145,7 @@ impl Default for Tuning {
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
             request_timeout: Duration::from_secs(5),
+            heartbeat_interval: Duration::from_secs(3),
             write_delay: Duration::from_millis(19),
             inline_rows: 2000,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,

@@ -44,6 +44,12 @@ pub(crate) const PUBLISH_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const FAREWELL_GAP: Duration = Duration::from_millis(2);
 /// ...unless they would then take longer than this in all.
 pub(crate) const MAX_FAREWELL_TIME: Duration = Duration::from_secs(1);
+/// The pings in a row that a client may leave unanswered, each for a `Tuning::heartbeat_interval`.
+pub(crate) const MAX_UNANSWERED_PINGS: u8 = 3;
+/// How late a client's check may be, if nothing wakes its gateway sooner.
+pub(crate) const HEARTBEAT_SLACK: Duration = Duration::from_millis(20);
+/// The clients that a gateway checks before it looks for calls and replies again.
+pub(crate) const HEARTBEATS_PER_POLL: usize = 16;
 /// How long a client may leave its socket full.
 pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
 
@@ -66,6 +72,8 @@ pub(crate) const READER_BURST: Duration = Duration::from_secs(5);
 pub(crate) const FIRST_VIEW_GAP: Duration = Duration::from_secs(5);
 /// What a query costs before it reads anything, in rows.
 pub(crate) const ROWS_PER_QUERY: usize = 20;
+/// Asking the game to let its reader in counts as this many for each nominal microsecond.
+pub(crate) const ROWS_PER_WORK_US: usize = 10;
 /// What it returns counts as a row for each this many bytes.
 pub(crate) const BYTES_PER_ROW: usize = 128;
 /// How long the watchers of a feed that could not be followed may read nothing.

@@ -83,6 +83,7 @@ impl Bench {
                 reducer,
                 arguments: &self.rows.to_be_bytes(),
                 caller: Identity::OWNER,
+                session: None,
                 time: Timestamp(0),
                 position: self.position,
                 seed: [0; 16],

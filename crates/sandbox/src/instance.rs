@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use reprise_store::Store;
 use reprise_types::{
-    Bytes, Failure, Identity, LogLine, Position, Reader, Reducer, ReducerId, Revision, TableId,
-    Timestamp, abi, probe,
+    Bytes, Failure, Identity, LogLine, Position, Reader, Reducer, ReducerId, Revision, SessionId,
+    TableId, Timestamp, abi, probe,
 };
 
 use crate::host::Host;
@@ -22,6 +22,8 @@ pub struct CallContext<'a> {
     pub arguments: &'a [u8],
     /// Who is calling.
     pub caller: Identity,
+    /// The session that the call is made in, or that a hook is about.
+    pub session: Option<SessionId>,
     /// The assigned time.
     pub time: Timestamp,
     /// The transaction's place in history.
@@ -43,11 +45,22 @@ pub struct Event {
     pub row: Bytes,
 }
 
+/// A module's order to end a player's sessions.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ending {
+    /// Whose.
+    pub player: Identity,
+    /// What their clients are told.
+    pub reason: String,
+}
+
 /// What calls have sent out. Each call appends to it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Emitted {
     /// From calls that succeeded.
     pub events: Vec<Event>,
+    /// Likewise.
+    pub endings: Vec<Ending>,
     /// From all calls.
     pub logs: Vec<LogLine>,
 }
@@ -141,6 +154,7 @@ fn set_input(host: &mut Host, context: &CallContext<'_>) {
     host.input.extend_from_slice(&header.to_bytes());
     host.input.extend_from_slice(context.arguments);
     host.seed = (context.seed, context.position);
+    host.session = context.session;
     host.revision = context.revision;
 }
 
@@ -173,6 +187,10 @@ fn take_output(
     emitted.logs.extend(lines);
     if has_succeeded || probe::planted("keep-failed-events") {
         emitted.events.append(&mut host.events);
+    }
+    let endings = std::mem::take(&mut host.endings);
+    if has_succeeded {
+        emitted.endings.extend(endings);
     }
 
     host.events.clear();

@@ -21,7 +21,7 @@ mod runtime;
 mod verdict;
 
 pub use error::{HostFault, LoadError};
-pub use instance::{CallContext, Emitted, Event, Finished, Instance};
+pub use instance::{CallContext, Emitted, Ending, Event, Finished, Instance};
 pub use limits::{DEFAULT_BUDGET_US, DEFAULT_CEILING_US, THREAD_STACK_BYTES};
 pub use module::Module;
 pub use runtime::{Compilation, Runtime};

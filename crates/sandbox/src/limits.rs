@@ -40,6 +40,8 @@ pub(crate) const MAX_SCHEMA_BYTES: usize = 1 << 20;
 pub(crate) const MAX_EVENTS: usize = 16_384;
 /// All the events of one call.
 pub(crate) const MAX_EVENT_BYTES: usize = 4 << 20;
+/// The players whose sessions one call may end.
+pub(crate) const MAX_ENDINGS: usize = 1024;
 /// Log lines from one call. Any more are dropped.
 pub(crate) const MAX_LOG_LINES: usize = 64;
 /// An error, a panic's message or a log line. Any more is cut off.

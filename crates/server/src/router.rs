@@ -80,6 +80,7 @@ impl Router {
             | Effect::Dial(_)
             | Effect::WriteLog { .. }
             | Effect::SendClient(..)
+            | Effect::PingClient(_)
             | Effect::CloseClient(_)
             | Effect::Respond(..)
             | Effect::Found(..)

@@ -1,7 +1,8 @@
 //! Liveness: what a cluster owes once the storm is over.
 //!
 //! First every client must be answered and get one new call through. Then the clients fall quiet,
-//! and with no traffic to carry them, every copy and view must still catch up and timers must fire.
+//! and with no traffic to carry them, every copy and view must still catch up and timers must fire,
+//! and every client that vanished must have been noticed.
 //! Last, the fleet must finish its repairs and moves.
 
 use std::time::Duration;
@@ -84,6 +85,7 @@ impl Simulation {
             let finish_line = self.finish_line.get_or_insert(positions.collect()).clone();
             (self.owed_by_copies(&finish_line))
                 .or_else(|| self.owed_to_views(&finish_line))
+                .or_else(|| self.owed_to_games())
                 .or_else(|| self.owed_to_timers())
                 .or_else(|| self.owed_to_archive(&finish_line))
         })
@@ -153,6 +155,23 @@ impl Simulation {
                 )
             };
             (self.owes_service(player.realm) && !player.has_seen(finish, history)).then(debt)
+        })
+    }
+
+    /// A client that vanished without closing its socket must not keep its session attached.
+    fn owed_to_games(&self) -> Option<String> {
+        let players = || self.players.iter();
+        let mut realms = players()
+            .map(|it| it.realm)
+            .filter(|&it| self.owes_service(it));
+        realms.find_map(|realm| {
+            let history = &self.checker.histories[realm];
+            let is_held = |id| players().any(|it| it.realm == realm && it.session() == Some(id));
+            let id = history.model().attached().find(|&id| !is_held(id))?;
+            Some(format!(
+                "session {id} of {} is attached to no client",
+                history.name
+            ))
         })
     }
 

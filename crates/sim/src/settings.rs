@@ -195,6 +195,8 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         messages_in_flight: dice.magnitude(4..=256) as usize,
         input_retry: dice.millis(100..=1000),
         request_timeout: dice.millis(1000..=5000),
+        // Follows from another setting, since one more draw would change what every seed does.
+        heartbeat_interval: ping_interval * 10 + delay * 2,
         write_delay: dice.millis(1..=100),
         inline_rows: dice.magnitude(1..=200) as usize,
         advance_bytes: match dice.one_in(20) {

@@ -39,6 +39,7 @@ fn the_fixed_seeds_keep_every_promise() {
     assert_all_pass(&summary);
     for path in [
         "client: call repeated",
+        "node: a silent client is disconnected",
         "node: a log starts again from a snapshot",
         "node: a seat has changed hands",
         "node: a suspect fetched entries that it lacked",

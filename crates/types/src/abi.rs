@@ -134,6 +134,13 @@ pub mod host {
         /// Writes this transaction's [`SEED_BYTES`](super::SEED_BYTES), which no player can predict.
         pub fn seed(out: *mut u8);
 
+        /// The session that the call is made in or about, or 0 if there is none.
+        pub fn session() -> u64;
+
+        /// Ends the sessions of the player whose 16 little-endian bytes are at `player`, if the
+        /// transaction commits. Their clients are given the text as the reason.
+        pub fn end_sessions(player: *const u8, text: *const u8, length: u32);
+
         /// Finds the first row with this whole key in an index. Returns its length, having written
         /// it only if it fits, or [`MISSING`](super::MISSING).
         pub fn get(

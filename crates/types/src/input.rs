@@ -158,6 +158,9 @@ pub enum Input {
     /// What each node that holds the world can run. Later inputs run under the newest revision that
     /// they all can, unless the world is beyond that already.
     Revise(Vec<Pledge>),
+    /// A connection closed before its node had heard what came of this claim. If the claim got it a
+    /// session, that is detached.
+    Abandon(Box<Attach>),
 }
 
 /// A reducer and its packed arguments.
@@ -248,8 +251,8 @@ pub enum Restoration {
     Open {
         /// Each table's auto-increment counter.
         counters: Vec<u64>,
-        /// The players whom the game had seen arrive and not leave. It is told that they have left.
-        present: Vec<Identity>,
+        /// The sessions that the game had seen arrive and not leave. It is told that they have left.
+        present: Vec<(Identity, SessionId)>,
         /// The state hash that the original had.
         state: Digest,
     },

@@ -65,6 +65,7 @@ fn sandbox_alone(runtime: &Runtime, bank: &Bytes) -> Duration {
             reducer: module.schema().reducer_id(&call.reducer).unwrap(),
             arguments: &call.arguments,
             caller: Identity::OWNER,
+            session: None,
             time: Timestamp(0),
             position: Position(0),
             seed: [0; 16],

@@ -23,6 +23,7 @@ mod tabs;
 mod world;
 
 pub use frozen::{Frozen, Header, RestoreError};
+pub use game::Admission;
 pub use game::Candidate;
 pub use game::Room;
 pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Run, Transaction};

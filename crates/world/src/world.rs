@@ -7,13 +7,15 @@ use reprise_store::Tables;
 use reprise_types::input::Batch;
 use reprise_types::ration::Ration;
 use reprise_types::upgrade::Standing;
-use reprise_types::{BootId, Digest, NodeId, Position, SessionId, Timestamp, whereabouts};
+use reprise_types::{
+    BootId, Digest, Identity, NodeId, Position, SessionId, Timestamp, whereabouts,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Output;
 use crate::clock::Clock;
 use crate::game::Room;
-use crate::game::{Candidate, Game};
+use crate::game::{Admission, Candidate, Game};
 use crate::keys::Keys;
 use crate::sessions::{LOOK_AHEAD, Sessions};
 
@@ -78,6 +80,12 @@ impl World {
     /// Whether [`World::condemn`] has been called for this position.
     pub fn has_condemned(&self, position: Position) -> bool {
         self.clock.condemned.contains(&position)
+    }
+
+    /// Whether the game would let a player in at `now`. It changes nothing, even after a fault, so
+    /// one copy may ask without the others.
+    pub fn admit(&mut self, player: Identity, now: Timestamp) -> Result<Admission, HostFault> {
+        (self.game).admit(player, now.max(self.clock.time), &self.clock)
     }
 
     /// How far the world has come.

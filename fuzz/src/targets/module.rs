@@ -54,6 +54,7 @@ fn try_out(wasm: &[u8]) -> Result<(), String> {
             reducer,
             arguments: &[],
             caller: PLAYER,
+            session: None,
             time: START,
             position: Position(1),
             seed: [0; 16],

@@ -9,7 +9,7 @@ use std::ops::Bound;
 #[cfg(target_arch = "wasm32")]
 use reprise_types::abi::host as imports;
 use reprise_types::abi::{self, Scanned};
-use reprise_types::{Data, Reader};
+use reprise_types::{Data, Identity, Reader};
 
 use crate::WriteError;
 use crate::declarations::{TableDeclaration, unpack};
@@ -49,6 +49,17 @@ pub(crate) fn seed() -> [u8; abi::SEED_BYTES] {
     // SAFETY: the host writes that many bytes.
     unsafe { imports::seed(seed.as_mut_ptr()) };
     seed
+}
+
+pub(crate) fn session() -> Option<u64> {
+    // SAFETY: it takes no pointer.
+    Some(unsafe { imports::session() }).filter(|&id| id != 0)
+}
+
+pub(crate) fn end_sessions(player: Identity, reason: &str) {
+    let player = player.0.to_le_bytes();
+    // SAFETY: each pointer is good for its length.
+    unsafe { imports::end_sessions(player.as_ptr(), reason.as_ptr(), reason.len() as u32) }
 }
 
 /// Room for most rows. What the host does not write costs nothing, and a row that does not fit has
@@ -194,6 +205,8 @@ mod imports {
 
     absent! {
         seed(Out) -> ();
+        session() -> u64;
+        end_sessions(In, In, u32) -> ();
         get(u32, u32, In, u32, Out, u32) -> i32;
         scan(u32, u32, u32, In, u32, In, u32, In, u32, Out, u32, u32) -> u64;
         count(u32) -> u64;

@@ -25,6 +25,21 @@ impl Tx {
         self.context.caller
     }
 
+    /// The id of the session that the call was made in, or that `connect` or `disconnect` is about.
+    /// No other session of the world ever has it. Timers and calls over HTTP have none.
+    pub fn session(&self) -> Option<u64> {
+        host::session()
+    }
+
+    /// Closes a player's connections with this reason, if the transaction commits. None of their
+    /// calls runs afterwards, and `disconnect` soon runs for each session. In `connect`, it spares
+    /// the session that is arriving.
+    ///
+    /// The player may come back, unless `connect` turns them away.
+    pub fn end_sessions(&self, player: Identity, reason: &str) {
+        host::end_sessions(player, reason);
+    }
+
     /// The time that this transaction was given. It never goes back.
     pub fn time(&self) -> Timestamp {
         self.context.time

@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use reprise_module::{Event, Row};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
-use reprise_types::input::{Action, Attach, Batch, Claim, Input, Invocation, Keyed, Origin};
+use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input, Invocation, Keyed, Origin};
 use reprise_types::upgrade::Stage;
 use reprise_types::{
-    Answer, BootId, Bytes, Data, Error, LogLine, NodeId, SessionId, TableId, Timestamp, Trigger,
+    Answer, BootId, Bytes, Data, Error, LogLine, NodeId, Sequence, SessionId, TableId, Timestamp,
+    Trigger,
 };
 pub use reprise_types::{Failure, FailureKind, Identity, LogLevel};
 use reprise_world::limits::MAX_SLICE_US;
@@ -41,6 +42,7 @@ pub struct TestWorld {
     seed: u128,
     /// What the last call, connection or wait did.
     output: Output,
+    /// The latest session of each player who is connected.
     sessions: BTreeMap<Identity, SessionId>,
 }
 
@@ -110,14 +112,29 @@ impl TestWorld {
             reducer: reducer.to_owned(),
             arguments: arguments.to_packed().into(),
         };
-        self.ask(caller, Action::Invoke(invocation))
+        let Some(&session) = self.sessions.get(&caller) else {
+            return self.ask(caller, Action::Invoke(invocation));
+        };
+        let acknowledged = Sequence(self.world.position().0);
+        outcome(self.request(Input::Call(Call {
+            session,
+            sequence: Sequence(acknowledged.0 + 1),
+            after: acknowledged,
+            acknowledged,
+            invocation: Some(invocation),
+        })))
     }
 
-    /// Connects a player, unless the module turns them away. Calls do not need this.
+    /// Connects a player, unless the module turns them away. Their calls are then made in that
+    /// session. Without one, they are made as over HTTP.
     pub fn connect(&mut self, identity: Identity) -> Result<(), Error> {
         let nonce = self.world.position().0;
         let attach = Attach {
-            origin: ORIGIN,
+            // The session will have the position of this input for its id.
+            origin: Origin {
+                ticket: nonce + 1,
+                ..ORIGIN
+            },
             identity,
             claim: Claim::Open { nonce },
             attachment: 1,
@@ -128,6 +145,11 @@ impl TestWorld {
             notice => unreachable!("{notice:?} answers a connection"),
         };
         Ok(())
+    }
+
+    /// Whether a player has connected, and neither the test nor the module has ended that session.
+    pub fn is_connected(&self, identity: Identity) -> bool {
+        self.sessions.contains_key(&identity)
     }
 
     /// Disconnects a connected player for good.
@@ -215,23 +237,37 @@ impl TestWorld {
             key: self.world.position().0.into(),
             action,
         };
-        match self.request(Input::Keyed(Box::new(keyed))) {
-            NoticeBody::Answered(Answer::Ran(outcome)) => outcome.result,
-            notice => panic!("the call did not run: {notice:?}"),
-        }
+        outcome(self.request(Input::Keyed(Box::new(keyed))))
     }
 
     fn request(&mut self, input: Input) -> NoticeBody {
         self.output.clear();
         self.apply(input);
-        let notice = self.output.notices.pop();
-        notice.expect("every request is answered").body
+        let notice = self.output.notices.first();
+        notice.expect("every request is answered").body.clone()
     }
 
     fn apply(&mut self, input: Input) {
         let batch = Batch::new(self.now, self.seed.to_le_bytes(), vec![input]);
         let applied = self.world.apply(&batch, &mut self.output);
         applied.expect("this machine can run the module");
+        for notice in &self.output.notices {
+            if matches!(notice.body, NoticeBody::Detached(_)) {
+                self.sessions.retain(|_, it| it.0 != notice.to.ticket);
+            }
+        }
+    }
+}
+
+#[track_caller]
+fn outcome(notice: NoticeBody) -> Result<Bytes, Failure> {
+    match notice {
+        NoticeBody::Answered(Answer::Ran(outcome))
+        | NoticeBody::Reply {
+            answer: Answer::Ran(outcome),
+            ..
+        } => outcome.result,
+        notice => panic!("the call did not run: {notice:?}"),
     }
 }
 

@@ -22,6 +22,8 @@ mod monitoring;
 mod neighbours;
 #[cfg(debug_assertions)]
 mod poison;
+mod presence;
+mod projects;
 mod psql;
 mod read_copies;
 mod revisions;

@@ -233,3 +233,18 @@ fn a_client_cannot_make_a_node_hold_much_for_it() {
         stream.read_to_end(&mut Vec::new()).unwrap();
     }
 }
+
+#[test]
+fn whoever_connect_turns_away_cannot_sign_in_or_go_on_reading() {
+    let stage = Stage::with("mischief");
+    let player = Player::starting_at(&stage, 0);
+    let mut open = connect(&stage, &player.token);
+    insist(|| open.query("SELECT * FROM tally", &[])).unwrap();
+
+    stage.run("ban", json!({"who": player.identity.to_string()}));
+
+    let refusal = insist(|| open.simple_query("SELECT * FROM tally")).unwrap_err();
+    assert_says(refusal.as_db_error().unwrap().message(), "you are banned");
+    let again = psql(&settings(&stage, stage.world(), &player.token), "SELECT 1");
+    assert_says(again.unwrap_err(), "you are banned");
+}

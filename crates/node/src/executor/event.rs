@@ -7,7 +7,7 @@ use reprise_disk::snapshot::Label;
 use reprise_query::{FeedId, LiveQuery, Query};
 use reprise_store::Tables;
 use reprise_types::roster::Roster;
-use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Moment, Position};
+use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Moment, Position, Timestamp};
 use reprise_world::{Frozen, World};
 
 use super::Divergence;
@@ -42,6 +42,8 @@ pub enum ExecutorEvent {
 pub enum ToExecutor {
     /// Tells the ticket's gateway that everything before this event has been executed.
     Sync(Ticket),
+    /// Asks whether the game would let in a player who wants to read without a session.
+    Admit(Admit),
     /// Runs a query once.
     Query {
         ticket: Ticket,
@@ -79,6 +81,14 @@ pub enum ToExecutor {
     Inspect(Ticket),
     /// Asks for the module's recent log lines.
     Logs { ticket: Ticket, after: Position },
+}
+
+/// A player whom the game's `connect` is to be asked about.
+pub struct Admit {
+    pub(crate) ticket: Ticket,
+    pub(crate) player: Identity,
+    /// The node's, since an idle world's time stands still.
+    pub(crate) time: Timestamp,
 }
 
 /// Queries that a connection wants to add to its view.

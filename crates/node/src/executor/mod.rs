@@ -19,7 +19,7 @@ use reprise_world::World;
 
 pub(crate) use self::checks::{CheckProgress, Checks, Divergence, Jury};
 pub use self::event::ExecutorEvent;
-pub(crate) use self::event::{Edition, Incarnation, State, ToExecutor, Watch};
+pub(crate) use self::event::{Admit, Edition, Incarnation, State, ToExecutor, Watch};
 pub(crate) use self::quotas::Purpose;
 use self::running::Running;
 use crate::replicator::{Fault, ToReplicator};

@@ -22,6 +22,8 @@ pub(super) struct Connection {
     pub id: ConnectionId,
     pub ticket: Ticket,
     pub stage: Stage,
+    /// See [`heartbeat`](super::heartbeat).
+    pub checks_since_heard: u8,
 }
 
 pub(super) enum Stage {
@@ -88,12 +90,14 @@ impl Gateway {
             id,
             ticket,
             stage,
+            checks_since_heard: 0,
         });
         self.slots.insert(id, slot);
         self.keep_sweeping();
     }
 
     pub(super) fn on_frame(&mut self, slot: usize, mut frame: &[u8]) {
+        self.on_heard(slot);
         while !frame.is_empty() && self.connections.contains(slot) {
             let message = ClientMessage::take(&mut frame);
             if let Err(error) = message.and_then(|message| self.on_message(slot, message)) {
@@ -283,10 +287,18 @@ impl Gateway {
     /// Forgets a connection whose socket has closed, and tells its world.
     pub(super) fn remove(&mut self, slot: usize, for_good: bool) {
         let Connection {
-            id, ticket, stage, ..
+            id,
+            ticket,
+            mut stage,
+            ..
         } = self.connections.remove(slot);
         self.slots.remove(&id);
 
+        if let Stage::Greeting(greeting) = &mut stage
+            && let Some((world, abandon)) = greeting.abandon()
+        {
+            self.detach(world, ticket, abandon);
+        }
         if let Stage::Playing(player) = stage {
             let Player {
                 world,

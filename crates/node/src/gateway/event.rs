@@ -33,6 +33,8 @@ pub enum GatewayEvent {
         connection: ConnectionId,
         bytes: Bytes,
     },
+    /// It sent bytes that make no frame for the gateway: a pong, or part of a large message.
+    Heard { connection: ConnectionId },
     /// It broke the WebSocket rules, say with a frame that is too large, and should be told.
     Violation {
         connection: ConnectionId,
@@ -198,6 +200,7 @@ pub struct Advance {
 /// The result of something that a gateway asked for.
 pub enum Done {
     Synced,
+    Admitted(Result<(), Error>),
     Compiled(Result<Arc<Module>, Error>),
     /// The query was planned under a schema that has gone.
     Outdated,

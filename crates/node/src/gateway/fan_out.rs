@@ -104,13 +104,16 @@ impl Gateway {
                     );
                 }
             }
-            (NoticeBody::Rejected(error), Some(slot)) => self.close(slot, error.clone()),
+            (NoticeBody::Rejected(error), Some(slot)) => self.reject(slot, error.clone()),
+            (NoticeBody::Rejected(_), None) => {
+                drop(self.venues.get(world).partings.remove(&ticket))
+            }
             (NoticeBody::Detached(error), slot) => {
                 slot.into_iter()
                     .for_each(|slot| self.close(slot, error.clone()));
                 self.venues.get(world).partings.remove(&ticket);
             }
-            (NoticeBody::Reply { .. } | NoticeBody::Rejected(_), None) => {}
+            (NoticeBody::Reply { .. }, None) => {}
         }
     }
 }

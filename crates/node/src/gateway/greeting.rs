@@ -52,6 +52,12 @@ impl Greeting {
         self.bearer.as_ref().map(|bearer| bearer.identity)
     }
 
+    /// Gives up the claim, if it is on its way. This copy may never execute it, as when its disk is
+    /// full, so the gateway cannot wait to hear which session to detach.
+    pub(super) fn abandon(&mut self) -> Option<(WorldId, Input)> {
+        Some((self.world?, Input::Abandon(Box::new(self.attach.take()?))))
+    }
+
     pub(super) fn input(&self) -> Option<Input> {
         self.attach
             .clone()
@@ -141,6 +147,14 @@ impl Gateway {
         }
     }
 
+    /// The world has refused the claim, which leaves nothing to abandon.
+    pub(super) fn reject(&mut self, slot: usize, error: Error) {
+        if let Stage::Greeting(greeting) = &mut self.connections[slot].stage {
+            greeting.attach = None;
+        }
+        self.close(slot, error);
+    }
+
     pub(super) fn welcome(
         &mut self,
         slot: usize,
@@ -182,6 +196,7 @@ impl Gateway {
             view: View::default(),
             queries_in_flight: 0,
         }));
+        self.schedule_heartbeat(slot);
         self.hurry(slot);
     }
 }

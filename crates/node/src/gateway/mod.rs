@@ -11,6 +11,7 @@ mod event;
 mod fan_out;
 mod farewell;
 mod greeting;
+mod heartbeat;
 mod outbox;
 mod retry;
 mod shedding;
@@ -35,6 +36,7 @@ pub use self::errand::{Publication, Until};
 pub(crate) use self::event::{Advance, Done, ToGateway, Watching};
 pub use self::event::{FleetRequest, GatewayEvent, Request, RequestKind, TokenRequest};
 use self::farewell::Farewell;
+use self::heartbeat::Heartbeats;
 use self::outbox::Schedule;
 pub(crate) use self::switch::Switch;
 pub(crate) use self::ticket::Ticket;
@@ -65,6 +67,7 @@ pub struct Gateway {
     errands: BTreeMap<Ticket, Errand>,
     tickets_issued: u64,
     schedule: Schedule,
+    heartbeats: Heartbeats,
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
     farewell: Option<Farewell>,
@@ -87,6 +90,7 @@ impl Actor for Gateway {
             GatewayEvent::Frame { connection, bytes } => {
                 self.with_slot(connection, |this, slot| this.on_frame(slot, &bytes));
             }
+            GatewayEvent::Heard { connection } => self.with_slot(connection, Self::on_heard),
             GatewayEvent::Violation { connection, error } => {
                 self.with_slot(connection, |this, slot| this.close(slot, error));
             }
@@ -114,6 +118,7 @@ impl Actor for Gateway {
         }
         self.review_backlogs();
         self.bid_farewell();
+        self.check_heartbeats();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_urgent() {
             self.write(slot);
@@ -133,6 +138,7 @@ impl Actor for Gateway {
         [self.sweep_at, self.schedule.deadline(self.now), farewell_at]
             .into_iter()
             .flatten()
+            .chain(self.heartbeats.deadline())
             .min()
     }
 }
@@ -154,6 +160,7 @@ impl Gateway {
             errands: BTreeMap::new(),
             tickets_issued: 0,
             schedule: Schedule::default(),
+            heartbeats: Heartbeats::default(),
             sweep_at: None,
             farewell: None,
         }

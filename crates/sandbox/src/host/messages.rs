@@ -1,13 +1,13 @@
 //! The imports that carry things into and out of a call: its input, events, log lines and outcome.
 
 use reprise_types::limits::MAX_ROW_BYTES;
-use reprise_types::{Bytes, Failure, FailureKind, LogLevel, TableKind, abi, row};
+use reprise_types::{Bytes, Failure, FailureKind, Identity, LogLevel, TableKind, abi, row};
 
 use super::Host;
 use super::guest::{Guest, Span};
-use crate::limits::{MAX_EVENT_BYTES, MAX_EVENTS, MAX_LOG_LINES, MAX_TEXT_BYTES};
+use crate::limits::{MAX_ENDINGS, MAX_EVENT_BYTES, MAX_EVENTS, MAX_LOG_LINES, MAX_TEXT_BYTES};
 use crate::verdict::misuse;
-use crate::{Event, price};
+use crate::{Ending, Event, price};
 
 impl Host {
     pub(super) fn input(&self, guest: &mut Guest<'_>, out: u32) -> Result<(), Failure> {
@@ -23,6 +23,32 @@ impl Host {
         material[16..].copy_from_slice(&position.0.to_le_bytes());
         let seed: [u8; abi::SEED_BYTES] = blake3::hash(&material).into();
         guest.write(out as usize, &seed)
+    }
+
+    #[expect(clippy::unnecessary_wraps, reason = "every import has this form")]
+    pub(super) fn session(&self, _: &mut Guest<'_>) -> Result<u64, Failure> {
+        Ok(self.session.map_or(0, |id| id.0))
+    }
+
+    pub(super) fn end_sessions(
+        &mut self,
+        guest: &mut Guest<'_>,
+        player: u32,
+        reason: Span,
+    ) -> Result<(), Failure> {
+        guest.pay(price::MESSAGE + price::SEEK)?;
+        if self.endings.len() == MAX_ENDINGS {
+            return Err(misuse(format_args!(
+                "ended the sessions of more than the {MAX_ENDINGS} players that one call may"
+            )));
+        }
+        let bytes = guest
+            .read((player, size_of::<Identity>() as u32))?
+            .try_into();
+        let player = Identity(u128::from_le_bytes(bytes.expect("that many were read")));
+        let reason = read_text(guest, reason)?;
+        self.endings.push(Ending { player, reason });
+        Ok(())
     }
 
     pub(super) fn emit(

@@ -11,13 +11,13 @@ use std::sync::Arc;
 
 use reprise_store::Store;
 use reprise_types::limits::MAX_RESULT_BYTES;
-use reprise_types::{Bytes, Failure, LogLevel, Position, Revision, abi};
+use reprise_types::{Bytes, Failure, LogLevel, Position, Revision, SessionId, abi};
 use wasmtime::{Caller, Engine, Linker, Memory, StoreContextMut};
 
 use self::guest::Guest;
 use crate::panel::Panel;
 use crate::verdict::Stopped;
-use crate::{Event, price};
+use crate::{Ending, Event, price};
 
 /// What the imports work on during a call.
 pub(crate) struct Host {
@@ -29,6 +29,8 @@ pub(crate) struct Host {
     /// What the transaction's seed is derived from.
     pub(crate) seed: ([u8; 16], Position),
     pub(crate) revision: Revision,
+    pub(crate) session: Option<SessionId>,
+    pub(crate) endings: Vec<Ending>,
     pub(crate) events: Vec<Event>,
     pub(crate) event_bytes: usize,
     pub(crate) logs: Vec<(LogLevel, String)>,
@@ -59,6 +61,8 @@ impl Host {
             input: Vec::new(),
             seed: Default::default(),
             revision: Revision::FIRST,
+            session: None,
+            endings: Vec::new(),
             events: Vec::new(),
             event_bytes: 0,
             logs: Vec::new(),
@@ -82,6 +86,8 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
 
     import!(input(out) as out);
     import!(seed(out) as out);
+    import!(session() as);
+    import!(end_sessions(player, text, length) as player, (text, length));
     import!(
         get(table, index, key, length, out, room) as (table, index),
         (key, length),

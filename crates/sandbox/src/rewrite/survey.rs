@@ -15,9 +15,11 @@ use crate::error::require;
 use crate::limits::{MAX_FUNCTIONS, MAX_GLOBALS, MAX_IMPORTS, MAX_MEMORY_PAGES, PAGE_BYTES};
 
 /// The imports of [`abi`]: how many `i32`s each takes, and what it returns.
-const IMPORTS: [(&str, usize, &str); 13] = [
+const IMPORTS: [(&str, usize, &str); 15] = [
     ("input", 1, ""),
     ("seed", 1, ""),
+    ("session", 0, "i64"),
+    ("end_sessions", 3, ""),
     ("get", 6, "i32"),
     ("scan", 12, "i64"),
     ("count", 1, "i64"),

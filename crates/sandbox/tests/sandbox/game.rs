@@ -123,6 +123,7 @@ pub(crate) const CONTEXT: CallContext<'static> = CallContext {
     reducer: ReducerId(0),
     arguments: &[],
     caller: Identity(77),
+    session: None,
     time: Timestamp(1_000_000),
     position: Position(5),
     seed: [9; 16],

@@ -130,9 +130,17 @@ impl Connections {
     }
 
     pub(super) fn send(&mut self, id: ConnectionId, message: &[u8]) {
+        self.send_frame(id, websocket::BINARY, message);
+    }
+
+    pub(super) fn ping(&mut self, id: ConnectionId) {
+        self.send_frame(id, websocket::PING, &[]);
+    }
+
+    fn send_frame(&mut self, id: ConnectionId, opcode: OpCode, payload: &[u8]) {
         self.with(id, |connection, shared| match connection.stage {
             Stage::Closing => Ok(()),
-            _ => connection.send(websocket::BINARY, message, shared),
+            _ => connection.send(opcode, payload, shared),
         });
     }
 
@@ -172,6 +180,7 @@ impl Connection {
             return Ok(());
         }
         let (connection, mut ping, mut is_closed) = (self.id, None, false);
+        let news_before = shared.news.len();
         let parsed = self.socket.parse(fresh, |bytes| {
             while !is_closed && let Some(message) = self.decoder.take(bytes)? {
                 match message {
@@ -186,6 +195,9 @@ impl Connection {
             Ok(())
         });
 
+        if !fresh.is_empty() && shared.news.len() == news_before {
+            shared.news.push(GatewayEvent::Heard { connection });
+        }
         if let Err(error) = parsed {
             self.stage = Stage::Ignored;
             (shared.news).push(GatewayEvent::Violation { connection, error });

@@ -111,10 +111,15 @@ impl GatewayThread {
     /// The other threads get their work first, since writing to sockets is the slow part.
     fn carry_out(&mut self) {
         let is_for_others = |effect: &mut Effect| {
-            use Effect::{CloseClient, Found, Redirect, Respond, SendClient};
+            use Effect::{CloseClient, Found, PingClient, Redirect, Respond, SendClient};
             !matches!(
                 effect,
-                SendClient(..) | CloseClient(_) | Respond(..) | Found(..) | Redirect(..)
+                SendClient(..)
+                    | PingClient(_)
+                    | CloseClient(_)
+                    | Respond(..)
+                    | Found(..)
+                    | Redirect(..)
             )
         };
         (self.router).deliver(self.effects.extract_if(.., is_for_others));
@@ -128,6 +133,7 @@ impl GatewayThread {
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::SendClient(connection, bytes) => self.connections.send(connection, &bytes),
+                Effect::PingClient(connection) => self.connections.ping(connection),
                 Effect::CloseClient(connection) => self.connections.close(connection),
                 Effect::Respond(id, result) => answer(id, result.map(Answer::Json)),
                 Effect::Found(id, rows) => answer(id, Ok(Answer::Rows(rows))),

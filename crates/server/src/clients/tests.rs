@@ -28,6 +28,8 @@ impl Server {
     fn next(&mut self) -> GatewayEvent {
         loop {
             self.news.extend(self.connections.news());
+            // How many of these come depends on how the bytes are split up.
+            (self.news).retain(|it| !matches!(it, GatewayEvent::Heard { .. }));
             if let Some(event) = self.news.pop_front() {
                 return event;
             }

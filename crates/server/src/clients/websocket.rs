@@ -10,6 +10,7 @@ use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 pub(super) const BINARY: OpCode = OpCode::Data(Data::Binary);
+pub(super) const PING: OpCode = OpCode::Control(Control::Ping);
 pub(super) const PONG: OpCode = OpCode::Control(Control::Pong);
 pub(super) const CLOSE: OpCode = OpCode::Control(Control::Close);
 /// A close frame's payload: status 1000. Any reason has gone in a message before it.
@@ -39,7 +40,7 @@ impl Decoder {
     pub(super) fn take(&mut self, bytes: &mut &[u8]) -> Result<Option<Message>, Error> {
         while let Some((header, mut payload)) = self.take_frame(bytes)? {
             match (header.opcode, &mut self.fragments) {
-                (OpCode::Control(Control::Ping), _) => return Ok(Some(Message::Ping(payload))),
+                (PING, _) => return Ok(Some(Message::Ping(payload))),
                 (CLOSE, _) => return Ok(Some(Message::Close)),
                 (PONG, _) => continue,
                 (BINARY, None) => self.fragments = Some(mem::take(&mut payload)),

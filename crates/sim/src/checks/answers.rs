@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use reprise_client::Verdict;
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
-use reprise_types::{Identity, Position, Sequence, SessionId, Type, Value, json};
+use reprise_types::{ErrorCode, Identity, Position, Sequence, SessionId, Type, Value, json};
 use serde_json::Value as Json;
 
 use super::Promise::{OnlyForward, RunOnce, SerialOrder};
@@ -35,6 +35,10 @@ impl SessionCalls {
         if !self.sessions.contains(&session) {
             self.sessions.push(session);
         }
+    }
+
+    pub(crate) fn session(&self) -> Option<SessionId> {
+        self.sessions.last().copied()
     }
 
     pub(crate) fn made(&mut self, call: Sequence, invocation: Invocation, history: &History) {
@@ -81,7 +85,8 @@ impl SessionCalls {
             (Some(Verdict::Failed { position, failure }), [run]) => {
                 run.position == *position && run.result == Err(failure.kind)
             }
-            (Some(Verdict::Refused(_)), []) => true,
+            // That code is for the client to settle, and never the game's to see.
+            (Some(Verdict::Refused(error)), []) => error.code != ErrorCode::Superseded,
             (Some(Verdict::Unknown(_)) | None, [] | [_]) => true,
             _ => false,
         };

@@ -104,6 +104,11 @@ impl History {
         self.model.as_ref().expect("clients keep to the games")
     }
 
+    /// Whether the game would let in a player over HTTP, as of the latest committed entry.
+    pub(crate) fn admits(&mut self, player: Identity) -> bool {
+        self.model.as_mut().is_some_and(|it| it.admits(player))
+    }
+
     pub(crate) fn position(&self) -> Position {
         self.replay.position()
     }
@@ -393,7 +398,7 @@ impl History {
         match run.source {
             Source::Call(session, call) => drop(self.calls.insert((session, call), run.position)),
             Source::Key(key) => self.positions_of(run.caller, key).push(run.position),
-            Source::World => {}
+            Source::Hook(_) | Source::World => {}
         }
         self.runs.insert(run.position, run);
     }

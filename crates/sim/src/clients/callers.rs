@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind, Until};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, probe};
 use serde_json::Value as Json;
 
 use super::errands::Errand;
@@ -139,6 +139,14 @@ impl Caller {
         let answer = match response {
             Ok(answer) => Some(answer),
             Err(error) if error.code == ErrorCode::ReducerFailed => None,
+            Err(error)
+                if error.code == ErrorCode::Forbidden
+                    && matches!(task.errand, Errand::Query(_))
+                    && !history.admits(identity) =>
+            {
+                probe::reached("sim: the game turns a reader away");
+                return Ok(true);
+            }
             Err(error) => {
                 if error.code == ErrorCode::Condemned && matches!(task.errand, Errand::Call { .. })
                 {

@@ -68,8 +68,8 @@ impl Client {
         }
     }
 
-    /// A game's `connect` may say no, which ends a client and all that it was waiting for. A new guest
-    /// is never told who it would have been.
+    /// A game may say no in `connect` or end a session, which ends a client and all that it was waiting
+    /// for. A new guest is never told who it would have been.
     pub(super) fn is_turned_away(&self, error: &Error, history: &History) -> bool {
         let turned_away = &history.model().turned_away;
         let who = self.core.identity().or(self.known_as);

@@ -2,7 +2,7 @@
 
 use reprise_client::{Config, Core, Event as News, LinkId, Output};
 use reprise_node::ConnectionId;
-use reprise_types::{Bytes, Identity, Moment, Position};
+use reprise_types::{Bytes, Identity, Moment, Position, SessionId, probe};
 
 use super::SocketEvent;
 use super::client::Client;
@@ -10,6 +10,9 @@ use crate::checks::{Checked, History, Promise, Realm, SessionCalls, require};
 use crate::faults::Blow;
 use crate::settings::{ADMIN_TOKEN, node_at, url};
 use crate::simulation::{Event, Simulation};
+
+/// In the storm, a client vanishes in place of one action in this many.
+const VANISHING_ODDS: u32 = 150;
 
 /// A person, who outlives their client's crashes.
 pub(crate) struct Player {
@@ -32,6 +35,7 @@ pub(crate) enum PlayerEvent {
     Alarm,
     Opened((ConnectionId, LinkId)),
     Frame((ConnectionId, LinkId), Bytes),
+    Pinged(ConnectionId),
     Closed((ConnectionId, LinkId)),
 }
 
@@ -59,6 +63,11 @@ impl Player {
     /// Whether the player's view has had everything up to `position`.
     pub(crate) fn has_seen(&self, position: Position, history: &History) -> bool {
         (self.client.as_ref()).is_none_or(|it| it.view.has_had(position, &it.core, history))
+    }
+
+    /// The session that the player's running client was last welcomed to.
+    pub(crate) fn session(&self) -> Option<SessionId> {
+        self.client.as_ref()?.calls.session()
     }
 
     pub(crate) fn calls_ran_once(&self, history: &History) -> Checked {
@@ -95,6 +104,9 @@ impl Simulation {
             (PlayerEvent::Frame((socket, link), frame), Some(it)) if it.socket == Some(socket) => {
                 it.core.handle_frame(link, frame, now);
             }
+            (PlayerEvent::Pinged(socket), Some(it)) if it.socket == Some(socket) => {
+                self.send_to_node(socket, SocketEvent::Pong);
+            }
             (PlayerEvent::Closed((socket, link)), Some(it)) if it.socket == Some(socket) => {
                 it.core.handle_closed(link);
             }
@@ -123,6 +135,10 @@ impl Simulation {
             }
             None => {}
             Some(client) if is_calm => client.try_to_get_through(history, dice),
+            Some(_) if dice.one_in(VANISHING_ODDS) => {
+                probe::reached("sim: a client vanishes without closing its socket");
+                player.quit();
+            }
             Some(client) => client.act(now, history, dice),
         }
     }

@@ -37,6 +37,7 @@ struct Socket {
 pub(crate) enum SocketEvent {
     Connect,
     Frame(Vec<u8>),
+    Pong,
     /// The player has read all that was queued.
     Drained,
     Close,
@@ -85,6 +86,7 @@ impl Simulation {
                 connection,
                 bytes: frame.into(),
             },
+            SocketEvent::Pong => GatewayEvent::Heard { connection },
             SocketEvent::Drained => {
                 socket.is_backlogged = false;
                 GatewayEvent::Backlogged {
@@ -182,6 +184,12 @@ impl Simulation {
             paused_until,
             Event::Socket(connection, SocketEvent::Drained),
         );
+    }
+
+    pub(crate) fn ping_player(&mut self, connection: ConnectionId) {
+        if self.sockets.open.contains_key(&connection) {
+            self.pass_to_player(connection, |(socket, _)| PlayerEvent::Pinged(socket));
+        }
     }
 
     pub(crate) fn close_from_node(&mut self, connection: ConnectionId) {

@@ -59,6 +59,7 @@ impl Simulation {
             Effect::SendClient(connection, frame) => {
                 self.send_to_player(node, connection, frame)?
             }
+            Effect::PingClient(connection) => self.ping_player(connection),
             Effect::CloseClient(connection) => self.close_from_node(connection),
             Effect::Found(request, rows) => {
                 let rows = json::from_rows(&rows).expect("a query's rows fit its columns");

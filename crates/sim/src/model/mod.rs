@@ -13,7 +13,7 @@ mod world;
 
 use std::rc::Rc;
 
-use reprise_types::{Identity, Position, Revision, TableId, Timestamp, Value};
+use reprise_types::{Identity, Position, Revision, SessionId, TableId, Timestamp, Value};
 
 pub use rows::Rows;
 pub use state::{Conflict, State, pack_all};
@@ -32,6 +32,12 @@ pub struct Transaction {
     pub events: Vec<(TableId, Row)>,
     /// Who calls.
     pub caller: Identity,
+    /// The session that it is made in, or is about.
+    pub session: Option<SessionId>,
+    /// The players whose sessions it ends.
+    pub endings: Vec<Identity>,
+    /// Whether it will be undone however it ends, as when `connect` is asked about an HTTP call.
+    pub is_trial: bool,
     /// The assigned time.
     pub time: Timestamp,
     /// The seed of the batch that holds the call.

@@ -16,6 +16,8 @@ pub(super) struct Session {
     connection: Option<Origin>,
     /// Whether the game has seen the player arrive, and not yet leave.
     is_present: bool,
+    /// Whether the game has ended it, and has yet to see the player leave.
+    has_ended: bool,
     /// Without a connection, when the player leaves or, after that, when the session ends.
     deadline: Timestamp,
     settled: Sequence,
@@ -24,10 +26,37 @@ pub(super) struct Session {
     outcomes: BTreeMap<Sequence, Fate>,
 }
 
+impl Session {
+    fn is_open(&self) -> bool {
+        self.is_present && !self.has_ended
+    }
+}
+
 impl Model {
+    /// The sessions that the world takes to have a connection.
+    pub(crate) fn attached(&self) -> impl Iterator<Item = SessionId> {
+        let sessions = self.sessions.iter();
+        sessions.filter_map(|(id, it)| it.connection.map(|_| *id))
+    }
+
+    pub(super) fn end_sessions(&mut self) {
+        for (player, spared) in std::mem::take(&mut self.step.endings) {
+            let theirs = (self.sessions.iter_mut())
+                .filter(|(id, it)| it.identity == player && it.is_open() && Some(**id) != spared);
+            let mut theirs: Vec<_> = theirs.map(|(_, it)| it).collect();
+            theirs.sort_by_key(|it| it.nonce);
+            for session in theirs {
+                (session.has_ended, session.deadline) = (true, self.time);
+                if let Some(origin) = session.connection.take() {
+                    self.step.told.push((origin, Told::Detached));
+                    self.turned_away.insert(player);
+                }
+            }
+        }
+    }
+
     pub(super) fn call(&mut self, call: &Call) {
-        let Some(session) = (self.sessions.get_mut(&call.session)).filter(|it| it.is_present)
-        else {
+        let Some(session) = (self.sessions.get_mut(&call.session)).filter(|it| it.is_open()) else {
             return;
         };
         session.acknowledged = session.acknowledged.max(call.acknowledged);
@@ -73,7 +102,7 @@ impl Model {
         if !self.is_published() {
             return Err(ErrorCode::UnknownWorld);
         }
-        self.connect(attach.identity)?;
+        self.connect(attach.identity, id)?;
 
         let session = Session {
             identity: attach.identity,
@@ -81,6 +110,7 @@ impl Model {
             attachment: attach.attachment,
             connection: Some(attach.origin),
             is_present: true,
+            has_ended: false,
             deadline: self.time,
             settled: Sequence(0),
             acknowledged: Sequence(0),
@@ -91,7 +121,8 @@ impl Model {
     }
 
     fn resume(&mut self, id: SessionId, attach: &Attach) -> Result<SessionId, ErrorCode> {
-        let session = (self.sessions.get_mut(&id)).ok_or(ErrorCode::SessionExpired)?;
+        let session = self.sessions.get_mut(&id).filter(|it| !it.has_ended);
+        let session = session.ok_or(ErrorCode::SessionExpired)?;
         if session.identity != attach.identity {
             return Err(ErrorCode::Forbidden);
         }
@@ -107,7 +138,7 @@ impl Model {
         let (displaced, was_present) = (session.connection, session.is_present);
         (self.step.told).extend(displaced.map(|origin| (origin, Told::Detached)));
         if !was_present {
-            self.connect(attach.identity)?;
+            self.connect(attach.identity, id)?;
         }
         let session = self.session(id);
         (session.connection, session.is_present) = (Some(attach.origin), true);
@@ -121,6 +152,14 @@ impl Model {
                 self.see_out(id);
                 self.sessions.remove(&id);
             }
+        }
+    }
+
+    pub(super) fn abandon(&mut self, attach: &Attach) {
+        let mut sessions = self.sessions.iter();
+        match sessions.find(|(_, it)| it.connection == Some(attach.origin)) {
+            Some((&id, _)) => self.disconnect(id),
+            None => (self.step.told).push((attach.origin, Told::Rejected(ErrorCode::Unavailable))),
         }
     }
 
@@ -148,6 +187,9 @@ impl Model {
             } else {
                 self.session(id).deadline = self.expiry();
                 self.see_out(id);
+                if self.sessions[&id].has_ended {
+                    self.sessions.remove(&id);
+                }
             }
         }
     }
@@ -163,7 +205,7 @@ impl Model {
         let session = self.session(id);
         let identity = session.identity;
         if std::mem::take(&mut session.is_present) {
-            self.hook(Trigger::Disconnect, identity);
+            self.hook(Trigger::Disconnect, identity, Source::Hook(id));
         }
     }
 

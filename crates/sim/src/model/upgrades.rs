@@ -57,7 +57,7 @@ impl Model {
             (None, Some(schema)) => {
                 *live = Some(module.clone());
                 self.state = self.state.migrate(schema);
-                self.hook(Trigger::Init, Identity::OWNER);
+                self.hook(Trigger::Init, Identity::OWNER, super::Source::World);
                 self.position
             }
             (Some(live), _) if live == module => {
@@ -87,7 +87,7 @@ impl Model {
         );
         self.state = upgraded;
         self.bars.lift_all();
-        self.hook(Trigger::Upgrade, Identity::OWNER);
+        self.hook(Trigger::Upgrade, Identity::OWNER, super::Source::World);
     }
 
     fn blame(&self, module: &Bytes) -> Option<Blame> {

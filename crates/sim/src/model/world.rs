@@ -25,7 +25,7 @@ pub(crate) struct Model {
     pub(crate) position: Position,
     /// How many times a publish has changed the schema since the first.
     pub(crate) upgrades: u32,
-    /// Those whom the game has ever refused to let in.
+    /// Those whom the game has ever refused to let in, or closed a connection of.
     pub(crate) turned_away: BTreeSet<Identity>,
     /// Where an operator has decided that nothing runs.
     pub(crate) condemned: Option<Position>,
@@ -60,6 +60,8 @@ pub(crate) struct Hints {
 pub(crate) struct Step {
     pub(crate) runs: Vec<Run>,
     pub(crate) told: Vec<(Origin, Told)>,
+    /// The players whose sessions are to end, each with one that is spared.
+    pub(super) endings: Vec<(Identity, Option<SessionId>)>,
 }
 
 /// One transaction.
@@ -79,6 +81,8 @@ pub(crate) struct Run {
 pub(crate) enum Source {
     Call(SessionId, Sequence),
     Key(u128),
+    /// A session arrived or left.
+    Hook(SessionId),
     World,
 }
 
@@ -163,6 +167,7 @@ impl Model {
                 attachment,
                 for_good,
             } => self.detach(session, attachment, for_good),
+            Input::Abandon(ref attach) => self.abandon(attach),
             Input::NodeLost { node, boot } => self.lose_process(node, boot),
             Input::Tick => {
                 self.fire_timers(hints.timers_fired.max(1));
@@ -181,6 +186,7 @@ impl Model {
             }
             Input::Ration(_) | Input::Compiled { .. } => {}
         }
+        self.end_sessions();
         mem::take(&mut self.step)
     }
 
@@ -196,6 +202,11 @@ impl Model {
             Some(_) => Fate::NotRun(ErrorCode::KeyReused),
             None => {
                 let fate = match &keyed.action {
+                    Action::Invoke(_)
+                        if self.condemned != Some(self.position) && !self.admits(keyed.caller) =>
+                    {
+                        Fate::NotRun(ErrorCode::Forbidden)
+                    }
                     Action::Invoke(it) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
                     Action::Publish { module, .. } => self.publish(module, schema),
                     &Action::SetQuota(bytes) => self.set_quota(bytes),
@@ -262,20 +273,53 @@ impl Model {
         Fate::Ran(self.position, result)
     }
 
+    /// Whether the game would let in a player who has no session. Asking leaves no trace.
+    pub(crate) fn admits(&mut self, caller: Identity) -> bool {
+        let schema = self.state.schema().clone();
+        let hook = schema
+            .reducers
+            .iter()
+            .find(|it| it.trigger == Trigger::Connect);
+        let mut trial = Transaction {
+            is_trial: true,
+            seed: [0; 16],
+            ..self.begin(caller, None)
+        };
+        caller.is_owner() || hook.is_none_or(|it| self.game.run(&mut trial, it, &[]).is_ok())
+    }
+
+    fn begin(&self, caller: Identity, session: Option<SessionId>) -> Transaction {
+        Transaction {
+            state: self.state.clone(),
+            events: Vec::new(),
+            caller,
+            session,
+            endings: Vec::new(),
+            is_trial: false,
+            time: self.time,
+            seed: self.seed,
+            position: self.position,
+            revision: self.revision,
+        }
+    }
+
     /// Asks the game to let a player in.
-    pub(super) fn connect(&mut self, caller: Identity) -> Result<(), ErrorCode> {
+    pub(super) fn connect(&mut self, caller: Identity, id: SessionId) -> Result<(), ErrorCode> {
         let reducer = self.state.schema().reducer_for(Trigger::Connect);
         if reducer.is_some_and(|it| self.bars.stops(it, caller, self.time)) {
             return Err(ErrorCode::Throttled);
         }
-        (self.hook(Trigger::Connect, caller).then_some(())).ok_or(ErrorCode::Forbidden)
+        (self
+            .hook(Trigger::Connect, caller, Source::Hook(id))
+            .then_some(()))
+        .ok_or(ErrorCode::Forbidden)
     }
 
     /// Runs the reducer for a trigger, if there is one, and says whether all went well.
-    pub(super) fn hook(&mut self, trigger: Trigger, caller: Identity) -> bool {
+    pub(super) fn hook(&mut self, trigger: Trigger, caller: Identity, source: Source) -> bool {
         let schema = self.state.schema().clone();
         let reducer = schema.reducers.iter().find(|it| it.trigger == trigger);
-        let is_well = reducer.is_none_or(|it| self.run(it, &[], caller, Source::World).is_ok());
+        let is_well = reducer.is_none_or(|it| self.run(it, &[], caller, source).is_ok());
         (self.turned_away).extend((trigger == Trigger::Connect && !is_well).then_some(caller));
         is_well
     }
@@ -294,15 +338,11 @@ impl Model {
     ) -> Result<Bytes, FailureKind> {
         self.position = self.next_position();
         self.bars.raise(self.position);
-        let mut transaction = Transaction {
-            state: self.state.clone(),
-            events: Vec::new(),
-            caller,
-            time: self.time,
-            seed: self.seed,
-            position: self.position,
-            revision: self.revision,
+        let session = match source {
+            Source::Call(id, _) | Source::Hook(id) => Some(id),
+            Source::Key(_) | Source::World => None,
         };
+        let mut transaction = self.begin(caller, session);
         let result = match self.condemned == Some(self.position) {
             true => {
                 self.game.miss(reducer);
@@ -319,7 +359,11 @@ impl Model {
         };
         let result = result.map(|value| pack_all([&reducer.returns], &[value]).into());
         match result {
-            Ok(_) => self.state = transaction.state,
+            Ok(_) => {
+                self.state = transaction.state;
+                let spared = session.filter(|_| reducer.trigger == Trigger::Connect);
+                (self.step.endings).extend(transaction.endings.iter().map(|&it| (it, spared)));
+            }
             Err(_) => transaction.events.clear(),
         }
 

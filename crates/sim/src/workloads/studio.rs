@@ -311,6 +311,9 @@ impl Game for StudioGame {
             state,
             events,
             caller,
+            session,
+            endings,
+            is_trial,
             time,
             seed,
             position,
@@ -321,6 +324,7 @@ impl Game for StudioGame {
             reducer: (state.schema().reducer_id(&reducer.name)).expect("it is the schema's"),
             arguments: &pack_all(reducer.parameters.iter().map(|it| &it.ty), arguments),
             caller: *caller,
+            session: *session,
             time: *time,
             position: *position,
             seed: *seed,
@@ -333,6 +337,10 @@ impl Game for StudioGame {
             failure.kind
         })?;
 
+        if *is_trial {
+            self.store.rollback();
+        }
+        endings.extend(emitted.endings.iter().map(|it| it.player));
         if self.store.pending().len() > BULK_WRITES {
             self.bulk_writers.insert(reducer.name.clone());
         }
@@ -359,6 +367,7 @@ impl Game for StudioGame {
                 reducer: id,
                 arguments: &[],
                 caller: Identity::OWNER,
+                session: None,
                 time,
                 position,
                 seed: [0; 16],

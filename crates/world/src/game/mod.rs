@@ -1,6 +1,7 @@
 //! The half of a world that the game can see: its tables, and the rules that change them one
 //! transaction at a time.
 
+mod admission;
 mod import;
 mod publish;
 mod quota;
@@ -14,8 +15,8 @@ mod upgrade;
 use std::sync::Arc;
 
 use reprise_sandbox::{
-    CallContext, DEFAULT_BUDGET_US, DEFAULT_CEILING_US, Emitted, Finished, HostFault, Instance,
-    Runtime,
+    CallContext, DEFAULT_BUDGET_US, DEFAULT_CEILING_US, Emitted, Ending, Finished, HostFault,
+    Instance, Runtime,
 };
 use reprise_store::{Store, Tables, Trail};
 use reprise_types::input::Invocation;
@@ -25,6 +26,7 @@ use reprise_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::admission::Admission;
 pub use self::quota::Room;
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;
@@ -46,6 +48,8 @@ pub(crate) struct Game {
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) tabs: Tabs,
     pub(crate) upgrades: Upgrades,
+    /// What the present input's transactions have ordered, each with a session that it spares.
+    pub(crate) endings: Vec<(Ending, Option<SessionId>)>,
 }
 
 enum Rules {
@@ -105,6 +109,7 @@ impl Game {
             emitted: Emitted::default(),
             tabs: Tabs::default(),
             upgrades: Upgrades::default(),
+            endings: Vec::new(),
         }
     }
 
@@ -186,7 +191,7 @@ impl Game {
     pub(crate) fn hook(
         &mut self,
         trigger: Trigger,
-        caller: Identity,
+        caller: (Identity, Option<SessionId>),
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Finished, HostFault> {
@@ -213,7 +218,7 @@ impl Game {
         &mut self,
         reducer: ReducerId,
         arguments: &[u8],
-        caller: Identity,
+        (caller, session): (Identity, Option<SessionId>),
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Finished, HostFault> {
@@ -233,6 +238,7 @@ impl Game {
                     reducer,
                     arguments,
                     caller,
+                    session,
                     time: clock.time,
                     position: clock.position,
                     seed: clock.seed,
@@ -249,8 +255,12 @@ impl Game {
         out.events.append(&mut self.emitted.events);
         out.logs.append(&mut self.emitted.logs);
         match &finished.result {
-            Ok(_) => self.commit(clock, out),
+            Ok(_) => {
+                self.commit(clock, out);
+                self.keep_endings(reducer, session);
+            }
             Err(failure) => {
+                self.emitted.endings.clear();
                 self.store.rollback();
                 out.logs.extend(self.obituary(reducer, failure, clock));
             }
@@ -286,6 +296,15 @@ impl Game {
                 hash: self.tables().quick_hash(change.table),
             }));
         self.keep(out);
+    }
+
+    #[inline]
+    fn keep_endings(&mut self, reducer: ReducerId, session: Option<SessionId>) {
+        for ending in self.emitted.endings.drain(..) {
+            let trigger = self.store.tables().schema().reducer(reducer).trigger;
+            let spared = session.filter(|_| trigger == Trigger::Connect);
+            self.endings.push((ending, spared));
+        }
     }
 
     /// Every write to the game's tables must be kept this way, or an upgrade would miss it.

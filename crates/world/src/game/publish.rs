@@ -89,13 +89,14 @@ impl Game {
             ..Output::default()
         };
         let result = next
-            .hook(trigger, Identity::OWNER, clock, &mut first)?
+            .hook(trigger, (Identity::OWNER, None), clock, &mut first)?
             .result;
         out.logs.append(&mut first.logs);
         out.transcript = first.transcript.take();
         if result.is_ok() {
             std::mem::swap(&mut self.store, &mut next.store);
             std::mem::swap(&mut self.rules, &mut next.rules);
+            self.endings.append(&mut next.endings);
             out.begin_schema(first);
         }
         out.spent.push(Box::new(next));

@@ -2,7 +2,7 @@
 
 use reprise_sandbox::{Finished, HostFault};
 use reprise_types::probe::reached;
-use reprise_types::{Error, Identity, ReducerId, SessionId};
+use reprise_types::{Error, Identity, ReducerId, SessionId, Trigger};
 
 use super::{Game, cost};
 use crate::clock::Clock;
@@ -20,7 +20,9 @@ impl Game {
         out: &mut Output,
     ) -> Result<Result<Finished, Error>, HostFault> {
         let last_regular = self.tabs.last_regular();
-        let parties = || Party::of_call(caller, session, last_regular);
+        // Whoever is arriving is a newcomer, however old their session.
+        let is_arriving = self.tables().schema().reducer(reducer).trigger == Trigger::Connect;
+        let parties = || Party::of_call(caller, session.filter(|_| !is_arriving), last_regular);
 
         if let Some((party, until, cause)) = self.tabs.obstacle(reducer, parties(), clock.time) {
             reached("world: a call in the log is throttled");
@@ -28,7 +30,7 @@ impl Game {
             return Ok(Err(party.refusal(name, cause, until.since(clock.time))));
         }
 
-        let finished = self.run(reducer, arguments, caller, clock, out)?;
+        let finished = self.run(reducer, arguments, (caller, session), clock, out)?;
         if let Some(cost) = cost(reducer, caller, &finished) {
             parties().for_each(|party| self.tabs.charge(party, cost, cost.cause(), clock, out));
         }

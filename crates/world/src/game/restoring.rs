@@ -6,7 +6,7 @@ use std::sync::Arc;
 use reprise_sandbox::{LoadError, Runtime};
 use reprise_store::Store;
 use reprise_types::input::Restoration;
-use reprise_types::{Bytes, Digest, Identity, Schema, TableId};
+use reprise_types::{Bytes, Digest, Identity, Schema, SessionId, TableId};
 
 use super::publish::load;
 use super::{Game, Rules, Terms};
@@ -15,7 +15,7 @@ impl Game {
     /// The steps that make this game again, with about `step_bytes` of rows in each.
     pub(crate) fn restoration(
         &self,
-        present: Vec<Identity>,
+        present: Vec<(Identity, SessionId)>,
         step_bytes: usize,
     ) -> Option<impl Iterator<Item = Restoration>> {
         let Rules::Module(live) = &self.rules else {

@@ -60,9 +60,9 @@ impl Game {
         self.keep(out);
 
         if probe::planted("timer-fires-twice") && clock.position.0.is_multiple_of(4) {
-            self.run(reducer, &row, Identity::WORLD, clock, out)?;
+            self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
         }
-        let finished = self.run(reducer, &row, Identity::WORLD, clock, out)?;
+        let finished = self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
         let has_bred = backlog.is_some_and(|before| self.count_timers() > before);
         self.charge_timers(reducer, &finished, has_bred, clock, out);
         Ok(Some(finished))

@@ -3,7 +3,7 @@
 //! The game sees a session's `connect` and `disconnect` in strict turns, however its connections
 //! come and go and however often their inputs are repeated.
 
-use reprise_sandbox::HostFault;
+use reprise_sandbox::{Ending, HostFault};
 use reprise_types::input::{Attach, Claim};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{BootId, Error, ErrorCode, Failure, NodeId, SessionId, Trigger, probe};
@@ -12,6 +12,8 @@ use crate::game::unpublished;
 use crate::limits::MAX_SESSIONS;
 use crate::sessions::{Presence, Receipts, Session};
 use crate::{NoticeBody, Output, World};
+
+const CLOSED: &str = "the connection has closed";
 
 /// The session that a connection gets, or why it gets none.
 type Verdict = Result<SessionId, Error>;
@@ -53,7 +55,7 @@ impl World {
             let problem = format!("the world already has {MAX_SESSIONS} sessions");
             return Ok(Err(ErrorCode::Overloaded.because(problem)));
         }
-        if let Err(error) = self.connect(attach, out)? {
+        if let Err(error) = self.connect(id, attach, out)? {
             return Ok(Err(error));
         }
 
@@ -74,7 +76,7 @@ impl World {
         attach: &Attach,
         out: &mut Output,
     ) -> Result<Verdict, HostFault> {
-        let Some(session) = self.sessions.get(id) else {
+        let Some(session) = self.sessions.get(id).filter(|it| !it.presence.has_ended()) else {
             if probe::planted("rerun-expired-session") {
                 return self.open(id, id.0, attach, out);
             }
@@ -98,9 +100,10 @@ impl World {
                 Ok(())
             }
             Presence::Awaited { .. } => Ok(()),
+            Presence::Ended { .. } => unreachable!("it was taken for gone"),
             Presence::Absent { .. } => {
                 probe::reached("world: a player came back after leaving");
-                self.connect(attach, out)?
+                self.connect(id, attach, out)?
             }
         };
         // The attempt is used up even if the game said no, so a repeat of it cannot ask again.
@@ -115,13 +118,14 @@ impl World {
     /// Asks the game to let a player in.
     fn connect(
         &mut self,
+        id: SessionId,
         attach: &Attach,
         out: &mut Output,
     ) -> Result<Result<(), Error>, HostFault> {
         let Some(reducer) = self.tables().schema().reducer_for(Trigger::Connect) else {
             return Ok(Ok(()));
         };
-        let caller = (attach.identity, None);
+        let caller = (attach.identity, Some(id));
         let ran = (self.game).run_rationed(reducer, &[], caller, &mut self.clock, out)?;
         let forbid = |failure: Failure| ErrorCode::Forbidden.because(failure.message);
         Ok(ran.and_then(|ran| ran.result.map(drop).map_err(forbid)))
@@ -139,14 +143,53 @@ impl World {
             return Ok(());
         }
 
-        self.break_connection(id, "the connection has closed", out);
+        self.break_connection(id, CLOSED, out);
         if for_good {
             let session = self.sessions.take(id);
             if session.presence.is_present() {
-                (self.game).hook(Trigger::Disconnect, session.identity, &mut self.clock, out)?;
+                let caller = (session.identity, Some(id));
+                (self.game).hook(Trigger::Disconnect, caller, &mut self.clock, out)?;
             }
         }
         Ok(())
+    }
+
+    pub(super) fn abandon(&mut self, attach: &Attach, out: &mut Output) {
+        let claimed = match attach.claim {
+            Claim::Open { nonce } => self.sessions.opened_with(attach.identity, nonce),
+            Claim::Resume(id) => Some(id),
+        };
+        let has_it = |it: &&Session| it.presence.connection() == Some(attach.origin);
+        match claimed.and_then(|id| self.sessions.get(id)).filter(has_it) {
+            Some(session) => self.break_connection(session.id, CLOSED, out),
+            None => {
+                let error = ErrorCode::Unavailable.because(CLOSED);
+                out.tell(attach.origin, NoticeBody::Rejected(error));
+            }
+        }
+    }
+
+    /// Carries out what the input's transactions ordered. The game hears of each leaving in a later
+    /// tick, since ticks are what bound the work of many disconnects.
+    pub(super) fn end_sessions(&mut self, out: &mut Output) {
+        for (Ending { player, reason }, spared) in std::mem::take(&mut self.game.endings) {
+            let open = self
+                .sessions
+                .open_to(player)
+                .filter(|&id| Some(id) != spared);
+            for id in open.collect::<Vec<_>>() {
+                probe::reached("world: the game ended a session");
+                let mut session = self.sessions.take(id);
+                if let Some(origin) = session.presence.connection() {
+                    let error = ErrorCode::Forbidden.because(&reason);
+                    out.tell(origin, NoticeBody::Detached(error));
+                }
+                session.presence = Presence::Ended {
+                    at: self.clock.time,
+                };
+                self.sessions.insert(session);
+            }
+        }
     }
 
     pub(super) fn lose_node(&mut self, node: NodeId, boot: BootId, out: &mut Output) {

@@ -46,6 +46,12 @@ impl World {
         let (game, clock) = (&mut self.game, &mut self.clock);
         match keyed.action {
             Action::Invoke(ref invocation) => {
+                if !clock.is_condemned()
+                    && let Err(error) = game.admit(keyed.caller, clock.time, clock)?.verdict
+                {
+                    probe::reached("world: a keyed call was turned away by the game");
+                    return Ok(Answer::NeverRuns(error));
+                }
                 game.invoke(invocation, keyed.caller, None, clock, out)
             }
             _ if !keyed.caller.is_owner() => {

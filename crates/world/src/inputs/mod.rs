@@ -39,6 +39,9 @@ impl World {
         self.game.tabs.keep_up(&self.clock);
         self.clock.begin_input();
         self.carry_out(input, out)?;
+        if !self.game.endings.is_empty() {
+            self.end_sessions(out);
+        }
         match self.game.upgrades.candidate() {
             Some(_) => self.game.follow_upgrade(out),
             None => Ok(()),
@@ -56,6 +59,10 @@ impl World {
                 attachment,
                 for_good,
             } => self.detach(session, attachment, for_good, out),
+            Input::Abandon(ref attach) => {
+                self.abandon(attach, out);
+                Ok(())
+            }
             Input::NodeLost { node, boot } => {
                 self.lose_node(node, boot, out);
                 Ok(())

@@ -1,6 +1,8 @@
 //! A restore, as the new world sees it: a few inputs in its own log. So it needs nothing of
 //! replication that a call does not, and every copy checks the hash for itself.
 
+use std::collections::BTreeMap;
+
 use reprise_sandbox::{HostFault, LoadError};
 use reprise_types::input::Restoration;
 use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, SessionId, probe};
@@ -56,20 +58,25 @@ impl World {
     }
 
     /// No session outlives a restore, since its calls may have been undone. But the game must still
-    /// see its players leave, so each gets a session that has already run out of time.
-    fn reopen(&mut self, present: &[Identity], out: &mut Output) {
+    /// see its players leave, so each comes back as one that has ended.
+    fn reopen(&mut self, present: &[(Identity, SessionId)], out: &mut Output) {
         out.published = true;
         self.clock.leap();
-        for &identity in present.iter().take(MAX_SESSIONS) {
-            self.clock.begin_input();
-            let id = SessionId(self.clock.position.0);
+        self.clock.begin_input();
+        // The list is the caller's word, and no session may share an id with another, now or later.
+        let sessions = present
+            .iter()
+            .take(MAX_SESSIONS)
+            .map(|&(who, id)| (id, who));
+        let sessions: BTreeMap<_, _> = sessions.collect();
+        for (&id, &identity) in sessions.range(..SessionId(self.clock.position.0)) {
             self.sessions.insert(Session {
                 id,
                 identity,
                 nonce: id.0,
                 attachment: u32::MAX,
-                presence: Presence::Awaited {
-                    until: self.clock.time,
+                presence: Presence::Ended {
+                    at: self.clock.time,
                 },
                 receipts: Receipts::default(),
             });

@@ -69,10 +69,12 @@ impl World {
             return Ok(0);
         }
 
-        let (identity, until) = (session.identity, self.clock.receipt_expiry());
-        session.presence = Presence::Absent { until };
-        self.sessions.insert(session);
-        let ran = (self.game).hook(Trigger::Disconnect, identity, &mut self.clock, out)?;
+        let (caller, until) = ((session.identity, Some(id)), self.clock.receipt_expiry());
+        if !session.presence.has_ended() {
+            session.presence = Presence::Absent { until };
+            self.sessions.insert(session);
+        }
+        let ran = (self.game).hook(Trigger::Disconnect, caller, &mut self.clock, out)?;
         Ok(ran.work_us)
     }
 }

@@ -71,11 +71,18 @@ impl Sessions {
         self.by_process.get(&(node, boot))?.first().copied()
     }
 
-    /// The identity of each session that the game has seen arrive and not leave, in order.
-    pub(crate) fn present(&self) -> Vec<Identity> {
+    /// The sessions in which a player's calls run.
+    pub(crate) fn open_to(&self, player: Identity) -> impl Iterator<Item = SessionId> {
+        let theirs = self.by_opening.range((player, 0)..=(player, u64::MAX));
+        let sessions = theirs.filter_map(|(_, id)| self.get(*id));
+        sessions.filter(|it| it.presence.is_open()).map(|it| it.id)
+    }
+
+    /// Each session that the game has seen arrive and not leave, in order.
+    pub(crate) fn present(&self) -> Vec<(Identity, SessionId)> {
         let sessions = self.by_opening.values().filter_map(|id| self.get(*id));
         let present = sessions.filter(|it| it.presence.is_present());
-        present.map(|it| it.identity).collect()
+        present.map(|it| (it.identity, it.id)).collect()
     }
 
     /// The session that time will next move on, and when.
@@ -93,9 +100,9 @@ impl Sessions {
                 let process = self.by_process.entry((origin.node, origin.boot));
                 process.or_default().insert(id)
             }
-            Presence::Awaited { until } | Presence::Absent { until } => {
-                self.by_deadline.insert((until, id))
-            }
+            Presence::Awaited { until }
+            | Presence::Absent { until }
+            | Presence::Ended { at: until } => self.by_deadline.insert((until, id)),
         };
 
         let hash = session.hash();
@@ -120,7 +127,9 @@ impl Sessions {
         self.by_opening.remove(&(session.identity, session.nonce));
         match session.presence {
             Presence::Attached(origin) => self.leave_process((origin.node, origin.boot), id),
-            Presence::Awaited { until } | Presence::Absent { until } => {
+            Presence::Awaited { until }
+            | Presence::Absent { until }
+            | Presence::Ended { at: until } => {
                 self.by_deadline.remove(&(until, id));
             }
         }
@@ -147,14 +156,14 @@ impl Sessions {
         }
     }
 
-    /// Lets `work` change the receipts of a session, if it exists and is present.
+    /// Lets `work` change the receipts of a session, if it exists and is open.
     #[inline]
     pub(crate) fn with_receipts<T>(
         &mut self,
         id: SessionId,
         work: impl FnOnce(Identity, Presence, &mut Receipts, &mut Trails) -> T,
     ) -> Option<T> {
-        let slot = (self.by_id.get_mut(&id)).filter(|it| it.session.presence.is_present())?;
+        let slot = (self.by_id.get_mut(&id)).filter(|it| it.session.presence.is_open())?;
         let session = Arc::make_mut(&mut slot.session);
         let result = work(
             session.identity,

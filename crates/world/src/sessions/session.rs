@@ -19,8 +19,8 @@ pub(crate) struct Session {
     pub(crate) receipts: Receipts,
 }
 
-/// The stages of a session. An `Attach` leads from any of them to the first, and time leads on
-/// from each of the others.
+/// The stages of a session. An `Attach` leads from any but the last to the first, and time leads on
+/// from any but the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Presence {
     /// Its answers go to this connection.
@@ -29,6 +29,8 @@ pub(crate) enum Presence {
     Awaited { until: Timestamp },
     /// The game has seen the player leave. Only the receipts remain.
     Absent { until: Timestamp },
+    /// The game or a restore has ended it. It is kept only until the game has seen the player leave.
+    Ended { at: Timestamp },
 }
 
 impl Presence {
@@ -37,10 +39,19 @@ impl Presence {
         !matches!(self, Self::Absent { .. })
     }
 
+    pub(crate) fn has_ended(self) -> bool {
+        matches!(self, Self::Ended { .. })
+    }
+
+    /// Whether its calls run.
+    pub(crate) fn is_open(self) -> bool {
+        matches!(self, Self::Attached(_) | Self::Awaited { .. })
+    }
+
     pub(crate) fn connection(self) -> Option<Origin> {
         match self {
             Self::Attached(origin) => Some(origin),
-            Self::Awaited { .. } | Self::Absent { .. } => None,
+            Self::Awaited { .. } | Self::Absent { .. } | Self::Ended { .. } => None,
         }
     }
 }
@@ -51,6 +62,7 @@ impl Session {
             Presence::Attached(origin) => (0, [origin.node.0, origin.boot.0, origin.ticket]),
             Presence::Awaited { until } => (1, [until.0 as u64, 0, 0]),
             Presence::Absent { until } => (2, [until.0 as u64, 0, 0]),
+            Presence::Ended { at } => (3, [at.0 as u64, 0, 0]),
         };
         let print = (Fingerprint::new().word(self.id.0).wide(self.identity.0))
             .word(self.nonce)

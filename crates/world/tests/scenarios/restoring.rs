@@ -109,3 +109,21 @@ fn a_restore_keeps_to_the_new_worlds_quota() {
         ErrorCode::BadArguments
     );
 }
+
+#[test]
+fn a_restored_world_tells_the_game_which_sessions_have_left_and_lets_none_resume() {
+    let (mut original, mut restored) = (Stage::unpublished(), Stage::unpublished());
+    let module = reprise_builder::bundled_module("mischief").unwrap();
+    value(original.ask(publish(module.into(), None)));
+    let session = original.attached(open(2, 1));
+    for step in steps(&original) {
+        value(restored.ask(step));
+    }
+    let visit = restored.world.tables().schema().table_id("visit").unwrap();
+    assert_eq!(restored.world.tables().rows(visit).count(), 1);
+
+    let refusal = restored.rejection(resume(2, session, 2));
+    assert_eq!(refusal, ErrorCode::SessionExpired);
+    restored.wait(SECOND);
+    assert_eq!(restored.world.tables().rows(visit).count(), 0);
+}

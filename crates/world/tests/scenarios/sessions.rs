@@ -223,3 +223,22 @@ fn a_player_leaves_even_if_the_disconnect_reducer_fails() {
     stage.attached(resume(2, session, 2));
     assert_eq!(stage.ran(), ["connect(2)"]);
 }
+
+#[test]
+fn a_claim_that_is_abandoned_detaches_only_the_session_that_it_got() {
+    let abandon = |input| match input {
+        Input::Attach(attach) => Input::Abandon(attach),
+        _ => unreachable!(),
+    };
+    let mut stage = Stage::new();
+    let session = stage.join(2);
+    assert_eq!(
+        stage.rejection(abandon(resume(3, session, 2))),
+        ErrorCode::Unavailable
+    );
+
+    let notices = stage.apply([abandon(open(2, 1))]);
+    assert_eq!(detached(&notices), [(1, ErrorCode::Unavailable)]);
+    stage.wait(PRESENCE_GRACE);
+    assert_eq!(stage.ran(), ["disconnect(2)"]);
+}

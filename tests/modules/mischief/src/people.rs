@@ -19,6 +19,15 @@ pub struct Visitor {
     pub since: Timestamp,
 }
 
+/// The sessions that have arrived and not left.
+#[table(public)]
+#[derive(Clone, Debug, PartialEq)]
+pub struct Visit {
+    #[key]
+    pub id: u64,
+    pub who: Identity,
+}
+
 /// Private, as tables are by default. Those in it cannot connect.
 #[table]
 #[derive(Clone, Debug, PartialEq)]
@@ -62,12 +71,20 @@ pub fn connect(tx: &mut Tx) -> Result {
     let (who, since) = (tx.caller(), tx.time());
     tx.visitor().upsert(&Visitor { who, since })?;
     ensure!(tx.banned().get(who).is_none(), "you are banned");
+    if tx.tally().get("one session each").is_some() {
+        tx.end_sessions(who, "you signed in elsewhere");
+    }
+    if let Some(id) = tx.session() {
+        tx.visit().upsert(&Visit { id, who })?;
+    }
     bump(tx, "connect".into()).map(drop)
 }
 
 #[reducer(disconnect)]
 pub fn disconnect(tx: &mut Tx) -> Result {
     tx.visitor().delete(tx.caller());
+    tx.visit()
+        .delete(tx.session().ok_or("a leaving has a session")?);
     bump(tx, "disconnect".into()).map(drop)
 }
 
@@ -82,6 +99,20 @@ pub fn bump(tx: &mut Tx, name: String) -> Result<u64> {
 #[reducer(owner)]
 pub fn ban(tx: &mut Tx, who: Identity) -> Result {
     Ok(tx.banned().upsert(&Banned { who })?)
+}
+
+/// Ends a player's sessions, unless it then fails.
+#[reducer]
+pub fn kick(tx: &mut Tx, who: Identity, then_fail: bool) -> Result {
+    tx.end_sessions(who, "you were kicked");
+    ensure!(!then_fail, "it changed its mind");
+    Ok(())
+}
+
+/// Returns the session that the call was made in.
+#[reducer]
+pub fn own_session(tx: &mut Tx) -> Result<Option<u64>> {
+    Ok(tx.session())
 }
 
 /// Returns the caller, the time and the position.

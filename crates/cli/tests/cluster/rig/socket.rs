@@ -3,7 +3,7 @@
 use std::net::TcpStream;
 
 use reprise_types::input::Claim;
-use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION};
+use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION, Welcome};
 use reprise_types::{Error, wire};
 use tungstenite::{Message, WebSocket};
 
@@ -25,11 +25,18 @@ impl Socket {
 
     /// Opens a socket and is welcomed on it, as a guest.
     pub(crate) fn welcomed(stage: &Stage, node: usize) -> Self {
+        Self::with_session(stage, node).0
+    }
+
+    /// The same, with the welcome.
+    pub(crate) fn with_session(stage: &Stage, node: usize) -> (Self, Welcome) {
         find("a welcome", || {
             let mut socket = Self::open(stage, node);
             socket.send(wire::encode(&Self::hello(VERSION, None)));
-            let is_welcome = matches!(socket.receive()[..], [ServerMessage::Welcome(_)]);
-            is_welcome.then_some(socket)
+            match &socket.receive()[..] {
+                [ServerMessage::Welcome(welcome)] => Some((socket, Welcome::clone(welcome))),
+                _ => None,
+            }
         })
     }
 
@@ -62,9 +69,22 @@ impl Socket {
         }
     }
 
+    /// Sends nothing but the answers to this many pings, unless the node closes the socket first.
+    pub(crate) fn answer_pings(&mut self, count: usize) -> Result<(), Error> {
+        for _ in 0..count {
+            while let Message::Binary(frame) = self.0.read().unwrap() {
+                if let Ok(ServerMessage::Closing(error)) = wire::decode(&frame) {
+                    return Err(error);
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn receive(&mut self) -> Vec<ServerMessage> {
         let frame = match self.0.read() {
             Ok(Message::Binary(frame)) => frame,
+            Ok(Message::Ping(_)) => return self.receive(),
             other => panic!("the node hung up without a reason: {other:?}"),
         };
         let mut rest = &frame[..];

@@ -1,16 +1,16 @@
 //! Reading on behalf of the other actors, between entries: queries, views, logs and frozen states.
 
 use reprise_query::Budget;
-use reprise_types::{Error, Identity, Moment};
+use reprise_types::{Error, ErrorCode, Identity, Moment};
 
 use super::Running;
 use crate::Effect;
-use crate::executor::ToExecutor;
 use crate::executor::quotas::{Permit, Purpose};
 use crate::executor::reader::Reader;
 use crate::executor::views::Views;
+use crate::executor::{Admit, ToExecutor};
 use crate::gateway::Done;
-use crate::limits::MAX_INLINE_BYTES;
+use crate::limits::{MAX_INLINE_BYTES, ROWS_PER_WORK_US};
 
 impl Running {
     pub(in crate::executor) fn serve(
@@ -41,6 +41,7 @@ impl Running {
                 let offence = format!("a live query of {viewer} was too costly to follow");
                 self.offenders.report(world, offence, now)
             }
+            ToExecutor::Admit(admit) => Some(self.admit(&admit, now, effects)),
             ToExecutor::Query {
                 ticket,
                 edition,
@@ -89,6 +90,23 @@ impl Running {
             | ToExecutor::Release { .. } => None,
         };
         effects.extend(effect);
+    }
+
+    /// The game's work is part of what the player's read costs them.
+    fn admit(&mut self, admit: &Admit, now: Moment, effects: &mut Vec<Effect>) -> Effect {
+        let permit = self.permit(admit.player, Purpose::Other, now, effects);
+        let verdict = permit.and_then(|permit| {
+            let admission = self
+                .world
+                .admit(admit.player, admit.time)
+                .map_err(|fault| {
+                    ErrorCode::Unavailable
+                        .because(format!("this node cannot run the module: {fault}"))
+                })?;
+            permit.charge(admission.work_us as usize * ROWS_PER_WORK_US);
+            admission.verdict
+        });
+        (admit.ticket).done(self.applied.world, Done::Admitted(verdict))
     }
 
     fn inspect(&self) -> Done {

@@ -37,6 +37,8 @@ pub(super) struct Errand {
     caller: Identity,
     /// What the caller has yet to be allowed.
     unchecked: Option<(Bearer, Need)>,
+    /// Whether the game need not be asked, or has said that the caller may come in.
+    is_admitted: bool,
     name: String,
     /// `None` until the name has been looked up.
     world: Option<WorldId>,
@@ -151,6 +153,7 @@ impl Gateway {
             asker,
             caller,
             unchecked,
+            is_admitted: caller.is_owner() || matches!(asker, Asker::Client(..)),
             name,
             world,
             kind,
@@ -203,8 +206,14 @@ impl Gateway {
                 errand.compiled = Some(module);
                 self.proceed(ticket, errand);
             }
+            (Done::Admitted(Ok(())), _) => {
+                errand.is_admitted = true;
+                self.proceed(ticket, errand);
+            }
             (Done::Outdated, _) => self.proceed(ticket, errand),
-            (Done::Compiled(Err(error)), _) => self.fail(errand.asker, error),
+            (Done::Compiled(Err(error)) | Done::Admitted(Err(error)), _) => {
+                self.fail(errand.asker, error)
+            }
             (Done::Queried(rows), _) => self.respond_with_rows(errand.asker, rows),
             (Done::Inspected(position, hashes, room), _) => {
                 let status =

@@ -9,12 +9,12 @@ use rand::Rng;
 use reprise_query::Catalog;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Restoration};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Type, WorldId, json};
+use reprise_types::{Error, ErrorCode, Identity, Trigger, Type, WorldId, json};
 use reprise_world::directory;
 use serde_json::{Value as Json, json};
 
 use super::{Errand, Publication, Step, Until, Wait};
-use crate::executor::ToExecutor;
+use crate::executor::{Admit, ToExecutor};
 use crate::gateway::{Gateway, RequestKind, Ticket, describe, unknown_world};
 use crate::replicator::ToReplicator;
 
@@ -133,6 +133,7 @@ impl Gateway {
                 Ok(self.sync(world, ticket))
             }
             _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
+            _ if self.must_admit(world, errand) => Ok(self.admit(world, ticket, errand.caller)),
             RequestKind::Call {
                 reducer, arguments, ..
             } => self.call(world, ticket, errand, reducer, arguments),
@@ -172,6 +173,26 @@ impl Gateway {
             Err(error) if !is_synced && !error.code.is_transient() => Ok(self.sync(world, ticket)),
             step => step,
         }
+    }
+
+    /// Whether the game has yet to let the caller read. A call is let in by the world itself, in the
+    /// order of the log.
+    fn must_admit(&mut self, world: WorldId, errand: &Errand) -> bool {
+        use RequestKind::{Outline, Schema, Sql};
+
+        let catalog = self.venues.get(world).catalog.as_ref();
+        !errand.is_admitted
+            && matches!(errand.kind, Sql { .. } | Outline { .. } | Schema)
+            && catalog.is_some_and(|it| it.schema().reducer_for(Trigger::Connect).is_some())
+    }
+
+    fn admit(&mut self, world: WorldId, ticket: Ticket, player: Identity) -> Step {
+        let admit = Admit {
+            ticket,
+            player,
+            time: self.wall,
+        };
+        self.ask(world, ToExecutor::Admit(admit))
     }
 
     fn call(

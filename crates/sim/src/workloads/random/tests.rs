@@ -177,6 +177,9 @@ impl Pair {
         let schema = self.state.schema();
         let reducer = schema.reducer(schema.reducer_for(trigger).unwrap());
         let mut transaction = Transaction {
+            session: None,
+            endings: Vec::new(),
+            is_trial: false,
             state: self.state.clone(),
             events: Vec::new(),
             caller,

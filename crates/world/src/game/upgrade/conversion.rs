@@ -78,6 +78,7 @@ impl Converter {
                 reducer,
                 arguments,
                 caller: Identity::WORLD,
+                session: None,
                 time: Timestamp(0),
                 position: Position(0),
                 seed: [0; 16],
