@@ -3,7 +3,7 @@
 use std::fs;
 
 use reprise_client::{Config, Event};
-use serde_json::json;
+use serde_json::{Value as Json, json};
 
 use crate::rig::{Crowd, NODES, Newcomer, Player, Stage, assert_says, find, others, wait_until};
 
@@ -138,7 +138,9 @@ fn a_node_that_has_joined_keeps_its_id_through_a_restart_and_a_lost_disk() {
     let mut node = Newcomer::reader(&stage);
     add_copy(&stage);
     stage.run("bump", json!({"name": "own"}));
-    let nodes = stage.order("node list");
+    let mut nodes = find("every node to be listed as up", || {
+        Some(list_nodes(&stage)).filter(|it| it.iter().all(|node| node["up"] == true))
+    });
 
     node.kill();
     fs::remove_dir_all(node.folder.path().join("data")).unwrap();
@@ -150,7 +152,17 @@ fn a_node_that_has_joined_keeps_its_id_through_a_restart_and_a_lost_disk() {
     stage.kill(1).unwrap();
     node.restart();
     node.assert_level_with(&stage);
-    assert_eq!(stage.order("node list"), nodes);
+    // The list lags: a node is shown as down only once it has been lost for a while.
+    nodes[1]["up"] = json!(false);
+    wait_until("only the killed node to be down", || {
+        let is_up = |nodes: &[Json]| Vec::from_iter(nodes.iter().map(|it| it["up"].clone()));
+        is_up(&list_nodes(&stage)) == is_up(&nodes)
+    });
+    assert_eq!(list_nodes(&stage), nodes);
+}
+
+fn list_nodes(stage: &Stage) -> Vec<Json> {
+    serde_json::from_value(stage.order("node list")["nodes"].take()).unwrap()
 }
 
 #[test]
