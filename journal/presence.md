@@ -54,6 +54,13 @@ answers does it alone, which is safe because a rollback leaves no trace. It pass
 an idle world's clock stands still and a ban for an hour would never end. Administrators are not asked
 about, or a module could lock its owner out.
 
+At first that run was free for a call, so a player for whom `connect` looped could spend its whole budget
+with every request. It is now throttled and charged by the same code as the `connect` of a socket.
+
+Only one seed in 500 had a reader who was turned away, and nothing checked that one who should have been
+was. Now some random games refuse everyone while a certain timer is set, and each HTTP query's answer or
+refusal must be one that the model's `connect` gave at a position that the query could have read.
+
 ## Ending a session
 
 `tx.end_sessions` takes effect at the end of the input, and `disconnect` runs in a later tick. Running it

@@ -46,6 +46,8 @@ fn the_fixed_seeds_keep_every_promise() {
         "sim: a fault never heals",
         "sim: a fault strikes in the middle of a move",
         "sim: a power cut loses part of a write",
+        "sim: the game turns a reader away",
+        "world: a keyed call was turned away by the game",
     ] {
         assert!(summary.reached.contains_key(path), "no seed reached {path}");
     }

@@ -85,7 +85,7 @@ impl World {
     /// Whether the game would let a player in at `now`. It changes nothing, even after a fault, so
     /// one copy may ask without the others.
     pub fn admit(&mut self, player: Identity, now: Timestamp) -> Result<Admission, HostFault> {
-        (self.game).admit(player, now.max(self.clock.time), &self.clock)
+        (self.game).admit_reader(player, now.max(self.clock.time), &self.clock)
     }
 
     /// How far the world has come.

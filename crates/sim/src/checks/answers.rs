@@ -197,6 +197,14 @@ pub(crate) struct Asked {
 }
 
 impl Asked {
+    /// The earliest position that it may read.
+    pub(crate) fn earliest(&self) -> Position {
+        match self.freshness {
+            Freshness::Local => self.seen_by_asker,
+            _ => self.seen_by_anyone,
+        }
+    }
+
     /// Promises 3 and 5, for an answer over a WebSocket.
     pub(crate) fn answered(&self, found: &Rows, history: &History) -> Checked {
         let expected = self.expected(found.position, history)?;

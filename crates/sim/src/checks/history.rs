@@ -19,6 +19,7 @@ use reprise_types::{
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
+use super::admissions::Admissions;
 use super::tables::Comparison;
 use super::{Checked, Promise, require};
 use crate::model::{Fate, Hints, Model, Run, Source, State, Told};
@@ -53,6 +54,7 @@ pub(crate) struct History {
     pub(crate) seen: Position,
     /// Where a majority has borne out some copy's snapshot.
     pub(crate) proven: BTreeSet<Position>,
+    pub(crate) admissions: Admissions,
 }
 
 struct Checkpoint {
@@ -92,6 +94,7 @@ impl History {
             rises: Vec::new(),
             seen: Position(0),
             proven: BTreeSet::new(),
+            admissions: Admissions::default(),
         }
     }
 
@@ -102,11 +105,6 @@ impl History {
     /// The model, as of the latest committed entry.
     pub(crate) fn model(&self) -> &Model {
         self.model.as_ref().expect("clients keep to the games")
-    }
-
-    /// Whether the game would let in a player over HTTP, as of the latest committed entry.
-    pub(crate) fn admits(&mut self, player: Identity) -> bool {
-        self.model.as_mut().is_some_and(|it| it.admits(player))
     }
 
     pub(crate) fn position(&self) -> Position {
@@ -332,6 +330,7 @@ impl History {
         let step = model.apply(input, batch.time, batch.seed, hints);
         model.follow_upgrade(self.replay.upgrade().map(|it| &**it))?;
         model.game.inspect(&model.state)?;
+        self.admissions.ask(model);
 
         let is_repeat = step.runs.is_empty() && matches!(input, Input::Call(_) | Input::Keyed(_));
         require!(

@@ -8,6 +8,7 @@
 //! | `answers.rs` | What calls and queries return, and in what order | 3, 5, 8 |
 //! | `views.rs` | Each client's cache and events | 5, 9 |
 
+mod admissions;
 mod answers;
 mod history;
 mod ledger;

@@ -141,8 +141,8 @@ impl Caller {
             Err(error) if error.code == ErrorCode::ReducerFailed => None,
             Err(error)
                 if error.code == ErrorCode::Forbidden
-                    && matches!(task.errand, Errand::Query(_))
-                    && !history.admits(identity) =>
+                    && matches!(&task.errand, Errand::Query(asked)
+                        if history.admissions.may_refuse(identity, asked.earliest())) =>
             {
                 probe::reached("sim: the game turns a reader away");
                 return Ok(true);
@@ -171,9 +171,18 @@ impl Caller {
             (Errand::SignUp, Some(answer)) => {
                 let identity = answer["identity"].as_str().and_then(Identity::parse);
                 self.credentials = identity.zip(answer["token"].as_str().map(str::to_owned));
+                identity.inspect(|&it| history.admissions.follow(it));
             }
             (Errand::Publish(..), _) => self.has_published = true,
-            (Errand::Query(asked), Some(answer)) => asked.answered_in_json(answer, history)?,
+            (Errand::Query(asked), Some(answer)) => {
+                require!(
+                    Promise::SerialOrder,
+                    history.admissions.may_admit(identity, asked.earliest()),
+                    "{identity} reads {} over HTTP, though its `connect` turns them away",
+                    history.name
+                );
+                asked.answered_in_json(answer, history)?
+            }
             _ => return Ok(true),
         }
         history.seen = history

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::limits::RECEIPT_LIFETIME;
@@ -202,12 +203,15 @@ impl Model {
             Some(_) => Fate::NotRun(ErrorCode::KeyReused),
             None => {
                 let fate = match &keyed.action {
-                    Action::Invoke(_)
-                        if self.condemned != Some(self.position) && !self.admits(keyed.caller) =>
-                    {
-                        Fate::NotRun(ErrorCode::Forbidden)
+                    Action::Invoke(it) => {
+                        let fate = match self.admit_caller(keyed.caller) {
+                            Ok(()) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
+                            Err(code) => Fate::NotRun(code),
+                        };
+                        // `connect` may have been costly, even if nothing ran after it.
+                        self.bars.raise(self.position);
+                        fate
                     }
-                    Action::Invoke(it) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
                     Action::Publish { module, .. } => self.publish(module, schema),
                     &Action::SetQuota(bytes) => self.set_quota(bytes),
                     Action::Restore(_) | Action::Import(_) => unreachable!("no client asks for it"),
@@ -273,8 +277,20 @@ impl Model {
         Fate::Ran(self.position, result)
     }
 
-    /// Whether the game would let in a player who has no session. Asking leaves no trace.
-    pub(crate) fn admits(&mut self, caller: Identity) -> bool {
+    fn admit_caller(&mut self, caller: Identity) -> Result<(), ErrorCode> {
+        if caller.is_owner() || self.condemned == Some(self.position) {
+            return Ok(());
+        }
+        let reducer = self.state.schema().reducer_for(Trigger::Connect);
+        if reducer.is_some_and(|it| self.bars.stops(it, caller, self.time)) {
+            return Err(ErrorCode::Throttled);
+        }
+        (self.admits(caller, Duration::ZERO).then_some(())).ok_or(ErrorCode::Forbidden)
+    }
+
+    /// Whether the game would let in a player who has no session, if nothing happened for a while.
+    /// Asking leaves no trace.
+    pub(crate) fn admits(&mut self, caller: Identity, after: Duration) -> bool {
         let schema = self.state.schema().clone();
         let hook = schema
             .reducers
@@ -282,6 +298,7 @@ impl Model {
             .find(|it| it.trigger == Trigger::Connect);
         let mut trial = Transaction {
             is_trial: true,
+            time: self.time + after,
             seed: [0; 16],
             ..self.begin(caller, None)
         };

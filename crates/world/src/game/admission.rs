@@ -3,10 +3,11 @@
 //! `connect` is run and always rolled back. Were it kept, the game would see an arrival for every
 //! HTTP request, and no leaving.
 
-use reprise_sandbox::{CallContext, Emitted, HostFault};
-use reprise_types::{Error, ErrorCode, Identity, Timestamp, Trigger};
+use reprise_sandbox::{CallContext, Emitted, Finished, HostFault};
+use reprise_types::{Error, ErrorCode, Identity, ReducerId, Timestamp, Trigger};
 
-use super::{Game, Rules};
+use super::{Game, Rules, cost};
+use crate::Output;
 use crate::clock::Clock;
 
 /// What the game's `connect` makes of a player.
@@ -19,20 +20,59 @@ pub struct Admission {
 }
 
 impl Game {
-    /// Changes nothing. Administrators are always let in, so that no module can lock them out.
-    pub(crate) fn admit(
+    /// For a query, which one copy answers alone. It changes nothing.
+    pub(crate) fn admit_reader(
         &mut self,
         caller: Identity,
         time: Timestamp,
         clock: &Clock,
     ) -> Result<Admission, HostFault> {
-        let schema = self.store.tables().schema();
-        let hook = (!caller.is_owner()).then(|| schema.reducer_for(Trigger::Connect));
-        let (Rules::Module(live), Some(reducer)) = (&mut self.rules, hook.flatten()) else {
+        let Some(reducer) = self.connect_for(caller) else {
             let (verdict, work_us) = (Ok(()), 0);
             return Ok(Admission { verdict, work_us });
         };
+        let finished = self.run_and_roll_back(reducer, caller, time, clock)?;
+        Ok(Admission {
+            work_us: finished.work_us,
+            verdict: verdict(finished),
+        })
+    }
 
+    /// For a call in the log. It is throttled and charged like the `connect` of a socket.
+    pub(crate) fn admit_caller(
+        &mut self,
+        caller: Identity,
+        clock: &mut Clock,
+        out: &mut Output,
+    ) -> Result<Result<(), Error>, HostFault> {
+        let Some(reducer) = self.connect_for(caller).filter(|_| !clock.is_condemned()) else {
+            return Ok(Ok(()));
+        };
+        let ran = self.rationed(reducer, (caller, None), clock, out, |game, clock, out| {
+            let finished = game.run_and_roll_back(reducer, caller, clock.time, clock)?;
+            out.costs.extend(cost(reducer, caller, &finished));
+            Ok(finished)
+        })?;
+        Ok(ran.and_then(verdict))
+    }
+
+    /// Administrators are always let in, so that no module can lock them out.
+    fn connect_for(&self, caller: Identity) -> Option<ReducerId> {
+        let is_asked = !caller.is_owner() && matches!(self.rules, Rules::Module(_));
+        let schema = self.tables().schema();
+        schema.reducer_for(Trigger::Connect).filter(|_| is_asked)
+    }
+
+    fn run_and_roll_back(
+        &mut self,
+        reducer: ReducerId,
+        caller: Identity,
+        time: Timestamp,
+        clock: &Clock,
+    ) -> Result<Finished, HostFault> {
+        let Rules::Module(live) = &mut self.rules else {
+            unreachable!("only a module is asked")
+        };
         let context = CallContext {
             reducer,
             arguments: &[],
@@ -42,14 +82,15 @@ impl Game {
             position: clock.position,
             // The real seed is for the call that follows, and a refusal's text must not give it away.
             seed: [0; 16],
-            budget_us: live.budget_us(schema.reducer(reducer)),
+            budget_us: live.budget_us(self.store.tables().schema().reducer(reducer)),
             revision: clock.revision,
         };
         let finished = (live.instance).call(&mut self.store, context, &mut Emitted::default());
         self.store.rollback();
-        finished.map(|it| Admission {
-            verdict: (it.result.map(drop)).map_err(|it| ErrorCode::Forbidden.because(it.message)),
-            work_us: it.work_us,
-        })
+        finished
     }
+}
+
+fn verdict(finished: Finished) -> Result<(), Error> {
+    (finished.result.map(drop)).map_err(|failure| ErrorCode::Forbidden.because(failure.message))
 }

@@ -19,6 +19,25 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Result<Finished, Error>, HostFault> {
+        self.rationed(
+            reducer,
+            (caller, session),
+            clock,
+            out,
+            |game, clock, out| game.run(reducer, arguments, (caller, session), clock, out),
+        )
+    }
+
+    /// Lets `run` run the reducer unless the caller is barred from it, and charges them for the work.
+    #[inline]
+    pub(super) fn rationed(
+        &mut self,
+        reducer: ReducerId,
+        (caller, session): (Identity, Option<SessionId>),
+        clock: &mut Clock,
+        out: &mut Output,
+        run: impl FnOnce(&mut Self, &mut Clock, &mut Output) -> Result<Finished, HostFault>,
+    ) -> Result<Result<Finished, Error>, HostFault> {
         let last_regular = self.tabs.last_regular();
         // Whoever is arriving is a newcomer, however old their session.
         let is_arriving = self.tables().schema().reducer(reducer).trigger == Trigger::Connect;
@@ -30,7 +49,7 @@ impl Game {
             return Ok(Err(party.refusal(name, cause, until.since(clock.time))));
         }
 
-        let finished = self.run(reducer, arguments, (caller, session), clock, out)?;
+        let finished = run(self, clock, out)?;
         if let Some(cost) = cost(reducer, caller, &finished) {
             parties().for_each(|party| self.tabs.charge(party, cost, cost.cause(), clock, out));
         }

@@ -46,9 +46,7 @@ impl World {
         let (game, clock) = (&mut self.game, &mut self.clock);
         match keyed.action {
             Action::Invoke(ref invocation) => {
-                if !clock.is_condemned()
-                    && let Err(error) = game.admit(keyed.caller, clock.time, clock)?.verdict
-                {
+                if let Err(error) = game.admit_caller(keyed.caller, clock, out)? {
                     probe::reached("world: a keyed call was turned away by the game");
                     return Ok(Answer::NeverRuns(error));
                 }

@@ -266,3 +266,25 @@ fn timers_that_breed_are_held_back_and_others_fire_on_time() {
     assert_eq!(count(&stage, "ring"), 1);
     assert!((1..=201).contains(&(count(&stage, "rabbit") - before)));
 }
+
+#[test]
+fn a_caller_over_http_for_whom_connect_loops_is_barred_and_leaves_no_trace() {
+    let mut stage = Stage::unpublished();
+    stage.apply([Input::Ration(Box::default())]);
+    value(stage.ask(publish(crate::recorder::module(), None)));
+    let before = stage.world.hashes().state;
+
+    // The recorder's `connect` loops for player 99.
+    let mut ask = |player, key| stage.answer(keyed(Identity(player), key, invoke("act", 1u8)));
+    let mut runs = 0;
+    for key in 0..100 {
+        match ask(99, key) {
+            Answer::NeverRuns(error) if error.code == ErrorCode::Forbidden => runs += 1,
+            Answer::Refused(error) if error.code == ErrorCode::Throttled => {}
+            other => panic!("neither turned away nor throttled: {other:?}"),
+        }
+    }
+    assert_eq!(runs, 5);
+    assert_eq!(stage.world.hashes().state, before);
+    value(stage.answer(keyed(Identity(2), 0, invoke("act", 1u8))));
+}

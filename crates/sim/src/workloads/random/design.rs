@@ -5,7 +5,7 @@
 
 use reprise_types::{
     Bytes, FailureKind, Field, Identity, Index, IndexId, Reducer, ReducerId, Schema, Table,
-    TableId, TableKind, Trigger, Type, Visibility,
+    TableId, TableKind, Timestamp, Trigger, Type, Value, Visibility,
 };
 
 use super::condition::{Column, Condition, Operand};
@@ -103,17 +103,32 @@ fn hooks(schema: &Schema, dice: &mut Dice) -> [Vec<Step>; 3] {
     };
     let bump = signed(Operation::Get(visit, nobody.clone()));
 
-    let mut disconnect = vec![bump.clone()];
+    let empty = State::default().migrate(schema.clone().into());
+    let mut connect = vec![signed(Operation::Insert(nobody)), bump.clone()];
+    let mut disconnect = vec![bump];
     if dice.one_in(4) {
+        connect.extend(fail_while_an_alarm_is_set(&empty));
         disconnect.push(Step::new(VISITORS, Operation::Fail(FailureKind::Panic)));
     }
-    let empty = State::default().migrate(schema.clone().into());
     let init = moves::Author::new(&empty, Identity::OWNER, dice).first_rows();
-    [
-        init,
-        vec![signed(Operation::Insert(nobody)), bump],
-        disconnect,
-    ]
+    [init, connect, disconnect]
+}
+
+/// Players set and cancel the first alarm, so a `connect` with these steps turns people away at times.
+fn fail_while_an_alarm_is_set(state: &State) -> [Step; 2] {
+    let mut row = Vec::from(module::arguments(state.schema(), &[]));
+    row.extend([
+        Value::Integer(1),
+        Value::Option(None),
+        Value::Timestamp(Timestamp(0)),
+        Value::Integer(0),
+    ]);
+    let row = state.pack(ALARMS, &row);
+    let insert = Step {
+        is_required: true,
+        ..Step::new(ALARMS, Operation::Insert(row.clone()))
+    };
+    [insert, Step::new(ALARMS, Operation::Delete(row))]
 }
 
 fn visitors() -> Table {

@@ -7,9 +7,11 @@ use std::sync::LazyLock;
 
 use reprise_query::{Budget, Catalog, FeedId, Feeds};
 use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
-use reprise_types::input::{Action, Attach, Batch, Claim, Input, Invocation, Keyed, Origin};
+use reprise_types::input::{Action, Attach, Batch, Call, Claim, Input, Invocation, Keyed, Origin};
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::{Answer, BootId, IndexId, NodeId, Table, TableId, Timestamp, Trigger, Type};
+use reprise_types::{
+    Answer, BootId, IndexId, NodeId, Sequence, SessionId, Table, TableId, Timestamp, Trigger, Type,
+};
 use reprise_world::{NoticeBody, Output, World};
 
 use super::*;
@@ -40,6 +42,8 @@ struct Pair {
     world: World,
     out: Output,
     seen: BTreeSet<String>,
+    /// Moves are made in these, since `connect` may turn away a call that has no session.
+    sessions: BTreeMap<Identity, SessionId>,
 }
 
 /// A live query, and its rows by key as a client would hold them.
@@ -94,6 +98,7 @@ impl Pair {
             world: World::new(RUNTIME.clone()),
             out: Output::default(),
             seen: BTreeSet::new(),
+            sessions: BTreeMap::new(),
         }
     }
 
@@ -127,6 +132,7 @@ impl Pair {
             claim: Claim::Open { nonce: 0 },
             attachment: 1,
         })));
+        (self.sessions).insert(identity, SessionId(self.world.position().0));
         self.predict(Trigger::Connect, identity, &[]).unwrap();
     }
 
@@ -161,7 +167,15 @@ impl Pair {
             arguments: pack_all(&[Type::Bytes, Type::Bytes], &chosen.arguments).into(),
         };
 
-        let result = self.ask(caller, Action::Invoke(invocation));
+        let acknowledged = Sequence(self.world.position().0);
+        self.apply(Input::Call(Call {
+            session: self.sessions[&caller],
+            sequence: Sequence(acknowledged.0 + 1),
+            after: acknowledged,
+            acknowledged,
+            invocation: Some(invocation),
+        }));
+        let result = self.outcome();
         let predicted = self.predict(Trigger::Anyone, caller, &chosen.arguments);
 
         assert_eq!(result, predicted, "{program:?}");
@@ -201,8 +215,16 @@ impl Pair {
             key: self.world.position().0.into(),
             action,
         })));
+        self.outcome()
+    }
+
+    fn outcome(&mut self) -> Result<Bytes, FailureKind> {
         match self.out.notices.pop().unwrap().body {
-            NoticeBody::Answered(Answer::Ran(outcome)) => outcome.result.map_err(|it| it.kind),
+            NoticeBody::Answered(Answer::Ran(outcome))
+            | NoticeBody::Reply {
+                answer: Answer::Ran(outcome),
+                ..
+            } => outcome.result.map_err(|it| it.kind),
             body => panic!("it did not run: {body:?}"),
         }
     }
