@@ -1,7 +1,7 @@
 //! One running copy of a rewritten module: its memory, its globals and its way in.
 
 use reprise_types::{Bytes, Failure, abi, probe};
-use wasmtime::{Global, InstancePre, TypedFunc};
+use wasmtime::{Global, InstancePre, TypedFunc, UpdateDeadline};
 
 use crate::host::{Handles, Host};
 use crate::image::Image;
@@ -11,7 +11,7 @@ use crate::limits::{
 };
 use crate::panel::Panel;
 use crate::rewrite::export;
-use crate::{HostFault, price, verdict};
+use crate::{HostFault, interrupt, price, verdict};
 
 /// How a run ended, and the units of work that it had left, which may be fewer than none.
 pub(crate) type Ran = (Result<Bytes, Failure>, i64);
@@ -31,6 +31,10 @@ impl Machine {
     pub(crate) fn new(linked: &InstancePre<Host>) -> wasmtime::Result<Self> {
         const ADDED: &str = "the rewriting pass exports it";
         let mut runtime = wasmtime::Store::new(linked.module().engine(), Host::new());
+        runtime.epoch_deadline_callback(|_| {
+            interrupt::check()?;
+            Ok(UpdateDeadline::Continue(1))
+        });
         let instance = linked.instantiate(&mut runtime)?;
 
         let [memory, panel] = [export::MEMORY, export::PANEL]
@@ -84,6 +88,7 @@ impl Machine {
         fuel: i64,
         enter: impl FnOnce(&mut Self) -> wasmtime::Result<()>,
     ) -> Result<Ran, HostFault> {
+        interrupt::check()?;
         self.panel().start(fuel, MAX_STACK_BYTES);
         let ended = enter(self);
 

@@ -1,11 +1,14 @@
 //! The compiler and its settings, and the modules that it has already compiled.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use wasmtime::{Config, Engine, Linker};
 
 use crate::host::{self, Host};
-use crate::limits::{MAX_UNUSED_MODULES, NATIVE_STACK_BYTES};
+use crate::limits::{
+    DEFAULT_CEILING_US, MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES,
+};
+use crate::rewrite::rewrite;
 use crate::{HostFault, LoadError, METERING_VERSION, Module};
 
 /// Where modules are compiled. It makes no difference to what they do.
@@ -17,9 +20,34 @@ pub enum Compilation {
     Parallel,
 }
 
+/// Where a module has come from, which decides what becomes of one that is too costly to compile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// A request. The module may be refused for it.
+    Request,
+    /// A log or a snapshot. It has been accepted, so the failure is this machine's own.
+    Log,
+}
+
+/// Compiles modules somewhere else, such as in another process.
+///
+/// # Safety
+///
+/// The bytes that it returns are run as machine code. They must be just what [`Runtime::compile`]
+/// gave for that module, in this same program.
+pub unsafe trait Compiler: Send + Sync {
+    /// A module from a log is [`LoadError::Invalid`] only if [`Runtime::compile`] said so.
+    fn compile(&self, wasm: &[u8], source: Source) -> Result<Vec<u8>, LoadError>;
+}
+
 /// Loads modules. One serves a whole process.
 pub struct Runtime {
-    linker: Linker<Host>,
+    /// For most modules, whose budgets end every call soon enough.
+    plain: Linker<Host>,
+    /// For those that declare long budgets. Its code looks for a [tick](Self::tick) in every loop.
+    interruptible: Linker<Host>,
+    /// Without one, it compiles in this process, and with no bound but the module's own limits.
+    compiler: Option<Arc<dyn Compiler>>,
     /// The most recently wanted last.
     slots: Mutex<Vec<Arc<Slot>>>,
 }
@@ -28,24 +56,29 @@ pub struct Runtime {
 struct Slot {
     hash: [u8; 32],
     module: Mutex<Option<Arc<Module>>>,
+    /// Why it was not admitted, so that a retry costs nothing. It binds no module that is in a log.
+    refusal: OnceLock<String>,
 }
 
 impl Runtime {
     /// Sets up the compiler for this machine.
     pub fn new(compilation: Compilation) -> Result<Arc<Self>, HostFault> {
-        let mut config = Config::new();
-        config
-            .parallel_compilation(compilation == Compilation::Parallel)
-            .cranelift_nan_canonicalization(true)
-            .max_wasm_stack(NATIVE_STACK_BYTES)
-            // A module's data is small, and copying it is cheaper than mapping and faulting it.
-            .memory_init_cow(false)
-            // Nothing reads native backtraces, and a failing call should not pay for one.
-            .wasm_backtrace_max_frames(None)
-            .generate_address_map(false);
+        Self::start(compilation, None)
+    }
 
+    /// A runtime that compiles nothing itself.
+    pub fn with_compiler(compiler: Arc<dyn Compiler>) -> Result<Arc<Self>, HostFault> {
+        Self::start(Compilation::Serial, Some(compiler))
+    }
+
+    fn start(
+        compilation: Compilation,
+        compiler: Option<Arc<dyn Compiler>>,
+    ) -> Result<Arc<Self>, HostFault> {
         Ok(Arc::new(Self {
-            linker: host::linker(&Engine::new(&config)?)?,
+            plain: linker(compilation, false)?,
+            interruptible: linker(compilation, true)?,
+            compiler,
             slots: Mutex::default(),
         }))
     }
@@ -57,14 +90,63 @@ impl Runtime {
             let problem = format!("metering version {metering} is unknown; upgrade this node");
             return Err(HostFault(problem).into());
         }
+        self.find_or_build(wasm, Source::Log)
+    }
 
+    /// Loads a module that is offered for publishing, unless it costs too much to compile.
+    pub fn admit(&self, wasm: &[u8]) -> Result<Arc<Module>, LoadError> {
+        self.find_or_build(wasm, Source::Request)
+    }
+
+    /// Does all that loading does, and returns the machine code. This is a [`Compiler`]'s work.
+    pub fn compile(&self, wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
+        let mut compiled = compile_for(&self.plain, wasm)?;
+        // Only by running a module can its budgets be known.
+        let module = Module::build(&self.plain, &compiled, [0; 32])?;
+        let mut budgets = module.schema().reducers.iter().map(|it| it.budget_us);
+        let is_interruptible = budgets.any(|it| it > Some(DEFAULT_CEILING_US));
+        if is_interruptible {
+            compiled = compile_for(&self.interruptible, wasm)?;
+        }
+        let mut code = compiled.serialize().map_err(HostFault::from)?;
+        code.push(is_interruptible.into());
+        Ok(code)
+    }
+
+    /// Has running calls look at their [`Interrupt`](crate::Interrupt), if a [`Compiler`] made their
+    /// code and their module declares a budget over the default ceiling.
+    pub fn tick(&self) {
+        self.interruptible.engine().increment_epoch();
+    }
+
+    fn find_or_build(&self, wasm: &[u8], source: Source) -> Result<Arc<Module>, LoadError> {
         let slot = self.slot(blake3::hash(wasm).into());
         let mut module = slot.module.lock().expect("loading does not panic");
         if let Some(module) = &*module {
             return Ok(module.clone());
         }
-        let built = Module::build(&self.linker, wasm, slot.hash)?;
-        Ok(module.insert(Arc::new(built)).clone())
+        if let (Some(problem), Source::Request) = (slot.refusal.get(), source) {
+            return Err(problem.clone().into());
+        }
+        let built = self.build(wasm, source, slot.hash);
+        if let Err(LoadError::Invalid(problem)) = &built {
+            slot.refusal.get_or_init(|| problem.clone());
+        }
+        Ok(module.insert(Arc::new(built?)).clone())
+    }
+
+    fn build(&self, wasm: &[u8], source: Source, hash: [u8; 32]) -> Result<Module, LoadError> {
+        let Some(compiler) = &self.compiler else {
+            return Module::build(&self.plain, &compile_for(&self.plain, wasm)?, hash);
+        };
+        let mut code = compiler.compile(wasm, source)?;
+        let linker = match code.pop() {
+            Some(1) => &self.interruptible,
+            _ => &self.plain,
+        };
+        // SAFETY: a `Compiler` returns only what `Module::serialize` gave in this program.
+        let loaded = unsafe { wasmtime::Module::deserialize(linker.engine(), code) };
+        Module::build(linker, &loaded.map_err(HostFault::from)?, hash)
     }
 
     fn slot(&self, hash: [u8; 32]) -> Arc<Slot> {
@@ -72,12 +154,13 @@ impl Runtime {
         let slot = match slots.iter().position(|slot| slot.hash == hash) {
             Some(place) => slots.remove(place),
             None => {
-                let unused = slots.iter().filter(|slot| slot.is_unused()).count();
-                let excess = unused.saturating_sub(MAX_UNUSED_MODULES);
-                let oldest_unused = slots.extract_if(.., |slot| slot.is_unused());
-                oldest_unused.take(excess).for_each(drop);
-                let module = Mutex::new(None);
-                Arc::new(Slot { hash, module })
+                drop_oldest_unused(&mut slots);
+                let (module, refusal) = Default::default();
+                Arc::new(Slot {
+                    hash,
+                    module,
+                    refusal,
+                })
             }
         };
         slots.push(slot.clone());
@@ -85,9 +168,44 @@ impl Runtime {
     }
 }
 
+fn linker(compilation: Compilation, is_interruptible: bool) -> wasmtime::Result<Linker<Host>> {
+    let mut config = Config::new();
+    config
+        .parallel_compilation(compilation == Compilation::Parallel)
+        .cranelift_nan_canonicalization(true)
+        .epoch_interruption(is_interruptible)
+        .max_wasm_stack(NATIVE_STACK_BYTES)
+        // A module's data is small, and copying it is cheaper than mapping and faulting it.
+        .memory_init_cow(false)
+        // Nothing reads native backtraces, and a failing call should not pay for one.
+        .wasm_backtrace_max_frames(None)
+        .generate_address_map(false);
+    host::linker(&Engine::new(&config)?)
+}
+
+fn compile_for(linker: &Linker<Host>, wasm: &[u8]) -> Result<wasmtime::Module, LoadError> {
+    let compiled = wasmtime::Module::new(linker.engine(), rewrite(wasm)?);
+    Ok(compiled.map_err(HostFault::from)?)
+}
+
+fn drop_oldest_unused(slots: &mut Vec<Arc<Slot>>) {
+    let (mut count, mut bytes) = (0, 0);
+    slots.reverse();
+    slots.retain(|slot| {
+        slot.unused_bytes().is_none_or(|more| {
+            (count, bytes) = (count + 1, bytes + more);
+            count <= MAX_UNUSED_MODULES && bytes <= MAX_UNUSED_MODULE_BYTES
+        })
+    });
+    slots.reverse();
+}
+
 impl Slot {
-    fn is_unused(&self) -> bool {
-        let is_only_here = |module: &Arc<Module>| Arc::strong_count(module) == 1;
-        (self.module.try_lock()).is_ok_and(|module| module.as_ref().is_none_or(is_only_here))
+    /// The memory that it holds, unless it is in use.
+    fn unused_bytes(&self) -> Option<usize> {
+        match &*self.module.try_lock().ok()? {
+            Some(module) => (Arc::strong_count(module) == 1).then(|| module.bytes()),
+            None => Some(0),
+        }
     }
 }

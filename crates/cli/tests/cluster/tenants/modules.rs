@@ -1,0 +1,156 @@
+//! Modules that are made to take a node's memory or its threads.
+
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
+
+use reprise_harness::Usage;
+
+use super::{ask, peak_megabytes, spinning_module, tenant};
+use crate::rig::{Crowd, Stage, assert_says, find, run, wait_until};
+
+/// Each `call_indirect` is a few bytes, which the compiler makes into several blocks.
+fn hungry_module() -> Vec<u8> {
+    let calls = "(call_indirect (local.get 0))".repeat(70_000);
+    spinning_module(1000, &format!("(func (param i32) {calls})").repeat(6))
+}
+
+/// The compiler's time grows with the square of a function's branches.
+fn slow_module(functions: usize, branches: usize) -> Vec<u8> {
+    let branches = "(br_if 0 (local.get 0))".repeat(branches);
+    spinning_module(
+        1000,
+        &format!("(func (param i32) {branches})").repeat(functions),
+    )
+}
+
+#[test]
+fn a_module_that_is_too_costly_to_compile_is_refused_and_the_node_does_not_grow() {
+    let stage = Stage::with("mischief");
+    let token = tenant(&stage, "studio", &["--worlds=t-*"]);
+    let crowd = Crowd::gather(&stage);
+    let before = peak_megabytes(&stage, 0);
+
+    for (module, excess) in [
+        (hungry_module(), "of memory"),
+        (slow_module(24, 40_000), "of processor time"),
+    ] {
+        let response = ask(
+            &stage,
+            &token,
+            "POST worlds/t-1/publish?until=planned",
+            &module,
+        );
+        assert_eq!(response.body["error"]["code"], "bad_module");
+        assert_says(response.body, excess);
+        crowd.make_progress();
+    }
+    let after = peak_megabytes(&stage, 0);
+    assert!(after < before + 300, "from {before} MB to {after}");
+
+    let fit = spinning_module(1000, "");
+    ask(&stage, &token, "POST worlds/t-1/publish", &fit)
+        .success()
+        .unwrap();
+    crowd.disperse().assert_kept(&stage);
+}
+
+/// It goes by the processor time that a node has used, which a busy machine does not stretch.
+#[test]
+fn a_deleted_worlds_call_is_interrupted() {
+    let stage = Stage::with("mischief");
+    let token = tenant(&stage, "studio", &["--worlds=t-*", "--ceiling-us=10000000"]);
+    let module = spinning_module(10_000_000, "");
+    let publish = "POST worlds/t-1/publish?ceiling_us=10000000";
+    ask(&stage, &token, publish, &module).success().unwrap();
+    let used = || Usage::of(stage.pid(0).unwrap()).unwrap().cpu;
+
+    thread::scope(|scope| {
+        let before = used();
+        scope.spawn(|| stage.http(0, "POST", "worlds/t-1/call/spin", &token, b""));
+        wait_until("the call", || used() > before + Duration::from_secs(1));
+        ask(&stage, &token, "DELETE worlds/t-1", b"")
+            .success()
+            .unwrap();
+
+        let deleted = used();
+        wait_until("the executors to rest", || {
+            (0..20).all(|_| !has_a_running_executor(&stage))
+        });
+        let since = used() - deleted;
+        assert!(since < Duration::from_secs(3), "it ran on for {since:?}");
+    });
+
+    ask(&stage, &token, publish, &module).success().unwrap();
+    Crowd::gather(&stage).disperse().assert_kept(&stage);
+    assert!(!stage.log(0).unwrap().contains("interrupted"));
+}
+
+#[test]
+fn a_deleted_world_stops_waiting_for_its_module_to_be_compiled() {
+    let stage = Stage::with("bank");
+    let token = tenant(&stage, "studio", &["--worlds=t-*"]);
+    let module = slow_module(1, 12_000);
+    let compiler = || compiler_of(&stage, 1);
+
+    thread::scope(|scope| {
+        scope.spawn(|| stage.http(0, "POST", "worlds/t-1/publish", &token, &module));
+        let pid = find("another node to compile it", compiler);
+        run(Command::new("sh").args(["-c", &format!("kill -STOP {pid}")]));
+
+        ask(&stage, &token, "DELETE worlds/t-1", b"")
+            .success()
+            .unwrap();
+        wait_until("the compiler to be ended", || compiler().is_none());
+    });
+    assert!(!stage.log(1).unwrap().contains("interrupted"));
+}
+
+/// As when the system runs out of memory, and picks the compiler.
+#[test]
+fn a_compiler_that_is_killed_decides_nothing() {
+    let stage = Stage::with("bank");
+    let module = slow_module(1, 12_000);
+    let publish = || stage.http(0, "POST", "worlds/t-1/publish", &stage.token, &module);
+    let kill_compiler_of = |node| {
+        let pid = find("a compiler", || compiler_of(&stage, node));
+        run(Command::new("sh").args(["-c", &format!("kill -KILL {pid}")]));
+    };
+
+    thread::scope(|scope| {
+        let offer = scope.spawn(publish);
+        kill_compiler_of(0);
+        let refusal = offer.join().unwrap().unwrap();
+        assert_eq!(refusal.body["error"]["code"], "unavailable");
+    });
+    thread::scope(|scope| {
+        scope.spawn(|| ask(&stage, &stage.token, "POST worlds/t-1/publish", &module));
+        kill_compiler_of(1);
+    });
+    for node in 0..3 {
+        wait_until("every copy to have the module", || {
+            let schema = stage.http(node, "GET", "worlds/t-1/schema", &stage.token, b"");
+            schema.is_ok_and(|it| it.body.to_string().contains("spin"))
+        });
+    }
+}
+
+fn compiler_of(stage: &Stage, node: usize) -> Option<String> {
+    let parent = stage.pid(node).unwrap().to_string();
+    states_in("/proc").find_map(|state| {
+        let (own, rest) = state.rsplit_once(") ")?;
+        let pid = own.split(' ').next()?;
+        (rest.split(' ').nth(1)? == parent).then(|| pid.to_owned())
+    })
+}
+
+/// The `stat` of each process or thread in a folder of `/proc`.
+fn states_in(folder: &str) -> impl Iterator<Item = String> + use<> {
+    let entries = std::fs::read_dir(folder).unwrap();
+    entries.flat_map(|it| std::fs::read_to_string(it?.path().join("stat")))
+}
+
+fn has_a_running_executor(stage: &Stage) -> bool {
+    let mut states = states_in(&format!("/proc/{}/task", stage.pid(0).unwrap()));
+    states.any(|state| state.contains("(executor) R"))
+}
