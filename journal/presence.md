@@ -58,7 +58,7 @@ At first that run was free for a call, so a player for whom `connect` looped cou
 with every request. It is now throttled and charged by the same code as the `connect` of a socket.
 
 Only one seed in 500 had a reader who was turned away, and nothing checked that one who should have been
-was. Now some random games refuse everyone while a certain timer is set, and each HTTP query's answer or
+was. Now some random games refuse everyone while a timer is set, and each HTTP query's answer or
 refusal must be one that the model's `connect` gave at a position that the query could have read.
 
 ## Ending a session

@@ -107,18 +107,20 @@ fn hooks(schema: &Schema, dice: &mut Dice) -> [Vec<Step>; 3] {
     let mut connect = vec![signed(Operation::Insert(nobody)), bump.clone()];
     let mut disconnect = vec![bump];
     if dice.one_in(4) {
-        connect.extend(fail_while_an_alarm_is_set(&empty));
         disconnect.push(Step::new(VISITORS, Operation::Fail(FailureKind::Panic)));
     }
     let init = moves::Author::new(&empty, Identity::OWNER, dice).first_rows();
+    if dice.one_in(2) {
+        connect.extend((1..=moves::MAX_ALARMS).flat_map(|id| fail_while_alarm_is_set(id, &empty)));
+    }
     [init, connect, disconnect]
 }
 
-/// Players set and cancel the first alarm, so a `connect` with these steps turns people away at times.
-fn fail_while_an_alarm_is_set(state: &State) -> [Step; 2] {
+/// Players set and cancel alarms, so a `connect` with these steps turns people away at times.
+fn fail_while_alarm_is_set(id: i128, state: &State) -> [Step; 2] {
     let mut row = Vec::from(module::arguments(state.schema(), &[]));
     row.extend([
-        Value::Integer(1),
+        Value::Integer(id),
         Value::Option(None),
         Value::Timestamp(Timestamp(0)),
         Value::Integer(0),

@@ -11,7 +11,7 @@ use crate::model::State;
 
 /// Past this, steps that would add a row delete one instead.
 const MAX_ROWS: usize = 48;
-const MAX_ALARMS: i128 = 3;
+pub(super) const MAX_ALARMS: i128 = 3;
 
 /// Those that burn a whole budget or stack are rare, since the simulator pays for them too.
 const FAILURES: [(FailureKind, u32); 6] = [
