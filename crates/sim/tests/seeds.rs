@@ -39,12 +39,15 @@ fn the_fixed_seeds_keep_every_promise() {
     assert_all_pass(&summary);
     for path in [
         "client: call repeated",
+        "node: a silent client is disconnected",
         "node: a log starts again from a snapshot",
         "node: a seat has changed hands",
         "node: a suspect fetched entries that it lacked",
         "sim: a fault never heals",
         "sim: a fault strikes in the middle of a move",
         "sim: a power cut loses part of a write",
+        "sim: the game turns a reader away",
+        "world: a keyed call was turned away by the game",
     ] {
         assert!(summary.reached.contains_key(path), "no seed reached {path}");
     }

@@ -22,6 +22,7 @@ mod sessions;
 mod world;
 
 pub use frozen::{Frozen, Header, RestoreError};
+pub use game::Admission;
 pub use game::Candidate;
 pub use game::Room;
 pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Pause, Refusal, Run, Transaction};

@@ -38,7 +38,10 @@ pub(super) fn apply_timed(
         // A publish empties these.
         let new_runs = output.runs.get(runs..).unwrap_or_default();
         let new_costs = output.costs.get(costs..).unwrap_or_default();
-        let metered = Duration::from_micros(new_runs.iter().map(|it| u64::from(it.work_us)).sum());
+        // A `connect` that is only tried, before an HTTP call, has a cost and is no run.
+        let run_us: u64 = new_runs.iter().map(|it| u64::from(it.work_us)).sum();
+        let costly_us = new_costs.iter().map(|it| u64::from(it.work_us)).sum();
+        let metered = Duration::from_micros(run_us.max(costly_us));
         let timing = Timing {
             elapsed: stopwatch.lap(metered),
             metered,

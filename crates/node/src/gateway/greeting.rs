@@ -19,6 +19,7 @@ use super::{Gateway, unknown_world};
 use crate::Bearer;
 use crate::access::{Need, revoked};
 use crate::listing::Listing;
+use crate::proposal::Proposal;
 use crate::replicator::ToReplicator;
 use crate::scheduler::Payer;
 
@@ -56,6 +57,15 @@ impl Greeting {
 
     pub(super) fn identity(&self) -> Option<Identity> {
         self.bearer.as_ref().map(|bearer| bearer.identity)
+    }
+
+    /// Gives up the claim, if it is on its way. This copy may never execute it, as when its disk is
+    /// full, so the gateway cannot wait to hear which session to detach.
+    pub(super) fn abandon(&mut self) -> Option<(WorldId, Proposal)> {
+        let (world, attach) = (self.world?, self.attach.take()?);
+        // It follows the claim through the scheduler.
+        let payer = Payer::new(attach.identity, self.address);
+        Some((world, payer.propose(Input::Abandon(Box::new(attach)))))
     }
 
     pub(super) fn propose(&self, venue: &mut Venue) {
@@ -149,6 +159,14 @@ impl Gateway {
         }
     }
 
+    /// The world has refused the claim, which leaves nothing to abandon.
+    pub(super) fn reject(&mut self, slot: usize, error: Error) {
+        if let Stage::Greeting(greeting) = &mut self.connections[slot].stage {
+            greeting.attach = None;
+        }
+        self.close(slot, error);
+    }
+
     pub(super) fn welcome(
         &mut self,
         slot: usize,
@@ -190,6 +208,7 @@ impl Gateway {
             view: View::default(),
             queries_in_flight: 0,
         }));
+        self.schedule_heartbeat(slot);
         self.hurry(slot);
     }
 }

@@ -19,6 +19,7 @@ use reprise_types::{
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
+use super::admissions::Admissions;
 use super::tables::Comparison;
 use super::{Checked, Promise, require};
 use crate::model::{Fate, Hints, Model, Run, Source, State, Told};
@@ -53,6 +54,7 @@ pub(crate) struct History {
     pub(crate) seen: Position,
     /// Where a majority has borne out some copy's snapshot.
     pub(crate) proven: BTreeSet<Position>,
+    pub(crate) admissions: Admissions,
 }
 
 struct Checkpoint {
@@ -92,6 +94,7 @@ impl History {
             rises: Vec::new(),
             seen: Position(0),
             proven: BTreeSet::new(),
+            admissions: Admissions::default(),
         }
     }
 
@@ -322,6 +325,7 @@ impl History {
         let step = model.apply(input, batch.time, batch.seed, hints);
         model.follow_upgrade(self.replay.upgrade().map(|it| &**it))?;
         model.game.inspect(&model.state)?;
+        self.admissions.ask(model);
 
         let is_repeat = step.runs.is_empty() && matches!(input, Input::Call(_) | Input::Keyed(_));
         require!(
@@ -388,7 +392,7 @@ impl History {
         match run.source {
             Source::Call(session, call) => drop(self.calls.insert((session, call), run.position)),
             Source::Key(key) => self.positions_of(run.caller, key).push(run.position),
-            Source::World => {}
+            Source::Hook(_) | Source::World => {}
         }
         self.runs.insert(run.position, run);
     }

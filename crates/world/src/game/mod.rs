@@ -1,6 +1,7 @@
 //! The half of a world that the game can see: its tables, and the rules that change them one
 //! transaction at a time.
 
+mod admission;
 mod import;
 mod limits;
 mod publish;
@@ -14,17 +15,18 @@ mod upgrade;
 use std::sync::Arc;
 
 use reprise_sandbox::{
-    CallContext, DEFAULT_BUDGET_US, DEFAULT_CEILING_US, Emitted, Finished, HostFault, Instance,
-    Runtime,
+    CallContext, DEFAULT_BUDGET_US, DEFAULT_CEILING_US, Emitted, Ending, Finished, HostFault,
+    Instance, Runtime,
 };
 use reprise_store::{Store, Tables, Trail};
 use reprise_types::input::Invocation;
 use reprise_types::{
     Answer, Bytes, Digest, Error, ErrorCode, Failure, FailureKind, Identity, LogLevel, LogLine,
-    Outcome, Reducer, ReducerId, Trigger,
+    Outcome, Reducer, ReducerId, SessionId, Trigger,
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::admission::Admission;
 pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
 pub use self::upgrade::Candidate;
@@ -46,6 +48,8 @@ pub(crate) struct Game {
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
     pub(crate) upgrades: Upgrades,
+    /// What the present input's transactions have ordered, each with a session that it spares.
+    pub(crate) endings: Vec<(Ending, Option<SessionId>)>,
 }
 
 enum Rules {
@@ -105,6 +109,7 @@ impl Game {
             emitted: Emitted::default(),
             limits: Limits::default(),
             upgrades: Upgrades::default(),
+            endings: Vec::new(),
         }
     }
 
@@ -156,6 +161,7 @@ impl Game {
         &mut self,
         invocation: &Invocation,
         caller: Identity,
+        session: Option<SessionId>,
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
@@ -166,8 +172,13 @@ impl Game {
             Ok(reducer) => reducer,
             Err(error) => return Ok(never_runs(error)),
         };
-        let Finished { result, .. } =
-            self.run(reducer, &invocation.arguments, caller, clock, out)?;
+        let Finished { result, .. } = self.run(
+            reducer,
+            &invocation.arguments,
+            (caller, session),
+            clock,
+            out,
+        )?;
         let position = clock.position;
         Ok(Answer::Ran(Outcome { position, result }))
     }
@@ -176,7 +187,7 @@ impl Game {
     pub(crate) fn hook(
         &mut self,
         trigger: Trigger,
-        caller: Identity,
+        caller: (Identity, Option<SessionId>),
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Finished, HostFault> {
@@ -203,7 +214,7 @@ impl Game {
         &mut self,
         reducer: ReducerId,
         arguments: &[u8],
-        caller: Identity,
+        (caller, session): (Identity, Option<SessionId>),
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Finished, HostFault> {
@@ -223,6 +234,7 @@ impl Game {
                     reducer,
                     arguments,
                     caller,
+                    session,
                     time: clock.time,
                     position: clock.position,
                     seed: clock.seed,
@@ -239,8 +251,12 @@ impl Game {
         out.events.append(&mut self.emitted.events);
         out.logs.append(&mut self.emitted.logs);
         match &finished.result {
-            Ok(_) => self.commit(clock, out),
+            Ok(_) => {
+                self.commit(clock, out);
+                self.keep_endings(reducer, session);
+            }
             Err(failure) => {
+                self.emitted.endings.clear();
                 self.store.rollback();
                 out.logs.extend(self.obituary(reducer, failure, clock));
             }
@@ -276,6 +292,15 @@ impl Game {
                 hash: self.tables().quick_hash(change.table),
             }));
         self.keep(out);
+    }
+
+    #[inline]
+    fn keep_endings(&mut self, reducer: ReducerId, session: Option<SessionId>) {
+        for ending in self.emitted.endings.drain(..) {
+            let trigger = self.store.tables().schema().reducer(reducer).trigger;
+            let spared = session.filter(|_| trigger == Trigger::Connect);
+            self.endings.push((ending, spared));
+        }
     }
 
     /// Every write to the game's tables must be kept this way, or an upgrade would miss it.

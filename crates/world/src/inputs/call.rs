@@ -72,7 +72,7 @@ fn answer(
         (Turn::Next, invocation) => {
             let answer = match (refusal, invocation) {
                 (None, Some(it)) => game.leaving(trails.renew(&it.reducer), |game| {
-                    game.invoke(it, caller, clock, out)
+                    game.invoke(it, caller, Some(call.session), clock, out)
                 })?,
                 _ => refusal.cloned().map_or_else(superseded, Answer::NeverRuns),
             };

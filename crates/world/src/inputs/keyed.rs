@@ -40,7 +40,13 @@ impl World {
     fn act(&mut self, keyed: &Keyed, out: &mut Output) -> Result<Answer, HostFault> {
         let (game, clock) = (&mut self.game, &mut self.clock);
         match keyed.action {
-            Action::Invoke(ref invocation) => game.invoke(invocation, keyed.caller, clock, out),
+            Action::Invoke(ref invocation) => {
+                if let Err(error) = game.admit_caller(keyed.caller, clock, out)? {
+                    probe::reached("world: a keyed call was turned away by the game");
+                    return Ok(Answer::NeverRuns(error));
+                }
+                game.invoke(invocation, keyed.caller, None, clock, out)
+            }
             _ if !keyed.caller.is_owner() => {
                 let problem = "that needs the admin token";
                 Ok(Answer::NeverRuns(ErrorCode::Forbidden.because(problem)))

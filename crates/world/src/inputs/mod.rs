@@ -40,6 +40,9 @@ impl World {
     fn apply_input(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
         self.clock.begin_input();
         self.carry_out(input, out)?;
+        if !self.game.endings.is_empty() {
+            self.end_sessions(out);
+        }
         match self.game.upgrades.candidate() {
             Some(_) => self.game.follow_upgrade(out),
             None => Ok(()),
@@ -57,6 +60,10 @@ impl World {
                 attachment,
                 for_good,
             } => self.detach(session, attachment, for_good, out),
+            Input::Abandon(ref attach) => {
+                self.abandon(attach, out);
+                Ok(())
+            }
             Input::NodeLost { node, boot } => {
                 self.lose_node(node, boot, out);
                 Ok(())

@@ -117,3 +117,18 @@ fn timers_that_breed_are_held_back_and_others_fire_on_time() {
     assert_eq!(count(&stage, "ring"), 1);
     assert!((1..=201).contains(&(count(&stage, "rabbit") - before)));
 }
+
+#[test]
+fn a_caller_over_http_for_whom_connect_loops_is_charged_and_leaves_no_trace() {
+    let mut stage = Stage::unpublished();
+    value(stage.ask(publish(crate::recorder::module(), None)));
+    let before = stage.world.hashes().state;
+
+    // The recorder's `connect` loops for player 99.
+    let answer = stage.answer(keyed(Identity(99), 0, invoke("act", 1u8)));
+    assert!(matches!(answer, Answer::NeverRuns(it) if it.code == ErrorCode::Forbidden));
+    let cost = stage.out.costs.last().unwrap();
+    assert!(cost.exhausted && cost.caller == Identity(99));
+    assert_eq!(stage.world.hashes().state, before);
+    value(stage.answer(keyed(Identity(2), 0, invoke("act", 1u8))));
+}
