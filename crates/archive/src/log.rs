@@ -16,7 +16,8 @@ pub struct Stretch {
     pub after: LogIndex,
     /// In order.
     pub entries: Vec<Entry>,
-    /// The inputs that an operator had fail unrun. The log itself says so only further on.
+    /// The inputs that an operator had fail unrun. Only old segments have any, from when that was
+    /// possible.
     pub condemned: Vec<Position>,
 }
 

@@ -72,8 +72,6 @@ enum Command {
     Quota(quota::Quota),
     /// Make another copy of a world its primary
     Failover(requests::Failover),
-    /// Fail an input that no copy of a world can get past, so that the world goes on without it
-    FailInput(requests::FailInput),
     /// Replay a stopped node's data folder, and check it against the hashes in its log
     Verify(verify::Verify),
     /// List past transactions, with their arguments, outcomes and changes
@@ -123,7 +121,6 @@ impl Command {
             Self::Status(status) => status.run(output),
             Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),
-            Self::FailInput(fail) => fail.run(output),
             Self::Verify(verify) => verify.run(output),
             Self::World(command) => command.run(output),
             Self::History(history) => history.run(output),

@@ -175,24 +175,3 @@ impl Failover {
         })
     }
 }
-
-#[derive(clap::Args)]
-#[command(after_help = "Example:
-  reprise fail-input 1207 --world meadow")]
-pub(crate) struct FailInput {
-    /// The position that `reprise status` says the copies are stopped at
-    position: u64,
-    #[command(flatten)]
-    target: Target,
-}
-
-impl FailInput {
-    pub(crate) fn run(self, output: Output) -> Result<()> {
-        let position = self.position;
-        let request = Request::post(format!("fail-input?position={position}"), "");
-        let answer = self.target.send(request.repeatable())?;
-        output.show(&answer, || {
-            format!("every copy will fail the input at position {position} without running it")
-        })
-    }
-}

@@ -13,7 +13,6 @@ mod access;
 mod alarms;
 mod breadcrumbs;
 mod config;
-mod docket;
 mod effect;
 mod executor;
 mod gateway;
@@ -52,7 +51,7 @@ pub use report::{ArchiveNews, Report, Severity, Shortfall};
 pub use reprise_query::Outline;
 pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use status::Role;
-pub use verify::{Verified, Verifier, condemned};
+pub use verify::{Verified, Verifier};
 
 /// The actors that a node starts with. Executors follow as [`Effect::StartExecutor`].
 pub struct Node {

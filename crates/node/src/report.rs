@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use reprise_types::whereabouts::Place;
 use reprise_types::{Epoch, LogIndex, Position, Revision, WorldId};
 use serde::Serialize;
 use serde_json::{Value as Json, json};
@@ -64,8 +63,6 @@ pub enum Report {
     },
     /// The copies differ with no majority, so none serves.
     Disputed { world: WorldId },
-    /// A copy will fail an input without running it, as an operator decided.
-    Condemned { world: WorldId, place: Place },
     /// Someone's calls, timers or queries are being held back. `offence` names them and says why.
     Throttled { world: WorldId, offence: String },
     /// A gateway began or ceased to refuse the calls that its world has no time for.
@@ -132,7 +129,7 @@ impl Report {
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
             | Self::FirstDifference { .. } => Severity::Error,
-            Self::SnapshotFailed { .. } | Self::Condemned { .. } => Severity::Warning,
+            Self::SnapshotFailed { .. } => Severity::Warning,
             Self::Throttled { .. }
             | Self::Overloaded {
                 is_refusing: true, ..
@@ -192,9 +189,6 @@ impl fmt::Display for Report {
                 out,
                 "stopped: its copies have different hashes, and no two agree"
             ),
-            Self::Condemned { place, .. } => {
-                write!(out, "failing {place}, as decided")
-            }
             Self::Throttled { offence, .. } => {
                 write!(out, "throttling: {offence}")
             }

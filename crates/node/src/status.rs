@@ -6,8 +6,6 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{Epoch, Error, NodeId, Revision};
 use serde::Serialize;
 
-use crate::docket::Case;
-
 /// A copy's part in its world.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Role {
@@ -53,8 +51,6 @@ pub struct Status {
     pub(crate) is_out_of_room: bool,
     /// The input that it cannot get past.
     pub(crate) stopped_at: Option<Place>,
-    /// The latest motion to fail an input.
-    pub(crate) case: Option<Case>,
     /// Whether most voters are far behind their logs, so that the world must slow down.
     pub(crate) is_outrun: bool,
     /// `None` if this copy archives nothing.

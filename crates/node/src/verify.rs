@@ -11,7 +11,7 @@ use reprise_types::whereabouts::{self, Place};
 use reprise_types::{LogIndex, NodeId, Position, WorldId, wire};
 use reprise_world::{Output, World};
 
-use crate::docket::{Docket, quarantine_reason};
+use crate::breadcrumbs::{quarantine_reason, quarantines};
 use crate::executor::{Checks, Jury};
 
 /// A node's data folder, which nothing else is using.
@@ -59,14 +59,12 @@ impl Verifier {
     }
 
     fn replay(&self, id: WorldId, log: &WorldLog, verified: &mut Verified) -> Result<(), String> {
-        let docket = docket_of(log);
-        let quarantines = self.quarantines(id, &docket);
+        let quarantines = quarantines(&self.aborts, id);
 
         let (origin, world, snapshots) =
             self.load(id, log, &quarantines, &mut verified.problems)?;
         let world = verified.world.insert(world);
         verified.from = world.position();
-        docket.condemned().for_each(|it| world.condemn(it));
 
         let ahead = quarantines.into_iter().filter(|it| it.entry > origin);
         let quarantine = ahead.min_by_key(|place| place.entry);
@@ -134,14 +132,6 @@ impl Verifier {
         Audit::new(world.tables().clone()).finish()?;
         Ok((world, snapshot))
     }
-
-    /// The places at which a replay would take this process down too.
-    fn quarantines(&self, id: WorldId, docket: &Docket) -> Vec<Place> {
-        let places = self.aborts.iter().filter(|it| it.0 == id).map(|it| it.1);
-        let count = |place| places.clone().filter(|it| *it == place).count();
-        let barred = (places.clone()).filter(|&place| docket.bars(place, count(place)));
-        barred.collect()
-    }
 }
 
 impl Replay<'_> {
@@ -179,18 +169,6 @@ impl Replay<'_> {
             false => Ok(()),
         }
     }
-}
-
-/// The inputs in a log that an operator has had fail unrun.
-pub fn condemned(log: &WorldLog) -> Vec<Position> {
-    docket_of(log).condemned().collect()
-}
-
-fn docket_of(log: &WorldLog) -> Docket {
-    let mut docket = Docket::default();
-    docket.rebase(log.base.0);
-    committed(log).for_each(|(_, entry)| docket.read(entry));
-    docket
 }
 
 fn committed(log: &WorldLog) -> impl Iterator<Item = (LogIndex, &Entry)> {

@@ -73,8 +73,6 @@ pub struct KeptLog {
     pub world: WorldId,
     /// Its part of the folder's log.
     pub log: WorldLog,
-    /// The inputs in that log that an operator had fail unrun.
-    pub condemned: Vec<Position>,
 }
 
 impl Recording for KeptLog {
@@ -106,9 +104,8 @@ impl Recording for KeptLog {
         let count = |through: LogIndex| through.0.saturating_sub(self.log.base.0.0) as usize;
         let committed = self.log.entries.iter().take(count(self.log.commit));
         let stretch = Stretch {
-            after,
             entries: committed.skip(count(after)).cloned().collect(),
-            condemned: self.condemned.clone(),
+            ..Stretch::after(after)
         };
         Ok(Box::new(std::iter::once(Ok(stretch))))
     }

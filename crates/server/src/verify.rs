@@ -80,7 +80,6 @@ pub fn read_kept_log(data: &Path, name: &str) -> Result<KeptLog> {
     Ok(KeptLog {
         folder: verifier.folder,
         world,
-        condemned: reprise_node::condemned(&log),
         log,
     })
 }

@@ -47,20 +47,21 @@ impl Batch {
     }
 }
 
-/// A step in comparing the copies' hashes, in agreeing to fail an input, or in changing the voters.
+/// A step in comparing the copies' hashes or in changing the voters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Check {
     /// Each copy notes its hashes here.
     Round,
     /// One copy says what they were.
     Attest(Attestation),
-    /// One copy speaks about an input that none may be able to run.
+    /// Found only in old archives.
     Ruling(Ruling),
     /// These are the voters from here on.
     Roster(Roster),
 }
 
-/// A step in an operator's decision to fail an input without running it.
+/// A step in a vote to fail an input without running it. Nodes no longer hold such votes, but an old
+/// archive that records one must stay readable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ruling {
     /// The operator asks for it.

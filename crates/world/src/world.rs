@@ -69,8 +69,8 @@ impl World {
         Ok(())
     }
 
-    /// Makes whatever comes to `position` fail without running. Its bookkeeping stands, so a retry
-    /// gets the same answer and a timer is consumed. Every copy must be told, before it gets there.
+    /// Makes whatever comes to `position` fail without running, as an operator once could. Only the
+    /// replay of an old archive calls this, to arrive at the state that the world really had.
     pub fn condemn(&mut self, position: Position) {
         self.clock.condemned.push(position);
     }

@@ -58,11 +58,6 @@ impl Poisoning {
         self.stage.insist([node], call)
     }
 
-    fn fail_input(&self, node: usize) -> anyhow::Result<Response> {
-        let path = format!("worlds/{WORLD}/fail-input?position={}", self.position);
-        self.stage.http(node, "POST", &path, &self.stage.token, b"")
-    }
-
     fn assert_only_this_world_has_stopped(&self, why: &str) {
         let why = why.replace("INPUT", &format!("the input at position {}", self.position));
         for node in NODES {
@@ -79,22 +74,6 @@ impl Poisoning {
         }
     }
 
-    fn fail_input_by_command(&self) {
-        let mut command = self.stage.command();
-        command.args(["fail-input", &self.position.to_string(), "--world", WORLD]);
-        wait_until("the decision", || {
-            command.output().unwrap().status.success()
-        });
-    }
-
-    fn assert_failed_everywhere(&self) {
-        self.stage.settle();
-        for node in NODES {
-            assert_says(self.outcome(node).body, "condemned");
-            assert_eq!(self.stage.notes(node), ["before"]);
-        }
-    }
-
     fn assert_ran_everywhere(&self) {
         self.stage.settle();
         for node in NODES {
@@ -105,13 +84,10 @@ impl Poisoning {
 }
 
 #[test]
-fn a_panic_stops_one_world_until_an_operator_fails_the_input() {
+fn a_panic_stops_one_world_alone() {
     let poisoning = Poisoning::by("panic");
     assert_eq!(poisoning.deaths, [0; 3]);
     poisoning.assert_only_this_world_has_stopped("INPUT trips a fault in the server: sabotaged");
-
-    poisoning.fail_input_by_command();
-    poisoning.assert_failed_everywhere();
 }
 
 #[test]
@@ -133,43 +109,12 @@ fn a_stack_overflow_is_quarantined_too() {
 }
 
 #[test]
-fn a_decision_holds_through_restarts_replays_and_a_fixed_binary() {
+fn verify_stops_short_of_a_quarantined_input() {
     let mut poisoning = Poisoning::by("abort");
     poisoning.stage.kill(0).unwrap();
     let (report, is_sound) = poisoning.stage.verify(0);
     assert!(!is_sound);
     assert_says(report, "quarantined");
-    poisoning.stage.restart(0).unwrap();
-
-    poisoning.fail_input_by_command();
-    poisoning.assert_failed_everywhere();
-
-    poisoning.stage.kill_together(&NODES);
-    assert!(poisoning.stage.verify(0).1);
-    poisoning.stage.restart_all(&NODES);
-    poisoning.stage.upgrade(1);
-    poisoning.assert_failed_everywhere();
-}
-
-#[test]
-fn a_decision_waits_for_a_copy_that_is_down_and_yields_if_that_copy_runs_the_input() {
-    let mut poisoning = Poisoning::by("abort");
-    poisoning.stage.kill(2).unwrap();
-    wait_until("the motion to wait", || {
-        let refusal = poisoning.fail_input(0).unwrap();
-        assert_eq!(refusal.status, 503);
-        refusal.body.to_string().contains("waits for node c to")
-    });
-
-    poisoning.stage.set_variable(2, "REPRISE_SABOTAGE", "");
-    std::fs::remove_file(poisoning.stage.data(2).join("aborts")).unwrap();
-    poisoning.stage.restart(2).unwrap();
-    poisoning.assert_ran_everywhere();
-
-    let refusal = poisoning
-        .stage
-        .insist([0], |node| poisoning.fail_input(node));
-    assert_says(refusal.body, "has been executed");
 }
 
 #[test]

@@ -37,7 +37,6 @@ impl RequestKind {
             | Self::Restore { .. }
             | Self::Import { .. }
             | Self::Failover
-            | Self::FailInput { .. }
             | Self::Fleet(CreateWorld | DeleteWorld | AddCopy(_) | RemoveCopy(_)) => Need::Manage,
             Self::Fleet(Nodes | Worlds) => Need::Oversee,
             // Whoever can list a node can have clients sent to it, with their tokens.

@@ -6,10 +6,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use reprise_types::input::{Attestation, Check, Ruling};
+use reprise_types::input::{Attestation, Check};
 use reprise_types::probe::{planted, reached};
 use reprise_types::roster::Roster;
-use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
 use reprise_world::{Footprint, World};
 
@@ -97,19 +96,10 @@ impl Checks {
         match check {
             Check::Round => self.open_round(index, world),
             Check::Attest(attestation) => self.hear(attestation, world)?,
-            Check::Ruling(Ruling::Motion { place, .. }) => self.void_rounds(place, world),
             Check::Ruling(_) => {}
             Check::Roster(roster) => self.jury.roster = self.jury.roster.or_later(roster),
         }
         Ok(())
-    }
-
-    /// Ends the rounds between a condemned input and its motion. Copies that ran the input before
-    /// they heard the verdict may yet attest those, and two of them would outvote a sound state.
-    fn void_rounds(&mut self, place: Place, world: &World) {
-        if place.position.is_some_and(|it| world.has_condemned(it)) {
-            self.rounds.retain(|it| it.own.round < place.entry);
-        }
     }
 
     fn hear(&mut self, attestation: Attestation, world: &World) -> Result<(), Divergence> {
@@ -284,55 +274,5 @@ impl std::fmt::Display for Divergence {
         self.agreed
             .iter()
             .try_for_each(|agreed| write!(out, "; they last agreed at {agreed}"))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use reprise_sandbox::{Compilation, Runtime};
-
-    use super::*;
-
-    /// Whether two voters outvote this copy on a round between an input and a motion to fail it.
-    fn is_outvoted(is_carried: bool) -> bool {
-        let mut world = World::new(Runtime::new(Compilation::Serial).unwrap());
-        if is_carried {
-            world.condemn(Position(1));
-        }
-        let [node, others @ ..] = [1, 2, 3].map(NodeId);
-        let copies = [&[node], &others[..]].concat();
-        let jury = Jury {
-            node,
-            roster: Roster::founding(copies.clone()),
-        };
-        let place = Place {
-            entry: LogIndex(1),
-            position: Some(Position(1)),
-        };
-
-        let mut checks = Checks::new(jury, None);
-        checks.apply(Check::Round, place.entry, &world).unwrap();
-        let mut theirs = checks.progress().owed.unwrap();
-        theirs.state.0 ^= 1;
-        let motion = Check::Ruling(Ruling::Motion { place, copies });
-        checks.apply(motion, LogIndex(2), &world).unwrap();
-
-        others.into_iter().any(|node| {
-            let attest = Check::Attest(Attestation {
-                node,
-                ..theirs.clone()
-            });
-            checks.apply(attest, LogIndex(3), &world).is_err()
-        })
-    }
-
-    #[test]
-    fn copies_that_ran_a_condemned_input_do_not_outvote_one_that_failed_it() {
-        assert!(!is_outvoted(true));
-    }
-
-    #[test]
-    fn a_dismissed_motion_voids_no_testimony() {
-        assert!(is_outvoted(false));
     }
 }

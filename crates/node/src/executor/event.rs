@@ -30,8 +30,6 @@ pub enum ExecutorEvent {
     },
     /// The world as of some entry, in place of any that it has. Entries go on from there.
     Restore(Box<State>),
-    /// An operator has decided that whatever comes to this position fails without running.
-    Condemn(Position),
     /// Gives up the world, and ignores everything until the next `Restore`.
     Retire,
     /// Another actor of this node wants something read.

@@ -56,7 +56,6 @@ impl Actor for Executor {
                     self.give_up(Fault { place, ..fault }, effects);
                 }
             }
-            (ExecutorEvent::Condemn(position), Some(running)) => running.world.condemn(position),
             (ExecutorEvent::Local(request), Some(running)) => {
                 running.serve(request, now.steady, effects)
             }

@@ -109,8 +109,6 @@ pub enum RequestKind {
     Logs { after: Position },
     /// Makes another copy the primary. `{"epoch", "primary"}` once one is.
     Failover,
-    /// Fails the input that every copy is stopped at. `{"position"}` once that is decided.
-    FailInput { position: Position },
     /// Gives the world a quota of its own, or takes that away. `{"position"}`.
     SetQuota { bytes: Option<u64> },
     /// `{"identity", "token"}` for a new player. Needs no token.

@@ -4,14 +4,12 @@ use std::collections::VecDeque;
 
 use reprise_disk::snapshot::Label;
 use reprise_types::roster::Roster;
-use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, Moment, Revision};
 use reprise_world::World;
 
 use super::Progress;
 use super::entries::Entries;
 use super::turn::Turn;
-use crate::docket::{Case, Docket};
 use crate::executor::{Divergence, Incarnation, State};
 use crate::limits::{MAX_DELIVERY_BYTES, MAX_UNEXECUTED_ENTRIES};
 use crate::{Effect, ExecutorEvent};
@@ -21,8 +19,6 @@ pub(super) struct Delivery {
     /// The entry that the state was restored at.
     origin: LogIndex,
     delivered: LogIndex,
-    /// The inputs that it has been told to fail.
-    condemned: Vec<Place>,
     progress: Progress,
     /// The last entry of each delivery that has not been run, and when it was made.
     unexecuted: VecDeque<(LogIndex, Moment)>,
@@ -48,26 +44,6 @@ impl Delivery {
             let event = ExecutorEvent::Committed { first, entries, at };
             turn.effects.push(Effect::Executor(turn.world, event));
         }
-    }
-
-    /// Has the executor fail an input that still lies ahead. Returns whether that is news to it.
-    pub(super) fn condemn(&mut self, place: Place, turn: &mut Turn<'_>) -> bool {
-        let is_news = self.is_running && self.delivered < place.entry && !self.fails(place);
-        if is_news && let Some(position) = place.position {
-            self.condemned.push(place);
-            let event = ExecutorEvent::Condemn(position);
-            turn.effects.push(Effect::Executor(turn.world, event));
-        }
-        is_news
-    }
-
-    pub(super) fn fails(&self, place: Place) -> bool {
-        self.condemned.contains(&place)
-    }
-
-    /// The decision that came too late for the present state, if any did.
-    pub(super) fn taint<'a>(&self, docket: &'a Docket) -> Option<&'a Case> {
-        docket.taints(self.origin, self.delivered, &self.condemned)
     }
 
     pub(super) fn on_executed(&mut self, progress: Progress) {
@@ -96,7 +72,6 @@ impl Delivery {
         *self = Self {
             origin: index,
             delivered: index,
-            condemned: Vec::new(),
             progress: Progress {
                 incarnation,
                 revision: world.revision(),

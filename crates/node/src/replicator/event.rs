@@ -50,8 +50,6 @@ pub enum ToReplicator {
     Sync(Ticket),
     /// Makes another copy the primary, if this one is.
     Failover,
-    /// Moves that the input at this position be failed, if this copy is stopped at it.
-    Condemn(Position),
     /// The executor has caught up with some of what it was given.
     Executed(Box<Progress>),
     /// The executor has given up its state.

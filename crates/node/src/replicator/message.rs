@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::entries::Tip;
 use super::group::is_from_primary;
-use super::read_copies::Lead;
 use super::steward::Census;
 
 /// Every message, with what the receiver needs to tell whether it is current.
@@ -158,10 +157,6 @@ pub(super) enum FollowMessage {
     Admit(u64, Roster),
     /// The sender's copy has been dropped.
     Quit,
-    /// Asks for a [`Lead`].
-    HowFar,
-    /// The answer, which a primary also gives unasked.
-    Lead(Lead),
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

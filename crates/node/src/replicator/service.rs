@@ -16,7 +16,6 @@ use super::read_copies::Tenancy;
 use super::reads::Reads;
 use super::stage::Stage;
 use super::turn::Turn;
-use crate::docket::Docket;
 use crate::gateway::ToGateway;
 use crate::metrics::{CopyMeter, Headway};
 use crate::status::Status;
@@ -36,7 +35,6 @@ pub(super) struct Service {
 pub(super) struct Parts<'a> {
     pub stage: &'a Stage,
     pub keeper: &'a Keeper,
-    pub docket: &'a Docket,
     pub delivery: &'a Delivery,
     pub pace: &'a Pace,
     pub tenancy: &'a Tenancy,
@@ -48,7 +46,6 @@ impl Service {
         let Parts {
             stage,
             keeper,
-            docket,
             delivery,
             pace,
             tenancy,
@@ -106,7 +103,6 @@ impl Service {
             is_out_of_room: turn.is_out_of_room(),
             votes: turn.votes(),
             stopped_at: keeper.stopped_at(),
-            case: docket.latest().cloned(),
             is_outrun: pace.is_outrun(turn),
             archive: archivist.status().map(Box::new),
         };

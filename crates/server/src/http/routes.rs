@@ -137,10 +137,6 @@ async fn of_world(
         },
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
         ("POST", ["failover"]) => RequestKind::Failover,
-        ("POST", ["fail-input"]) => RequestKind::FailInput {
-            position: (parameter(http, "position")?.map(Position))
-                .ok_or_else(|| malformed("say which input, as in `?position=12`"))?,
-        },
         _ => return Err(unknown_path(http)),
     })
 }

@@ -157,14 +157,6 @@ impl Simulation {
         let through = archive.coverage(origin.index)?.through;
         let index = LogIndex(self.backups().dice.within(origin.index.0..=through.0));
         self.restores_to(realm, archive.clone(), origin, index)?;
-
-        // A poison input is the one place where replaying takes more than the entries.
-        if let Some(index) = self.poisoned_entry(realm)
-            && let Some(&origin) = origins.iter().rfind(|it| it.index < index)
-            && index <= archive.coverage(origin.index)?.through
-        {
-            self.restores_to(realm, archive, origin, index)?;
-        }
         Ok(())
     }
 

@@ -98,7 +98,7 @@ impl SessionCalls {
 }
 
 /// The keyed calls of one caller, who settles each before making the next. So the caller's n-th key
-/// to run, or to be condemned, must be its n-th call to have been answered so.
+/// to run must be its n-th call to have been answered so.
 #[derive(Default)]
 pub(crate) struct KeyedCalls {
     answered: usize,
@@ -136,22 +136,6 @@ impl KeyedCalls {
             history.name
         );
         runs_after(runs[0], seen_before)
-    }
-
-    /// Promise 8, for a call that is answered `condemned`. It may also run, before or after, but the
-    /// model allows that only once its receipt has expired.
-    pub(crate) fn was_condemned(&mut self, caller: Identity, history: &History) -> Checked {
-        self.answered += 1;
-        self.nothing_else_ran(caller, history)?;
-
-        let (key, positions) = &history.keys_of(caller)[self.answered - 1];
-        require!(
-            RunOnce,
-            history.condemned_key == Some((caller, *key)),
-            "a keyed call in {} is answered `condemned`, and ran at {positions:?}",
-            history.name
-        );
-        Ok(())
     }
 
     pub(crate) fn nothing_else_ran(&self, caller: Identity, history: &History) -> Checked {

@@ -10,11 +10,10 @@ use std::sync::Arc;
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
-use reprise_types::input::{Action, Batch, Input, Origin};
+use reprise_types::input::{Batch, Input, Origin};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
-    Answer, ErrorCode, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId,
-    Timestamp, wire,
+    Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp, wire,
 };
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
 
@@ -33,18 +32,12 @@ pub(crate) struct History {
     replay: World,
     /// Each committed entry, and the position after it.
     entries: Vec<(Entry, Position)>,
-    /// The committed entries after those, while the fate of a poison input in the first is open.
-    waiting: Option<Vec<Entry>>,
-    /// Snapshots from among those entries, to be judged once it is known what is right.
-    unjudged: Vec<(World, LogIndex)>,
-    condemned: Option<Position>,
     /// The world after each input.
     checkpoints: BTreeMap<Position, Checkpoint>,
     runs: BTreeMap<Position, Run>,
     calls: BTreeMap<(SessionId, Sequence), Position>,
-    /// Each caller's keys in the order that they first ran or were condemned, and where they ran.
+    /// Each caller's keys in the order that they first ran, and where they ran.
     keys: BTreeMap<Identity, Vec<(u128, Vec<Position>)>>,
-    pub(super) condemned_key: Option<(Identity, u128)>,
     /// The directory's changes, until the checker has followed them.
     pub(super) unread: Vec<Change>,
     /// Each new revision, and the nodes that must be able to run it, until those have been checked.
@@ -80,14 +73,10 @@ impl History {
             model,
             replay,
             entries: Vec::new(),
-            waiting: None,
-            unjudged: Vec::new(),
-            condemned: None,
             checkpoints: [(Position(0), Checkpoint { state, hashes })].into(),
             runs: BTreeMap::new(),
             calls: BTreeMap::new(),
             keys: BTreeMap::new(),
-            condemned_key: None,
             unread: Vec::new(),
             rises: Vec::new(),
             seen: Position(0),
@@ -110,11 +99,6 @@ impl History {
 
     pub(crate) fn revision(&self) -> Revision {
         self.replay.revision()
-    }
-
-    /// Whether some committed entries have yet to be replayed.
-    pub(crate) fn is_waiting(&self) -> bool {
-        self.waiting.is_some()
     }
 
     pub(crate) fn entries(&self) -> u64 {
@@ -187,10 +171,8 @@ impl History {
     /// whether the entry is the first to be.
     pub(super) fn is_new(&self, node: NodeId, index: LogIndex, entry: &Entry) -> Checked<bool> {
         let (name, place) = (&self.name, index.0 as usize - 1);
-        let waiting = self.waiting.as_deref().unwrap_or_default();
-        let replayed = self.entries.get(place).map(|(entry, _)| entry);
-        let Some(first) = replayed.or_else(|| waiting.get(place - self.entries.len())) else {
-            let is_next = place == self.entries.len() + waiting.len();
+        let Some((first, _)) = self.entries.get(place) else {
+            let is_next = place == self.entries.len();
             require!(
                 Survival,
                 is_next,
@@ -223,12 +205,7 @@ impl History {
 
     /// Whether a world that stands after the entry `index` is right, or comes right as the rest of
     /// the log is replayed on it.
-    pub(crate) fn is_reached_from(&mut self, mut world: World, index: LogIndex) -> bool {
-        if self.waiting.is_some() && index.0 as usize > self.entries.len() {
-            self.unjudged.push((world, index));
-            return true;
-        }
-        self.condemned.inspect(|&position| world.condemn(position));
+    pub(crate) fn is_reached_from(&self, mut world: World, index: LogIndex) -> bool {
         let rest = self.entries.iter().skip(index.0 as usize);
         let mut batches = rest.filter_map(|(entry, _)| wire::decode::<Batch>(&entry.data).ok());
         while self.checkpoints.get(&world.position()).map(|it| it.hashes) != Some(world.hashes()) {
@@ -242,36 +219,8 @@ impl History {
         true
     }
 
-    /// Puts off replaying from `index` on, if that entry is the next. Returns whether it is.
-    pub(crate) fn wait_at(&mut self, index: LogIndex) -> bool {
-        self.waiting = (index.0 as usize == self.entries.len() + 1).then(Vec::new);
-        self.waiting.is_some()
-    }
-
-    /// Replays what has been put off, without running whatever is condemned.
-    pub(crate) fn go_on(&mut self, condemned: Option<Position>) -> Checked {
-        self.condemned = condemned;
-        condemned.inspect(|&position| self.replay.condemn(position));
-        (self.model.iter_mut()).for_each(|model| model.condemned = condemned);
-        (self.waiting.take().iter().flatten()).try_for_each(|entry| self.extend(entry))?;
-
-        for (world, index) in std::mem::take(&mut self.unjudged) {
-            let (is_right, name) = (self.is_reached_from(world, index), &self.name);
-            require!(
-                SameHash,
-                is_right,
-                "a log of {name} was cut for a wrong snapshot, at entry {index}"
-            );
-        }
-        Ok(())
-    }
-
     /// Replays the next committed entry.
     pub(super) fn extend(&mut self, entry: &Entry) -> Checked {
-        if let Some(waiting) = &mut self.waiting {
-            waiting.push(entry.clone());
-            return Ok(());
-        }
         if !entry.data.is_empty() {
             let batch = wire::decode::<Batch>(&entry.data);
             let Batch {
@@ -363,13 +312,6 @@ impl History {
         })?;
         if !matches!(input, Input::Tick) && !output.published {
             self.failure_leaves_no_trace(&step.runs)?;
-        }
-        if let (Input::Keyed(keyed), [(_, told)]) = (input, &step.told[..])
-            && matches!(keyed.action, Action::Invoke(_))
-            && *told == Told::Answered(Fate::NotRun(ErrorCode::Condemned))
-        {
-            self.condemned_key = Some((keyed.caller, keyed.key));
-            self.positions_of(keyed.caller, keyed.key);
         }
         step.runs.into_iter().for_each(|run| self.record(run));
         Ok(state)

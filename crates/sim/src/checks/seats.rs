@@ -33,13 +33,6 @@ impl Seats {
         self.logged[self.committed.last().expect("the first always is")]
     }
 
-    /// The node that is in its farewell, if it still had a vote at an entry.
-    pub(super) fn leaver_after(&self, entry: LogIndex) -> Option<NodeId> {
-        let (farewell, _) = *self.committed.last()?;
-        let change = self.roster().change_in(Phase::Farewell)?;
-        (entry < farewell).then_some(change.leaver)
-    }
-
     pub(super) fn all(&self) -> impl Iterator<Item = Roster> {
         self.logged.values().copied()
     }

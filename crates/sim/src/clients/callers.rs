@@ -139,13 +139,7 @@ impl Caller {
         let answer = match response {
             Ok(answer) => Some(answer),
             Err(error) if error.code == ErrorCode::ReducerFailed => None,
-            Err(error) => {
-                if error.code == ErrorCode::Condemned && matches!(task.errand, Errand::Call { .. })
-                {
-                    self.keyed.was_condemned(identity, history)?;
-                }
-                return self.refused(task, &error, history);
-            }
+            Err(error) => return self.refused(task, &error, history),
         };
 
         match (&task.errand, &answer) {

@@ -6,7 +6,7 @@ use reprise_types::{ErrorCode, NodeId, WorldId, json};
 use super::{Address, Internal, Mail};
 use crate::backups::is_restorers;
 use crate::checks::{Checked, Promise, require};
-use crate::faults::{Cue, MOTION_REQUEST};
+use crate::faults::Cue;
 use crate::fleet::OPERATOR;
 use crate::simulation::Simulation;
 use crate::trace::Phase;
@@ -64,7 +64,6 @@ impl Simulation {
                 let rows = json::from_rows(&rows).expect("a query's rows fit its columns");
                 self.carry_out(node, sender, Effect::Respond(request, Ok(rows)))?
             }
-            Effect::Respond(MOTION_REQUEST, _) | Effect::Redirect(MOTION_REQUEST, _) => {}
             Effect::Redirect(request, _) if self.administrator.has_sent(request) => {}
             Effect::Respond(request, answer) if self.administrator.has_sent(request) => {
                 self.administered(request, answer)?

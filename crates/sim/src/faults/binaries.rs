@@ -124,7 +124,7 @@ impl Simulation {
     pub(crate) fn watch_refusal(&self, node: NodeId, world: WorldId, said: Shortfall) -> Checked {
         reached("sim: a node is too old for a world");
         let history = self.checker.history(world)?;
-        let is_true = said.needed <= history.revision() || history.is_waiting();
+        let is_true = said.needed <= history.revision();
         require!(
             Promise::Revisions,
             is_true && self.binary(node).running < said.needed,

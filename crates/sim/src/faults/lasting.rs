@@ -85,7 +85,7 @@ impl Simulation {
         match fault {
             // A copy that has gone astray is outvoted only by both of the others.
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
-            // Every voter must consent before an input is failed.
+            // The one voter with a fixed binary may be the victim.
             _ if self.poison.is_some() => false,
             // Some world is short of a machine already.
             _ if self.checker.worlds().any(|(world, _)| self.has_gap(world)) => false,

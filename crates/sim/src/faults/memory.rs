@@ -148,9 +148,6 @@ impl Simulation {
     /// Promise 4, after each of an executor's turns.
     pub(crate) fn watch_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
         self.watch_revision(node, world)?;
-        if self.is_in_doubt(node, world) {
-            return self.watch_doubt(node, world);
-        }
         let found = self
             .copy(node, world)
             .map(|it| (it.position(), it.hashes()));
@@ -186,9 +183,7 @@ impl Simulation {
     pub(crate) fn is_unreliable(&self, node: NodeId, realm: Realm) -> bool {
         let stray = self.stray.as_ref().map(|stray| stray.world);
         self.checker.world(realm).is_ok_and(|world| {
-            self.is_tainted(node) && Some(world) == stray
-                || self.is_in_doubt(node, world)
-                || self.checker.ledger.is_deleted(world)
+            self.is_tainted(node) && Some(world) == stray || self.checker.ledger.is_deleted(world)
         })
     }
 

@@ -25,7 +25,6 @@ pub(crate) use self::kinds::Fault;
 use self::lasting::NEVER;
 pub(crate) use self::memory::Stray;
 pub(crate) use self::poison::{Crumbs, Poison};
-pub(crate) use self::remedies::MOTION_REQUEST;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
@@ -58,8 +57,6 @@ pub(crate) enum FaultEvent {
     Operator,
     /// A node has just run a poison input, and its peers are not to hear of it.
     Hush(NodeId),
-    /// A node that may have consented to fail that input is about to run it after all.
-    Race(NodeId),
     /// An operator gives a node another binary.
     Install,
     /// The storm is over.
@@ -159,7 +156,6 @@ impl Simulation {
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
             FaultEvent::Install => self.install(),
             FaultEvent::Hush(node) => self.hush(node),
-            FaultEvent::Race(node) => self.race(node),
             FaultEvent::Planned(fault, node, until) => self.inflict(fault, node, until),
             FaultEvent::Strike(node) => self.strike(node),
             FaultEvent::Next => {

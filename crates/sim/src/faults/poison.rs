@@ -1,8 +1,4 @@
 //! An input that no binary but a fixed one can run, and what becomes of it.
-//!
-//! Whether the input runs or is condemned is not known when it is committed, so the history waits
-//! there. A copy that runs it meanwhile is in doubt, and is kept from clients until it serves. That
-//! settles the matter, or breaks a promise if the input has been condemned.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,7 +11,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
 
 use super::Blow;
-use crate::checks::{Checked, Promise, Realm, require};
+use crate::checks::{Checked, Promise, require};
 use crate::simulation::Simulation;
 
 /// What a machine remembers of how its processes fared. Here even a power cut spares it, which
@@ -43,22 +39,7 @@ pub(crate) struct Poison {
     pub(super) place: Option<Place>,
     /// Whether it takes the process down, or only panics.
     aborts: bool,
-    /// Whether the operator tries binaries, back and forth, as well as motions.
-    pub(super) has_a_fix: bool,
-    pub(super) fate: Option<Fate>,
     pub(super) fixed: BTreeSet<NodeId>,
-    /// The nodes whose present state has been told to fail the input.
-    warned: BTreeSet<NodeId>,
-    in_doubt: BTreeSet<NodeId>,
-    /// The nodes that have ever stopped at the input, and those that have ever run it.
-    stopped: BTreeSet<NodeId>,
-    ran: BTreeSet<NodeId>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Fate {
-    Ran,
-    Condemned,
 }
 
 impl Simulation {
@@ -82,28 +63,9 @@ impl Simulation {
             world,
             place: None,
             aborts: !self.dice.one_in(3),
-            has_a_fix,
-            fate: None,
             fixed,
-            warned: BTreeSet::new(),
-            in_doubt: BTreeSet::new(),
-            stopped: BTreeSet::new(),
-            ran: BTreeSet::new(),
         });
         Blow::sudden([], format!("an input of world {world} will be poison"))
-    }
-
-    /// Whether the node's copy may have run the input, and has yet to show it.
-    pub(crate) fn is_in_doubt(&self, node: NodeId, world: WorldId) -> bool {
-        (self.poison.as_ref()).is_some_and(|it| it.world == world && it.in_doubt.contains(&node))
-    }
-
-    pub(crate) fn poisoned_entry(&self, realm: Realm) -> Option<LogIndex> {
-        let poison = self
-            .poison
-            .as_ref()
-            .filter(|it| Ok(it.world) == self.checker.world(realm))?;
-        poison.place.map(|place| place.entry)
     }
 
     /// Looks at an event on its way to an executor, before the history does.
@@ -113,46 +75,22 @@ impl Simulation {
         world: WorldId,
         event: &ExecutorEvent,
     ) -> Checked {
-        if let ExecutorEvent::Committed { first, entries, .. } = event {
-            self.choose_input(world, *first, &entries[0])?;
-        }
-        let voters = self.voters(world);
-        let Some((poison, place)) = self.poison_in(world) else {
+        let ExecutorEvent::Committed { first, entries, .. } = event else {
             return Ok(());
         };
-        match event {
-            ExecutorEvent::Restore(state) => {
-                poison.warned.remove(&node);
-                if state.index >= place.entry {
-                    self.doubt(node, world);
-                }
+        self.choose_input(world, *first, &entries[0])?;
+        let delivered = first.0..first.0 + entries.len() as u64;
+        let is_delivered = |(_, place): &(_, Place)| delivered.contains(&place.entry.0);
+        let Some((poison, place)) = self.poison_in(world).filter(is_delivered) else {
+            return Ok(());
+        };
+        match (poison.fixed.contains(&node), poison.aborts) {
+            (true, _) => {
+                probe::reached("sim: a fixed binary runs a poison input");
+                self.hush_now_and_then(node, 3);
             }
-            ExecutorEvent::Condemn(_) => {
-                poison.warned.insert(node);
-                require!(
-                    Promise::SerialOrder,
-                    poison.fate.is_some()
-                        || voters.iter().all(|voter| poison.stopped.contains(voter)),
-                    "{place} of world {world} is condemned, and only {:?} have stopped at it",
-                    poison.stopped
-                );
-                self.settle_fate(world, Fate::Condemned)?;
-            }
-            ExecutorEvent::Committed { first, entries, .. }
-                if (first.0..first.0 + entries.len() as u64).contains(&place.entry.0)
-                    && !poison.warned.contains(&node) =>
-            {
-                match (poison.fixed.contains(&node), poison.aborts) {
-                    (true, _) => {
-                        poison.ran.insert(node);
-                        self.doubt(node, world);
-                        self.hush_now_and_then(node, 3);
-                    }
-                    (false, true) => self.abort(node, world, place)?,
-                    (false, false) => self.fail_executor(node, world, "poison".into(), Some(place)),
-                }
-            }
-            _ => {}
+            (false, true) => self.abort(node, world, place)?,
+            (false, false) => self.fail_executor(node, world, "poison".into(), Some(place)),
         }
         Ok(())
     }
@@ -164,34 +102,12 @@ impl Simulation {
             serving.retain(|it| *it != world);
             serving.extend(refusal.is_none().then_some(world));
         }
-        match *report {
+        Ok(match *report {
             Report::Stopped { world, ref reason } | Report::Rebuilding { world, ref reason } => {
-                let poison = self
-                    .poison_in(world)
-                    .filter(|_| reason.contains("the input at"));
-                let stopped = matches!(report, Report::Stopped { .. }).then_some(node);
-                return Ok(poison.map(|(it, _)| it.stopped.extend(stopped)).is_some());
+                self.poison_in(world).is_some() && reason.contains("the input at")
             }
-            Report::Serving {
-                world,
-                refusal: None,
-            } if self.is_in_doubt(node, world) => {
-                self.watch_doubt(node, world)?;
-            }
-            // A majority has got past the input, and may now trim their logs.
-            Report::Saved {
-                world, position, ..
-            } => {
-                let is_news = |(it, place): (&mut Poison, Place)| {
-                    it.fate.is_none() && Some(position) >= place.position
-                };
-                if self.poison_in(world).is_some_and(is_news) {
-                    self.settle_fate(world, Fate::Ran)?;
-                }
-            }
-            _ => {}
-        }
-        Ok(false)
+            _ => false,
+        })
     }
 
     fn poison_in(&mut self, world: WorldId) -> Option<(&mut Poison, Place)> {
@@ -206,9 +122,10 @@ impl Simulation {
         let Some(poison) = self.poison.as_mut().filter(is_due) else {
             return Ok(());
         };
-        let history = self.checker.history_mut(world)?;
+        let history = self.checker.history(world)?;
+        let is_next = index.0 == history.entries() + 1;
         let inputs = wire::decode::<Batch>(&entry.data).map_or(Vec::new(), |it| it.inputs);
-        if inputs.is_empty() || inputs.iter().any(is_publish) || !history.wait_at(index) {
+        if inputs.is_empty() || inputs.iter().any(is_publish) || !is_next {
             return Ok(());
         }
         let position = history.position().0 + self.dice.within(1..=inputs.len() as u64);
@@ -234,68 +151,6 @@ impl Simulation {
         );
         (machine.process.iter_mut()).for_each(|process| process.end_executor(world));
         self.exit_at(node, now);
-        Ok(())
-    }
-
-    fn doubt(&mut self, node: NodeId, world: WorldId) {
-        if let Some((poison, _)) = self.poison_in(world)
-            && poison.fate != Some(Fate::Ran)
-            && poison.in_doubt.insert(node)
-        {
-            self.cut_off_sockets(node);
-            self.cut_off_requests(node);
-        }
-    }
-
-    /// A copy in doubt has had a turn, or begun to serve. It shows the input once it has run it.
-    pub(super) fn watch_doubt(&mut self, node: NodeId, world: WorldId) -> Checked {
-        let reached = self.copy(node, world).map(|copy| copy.position());
-        let input = self.poison_in(world).and_then(|(_, place)| place.position);
-        if reached < input || !self.machine(node).serving.contains(&world) {
-            return Ok(());
-        }
-        self.end_doubt(node, world)
-    }
-
-    /// The copy serves, so whatever it holds is there to be seen.
-    fn end_doubt(&mut self, node: NodeId, world: WorldId) -> Checked {
-        let Some(reached) = self.copy(node, world).map(|copy| copy.position()) else {
-            return Ok(());
-        };
-        let (_, place) = self.poison_in(world).expect("only poison casts doubt");
-        let (ledger, mut objectors) = (&self.checker.ledger, self.voters(world));
-        objectors.extend(ledger.leaver_after(world, place.entry));
-        let is_deleted = ledger.is_deleted(world);
-        let poison = self.poison.as_mut().expect("it has a place");
-        poison.in_doubt.remove(&node);
-        if poison.fate.is_none() && Some(reached) >= place.position {
-            // A read copy may be removed before it can object, and the voters may then fail the input.
-            require!(
-                Promise::SerialOrder,
-                is_deleted || objectors.iter().any(|it| poison.ran.contains(it)),
-                "node {node} shows {place} of world {world}, which no voter has run"
-            );
-            self.settle_fate(world, Fate::Ran)?;
-            self.hush_now_and_then(node, 1);
-        }
-        self.watch_copy(node, world)
-    }
-
-    fn settle_fate(&mut self, world: WorldId, fate: Fate) -> Checked {
-        let (poison, place) = self.poison_in(world).expect("only poison has a fate");
-        let Some(earlier) = poison.fate.replace(fate) else {
-            match fate {
-                Fate::Ran => probe::reached("sim: a fixed binary runs a poison input"),
-                Fate::Condemned => probe::reached("sim: a poison input is condemned"),
-            }
-            let condemned = place.position.filter(|_| fate == Fate::Condemned);
-            return self.checker.history_mut(world)?.go_on(condemned);
-        };
-        require!(
-            Promise::SerialOrder,
-            earlier == fate,
-            "{place} of world {world} has been shown to have run, and is then condemned"
-        );
         Ok(())
     }
 }

@@ -2,17 +2,11 @@
 
 use std::time::Duration;
 
-use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind};
-use reprise_types::{NodeId, RequestId, WorldId};
+use reprise_types::{NodeId, WorldId};
 
-use super::poison::Fate;
 use super::{Fault, FaultEvent};
-use crate::cluster::{Ending, Mail};
-use crate::settings::ADMIN_TOKEN;
+use crate::cluster::Ending;
 use crate::simulation::{Event, Simulation};
-
-/// The operator goes by what the copies do, and ignores the answers.
-pub(crate) const MOTION_REQUEST: RequestId = RequestId(!0);
 
 impl Simulation {
     pub(super) fn hush_now_and_then(&mut self, node: NodeId, odds: u32) {
@@ -61,18 +55,13 @@ impl Simulation {
             .read_copies(poison.world)
             .pop()
             .filter(|_| poison.fixed.is_empty());
-        match (poison.has_a_fix, is_calm) {
+        match (is_calm, canary) {
             _ if voters.len() < 3 => return,
-            (true, true) if is_cured || poison.fate == Some(Fate::Condemned) => return,
-            (false, _) if poison.fate.is_some() => return,
-            (true, true) => self.swap_binary(node),
-            (true, false) if canary.is_some() && self.dice.one_in(2) => {
-                canary.into_iter().for_each(|it| self.try_fix_on(it));
-                return;
-            }
-            (true, false) if self.dice.one_in(4) => self.swap_binary(node),
-            (true, false) if self.dice.one_in(4) => self.race_a_motion(&voters),
-            _ => self.move_to_fail(node),
+            (true, _) if is_cured => return,
+            (true, _) => self.swap_binary(node),
+            (false, Some(canary)) if self.dice.one_in(2) => return self.try_fix_on(canary),
+            (false, _) if self.dice.one_in(4) => self.swap_binary(node),
+            (false, _) => {}
         }
         self.call_operator();
     }
@@ -83,24 +72,6 @@ impl Simulation {
         let wait = self.dice.millis(500..=2000);
         self.agenda
             .at(self.soon(wait), Event::Fault(FaultEvent::Operator));
-    }
-
-    /// One voter is away while a motion is made. Another is given the fixed binary just after it has
-    /// consented, and is cut off, so that the last consent is logged before its objection.
-    fn race_a_motion(&mut self, voters: &[NodeId]) {
-        let first = self.dice.within(0..voters.len());
-        let [late, mover, racer] = [0, 1, 2].map(|step| voters[(first + step) % voters.len()]);
-        let wait = self.settings.tuning.peer_timeout * 8;
-        let until = self.soon(wait + wait / 4);
-        self.inflict(Fault::Stop(Ending::Crash), late, until);
-        self.move_to_fail(mover);
-        (self.agenda).after(wait, Event::Fault(FaultEvent::Race(racer)));
-    }
-
-    pub(super) fn race(&mut self, node: NodeId) {
-        let span = self.dice.millis(1000..=5000);
-        self.inflict(Fault::Isolate, node, self.soon(span));
-        self.swap_binary(node);
     }
 
     fn swap_binary(&mut self, node: NodeId) {
@@ -114,23 +85,5 @@ impl Simulation {
             .note(now, &[node], format!("node {node} is given {which}"));
         self.stop(node, Ending::Crash);
         self.machine(node).crumbs.aborts.clear();
-    }
-
-    fn move_to_fail(&mut self, node: NodeId) {
-        let poison = self.poison.as_ref().expect("it is being cured");
-        let position = poison.place.and_then(|place| place.position);
-        let history = self.checker.history(poison.world);
-        let request = Box::new(Request {
-            world: history.expect("the world is listed").name.clone(),
-            token: Some(ADMIN_TOKEN.to_owned()),
-            kind: RequestKind::FailInput {
-                position: position.expect("an input has been chosen"),
-            },
-        });
-        let id = MOTION_REQUEST;
-        self.deliver(
-            node,
-            Mail::Gateway(GatewayId(0), GatewayEvent::Request { id, request }),
-        );
     }
 }

@@ -94,7 +94,7 @@ impl Model {
         let all = self.game.modules();
         let is_stale = rank(&all, Some(module)) < rank(&all, self.modules.live.as_ref());
         let growth = self.game.greatest_growth(&self.state);
-        if is_stale || self.condemned == Some(self.position) {
+        if is_stale {
             Some(Blame::Mishap)
         } else if self.game.is_unfit_for(&self.state, module) {
             Some(Blame::Rows)

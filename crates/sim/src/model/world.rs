@@ -27,8 +27,6 @@ pub(crate) struct Model {
     pub(crate) upgrades: u32,
     /// Those whom the game has ever refused to let in.
     pub(crate) turned_away: BTreeSet<Identity>,
-    /// Where an operator has decided that nothing runs.
-    pub(crate) condemned: Option<Position>,
     pub(super) time: Timestamp,
     pub(super) sessions: BTreeMap<SessionId, Session>,
     pub(super) step: Step,
@@ -125,7 +123,6 @@ impl Model {
             position: Position(0),
             upgrades: 0,
             turned_away: BTreeSet::new(),
-            condemned: None,
             time: Timestamp::default(),
             sessions: BTreeMap::new(),
             step: Step::default(),
@@ -216,9 +213,6 @@ impl Model {
     }
 
     fn set_quota(&mut self, bytes: Option<u64>) -> Fate {
-        if self.condemned == Some(self.position) {
-            return Fate::NotRun(ErrorCode::Condemned);
-        }
         self.quota = bytes;
         Fate::Ran(self.position, Ok(Bytes::new()))
     }
@@ -234,9 +228,6 @@ impl Model {
     }
 
     pub(super) fn invoke(&mut self, call: &Invocation, caller: Identity, source: Source) -> Fate {
-        if self.condemned == Some(self.position) {
-            return Fate::NotRun(ErrorCode::Condemned);
-        }
         if !self.is_published() {
             return Fate::NotRun(ErrorCode::UnknownWorld);
         }
@@ -303,13 +294,7 @@ impl Model {
             position: self.position,
             revision: self.revision,
         };
-        let result = match self.condemned == Some(self.position) {
-            true => {
-                self.game.miss(reducer);
-                Err(FailureKind::Trap)
-            }
-            false => self.game.run(&mut transaction, reducer, arguments),
-        };
+        let result = self.game.run(&mut transaction, reducer, arguments);
         let result = match result {
             Ok(_) if self.outgrows_quota(reducer, &transaction.state) => {
                 self.game.miss(reducer);

@@ -125,7 +125,7 @@ pub trait Game {
         arguments: &[Value],
     ) -> Result<Value, FailureKind>;
 
-    /// This reducer has failed through no fault of the game's: it was condemned, or met the quota.
+    /// This reducer has failed through no fault of the game's: it met the quota.
     fn miss(&mut self, _reducer: &Reducer) {}
 
     /// Checks the game's own rules, after each input.

@@ -3,7 +3,6 @@
 //! An errand does what it can, and waits for whatever it lacks. When that comes it starts again from
 //! the top; see [`steps`].
 
-mod condemn;
 mod cut_off;
 mod fleet;
 mod load;
@@ -18,7 +17,7 @@ use reprise_types::input::Input;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
 use reprise_types::{
-    Answer, Epoch, Error, ErrorCode, Identity, LogIndex, Moment, Position, RequestId, Type, WorldId,
+    Answer, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Type, WorldId,
 };
 use serde_json::Value as Json;
 
@@ -73,8 +72,6 @@ enum Wait {
     Upgrade(Position),
     /// For an epoch after this one to have a primary.
     Failover(Epoch),
-    /// For the verdict on a motion to fail an input, after the one at this entry.
-    Verdict(LogIndex),
 }
 
 enum Step {
@@ -333,10 +330,6 @@ impl Gateway {
                 .because("no outcome came in time; repeat the call with the same idempotency key")),
             Wait::Upgrade(_) if waited >= timeout => Err(ErrorCode::Unknown
                 .because("the upgrade is still under way; follow it in the world's status")),
-            Wait::Verdict(_) => {
-                self.proceed_with(ticket);
-                Ok(())
-            }
             Wait::Result if waited < PUBLISH_TIMEOUT => Ok(()),
             _ if waited >= timeout => {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))

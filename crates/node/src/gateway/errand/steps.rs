@@ -99,7 +99,7 @@ impl Gateway {
         else {
             return true;
         };
-        let is_about_copy = matches!(kind, RequestKind::Status | RequestKind::FailInput { .. });
+        let is_about_copy = matches!(kind, RequestKind::Status);
         let is_serving =
             || (self.venues.by_world.get(&world)).is_some_and(|it| it.refusal().is_none());
         !(copy.is_ready || is_about_copy || is_serving())
@@ -118,9 +118,6 @@ impl Gateway {
                 errand.caller,
                 None,
             ))),
-            &RequestKind::FailInput { position } if status.is_some() => {
-                return self.condemn(world, errand, position);
-            }
             RequestKind::Sql {
                 freshness: Freshness::Latest,
                 ..
@@ -160,7 +157,6 @@ impl Gateway {
             }
             RequestKind::Failover => Ok(self.fail_over(world, errand)),
             RequestKind::Status
-            | RequestKind::FailInput { .. }
             | RequestKind::Guest
             | RequestKind::Health
             | RequestKind::Tokens(_)

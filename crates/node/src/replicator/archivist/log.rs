@@ -154,7 +154,6 @@ impl LogSender {
         if !brief.copy.is_primary {
             reached("node: a replica archives what the primary has not");
         }
-        stretch.condemned = brief.copy.condemned();
         let archive = brief.archive.clone();
         self.errand.send("archive the log", turn, move || {
             match archive.append(&stretch) {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use reprise_archive::{Archive, Bucket, Policy};
 use reprise_disk::snapshot::Snapshot;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{LogIndex, Position, WorldId};
+use reprise_types::{LogIndex, WorldId};
 
 pub(super) use self::backlog::Backlog;
 use self::backlog::Share;
@@ -25,7 +25,6 @@ use self::snapshots::SnapshotSender;
 use super::Progress;
 use super::entries::Entries;
 use super::turn::Turn;
-use crate::docket::Docket;
 use crate::status::ArchiveStatus;
 use crate::{ArchiveNews, Report};
 
@@ -63,7 +62,6 @@ pub(super) struct Archivist {
 pub(super) struct Holdings<'a> {
     pub log: &'a Entries,
     pub commit: LogIndex,
-    pub docket: &'a Docket,
     /// How far the state has come, if it is fit to be shown to clients.
     pub shown: Option<&'a Progress>,
     /// The newest snapshot that a majority has borne out.
@@ -168,20 +166,12 @@ impl Archivist {
 }
 
 impl Holdings<'_> {
-    /// The latest entry that may be archived. To be committed is not enough: an input that no copy
-    /// can run may yet be condemned, and a segment must say so.
+    /// The latest entry that may be archived. To be committed is not enough: no copy may be able to
+    /// run it, and a restore to the end of the archive must not meet such an input.
     fn cleared(&self) -> Option<Mark> {
-        let shown = self.shown.filter(|it| !self.docket.is_pending_at(it.index));
-        let shown = shown.map(|it| (it.index, it.position));
+        let shown = self.shown.map(|it| (it.index, it.position));
         let proven = self.proven.map(|it| (it.label().index, it.position()));
         let marks = shown.into_iter().chain(proven);
         marks.filter(|(index, _)| *index <= self.commit).max()
-    }
-
-    fn condemned(&self) -> Vec<Position> {
-        let condemned = self.docket.condemned();
-        condemned
-            .filter(|_| !planted("archive-forgets-condemned"))
-            .collect()
     }
 }

@@ -79,12 +79,6 @@ impl WorldCopy {
 
     fn on_follow(&mut self, from: NodeId, message: FollowMessage, turn: &mut Turn<'_>) {
         match message {
-            FollowMessage::HowFar => {
-                if let Some(lead) = self.lead(turn) {
-                    turn.send(from, Message::Follow(FollowMessage::Lead(lead)));
-                }
-            }
-            FollowMessage::Lead(lead) => self.following.leash.on_lead(lead),
             FollowMessage::Ask(nonce) => {
                 self.followers.on_asked(from, nonce, &mut self.stage, turn)
             }

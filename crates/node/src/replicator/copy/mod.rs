@@ -5,10 +5,10 @@ mod seat;
 
 use rand::Rng;
 use reprise_disk::WorldLog;
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::reached;
 use reprise_types::roster::Roster;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId, WorldId};
+use reprise_types::{LogIndex, NodeId};
 
 use super::archivist::{Archivist, Holdings};
 use super::chores::Chores;
@@ -20,7 +20,7 @@ use super::keeper::{Keeper, Sources};
 use super::moves::Moves;
 use super::pace::Pace;
 use super::poison::Poison;
-use super::read_copies::{Followers, Following, Lead, Tenancy};
+use super::read_copies::{Followers, Following, Tenancy};
 use super::reads::Reads;
 use super::service::{Parts, Service};
 use super::stage::{Ledger, Stage};
@@ -115,7 +115,6 @@ impl WorldCopy {
                 .group()
                 .into_iter()
                 .for_each(|it| it.request_failover(None, turn)),
-            ToReplicator::Condemn(position) => self.poison.request(position),
             ToReplicator::Executed(progress) => self.delivery.on_executed(*progress),
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
                 self.keeper.on_fault(*fault, &mut self.delivery, turn);
@@ -140,15 +139,6 @@ impl WorldCopy {
         self.keeper.on_fault(fault, &mut self.delivery, turn);
     }
 
-    /// How far read copies may follow. A copy that does not serve may have run an input that it has
-    /// consented to fail.
-    fn lead(&self, turn: &Turn<'_>) -> Option<Lead> {
-        (self.is_serving() && turn.votes()).then(|| Lead {
-            run: self.delivery.progress().index,
-            motions: self.poison.docket.last_motion(),
-        })
-    }
-
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
         if let Some(listed) = self.moves.listed_roster() {
             self.stage.learn(listed, turn);
@@ -166,16 +156,12 @@ impl WorldCopy {
         let parts = Parts {
             stage: &self.stage,
             keeper: &self.keeper,
-            docket: &self.poison.docket,
             delivery: &self.delivery,
             pace: &self.pace,
             tenancy: &self.tenancy,
             archivist: &self.archivist,
         };
         self.service.review(parts, &mut self.reads, turn);
-        if let Some(lead) = self.lead(turn) {
-            self.followers.lead(lead, turn);
-        }
         self.offer_services(turn);
     }
 
@@ -190,11 +176,7 @@ impl WorldCopy {
             commit: self.stage.commit(),
             primary: self.last_primary,
         };
-        let docket = &self.poison.docket;
-        if let Some(snapshot) = self
-            .keeper
-            .advance(sources, docket, &mut self.delivery, turn)
-        {
+        if let Some(snapshot) = self.keeper.advance(sources, &mut self.delivery, turn) {
             self.stage.go_on_from(snapshot, turn);
         }
         self.execute(turn);
@@ -214,7 +196,6 @@ impl WorldCopy {
         let holdings = Holdings {
             log: self.stage.entries(),
             commit: self.stage.commit(),
-            docket: &self.poison.docket,
             shown: self.service.is_serving().then(|| self.delivery.progress()),
             proven: self.keeper.proven(),
             is_primary: self.stage.primary() == Some(turn.config().node),
@@ -229,29 +210,12 @@ impl WorldCopy {
 
     fn execute(&mut self, turn: &mut Turn<'_>) {
         let (log, commit) = (self.stage.entries(), self.stage.commit());
-        let mut through =
-            (self.poison).advance(log, commit, &mut self.keeper, &mut self.delivery, turn);
-        // A vote that is not committed may be lost, and a motion would then not name this copy.
-        let is_seated = turn.votes() && self.committed_roster().is_voter(turn.config().node);
-        // The directory has no input failed, and must run while its voters are away.
-        if !is_seated && turn.world != WorldId::DIRECTORY && !planted("serve-ahead-of-voters") {
-            let unchallenged = self.poison.docket.last_unchallenged();
-            let leashed = unchallenged.min(self.following.leash.allow(commit, turn));
-            let owed = self.poison.owed_by_leaver(turn).unwrap_or_default();
-            through = through.min(leashed.max(owed));
-        }
+        let through = (self.poison).advance(commit, &mut self.keeper, &mut self.delivery, turn);
         self.delivery.deliver(log, through, turn);
 
         // A request that has been brought up to date is served even by a copy that turns others away.
-        let is_pending = self.poison.docket.is_pending_at(self.delivery.delivered());
-        if !is_pending && !self.delivery.progress().checks.is_disputed {
+        if !self.delivery.progress().checks.is_disputed {
             self.reads.release(&self.delivery, turn);
-        }
-
-        let rulings = self.poison.speak(self.keeper.stopped_at(), turn);
-        if !rulings.is_empty() {
-            self.intake.add(Vec::new(), rulings);
-            turn.again();
         }
     }
 

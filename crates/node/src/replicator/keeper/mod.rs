@@ -32,7 +32,7 @@ use super::entries::{Entries, Tip};
 use super::event::Fault;
 use super::message::SnapshotMessage;
 use super::turn::Turn;
-use crate::docket::{Case, Docket, quarantine_reason};
+use crate::breadcrumbs::quarantine_reason;
 use crate::executor::Divergence;
 use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
 use crate::{Report, Shortfall};
@@ -48,7 +48,7 @@ pub(super) struct Keeper {
     rebuilds: u32,
     /// Why there is no state, if only a peer or an operator can help.
     stopped: Option<String>,
-    /// The input that it stopped at, if failing that might help.
+    /// The input that it stopped at, if the fault lay in one.
     stopped_at: Option<Place>,
     /// The world has gone on to a revision that this process cannot run.
     is_outdated: bool,
@@ -106,10 +106,6 @@ impl Keeper {
         turn.report(Report::SnapshotFailed { world, problem });
         self.shelf.forget_damaged(index);
         turn.again();
-    }
-
-    pub(super) fn want_snapshot(&mut self, first: LogIndex) {
-        self.saver.want(first);
     }
 
     /// What it is doing to get a state, if it has none.
@@ -174,7 +170,7 @@ impl Keeper {
                 LogIndex(u64::MAX)
             };
             need = need.stopped_at(first);
-            self.stop(reason, place, delivery, turn);
+            self.stop(reason, place, turn);
         } else {
             turn.report(Report::Rebuilding {
                 world: turn.world,
@@ -195,11 +191,11 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) {
         let reason = quarantine_reason(place);
-        self.stop(reason, Some(place), delivery, turn);
+        self.stop(reason, Some(place), turn);
         self.rebuild(Need::ANY.stopped_at(place.entry), delivery, turn);
     }
 
-    /// No snapshot and no operator's ruling can help with a revision that this node cannot run.
+    /// No snapshot can help with a revision that this node cannot run.
     fn refuse(&mut self, needed: Revision, delivery: &mut Delivery, turn: &mut Turn<'_>) {
         let newest = turn.config().machine.revision;
         let shortfall = Shortfall { needed, newest };
@@ -210,26 +206,9 @@ impl Keeper {
         self.rebuild(Need::ANY, delivery, turn);
     }
 
-    /// An input has been condemned, so the state must be made again from before it.
-    pub(super) fn start_before(
-        &mut self,
-        case: &Case,
-        delivery: &mut Delivery,
-        turn: &mut Turn<'_>,
-    ) {
-        (self.stopped, self.stopped_at, self.strike) = (None, None, None);
-        self.rebuild(Need::avoiding(case.place.entry), delivery, turn);
-    }
-
-    fn stop(
-        &mut self,
-        reason: String,
-        place: Option<Place>,
-        delivery: &Delivery,
-        turn: &mut Turn<'_>,
-    ) {
+    fn stop(&mut self, reason: String, place: Option<Place>, turn: &mut Turn<'_>) {
         self.stopped = Some(reason.clone());
-        self.stopped_at = place.filter(|it| it.position.is_some() && !delivery.fails(*it));
+        self.stopped_at = place.filter(|it| it.position.is_some());
         let world = turn.world;
         turn.report(Report::Stopped { world, reason });
     }
@@ -291,13 +270,11 @@ impl Keeper {
     pub(super) fn advance(
         &mut self,
         sources: Sources<'_>,
-        docket: &Docket,
         delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
         self.shelf.advance(delivery.progress(), turn);
-        let may_begin = !docket.is_pending_at(delivery.progress().index);
-        (self.saver).advance(may_begin, &mut self.shelf, delivery, turn);
+        (self.saver).advance(&mut self.shelf, delivery, turn);
 
         let Some(restore) = &mut self.restore else {
             if let Some(reason) = self.auditor.advance(self.saver.take_doubt(), turn) {

@@ -9,9 +9,7 @@ use crate::replicator::entries::Entries;
 #[derive(Clone, Copy)]
 pub(super) struct Need {
     pub goal: Goal,
-    /// Of our own that are not proven, any from this entry on may be wrong...
-    doubtful_from: LogIndex,
-    /// ...and so may any after this position.
+    /// Of our own that are not proven, any after this position may be wrong.
     doubtful_after: Position,
 }
 
@@ -29,7 +27,6 @@ pub(super) enum Goal {
 impl Need {
     pub(super) const ANY: Self = Self {
         goal: Goal::Resume,
-        doubtful_from: LogIndex(u64::MAX),
         doubtful_after: Position(u64::MAX),
     };
 
@@ -43,13 +40,6 @@ impl Need {
     pub(super) fn astray_after(agreed: Position) -> Self {
         Self {
             doubtful_after: agreed,
-            ..Self::ANY
-        }
-    }
-
-    pub(super) fn avoiding(condemned: LogIndex) -> Self {
-        Self {
-            doubtful_from: condemned,
             ..Self::ANY
         }
     }
@@ -81,8 +71,7 @@ impl Need {
     /// Whether one of this node's own will do. Only a proven one may take the log's place.
     pub(super) fn is_met_by(&self, snapshot: &Snapshot, log: &Entries) -> bool {
         let label = snapshot.label();
-        let is_beyond_doubt =
-            label.index < self.doubtful_from && snapshot.position() <= self.doubtful_after;
+        let is_beyond_doubt = snapshot.position() <= self.doubtful_after;
         label.index >= self.first(log)
             && (snapshot.proof() == Proof::Proven || is_beyond_doubt && log.contains(label.into()))
     }

@@ -84,16 +84,7 @@ impl Saver {
             .max(tuning.snapshot_log_bytes)
     }
 
-    pub(super) fn advance(
-        &mut self,
-        may_begin: bool,
-        shelf: &mut Shelf,
-        delivery: &Delivery,
-        turn: &mut Turn<'_>,
-    ) {
-        if !may_begin && !self.is_busy() {
-            return;
-        }
+    pub(super) fn advance(&mut self, shelf: &mut Shelf, delivery: &Delivery, turn: &mut Turn<'_>) {
         let step = std::mem::take(&mut self.step);
         if self.is_cancelled {
             match step {

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use reprise_types::NodeId;
 use reprise_types::probe::{planted, reached};
 
-use super::Lead;
 use crate::replicator::group::Group;
 use crate::replicator::message::{FollowMessage, Message};
 use crate::replicator::stage::Stage;
@@ -19,8 +18,6 @@ pub(in crate::replicator) struct Followers {
     /// The nonce of each one's present life.
     lives: BTreeMap<NodeId, u64>,
     was_primary: bool,
-    /// What they were last told.
-    told: Lead,
 }
 
 impl Followers {
@@ -49,16 +46,6 @@ impl Followers {
     pub(in crate::replicator) fn forget(&mut self, node: NodeId, group: Option<&mut Group>) {
         if let (Some(_), Some(group)) = (self.lives.remove(&node), group) {
             group.dismiss(node);
-        }
-    }
-
-    /// Lets them run what this copy has, if it is the primary.
-    pub(in crate::replicator) fn lead(&mut self, lead: Lead, turn: &mut Turn<'_>) {
-        if self.was_primary && std::mem::replace(&mut self.told, lead) != lead {
-            let roster = turn.roster;
-            for &node in self.lives.keys().filter(|&&it| !roster.is_voter(it)) {
-                turn.send(node, Message::Follow(FollowMessage::Lead(lead)));
-            }
         }
     }
 

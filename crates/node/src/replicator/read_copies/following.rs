@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use reprise_types::{Moment, NodeId};
 
-use super::Leash;
 use crate::replicator::message::{FollowMessage, Message};
 use crate::replicator::turn::Turn;
 
@@ -22,7 +21,6 @@ pub(in crate::replicator) struct Following {
     /// With the version of the roster that this copy had then.
     admitted_by: BTreeMap<NodeId, u64>,
     ask_at: Moment,
-    pub leash: Leash,
 }
 
 impl Following {
@@ -31,7 +29,6 @@ impl Following {
             nonce: turn.host.random.random(),
             admitted_by: BTreeMap::new(),
             ask_at: turn.now(),
-            leash: Leash::default(),
         }
     }
 

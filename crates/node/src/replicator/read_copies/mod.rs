@@ -6,10 +6,8 @@
 
 mod followers;
 mod following;
-mod leash;
 mod tenancy;
 
 pub(super) use self::followers::Followers;
 pub(super) use self::following::Following;
-pub(super) use self::leash::{Lead, Leash};
 pub(super) use self::tenancy::Tenancy;

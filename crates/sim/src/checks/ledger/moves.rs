@@ -58,11 +58,6 @@ impl Ledger {
         self.roster(world).voters().collect()
     }
 
-    /// A node that lost its vote after an entry, and must still consent to failing an input there.
-    pub(crate) fn leaver_after(&self, world: WorldId, entry: LogIndex) -> Option<NodeId> {
-        self.seats.get(&world)?.leaver_after(entry)
-    }
-
     /// The voters, and any node that is about to be one or has just been.
     pub(crate) fn members(&self, world: WorldId) -> BTreeSet<NodeId> {
         self.open_rosters(world).flat_map(Roster::members).collect()
