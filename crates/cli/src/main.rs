@@ -72,6 +72,8 @@ enum Command {
     Quota(quota::Quota),
     /// Make another copy of a world its primary
     Failover(requests::Failover),
+    /// Take a world back to just before an input that no copy can run, and pause it for a publish
+    Rewind(backup::Rewind),
     /// Replay a stopped node's data folder, and check it against the hashes in its log
     Verify(verify::Verify),
     /// List past transactions, with their arguments, outcomes and changes
@@ -121,6 +123,7 @@ impl Command {
             Self::Status(status) => status.run(output),
             Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),
+            Self::Rewind(rewind) => rewind.run(output),
             Self::Verify(verify) => verify.run(output),
             Self::World(command) => command.run(output),
             Self::History(history) => history.run(output),

@@ -1,9 +1,10 @@
 //! What a process knows of how the ones before it fared.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use reprise_types::WorldId;
+use reprise_types::probe::planted;
 use reprise_types::whereabouts::Place;
+use reprise_types::{LogIndex, WorldId};
 
 use crate::limits::ABORTS_BEFORE_QUARANTINE;
 
@@ -13,9 +14,37 @@ pub trait Breadcrumbs: Send + Sync {
     /// thread that was executing counts: never a kill, nor another world's fault.
     fn aborts(&self) -> &[(WorldId, Place)];
 
-    /// The furthest entry whose effects this node may have shown. It should outlive the process,
-    /// and may be shared with other worlds, since too high a figure is safe.
-    fn reach(&self, world: WorldId) -> &AtomicU64;
+    /// How far this node has run a world. It should outlive the process, and may be shared with
+    /// other worlds. It begins as all zeros, as it is again after a reboot.
+    fn reach(&self, world: WorldId) -> &Reach;
+}
+
+/// How far a node has run a world, whichever binary it had at the time.
+#[derive(Default)]
+#[repr(C)]
+pub struct Reach {
+    /// The furthest entry whose effects it may have shown. Too high a figure is safe.
+    entry: AtomicU64,
+    /// The last world to be served. A copy serves only once it has run all that was committed, so
+    /// from then on `entry` also covers whatever it showed before this record began.
+    served: AtomicU64,
+}
+
+impl Reach {
+    /// Must come before anyone can see the entry's effects.
+    pub(crate) fn note_run(&self, entry: LogIndex) {
+        self.entry.fetch_max(entry.0, Ordering::Relaxed);
+    }
+
+    pub(crate) fn note_serving(&self, world: WorldId) {
+        self.served.store(world.0, Ordering::Relaxed);
+    }
+
+    pub(crate) fn may_have_run(&self, world: WorldId, entry: LogIndex) -> bool {
+        let is_complete =
+            self.served.load(Ordering::Relaxed) == world.0 || planted("trust-reach-after-reboot");
+        !is_complete || self.entry.load(Ordering::Relaxed) >= entry.0 && !planted("forget-reach")
+    }
 }
 
 /// The places in a world at which the process has gone down too often to try again.

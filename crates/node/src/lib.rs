@@ -39,7 +39,7 @@ use self::metrics::Metrics;
 use self::refusals::Refusals;
 
 pub use access::{Account, Bearer, Issuer, SignIn};
-pub use breadcrumbs::Breadcrumbs;
+pub use breadcrumbs::{Breadcrumbs, Reach};
 pub use config::{Config, Member, Tuning};
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
 pub use executor::{Executor, ExecutorEvent};

@@ -2,7 +2,7 @@
 
 use reprise_archive::Life;
 use reprise_types::Position;
-use reprise_types::whereabouts::Place;
+use reprise_types::whereabouts::Stop;
 use reprise_types::{Epoch, Error, NodeId, Revision};
 use serde::Serialize;
 
@@ -50,7 +50,7 @@ pub struct Status {
     pub(crate) revision: Option<Revision>,
     pub(crate) is_out_of_room: bool,
     /// The input that it cannot get past.
-    pub(crate) stopped_at: Option<Place>,
+    pub(crate) stop: Option<Stop>,
     /// Whether most voters are far behind their logs, so that the world must slow down.
     pub(crate) is_outrun: bool,
     /// `None` if this copy archives nothing.

@@ -12,6 +12,7 @@ mod playhead;
 mod reach;
 mod recording;
 mod rehearsal;
+mod rewind;
 mod witness;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use self::playhead::Playhead;
 pub use self::reach::Reach;
 pub use self::recording::{KeptLog, Origin, Recording};
 pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
+pub use self::rewind::{Rewind, Word};
 
 /// One world's past.
 pub struct Past {

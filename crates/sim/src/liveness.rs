@@ -23,6 +23,7 @@ impl Simulation {
     /// Says whether nothing more is owed.
     pub(crate) fn has_recovered(&mut self) -> Checked<bool> {
         self.review_time()?;
+        self.review_rewind()?;
         let unhealed = self.unhealed().map(|it| (Promise::SameHash, it));
         let debt = unhealed.or(self.debt().map(|it| (Promise::Progress, it)));
         self.has_served |= debt.is_none();
@@ -79,7 +80,8 @@ impl Simulation {
     }
 
     fn debt(&mut self) -> Option<String> {
-        self.owed_to_clients().or_else(|| {
+        let debt = self.owed_to_rewinder().or_else(|| self.owed_to_clients());
+        debt.or_else(|| {
             let positions = self.checker.histories.iter().map(|it| it.position());
             let finish_line = self.finish_line.get_or_insert(positions.collect()).clone();
             (self.owed_by_copies(&finish_line))

@@ -254,6 +254,15 @@ pub enum Restoration {
         /// The state hash that the original had.
         state: Digest,
     },
+    /// As `Open`, but no reducer runs until the next publish.
+    OpenPaused {
+        /// As in `Open`.
+        counters: Vec<u64>,
+        /// As in `Open`. The game is told once it runs again.
+        present: Vec<Identity>,
+        /// As in `Open`.
+        state: Digest,
+    },
 }
 
 /// Rows from outside the game, such as its static data.

@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogIndex, Position, WorldId};
+use crate::{Epoch, LogIndex, Position, WorldId};
 
 /// A place in a world's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,21 @@ pub struct Place {
     pub entry: LogIndex,
     /// The input or transaction, unless it is the work before or after the entry's inputs.
     pub position: Option<Position>,
+}
+
+/// What a copy says of an input that it cannot get past.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stop {
+    /// Whose input it is.
+    pub world: WorldId,
+    /// The committed entry that holds it.
+    pub entry: LogIndex,
+    /// That entry's epoch, by which any log can be told to have the very same entries up to there.
+    pub epoch: Epoch,
+    /// The input or transaction.
+    pub position: Position,
+    /// Whether the node has run it before, as with another binary, or cannot be sure that it has not.
+    pub may_have_run: bool,
 }
 
 thread_local! {

@@ -30,8 +30,8 @@ pub struct World {
 pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
-    /// Sessions, the receipts of calls and keyed requests, who is throttled, the latest upgrade, and
-    /// the revision.
+    /// Sessions, the receipts of calls and keyed requests, who is throttled, the latest upgrade, the
+    /// revision, and whether the world is paused.
     pub receipts: Digest,
 }
 
@@ -105,6 +105,11 @@ impl World {
         self.game.is_published()
     }
 
+    /// Whether no reducer runs until the next publish.
+    pub fn is_paused(&self) -> bool {
+        self.game.is_paused()
+    }
+
     /// How the latest upgrade stands, if there has been one.
     pub fn upgrade(&self) -> Option<&Arc<Standing>> {
         self.game.upgrades.standing()
@@ -121,6 +126,7 @@ impl World {
         let receipts = receipts.wrapping_add(self.game.tabs.hash());
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());
+        let receipts = receipts.wrapping_add(u128::from(self.game.is_paused()) << 64);
         Hashes {
             state: self.game.hash(),
             receipts: Digest(receipts),
@@ -130,6 +136,7 @@ impl World {
     /// The earliest time at which a `Tick` would do something.
     pub fn next_due(&self) -> Option<Timestamp> {
         let session = self.sessions.next_deadline().map(|(deadline, _)| deadline);
+        let session = session.filter(|_| !self.game.is_paused());
         let all = [self.game.next_timer(), session, self.keys.next_expiry()];
         all.into_iter().flatten().min()
     }

@@ -16,7 +16,7 @@ use crate::output::{Output, list, plain};
 use crate::past::{Namesakes, Source, point, show};
 
 /// Small enough that the worlds which share a log with the new one hardly notice each.
-const STEP_BYTES: usize = 256 << 10;
+pub(super) const STEP_BYTES: usize = 256 << 10;
 const STEPS_IN_FLIGHT: usize = 8;
 /// How long a fork waits for the archive to have what the live world had, and how often it looks.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -121,7 +121,16 @@ fn vacant(world: String, cluster: Cluster) -> Result<Target> {
 fn deliver(old: &str, state: &State, new: Option<Target>, output: Output) -> Result<()> {
     let opened = new
         .as_ref()
-        .map(|new| send(state, new, output))
+        .map(|new| {
+            let steps = state.world.restoration(STEP_BYTES);
+            let count = state.world.tables().logical_bytes() / STEP_BYTES as u64 + 2;
+            send(
+                steps.context("the world had no module")?,
+                count,
+                new,
+                output,
+            )
+        })
         .transpose()?;
     let (world, tables) = (&state.world, state.world.tables());
     let ids = (0..tables.schema().tables.len() as u16).map(TableId);
@@ -154,10 +163,13 @@ fn deliver(old: &str, state: &State, new: Option<Target>, output: Output) -> Res
 }
 
 /// Returns the position that the new world opens at.
-fn send(state: &State, new: &Target, output: Output) -> Result<Json> {
-    let bytes = state.world.tables().logical_bytes();
-    let bar = output.bar("restoring", bytes / STEP_BYTES as u64 + 2);
-    let steps = state.world.restoration(STEP_BYTES);
+pub(super) fn send(
+    steps: impl Iterator<Item = Restoration>,
+    count: u64,
+    new: &Target,
+    output: Output,
+) -> Result<Json> {
+    let bar = output.bar("restoring", count);
     let attempt: u128 = rand::random();
     let take = |number: u64, step: Restoration| {
         let request = Request::post("restore", wire::encode(&step));
@@ -168,7 +180,7 @@ fn send(state: &State, new: &Target, output: Output) -> Result<Json> {
 
     thread::scope(|scope| {
         let (mut in_flight, mut answer) = (VecDeque::new(), Json::Null);
-        for (number, step) in (0..).zip(steps.context("the world had no module")?) {
+        for (number, step) in (0..).zip(steps) {
             bar.inc(1);
             // Rows may overtake each other, but not the first step or the last.
             if matches!(step, Restoration::Rows { .. }) {
@@ -182,6 +194,7 @@ fn send(state: &State, new: &Target, output: Output) -> Result<Json> {
                 answer = take(number, step)?;
             }
         }
+        in_flight.drain(..).try_for_each(|it| wait(it).map(drop))?;
         Ok(answer["position"].take())
     })
 }

@@ -1,11 +1,12 @@
 //! Inputs that trip a fault in the server's own code.
 
-use std::thread;
+use std::{fs, thread};
 
+use reprise_builder::bundled_module;
 use reprise_harness::Response;
 use serde_json::{Value as Json, json};
 
-use crate::rig::{NODES, Stage, assert_says, find, wait_until};
+use crate::rig::{NODES, Stage, assert_says, find, output, wait_until};
 
 const WORLD: &str = "poisoned";
 
@@ -20,7 +21,13 @@ struct Poisoning {
 
 impl Poisoning {
     fn by(fault: &str) -> Self {
-        let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| fault.to_owned());
+        Self::of(
+            Stage::sabotaged(&[WORLD, "bystander"], |_| fault.to_owned()),
+            fault,
+        )
+    }
+
+    fn of(stage: Stage, fault: &str) -> Self {
         let mut this = Self {
             stage,
             text: format!("{{{fault}}}"),
@@ -64,6 +71,10 @@ impl Poisoning {
             let copy = self.stage.copy(node, WORLD);
             assert_eq!(copy["role"], "stopped");
             assert_says(&copy["refusal"], &why);
+            wait_until("the advice", || {
+                let refusal = self.stage.copy(node, WORLD)["refusal"].to_string();
+                refusal.contains("reprise rewind --world poisoned")
+            });
             wait_until("the report", || {
                 self.stage.log(node).unwrap().contains(&why)
             });
@@ -72,6 +83,44 @@ impl Poisoning {
             let call = |node| (self.stage).call(node, "bystander", "write", &arguments, Some(&key));
             self.stage.insist([node], call).success().unwrap();
         }
+    }
+
+    /// Runs `reprise rewind` on a node's folder, with a binary that has the fault too.
+    fn rewind(&self, node: usize, flags: &[&str]) -> Result<String, String> {
+        let mut command = self.stage.command();
+        command
+            .args(["rewind", "--world", WORLD, "--data"])
+            .arg(self.stage.data(node));
+        output(command.args(flags).envs(self.stage.variables(node)))
+    }
+
+    fn manage(&self, method: &str, path: &str) {
+        let path = format!("worlds/{WORLD}/{path}");
+        let request = |node| self.stage.http(node, method, &path, &self.stage.token, b"");
+        self.stage.insist([0], request).success().unwrap();
+    }
+
+    /// The world can be read, and runs nothing until a publish.
+    fn assert_paused_with(&self, notes: &[&str]) {
+        let arguments = json!({"text": "after"});
+        let write = |node| (self.stage).call(node, WORLD, "write", &arguments, Some("after"));
+        for node in self.stage.running() {
+            assert_eq!(self.stage.notes(node), notes);
+            wait_until("a call to be refused", || {
+                let refusal = write(node).unwrap();
+                assert_ne!(refusal.status, 200);
+                refusal
+                    .body
+                    .to_string()
+                    .contains("paused until its next publish")
+            });
+        }
+
+        self.stage
+            .publish(WORLD, &bundled_module("mischief").unwrap())
+            .unwrap();
+        self.stage.insist([0], write).success().unwrap();
+        assert_eq!(self.stage.notes(0), [notes, &["after"]].concat());
     }
 
     fn assert_ran_everywhere(&self) {
@@ -84,10 +133,22 @@ impl Poisoning {
 }
 
 #[test]
-fn a_panic_stops_one_world_alone() {
+fn a_panic_stops_one_world_until_it_is_rewound() {
     let poisoning = Poisoning::by("panic");
     assert_eq!(poisoning.deaths, [0; 3]);
     poisoning.assert_only_this_world_has_stopped("INPUT trips a fault in the server: sabotaged");
+
+    let last = poisoning.position.as_u64().unwrap() - 1;
+    assert_says(
+        poisoning.rewind(1, &[]).unwrap(),
+        &format!("at position {last},"),
+    );
+    poisoning.assert_paused_with(&["before"]);
+    poisoning.stage.settle();
+    assert_says(
+        poisoning.rewind(1, &["--accept-loss"]).unwrap_err(),
+        "has stopped at an input",
+    );
 }
 
 #[test]
@@ -115,6 +176,101 @@ fn verify_stops_short_of_a_quarantined_input() {
     let (report, is_sound) = poisoning.stage.verify(0);
     assert!(!is_sound);
     assert_says(report, "quarantined");
+}
+
+#[test]
+fn a_world_over_its_quota_is_rewound_whole_and_stays_paused_through_a_restart() {
+    let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| "abort".to_owned());
+    let path = format!("worlds/{WORLD}/quota?bytes=1");
+    let set_quota = |node| stage.http(node, "PUT", &path, &stage.token, b"");
+    stage.insist([0], set_quota).success().unwrap();
+    let mut poisoning = Poisoning::of(stage, "abort");
+
+    poisoning.rewind(0, &[]).unwrap();
+    poisoning.stage.kill_together(&NODES);
+    poisoning.stage.restart_all(&NODES);
+
+    poisoning.stage.settle();
+    assert_eq!(poisoning.stage.copy(0, WORLD)["quota_bytes"], 1);
+    poisoning.manage("DELETE", "quota");
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn a_copy_that_cannot_be_asked_makes_a_rewind_need_accept_loss() {
+    let mut poisoning = Poisoning::by("abort");
+    poisoning.stage.kill(2).unwrap();
+
+    let refusal = poisoning.rewind(0, &[]).unwrap_err();
+    assert_says(&refusal, "node c cannot be asked");
+    assert_says(&refusal, "--accept-loss");
+    assert_eq!(
+        poisoning.stage.copy(0, WORLD)["stopped_at"],
+        poisoning.position
+    );
+
+    poisoning.rewind(0, &["--accept-loss"]).unwrap();
+    poisoning.stage.restart(2).unwrap();
+    poisoning.stage.settle();
+    poisoning.assert_paused_with(&["before"]);
+}
+
+/// A write is acknowledged, and then every node is given a binary that cannot replay it.
+fn stopped_by_a_new_binary(while_down: impl Fn(&Stage, usize)) -> Poisoning {
+    let mut stage = Stage::sabotaged(&[WORLD, "bystander"], |_| String::new());
+    stage.run("write", json!({"text": "{panic}"}));
+    stage.settle();
+    stage.kill_together(&NODES);
+    for node in NODES {
+        stage.set_variable(node, "REPRISE_SABOTAGE", "panic");
+        while_down(&stage, node);
+    }
+    stage.restart_all(&NODES);
+    Poisoning::of(stage, "panic")
+}
+
+#[test]
+fn copies_that_once_ran_further_make_a_rewind_need_accept_loss() {
+    let poisoning = stopped_by_a_new_binary(|_, _| {});
+
+    assert_says(
+        poisoning.rewind(0, &[]).unwrap_err(),
+        "node a may have run further",
+    );
+
+    poisoning.rewind(0, &["--accept-loss"]).unwrap();
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn a_reboot_does_not_make_copies_deny_that_they_ran_further() {
+    let poisoning = stopped_by_a_new_binary(|stage, node| {
+        stage.erase_mark(node).unwrap();
+    });
+
+    assert_says(
+        poisoning.rewind(0, &[]).unwrap_err(),
+        "node a may have run further",
+    );
+}
+
+#[test]
+fn a_rewind_that_is_cut_short_after_deleting_the_world_is_finished_by_the_same_command() {
+    let poisoning = Poisoning::by("panic");
+    // A second name for the command's file keeps it, as an interruption would have.
+    let file = poisoning.stage.data(0).join("rewind-poisoned");
+    let kept = poisoning.stage.data(0).with_extension("kept");
+    fs::write(&kept, "").unwrap();
+    fs::hard_link(&kept, file.with_extension("draft")).unwrap();
+    poisoning.rewind(0, &[]).unwrap();
+    assert!(!file.exists());
+    fs::rename(kept, &file).unwrap();
+    assert_says(poisoning.rewind(0, &[]).unwrap_err(), "it is live");
+    poisoning.manage("DELETE", "");
+
+    poisoning.rewind(0, &[]).unwrap();
+
+    poisoning.assert_paused_with(&["before"]);
 }
 
 #[test]

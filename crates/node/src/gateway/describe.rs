@@ -93,7 +93,8 @@ impl Gateway {
             "votes": status.votes,
             "serving": status.refusal.is_none(),
             "refusal": status.refusal.as_ref().map(|error| &error.message),
-            "stopped_at": status.stopped_at.and_then(|place| place.position),
+            "stopped_at": status.stop.map(|stop| stop.position),
+            "stop": status.stop,
             "archive": archive.map(|it| {
                 json!({"life": it.life.to_string(), "position": it.position, "alarm": it.alarm, "forsaken": it.forsaken})
             }),

@@ -85,7 +85,8 @@ pub enum RequestKind {
     /// The [`Outline`](crate::Outline) of such a query.
     Outline { sql: String },
     /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
-    /// "revision", "newest_revision", "serving", "refusal", "stopped_at", "overloaded", "refused"}`
+    /// "revision", "newest_revision", "serving", "refusal", "stopped_at", "stop", "overloaded",
+    /// "refused"}`
     /// for this node's copy, and for the owner `"throttled"`, `"archive"`, `"used_bytes"` and
     /// `"quota_bytes"`.
     Status,

@@ -126,7 +126,9 @@ fn payload_bytes(input: &Input) -> usize {
             Action::Publish { module, .. } => module.len(),
             Action::SetQuota(_) => 0,
             Action::Restore(Restoration::Begin { module, .. }) => module.len(),
-            Action::Restore(Restoration::Open { present, .. }) => size_of_val(&present[..]),
+            Action::Restore(
+                Restoration::Open { present, .. } | Restoration::OpenPaused { present, .. },
+            ) => size_of_val(&present[..]),
             Action::Restore(Restoration::Rows { rows, .. })
             | Action::Import(Import { rows, .. }) => rows.iter().map(|row| row.len()).sum(),
         },

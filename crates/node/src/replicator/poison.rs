@@ -1,10 +1,12 @@
-//! Quarantine: an input that has taken the process down is not tried again by the same binary.
+//! A copy's part in dealing with an input that trips a fault in our own code. One that has taken the
+//! process down is not tried again by the same binary, and a copy that has stopped says what to do.
 
-use reprise_types::LogIndex;
 use reprise_types::probe::{planted, reached};
-use reprise_types::whereabouts::Place;
+use reprise_types::whereabouts::{Place, Stop};
+use reprise_types::{LogIndex, WorldId};
 
 use super::delivery::Delivery;
+use super::entries::Entries;
 use super::keeper::Keeper;
 use super::turn::Turn;
 use crate::breadcrumbs::quarantines;
@@ -39,4 +41,34 @@ impl Poison {
         }
         commit.min(before)
     }
+}
+
+/// The input that the copy has stopped at, if it has, in the terms that `reprise rewind` goes by.
+pub(super) fn stop(keeper: &Keeper, log: &Entries, turn: &Turn<'_>) -> Option<Stop> {
+    let (Place { entry, position }, world) = (keeper.stopped_at()?, turn.world);
+    Some(Stop {
+        world,
+        entry,
+        epoch: log.at(entry)?.epoch,
+        position: position?,
+        may_have_run: turn
+            .host
+            .process
+            .breadcrumbs
+            .reach(world)
+            .may_have_run(world, entry),
+    })
+}
+
+/// What follows the reason in a stopped copy's refusals. The directory cannot be rewound.
+pub(super) fn advice(stop: Option<Stop>, turn: &Turn<'_>) -> String {
+    let Some(stop) = stop.filter(|it| it.world != WorldId::DIRECTORY) else {
+        return String::new();
+    };
+    let listed = turn.host.listing.name_and_life(stop.world);
+    let name = listed.as_ref().map_or("NAME", |(name, _)| name);
+    format!(
+        "; if every copy has, install a fixed binary, or run `reprise rewind --world {name} \
+         --data DIR` with any voter's data folder"
+    )
 }

@@ -12,6 +12,7 @@ use super::delivery::Delivery;
 use super::group::Group;
 use super::keeper::Keeper;
 use super::pace::Pace;
+use super::poison;
 use super::read_copies::Tenancy;
 use super::reads::Reads;
 use super::stage::Stage;
@@ -51,11 +52,15 @@ impl Service {
             tenancy,
             archivist,
         } = parts;
+        let stop = poison::stop(keeper, stage.entries(), turn);
         let stopped = keeper.stopped().or(self.dispute(delivery, turn));
         let (role, trouble) = match (stage, stopped) {
             (_, Some(reason)) => (
                 Role::Stopped,
-                Some(format!("this copy has stopped: {reason}")),
+                Some(format!(
+                    "this copy has stopped: {reason}{}",
+                    poison::advice(stop, turn)
+                )),
             ),
             (Stage::Suspect(suspect), _) => (Role::Suspect, Some(suspect.explain(turn))),
             (Stage::Joining { was_suspect, .. }, _) => {
@@ -102,7 +107,7 @@ impl Service {
             revision: delivery.revision(),
             is_out_of_room: turn.is_out_of_room(),
             votes: turn.votes(),
-            stopped_at: keeper.stopped_at(),
+            stop,
             is_outrun: pace.is_outrun(turn),
             archive: archivist.status().map(Box::new),
         };
@@ -184,6 +189,13 @@ impl Service {
             turn.report(Report::Serving { world, refusal });
         }
 
+        if status.refusal.is_none() {
+            turn.host
+                .process
+                .breadcrumbs
+                .reach(world)
+                .note_serving(world);
+        }
         self.meter(turn).on_status(&status);
         let news = || ToGateway::Status(status.clone());
         turn.host.process.tell_gateways(world, turn.effects, news);

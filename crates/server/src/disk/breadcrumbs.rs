@@ -8,12 +8,12 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{env, mem, ptr};
 
 use libc::{c_int, c_void, sigaction, siginfo_t};
 use memmap2::{MmapMut, MmapOptions};
-use reprise_node::Breadcrumbs;
+use reprise_node::{Breadcrumbs, Reach};
 use reprise_types::whereabouts::{self, Place};
 use reprise_types::{LogIndex, Position, WorldId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -50,7 +50,7 @@ static INQUEST: OnceLock<Inquest> = OnceLock::new();
 
 /// Where a node with this mark keeps how far it has executed each world.
 pub fn reach_path(mark: &Path) -> PathBuf {
-    mark.with_extension("reach")
+    mark.with_extension("reached")
 }
 
 /// Where this binary has aborted while it had this data folder.
@@ -98,15 +98,16 @@ impl Breadcrumbs for CrumbFiles {
         &self.aborts
     }
 
-    fn reach(&self, world: WorldId) -> &AtomicU64 {
-        let slots = self.reach.as_ptr().cast::<AtomicU64>();
+    fn reach(&self, world: WorldId) -> &Reach {
+        let slots = self.reach.as_ptr().cast::<Reach>();
         // SAFETY: the mapping is writable, page-aligned, has that many slots and is used only here.
+        // A slot is two atomic integers, so any bytes make one.
         unsafe { &*slots.add(world.0 as usize % REACH_SLOTS) }
     }
 }
 
 fn map_reach(mark: Option<&Path>) -> io::Result<MmapMut> {
-    let bytes = REACH_SLOTS * size_of::<AtomicU64>();
+    let bytes = REACH_SLOTS * size_of::<Reach>();
     let Some(mark) = mark else {
         return MmapMut::map_anon(bytes);
     };

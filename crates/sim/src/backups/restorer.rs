@@ -104,7 +104,10 @@ impl Simulation {
             Err(error) if error.code.is_transient() || error.code == ErrorCode::Unknown => {
                 return Ok(());
             }
-            Err(error) => return self.step_refused(&error),
+            Err(error) => {
+                restorer.steps.clear();
+                return self.excuse_refused_step(NAME, &error);
+            }
         };
         restorer.steps.pop_front();
         let (is_done, hash) = (restorer.steps.is_empty(), restorer.hash);
@@ -125,19 +128,18 @@ impl Simulation {
 
     /// A quota may be too small. And once calendars have leapt, a step's receipt is gone, so a repeat
     /// of it can begin the restore afresh or find the world open.
-    fn step_refused(&mut self, error: &Error) -> Checked {
+    pub(crate) fn excuse_refused_step(&self, name: &str, error: &Error) -> Checked {
         reached("sim: a step of a restore is refused");
         let has_leapt = self
             .checker
             .histories
             .iter()
-            .any(|it| it.name == NAME && it.has_outlived_receipts());
+            .any(|it| it.name == name && it.has_outlived_receipts());
         require!(
             Promise::Backup,
             error.message.contains("quota") || has_leapt,
             "a step of a restore fails: {error}"
         );
-        (self.backups().restorer.iter_mut()).for_each(|it| it.steps.clear());
         Ok(())
     }
 }

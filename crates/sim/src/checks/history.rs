@@ -97,6 +97,10 @@ impl History {
         self.replay.position()
     }
 
+    pub(crate) fn is_open(&self) -> bool {
+        self.replay.is_published()
+    }
+
     pub(crate) fn revision(&self) -> Revision {
         self.replay.revision()
     }

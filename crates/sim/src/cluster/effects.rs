@@ -6,7 +6,7 @@ use reprise_types::{ErrorCode, NodeId, WorldId, json};
 use super::{Address, Internal, Mail};
 use crate::backups::is_restorers;
 use crate::checks::{Checked, Promise, require};
-use crate::faults::Cue;
+use crate::faults::{Cue, is_rewinders};
 use crate::fleet::OPERATOR;
 use crate::simulation::Simulation;
 use crate::trace::Phase;
@@ -71,6 +71,10 @@ impl Simulation {
             Effect::Redirect(request, _) if is_restorers(request) => {}
             Effect::Respond(request, answer) if is_restorers(request) => {
                 self.step_answered(request, answer)?
+            }
+            Effect::Redirect(request, _) if is_rewinders(request) => {}
+            Effect::Respond(request, answer) if is_rewinders(request) => {
+                self.rewinder_answered(request, answer)?
             }
             Effect::Respond(OPERATOR, Ok(_)) => {}
             Effect::Respond(OPERATOR, Err(error)) => self.order_refused(&error)?,

@@ -89,7 +89,11 @@ impl Simulation {
     pub(crate) fn stop(&mut self, node: NodeId, ending: Ending) {
         let (now, loses_last_words) = (self.now(), self.dice.one_in(2));
         let pause = self.dice.micros(100..=20_000);
+        let keeps_reach = self.settings.has_marks && ending == Ending::Crash;
         let machine = self.machine(node);
+        if !keeps_reach {
+            machine.crumbs.forget_reach();
+        }
         if ending == Ending::PowerCut {
             machine.has_power = false;
             machine.disk.cut_power();

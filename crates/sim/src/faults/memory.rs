@@ -148,6 +148,7 @@ impl Simulation {
     /// Promise 4, after each of an executor's turns.
     pub(crate) fn watch_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
         self.watch_revision(node, world)?;
+        self.watch_showing(node, world);
         let found = self
             .copy(node, world)
             .map(|it| (it.position(), it.hashes()));

@@ -14,6 +14,7 @@ mod moves;
 mod plots;
 mod poison;
 mod remedies;
+mod rewind;
 
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub(crate) use self::kinds::Fault;
 use self::lasting::NEVER;
 pub(crate) use self::memory::Stray;
 pub(crate) use self::poison::{Crumbs, Poison};
+pub(crate) use self::rewind::is_rewinders;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
@@ -151,7 +153,7 @@ impl Simulation {
         match event {
             FaultEvent::Calm => return self.calm_down(),
             FaultEvent::Vouch => return self.vouch_for_the_stuck(),
-            FaultEvent::Operator => self.treat_poison(),
+            FaultEvent::Operator => return self.treat_poison(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
             FaultEvent::Install => self.install(),

@@ -2,24 +2,30 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use reprise_disk::Entry;
-use reprise_node::{Breadcrumbs, ExecutorEvent, Report};
+use reprise_node::{Breadcrumbs, ExecutorEvent, Reach, Report};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
 
 use super::Blow;
+use super::rewind::Rewinder;
 use crate::checks::{Checked, Promise, require};
 use crate::simulation::Simulation;
 
-/// What a machine remembers of how its processes fared. Here even a power cut spares it, which
-/// leaves out the one gap that `docs/RECOVERY.md` admits to.
+/// What a machine remembers of how its processes fared.
 #[derive(Clone, Default)]
 pub(crate) struct Crumbs {
     pub(super) aborts: Vec<(WorldId, Place)>,
-    reach: Arc<[AtomicU64; 32]>,
+    reach: Arc<[Reach; 32]>,
+}
+
+impl Crumbs {
+    /// It is kept in memory, beside the mark.
+    pub(crate) fn forget_reach(&mut self) {
+        self.reach = Arc::default();
+    }
 }
 
 impl Breadcrumbs for Crumbs {
@@ -27,7 +33,7 @@ impl Breadcrumbs for Crumbs {
         &self.aborts
     }
 
-    fn reach(&self, world: WorldId) -> &AtomicU64 {
+    fn reach(&self, world: WorldId) -> &Reach {
         &self.reach[world.0 as usize % self.reach.len()]
     }
 }
@@ -39,7 +45,12 @@ pub(crate) struct Poison {
     pub(super) place: Option<Place>,
     /// Whether it takes the process down, or only panics.
     aborts: bool,
+    /// Whether the operator has a fixed binary, and tries it back and forth, as well as a rewind.
+    pub(super) has_a_fix: bool,
     pub(super) fixed: BTreeSet<NodeId>,
+    /// The nodes that have served a state from beyond the input.
+    pub(super) shown_by: BTreeSet<NodeId>,
+    pub(super) rewinder: Rewinder,
 }
 
 impl Simulation {
@@ -63,7 +74,10 @@ impl Simulation {
             world,
             place: None,
             aborts: !self.dice.one_in(3),
+            has_a_fix,
             fixed,
+            shown_by: BTreeSet::new(),
+            rewinder: Rewinder::default(),
         });
         Blow::sudden([], format!("an input of world {world} will be poison"))
     }
@@ -101,6 +115,7 @@ impl Simulation {
             let serving = &mut self.machine(node).serving;
             serving.retain(|it| *it != world);
             serving.extend(refusal.is_none().then_some(world));
+            self.watch_showing(node, world);
         }
         Ok(match *report {
             Report::Stopped { world, ref reason } | Report::Rebuilding { world, ref reason } => {
@@ -108,6 +123,16 @@ impl Simulation {
             }
             _ => false,
         })
+    }
+
+    /// A copy has had a turn, or begun to serve.
+    pub(super) fn watch_showing(&mut self, node: NodeId, world: WorldId) {
+        let is_serving = self.machine(node).serving.contains(&world);
+        let reached = self.copy(node, world).map(|copy| copy.position());
+        let is_shown = |(_, place): &(_, Place)| is_serving && reached >= place.position;
+        if let Some((poison, _)) = self.poison_in(world).filter(is_shown) {
+            poison.shown_by.insert(node);
+        }
     }
 
     fn poison_in(&mut self, world: WorldId) -> Option<(&mut Poison, Place)> {

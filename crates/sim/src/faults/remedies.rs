@@ -5,6 +5,7 @@ use std::time::Duration;
 use reprise_types::{NodeId, WorldId};
 
 use super::{Fault, FaultEvent};
+use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::simulation::{Event, Simulation};
 
@@ -19,8 +20,9 @@ impl Simulation {
     pub(super) fn hush(&mut self, node: NodeId) {
         let span = self.dice.millis(500..=5000);
         let until = self.soon(span);
+        let is_rewinding = (self.poison.iter()).any(|it| it.rewinder.has_begun());
         match self.dice.within(0..3) {
-            0 => self.swap_binary(node),
+            0 if !is_rewinding => self.swap_binary(node),
             1 => self.inflict(Fault::Stop(Ending::Crash), node, until),
             _ => self.inflict(Fault::Isolate, node, until),
         }
@@ -42,7 +44,7 @@ impl Simulation {
     }
 
     /// After the storm the operator keeps to one remedy, which must be enough.
-    pub(super) fn treat_poison(&mut self) {
+    pub(super) fn treat_poison(&mut self) -> Checked {
         let (node, is_calm) = (self.settings.any_node(&mut self.dice), self.is_calm());
         let poison = self
             .poison
@@ -55,15 +57,22 @@ impl Simulation {
             .read_copies(poison.world)
             .pop()
             .filter(|_| poison.fixed.is_empty());
-        match (is_calm, canary) {
-            _ if voters.len() < 3 => return,
-            (true, _) if is_cured => return,
-            (true, _) => self.swap_binary(node),
-            (false, Some(canary)) if self.dice.one_in(2) => return self.try_fix_on(canary),
-            (false, _) if self.dice.one_in(4) => self.swap_binary(node),
-            (false, _) => {}
+        let (world, rewinder) = (poison.world, &poison.rewinder);
+        match (poison.has_a_fix, is_calm, canary) {
+            _ if rewinder.is_done() => return Ok(()),
+            _ if rewinder.has_begun() => self.rewind(world)?,
+            _ if voters.len() < 3 || self.checker.ledger.is_deleted(world) => return Ok(()),
+            (true, true, _) if is_cured => return Ok(()),
+            (true, true, _) => self.swap_binary(node),
+            (true, false, Some(canary)) if self.dice.one_in(2) => {
+                self.try_fix_on(canary);
+                return Ok(());
+            }
+            (true, false, _) if self.dice.one_in(3) => self.swap_binary(node),
+            _ => self.rewind(world)?,
         }
         self.call_operator();
+        Ok(())
     }
 
     /// A careful operator gives the fixed binary to a read copy first, and waits to see.

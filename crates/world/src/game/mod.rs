@@ -63,6 +63,8 @@ struct Live {
     terms: Terms,
     /// Covers `wasm`, and so the schema, and `terms`.
     hash: u128,
+    /// Whether no reducer runs until the next publish. It is hashed with the receipts.
+    is_paused: bool,
 }
 
 /// What a module runs under.
@@ -79,6 +81,7 @@ pub(crate) enum FrozenRules {
     Directory,
     Module(Terms),
     Restoring(Terms),
+    Paused(Terms),
 }
 
 impl Live {
@@ -122,6 +125,21 @@ impl Game {
 
     pub(crate) fn is_published(&self) -> bool {
         !matches!(self.rules, Rules::Unpublished | Rules::Restoring(_))
+    }
+
+    pub(crate) fn is_paused(&self) -> bool {
+        matches!(&self.rules, Rules::Module(live) if live.is_paused)
+    }
+
+    /// Whether reducers may run: the world has rules, and is not paused.
+    pub(crate) fn check_running(&self) -> Result<(), Error> {
+        match &self.rules {
+            Rules::Unpublished | Rules::Restoring(_) => Err(unpublished()),
+            Rules::Module(live) if live.is_paused => {
+                Err(ErrorCode::Unavailable.because("the world is paused until its next publish"))
+            }
+            Rules::Module(_) | Rules::Directory => Ok(()),
+        }
     }
 
     pub(crate) fn is_directory(&self) -> bool {
@@ -199,9 +217,7 @@ impl Game {
     /// The node has checked all this too, but a publish may have come in between.
     #[inline]
     fn resolve(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
-        if !self.is_published() {
-            return Err(unpublished());
-        }
+        self.check_running()?;
         let schema = self.tables().schema();
         let id = schema.callable(&invocation.reducer, caller)?;
         schema.reducer(id).check_arguments(&invocation.arguments)?;
@@ -320,7 +336,7 @@ impl Game {
     }
 }
 
-pub(crate) fn unpublished() -> Error {
+fn unpublished() -> Error {
     ErrorCode::UnknownWorld.because("nothing has been published to this world")
 }
 

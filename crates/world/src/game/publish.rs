@@ -37,7 +37,8 @@ impl Game {
             Rules::Directory => Err("the directory's rules are fixed".to_owned().into()),
             Rules::Unpublished | Rules::Restoring(_) => self.found(wasm, terms, clock, out),
             // A retry that comes after the switch must not run the upgrade reducer again.
-            Rules::Module(ref live) if (&live.wasm, live.terms) == (wasm, terms) => {
+            Rules::Module(ref mut live) if (&live.wasm, live.terms) == (wasm, terms) => {
+                live.is_paused = false;
                 self.upgrades.cancel(out);
                 Ok(clock.position)
             }
@@ -114,6 +115,9 @@ impl Game {
         match &self.rules {
             Rules::Unpublished => (FrozenRules::Unpublished, Bytes::new()),
             Rules::Directory => (FrozenRules::Directory, Bytes::new()),
+            Rules::Module(live) if live.is_paused => {
+                (FrozenRules::Paused(live.terms), live.wasm.clone())
+            }
             Rules::Module(live) => (FrozenRules::Module(live.terms), live.wasm.clone()),
             Rules::Restoring(live) => (FrozenRules::Restoring(live.terms), live.wasm.clone()),
         }
@@ -128,8 +132,9 @@ impl Game {
         let (rules, schema) = match rules {
             FrozenRules::Unpublished => (Rules::Unpublished, Arc::default()),
             FrozenRules::Directory => (Rules::Directory, directory::schema()),
-            FrozenRules::Module(terms) => {
-                let (live, module) = load(&runtime, wasm, terms)?;
+            FrozenRules::Module(terms) | FrozenRules::Paused(terms) => {
+                let (mut live, module) = load(&runtime, wasm, terms)?;
+                live.is_paused = matches!(rules, FrozenRules::Paused(_));
                 (Rules::Module(live), module.schema().clone())
             }
             FrozenRules::Restoring(terms) => load_closed(&runtime, wasm, terms)?,
@@ -155,6 +160,7 @@ pub(super) fn load(
         wasm: wasm.clone(),
         terms,
         hash: xxh3_128_with_seed(&module.hash(), seed),
+        is_paused: false,
     };
     Ok((Box::new(live), module))
 }

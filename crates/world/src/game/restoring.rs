@@ -77,7 +77,12 @@ impl Game {
         self.settle(allowed)
     }
 
-    pub(crate) fn open(&mut self, counters: &[u64], state: Digest) -> Result<(), String> {
+    pub(crate) fn open(
+        &mut self,
+        counters: &[u64],
+        state: Digest,
+        is_paused: bool,
+    ) -> Result<(), String> {
         if !matches!(self.rules, Rules::Restoring(_)) {
             return Err(NOT_BEGUN.to_owned());
         }
@@ -91,7 +96,8 @@ impl Game {
             false => Err(format!("its hash came out as {found}, and not as {state}")),
         })?;
 
-        if let Rules::Restoring(live) = std::mem::replace(&mut self.rules, Rules::Unpublished) {
+        if let Rules::Restoring(mut live) = std::mem::replace(&mut self.rules, Rules::Unpublished) {
+            live.is_paused = is_paused;
             self.rules = Rules::Module(live);
         }
         Ok(())

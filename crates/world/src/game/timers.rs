@@ -99,7 +99,8 @@ impl Game {
     /// Each table's least by due time, and then by primary key.
     fn first_timers(&self) -> impl Iterator<Item = Timer<'_>> {
         let tables = self.tables();
-        let running = (tables.schema().tables.iter()).take_while(|_| self.is_published());
+        let is_running = self.is_published() && !self.is_paused();
+        let running = (tables.schema().tables.iter()).take_while(move |_| is_running);
         let firsts = (0..).map(TableId).zip(running);
         firsts.filter_map(move |(id, table)| {
             let TableKind::Timers {

@@ -8,7 +8,6 @@ use reprise_types::input::{Attach, Claim};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{BootId, Error, ErrorCode, Failure, NodeId, SessionId, Trigger, probe};
 
-use crate::game::unpublished;
 use crate::limits::MAX_SESSIONS;
 use crate::sessions::{Presence, Receipts, Session};
 use crate::{NoticeBody, Output, World};
@@ -46,8 +45,8 @@ impl World {
         attach: &Attach,
         out: &mut Output,
     ) -> Result<Verdict, HostFault> {
-        if !self.is_published() {
-            return Ok(Err(unpublished()));
+        if let Err(error) = self.game.check_running() {
+            return Ok(Err(error));
         }
         if self.sessions.len() >= MAX_SESSIONS {
             let problem = format!("the world already has {MAX_SESSIONS} sessions");

@@ -27,7 +27,9 @@ impl World {
             }
             None => match self.act(keyed, out)? {
                 // A receipt would refuse the very retry that the caller is told to make.
-                Answer::NeverRuns(error) if error.code == ErrorCode::Throttled => {
+                Answer::NeverRuns(error)
+                    if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable) =>
+                {
                     Answer::Refused(error)
                 }
                 answer => {

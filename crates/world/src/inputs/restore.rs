@@ -16,6 +16,25 @@ impl World {
         self.game.restoration(self.sessions.present(), step_bytes)
     }
 
+    /// The same, but the new world runs no reducer until its next publish.
+    pub fn paused_restoration(
+        &self,
+        step_bytes: usize,
+    ) -> Option<impl Iterator<Item = Restoration>> {
+        Some(self.restoration(step_bytes)?.map(|step| match step {
+            Restoration::Open {
+                counters,
+                present,
+                state,
+            } => Restoration::OpenPaused {
+                counters,
+                present,
+                state,
+            },
+            step => step,
+        }))
+    }
+
     pub(super) fn take_restoration(
         &mut self,
         step: &Restoration,
@@ -46,7 +65,15 @@ impl World {
                 counters,
                 present,
                 state,
-            } => (self.game.open(counters, *state)).map(|()| self.reopen(present, out)),
+            }
+            | Restoration::OpenPaused {
+                counters,
+                present,
+                state,
+            } => {
+                let is_paused = matches!(step, Restoration::OpenPaused { .. });
+                (self.game.open(counters, *state, is_paused)).map(|()| self.reopen(present, out))
+            }
         };
         if let Err(problem) = taken {
             return refuse(ErrorCode::BadArguments, &problem);

@@ -16,7 +16,9 @@ type Step = fn(&mut World, &mut Output) -> Result<Option<u32>, HostFault>;
 impl World {
     pub(super) fn tick(&mut self, out: &mut Output) -> Result<(), HostFault> {
         self.repeat(Self::fire_timer, out)?;
-        self.repeat(Self::expire_session, out)?;
+        if !self.game.is_paused() {
+            self.repeat(Self::expire_session, out)?;
+        }
         self.keys.expire(self.clock.time);
         Ok(())
     }

@@ -1,9 +1,10 @@
 //! A new world is given the state that another had.
 
-use reprise_types::input::{Action, Restoration};
-use reprise_types::{ErrorCode, Position};
+use reprise_types::input::{Action, Input, Restoration};
+use reprise_types::{Answer, ErrorCode, Identity, Position};
 use reprise_world::World;
 
+use crate::recorder;
 use crate::stage::*;
 
 /// A world with a player, a few rows, and an alarm that is due in a second.
@@ -108,4 +109,41 @@ fn a_restore_keeps_to_the_new_worlds_quota() {
         never_runs(stage.ask(steps.next().unwrap())),
         ErrorCode::BadArguments
     );
+}
+
+/// The original, restored with a pause, and then taken through a snapshot.
+fn paused() -> Stage {
+    let (original, mut restored) = (original(), Stage::unpublished());
+    for step in original.world.paused_restoration(30).unwrap() {
+        value(restored.ask(Action::Restore(step)));
+    }
+    let thawed = World::restore(runtime(), restored.world.freeze()).unwrap();
+    assert_eq!(thawed.hashes(), restored.world.hashes());
+    assert_eq!(thawed.hashes().state, original.world.hashes().state);
+    Stage::over(thawed)
+}
+
+#[test]
+fn a_paused_world_runs_no_reducer_until_a_publish_of_the_same_module_or_another() {
+    for ceiling_us in [None, Some(900_000)] {
+        let mut stage = paused();
+        let call = || keyed(Identity::OWNER, 1 << 100, invoke("act", 7u8));
+        stage.ran();
+
+        stage.wait(SECOND * 2);
+        stage.apply([Input::Tick]);
+        assert_eq!(stage.rejection(open(3, 1)), ErrorCode::Unavailable);
+        assert!(matches!(stage.answer(call()), Answer::Refused(_)));
+        assert_eq!(stage.ran(), [""; 0]);
+        assert!(stage.world.next_due() > Some(stage.world.time()));
+
+        stage.begin(recorder::module(), ceiling_us);
+        if stage.world.is_paused() {
+            stage.finish().unwrap();
+        }
+        stage.ran();
+        stage.wait(SECOND);
+        assert_eq!(stage.ran(), ["alarm(9)", "disconnect(2)"]);
+        value(stage.answer(call()));
+    }
 }

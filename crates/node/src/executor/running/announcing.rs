@@ -1,7 +1,6 @@
 //! Telling the gateways and the replicator what the latest entries did.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use reprise_disk::snapshot::Label;
 use reprise_types::{Moment, WorldId};
@@ -29,8 +28,7 @@ impl Running {
         if self.announced.replace(index) == Some(index) {
             return;
         }
-        // Before anyone can see its effects, so that this node never agrees to fail one of its inputs.
-        (self.process.breadcrumbs.reach(world)).fetch_max(index.0, Ordering::Relaxed);
+        self.process.breadcrumbs.reach(world).note_run(index);
         if world == WorldId::DIRECTORY {
             self.list(effects);
         }

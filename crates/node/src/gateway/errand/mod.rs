@@ -242,8 +242,11 @@ impl Gateway {
             return self.act_on(ticket, errand, stepped);
         }
         match (describe::answer(answer, returns), from) {
-            // The world keeps no receipt of throttling, so a repeat further on in the log may run.
-            (Err(error), _) if error.code == ErrorCode::Throttled && *is_repeated => {
+            // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
+            (Err(error), _)
+                if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable)
+                    && *is_repeated =>
+            {
                 let message = format!("{}; retry with the same idempotency key", error.message);
                 let code = ErrorCode::Unknown;
                 self.fail(

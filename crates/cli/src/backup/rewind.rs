@@ -1,0 +1,226 @@
+//! `reprise rewind`: a world that has stopped at a poison input is replaced by a new one of the same
+//! name, which has the state from just before that input.
+//!
+//! The old world must be deleted to free its name. So the new one is first saved in a file, from
+//! which the same command carries on if it is cut short.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use reprise_past::Word;
+use reprise_sandbox::{Compilation, Runtime};
+use reprise_types::input::Restoration;
+use reprise_types::{Position, wire};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::restore::{STEP_BYTES, send};
+use crate::api::{Request, Target};
+use crate::output::{Output, list, plain};
+
+const AMPLE_QUOTA_BYTES: u64 = 1 << 50;
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  reprise rewind --world meadow --data /var/lib/reprise")]
+pub(crate) struct Rewind {
+    /// The data folder of any of the world's voters, which may be running
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Go ahead even if some copy may have run further, so that acknowledged writes may be undone
+    #[arg(long)]
+    accept_loss: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// All that is needed to make the new world.
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    position: Position,
+    /// The old world's, if it had one of its own.
+    quota_bytes: Option<u64>,
+    /// The nodes that had them.
+    read_copies: Vec<String>,
+    steps: Vec<Restoration>,
+}
+
+/// What the old world's copies say.
+#[derive(Default)]
+struct Survey {
+    rewind: Option<reprise_past::Rewind>,
+    read_copies: Vec<String>,
+}
+
+impl Rewind {
+    pub(crate) fn run(self, output: Output) -> Result<()> {
+        let world = &self.target.world;
+        let file = self.data.join(format!("rewind-{world}"));
+        let Survey {
+            rewind,
+            read_copies,
+        } = self.survey()?;
+        let saved = match rewind {
+            Some(rewind) => {
+                let saved = output.during("replaying", || self.replay(&rewind, read_copies))?;
+                saved
+                    .write(&file)
+                    .with_context(|| format!("cannot write {}", file.display()))?;
+                self.delete(&rewind)?;
+                saved
+            }
+            None => self.take_up(&file)?,
+        };
+
+        let position = saved.position;
+        let opened = self.create(saved, output).with_context(|| {
+            format!(
+                "the world is kept in {}; run this command again",
+                file.display()
+            )
+        })?;
+        fs::remove_file(&file)?;
+
+        let json = json!({"world": world, "position": position, "opened_at": opened});
+        output.show(&json, || {
+            format!(
+                "{world} is as it was at position {position}, and is paused until you publish to it"
+            )
+        })
+    }
+
+    /// Asks every copy. Fails if something might be lost, and that has not been accepted.
+    fn survey(&self) -> Result<Survey> {
+        let copies = match self.target.send(Request::get("copies")) {
+            Err(refusal) if refusal.is_not_found() => return Ok(Survey::default()),
+            answer => answer?,
+        };
+        let copies = list(&copies["copies"]);
+        let words = copies
+            .iter()
+            .map(|it| (plain(&it["node"]), self.ask(&plain(&it["url"]))));
+        let rewind = reprise_past::Rewind::plan(&Vec::from_iter(words));
+
+        if let Some(rewind) = &rewind {
+            ensure!(
+                rewind.risks.is_empty() || self.accept_loss,
+                "going back to position {} may undo acknowledged writes: {}. To do it all the same, \
+                 add --accept-loss",
+                rewind.position(),
+                rewind.risks.join(", and ")
+            );
+        }
+        let read_copies = copies.iter().filter(|it| it["votes"] == false);
+        let read_copies = read_copies.map(|it| plain(&it["node"])).collect();
+        Ok(Survey {
+            rewind,
+            read_copies,
+        })
+    }
+
+    fn ask(&self, url: &str) -> Word {
+        let status = self.target.send_to(url, Request::get("status"));
+        status.map_or(Word::Silent, |it| Word::in_status(&it))
+    }
+
+    fn replay(&self, rewind: &reprise_past::Rewind, read_copies: Vec<String>) -> Result<Saved> {
+        let kept = reprise_server::read_kept_log(&self.data, &self.target.world)?;
+        let threads = thread::available_parallelism().map_or(1, usize::from);
+        let world = rewind
+            .replay(kept, Runtime::new(Compilation::Parallel)?, threads)?
+            .world;
+
+        let steps = world
+            .paused_restoration(STEP_BYTES)
+            .context("the world had no module")?;
+        let usual = world.ration().map(|ration| ration.quota_bytes);
+        Ok(Saved {
+            position: world.position(),
+            quota_bytes: world.room().quota_bytes.filter(|&it| Some(it) != usual),
+            read_copies,
+            steps: steps.collect(),
+        })
+    }
+
+    /// A replay may be long, and someone may have installed a fixed binary meanwhile.
+    fn delete(&self, rewind: &reprise_past::Rewind) -> Result<()> {
+        let place = |it: &reprise_past::Rewind| (it.stop.world, it.position());
+        ensure!(
+            self.survey()?.rewind.as_ref().map(place) == Some(place(rewind)),
+            "the world is no longer stopped where it was, so it has been left alone"
+        );
+        match self.target.send(Request::delete("")) {
+            Err(refusal) if !refusal.is_not_found() => Err(refusal.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Reads what an earlier run left, unless there is a live world by now.
+    fn take_up(&self, file: &Path) -> Result<Saved> {
+        let world = &self.target.world;
+        let needless = format!("no copy of `{world}` has stopped at an input");
+        ensure!(file.exists(), needless);
+        match self.target.send(Request::get("schema")) {
+            Err(refusal) if refusal.is_not_found() => {
+                Saved::read(file).with_context(|| format!("cannot read {}", file.display()))
+            }
+            Err(refusal) => Err(refusal.into()),
+            Ok(_) => anyhow::bail!(
+                "{needless}, and it is live. An earlier rewind left {}; to go on from that, delete the world first",
+                file.display()
+            ),
+        }
+    }
+
+    /// Returns the position that the new world opens at. Every step may be repeated.
+    fn create(&self, mut saved: Saved, output: Output) -> Result<serde_json::Value> {
+        self.target.send(Request::put("", ""))?;
+        for node in &saved.read_copies {
+            if let Err(refusal) = self.target.send(Request::put(format!("copies/{node}"), "")) {
+                eprintln!("note: node {node} gets no read copy: {refusal}");
+            }
+        }
+
+        // A world may be over its quota, and all its rows must come back even so.
+        let open = saved.steps.pop().into_iter();
+        self.set_quota(Some(AMPLE_QUOTA_BYTES))?;
+        let count = saved.steps.len() as u64;
+        send(saved.steps.into_iter(), count, &self.target, output)?;
+        self.set_quota(saved.quota_bytes)?;
+        send(open, 1, &self.target, output)
+    }
+
+    fn set_quota(&self, bytes: Option<u64>) -> Result<()> {
+        self.target.send(match bytes {
+            Some(bytes) => Request::put(format!("quota?bytes={bytes}"), ""),
+            None => Request::delete("quota"),
+        })?;
+        Ok(())
+    }
+}
+
+impl Saved {
+    /// The file appears whole or not at all. It needs no checksum, since the new world checks its hash.
+    fn write(&self, path: &Path) -> std::io::Result<()> {
+        let draft = path.with_extension("draft");
+        let mut options = File::options();
+        let mut file = options
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(&draft)?;
+        file.write_all(&wire::encode(self))?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        File::open(path.parent().expect("it is in the data folder"))?.sync_all()
+    }
+
+    fn read(path: &Path) -> Result<Self> {
+        Ok(wire::decode(&fs::read(path)?)?)
+    }
+}
