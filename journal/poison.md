@@ -19,9 +19,9 @@ are in a crash loop. Two things are needed: to know which input it is, and a way
 The second; the first was not built. It costs a thread-local store for each position, and blames
 neither a kill nor a bystander. The shell reads the same thread-local after a panic. It misses an input
 that gets the process killed for lack of memory, but that is more likely a world that has outgrown its
-machine, where failing the input would be the wrong cure.
+machine, where dropping the input would be the wrong cure.
 
-## Failing an input
+## Failing an input, which we built and then removed
 
 The decision is logged after the input, so copies read the log ahead of the executor. Checks now come
 before inputs in an entry, so that this decodes no input.
@@ -37,15 +37,55 @@ The hard part is "only if no copy has executed it".
    an open motion, so no one sees the result. The order of the log then decides: an objection first,
    and the input stands; the last consent first, and that state is thrown away.
 
-The third (`node/src/docket.rs`). It writes nothing of its own to disk, and a fixed binary withdraws the
+We chose the third. It writes nothing of its own to disk, and a fixed binary withdraws the
 motion simply by objecting. No snapshot is taken between a condemned input and its motion, so one that
 is found there is known to be wrong.
 
 A copy must also know that it never ran the input in an earlier life. The hashes in the log show that
 to within a round, and a word in shared memory covers the rest unless the machine has rebooted. Closing
-that last gap would take a flush before every reply. `docs/RECOVERY.md` admits to it.
+that last gap would take a flush before every reply. We admitted to it in the documents.
 
-## What went wrong
+## Rewinding instead
+
+The vote was safe, as far as we know, but it reached everywhere. Every copy read its log ahead of the
+executor. Snapshots, reads and the archive had to wait for open motions. A read copy could run only what
+a voter had run, which took two more messages, and a voter that was leaving had to run up to its removal
+first. Five seeds of the simulator failed on the ways that these met. All of that served a fault that needs
+a bug of ours. Removing it took out 1,199 lines, and put in 113.
+
+`reprise rewind` is a restore, from a voter's own folder, to the position before the input. It adds nothing
+to replication. Only the chosen options below were built; the others were rejected on paper.
+
+**Where the state comes from.** The archive is optional, and lags. A node could replay and send the state, but
+it would need a new kind of transfer, and would replay next to other worlds. The commands that look into the
+past already read a running node's folder, so we use that, at the price of running on a voter's machine.
+One thing was missing: a log records late what is committed, and in a stopped world perhaps never. So a
+stopped copy names the entry and its epoch, and Raft's log matching does the rest.
+
+**Keeping the name.** Shipped clients know the name, so a new one is no cure. Restoring under another name and
+then swapping would keep three copies throughout, but the archive and the tokens go by name, and nothing else
+ever renames a world. Instead the command saves the state in a file, deletes the world and restores it. Until it
+finishes, that file is the only copy outside the archive. This is the weakest part, and a reason to add renaming
+if anything else comes to want it. Our first version set the old quota before the rows, which would have deleted
+a world that was over its quota and then failed to restore it. The quota is now set last.
+
+**Knowing that nothing is lost.** A copy that is stopped at an input may have run it before, with another
+binary. The word in shared memory says so, until a reboot erases it. The vote then fell back on the hashes in the
+log, and missed the last quarter of a second. Now a node trusts that word only if it has served the world since
+the word began: to serve, it must have run all that was committed. That closes the gap and reads no log. The
+simulator used to spare the word in a power cut, and now erases it. The price is that one reboot of a stopped
+voter makes the command ask for `--accept-loss`, though probably nothing is lost.
+
+Read copies are asked like voters, since they no longer wait for the voters. One that has shown the input and
+then been removed is missed, and `docs/RECOVERY.md` says so.
+
+**The pause.** If the input was a timer or a `disconnect`, the restored world would run it again at once. So it
+runs no reducer until a publish. A refusal in the pause keeps no receipt, or the retry would be refused too.
+
+**Old archives.** One that records a failed input replays to the right state only if the replay fails that input
+too. So the world keeps `condemn` for `past` alone, and the log's `Ruling` and the error code keep their numbers.
+
+## What went wrong with the first design
 
 - **A world with three different hashes still answered over HTTP.** A request that has been brought up
   to date is served even by a copy that turns sockets away. We found this by reading; reads are now

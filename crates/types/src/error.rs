@@ -87,7 +87,7 @@ error_codes! {
     Unknown = "unknown", 504;
     /// The HTTP API has no such method and path.
     UnknownPath = "unknown_path", 404;
-    /// It tripped a fault in the server, and an operator decided that it should fail.
+    /// No node gives this any more. It keeps its number, which the receipts in old archives use.
     Condemned = "condemned", 422;
     /// No node of that name has joined.
     UnknownNode = "unknown_node", 404;

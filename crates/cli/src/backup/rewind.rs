@@ -60,6 +60,10 @@ impl Rewind {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let world = &self.target.world;
         let file = self.data.join(format!("rewind-{world}"));
+        // A lesser token might delete the world, and then be unable to make it again.
+        let tokens = self.target.cluster.send(&Request::get("tokens"));
+        tokens.context("a rewind needs the cluster's own admin token")?;
+
         let Survey {
             rewind,
             read_copies,

@@ -6,7 +6,7 @@ use reprise_builder::bundled_module;
 use reprise_harness::Response;
 use serde_json::{Value as Json, json};
 
-use crate::rig::{NODES, Stage, assert_says, find, output, wait_until};
+use crate::rig::{NODES, Newcomer, Stage, assert_says, find, output, wait_until};
 
 const WORLD: &str = "poisoned";
 
@@ -215,6 +215,28 @@ fn a_copy_that_cannot_be_asked_makes_a_rewind_need_accept_loss() {
     poisoning.assert_paused_with(&["before"]);
 }
 
+#[test]
+fn a_read_copy_that_has_run_the_input_makes_a_rewind_need_accept_loss_and_is_kept() {
+    let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| "panic".to_owned());
+    let reader = Newcomer::join(&stage, "d", &["--reader"]);
+    stage.order("copy add d --world poisoned");
+    let serves = || (reader.api.status(0, WORLD)).is_ok_and(|it| it["serving"] == true);
+    wait_until("the read copy to serve", serves);
+    let poisoning = Poisoning::of(stage, "panic");
+
+    assert_says(
+        poisoning.rewind(0, &[]).unwrap_err(),
+        "node d has not stopped",
+    );
+
+    poisoning.rewind(0, &["--accept-loss"]).unwrap();
+    poisoning.assert_paused_with(&["before"]);
+    wait_until("the new read copy to have the last write", || {
+        let notes = reader.api.sql(0, WORLD, "SELECT * FROM note");
+        notes.is_ok_and(|it| it.status == 200 && it.body.to_string().contains("after"))
+    });
+}
+
 /// A write is acknowledged, and then every node is given a binary that cannot replay it.
 fn stopped_by_a_new_binary(while_down: impl Fn(&Stage, usize)) -> Poisoning {
     let mut stage = Stage::sabotaged(&[WORLD, "bystander"], |_| String::new());
@@ -245,6 +267,8 @@ fn copies_that_once_ran_further_make_a_rewind_need_accept_loss() {
 #[test]
 fn a_reboot_does_not_make_copies_deny_that_they_ran_further() {
     let poisoning = stopped_by_a_new_binary(|stage, node| {
+        let mark = stage.mark(node).unwrap().unwrap();
+        fs::remove_file(reprise_server::reach_path(mark)).unwrap();
         stage.erase_mark(node).unwrap();
     });
 
