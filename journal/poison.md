@@ -85,6 +85,11 @@ runs no reducer until a publish. A refusal in the pause keeps no receipt, or the
 **Old archives.** One that records a failed input replays to the right state only if the replay fails that input
 too. So the world keeps `condemn` for `past` alone, and the log's `Ruling` and the error code keep their numbers.
 
+**What the simulator found.** In 6,000 seeds it rewound 146 worlds without `--accept-loss` and 248 with it. One
+seed failed (1143): a request that raced the world's deletion was refused as `malformed`, and not as
+`unknown_world`. The gateway now checks the request again when the directory refuses it. Three planted bugs are
+caught: ignoring a silent copy after 2 seeds, trusting the word after a reboot after 493, and ignoring it after 757.
+
 ## What went wrong with the first design
 
 - **A world with three different hashes still answered over HTTP.** A request that has been brought up

@@ -10,7 +10,7 @@ use serde_json::{Value as Json, json};
 
 use super::steps::Stepped;
 use super::{Errand, Step, Wait};
-use crate::gateway::{FleetRequest, Gateway, Ticket, unknown_world};
+use crate::gateway::{FleetRequest, Gateway, RequestKind, Ticket, unknown_world};
 
 impl Gateway {
     pub(super) fn manage(
@@ -44,6 +44,16 @@ impl Gateway {
     /// A new cluster's steward lists the founders a moment after it is elected.
     pub(super) fn knows_the_fleet(&self, errand: &Errand) -> bool {
         errand.synced.is_some() && directory::is_founded(self.listing.tables())
+    }
+
+    /// The directory has said no. If the world or the node has gone since the request was checked, the
+    /// answer is the one that it would have had a moment later.
+    pub(super) fn explain_refusal(&self, errand: &Errand, reason: String) -> Error {
+        let checked_again = match &errand.kind {
+            RequestKind::Fleet(request) => self.change_for(request, &errand.name).err(),
+            _ => None,
+        };
+        checked_again.unwrap_or_else(|| ErrorCode::Malformed.because(reason))
     }
 
     fn change_for(&self, request: &FleetRequest, world: &str) -> Result<Option<Invocation>, Error> {

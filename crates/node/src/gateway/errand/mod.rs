@@ -260,7 +260,8 @@ impl Gateway {
             }
             (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, errand),
             (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {
-                self.fail(errand.asker, ErrorCode::Malformed.because(error.message));
+                let refusal = self.explain_refusal(&errand, error.message);
+                self.fail(errand.asker, refusal);
             }
             (result, _) => self.respond(errand.asker, result),
         }
