@@ -82,7 +82,7 @@ fn write(folder: &Arc<dyn Folder>, game: &mut Game, previous: Option<&Snapshot>)
     };
     let (label, options) = (
         Label {
-            roster: Default::default(),
+            configuration: Default::default(),
             world,
             index,
             epoch,

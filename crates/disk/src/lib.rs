@@ -9,5 +9,5 @@ mod seam;
 pub mod snapshot;
 
 pub use log::{Log, LogError, LogOptions, OpenError};
-pub use record::{Doubt, Entry, Owner, Record, RecordBody, Recovered, Standing, WorldLog};
+pub use record::{Doubt, Entry, HardState, Owner, Record, RecordBody, Recovered, WorldLog};
 pub use seam::{File, Folder, Mark};

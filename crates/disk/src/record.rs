@@ -1,11 +1,11 @@
 //! What goes into the log, and what comes out of it at the next start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
-use reprise_types::roster::Roster;
-use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
+use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::{ClusterId, DiskId, Epoch, LogIndex, NodeId, WorldId};
 use serde::{Deserialize, Serialize};
 
 /// Whose folder it is.
@@ -26,15 +26,13 @@ pub struct Entry {
     pub data: Bytes,
 }
 
-/// What a copy has promised in elections, and whether its word can be trusted.
+/// What a copy has promised in elections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct HardState {
     /// The latest epoch that it has heard of.
     pub epoch: Epoch,
-    /// Whom it voted for in that epoch.
-    pub vote: Option<NodeId>,
-    /// It may have forgotten entries or votes.
-    pub suspect: bool,
+    /// The [id](Life::id) of the life that it voted for in that epoch.
+    pub vote: Option<u64>,
 }
 
 /// A change to one world's log.
@@ -58,8 +56,8 @@ pub enum RecordBody {
     },
     /// The entries up to here are committed.
     Commit(LogIndex),
-    /// Replaces the standing.
-    Standing(Standing),
+    /// Replaces the hard state.
+    HardState(HardState),
     /// The entries up to here are in a snapshot.
     Trim {
         /// The last entry to drop.
@@ -67,7 +65,7 @@ pub enum RecordBody {
         /// Its epoch.
         epoch: Epoch,
     },
-    /// Drops every entry and starts a new incarnation. The standing is kept.
+    /// Drops every entry, since a snapshot takes their place.
     Reset {
         /// The next entry comes after this one.
         index: LogIndex,
@@ -81,8 +79,17 @@ pub enum RecordBody {
         /// In order.
         entries: Vec<Entry>,
     },
-    /// The latest roster that is known to be committed. It outlives the entries.
-    Roster(Roster),
+    /// The configuration in force, which is committed. It outlives the entries.
+    Configuration(Box<Configuration>),
+    /// The node begins to hold a copy, which is empty.
+    Create {
+        /// An entry that is known to be committed. The copy votes for no log that lacks it.
+        floor: EntryId,
+    },
+    /// The node gives its copy up. All but the hard state goes, and the next copy is a new incarnation.
+    Drop,
+    /// An operator has declared a disk gone for good. This concerns every world.
+    Lost(DiskId),
 }
 
 /// What the log held when it was opened. All of it is durable.
@@ -90,16 +97,25 @@ pub enum RecordBody {
 pub struct Recovered {
     /// Every world that has a record.
     pub worlds: BTreeMap<WorldId, WorldLog>,
-    /// Why something that was synced may be missing. If there is doubt, every world is suspect, and
-    /// stays so across restarts until a record says otherwise.
+    /// Why something that was synced may be missing. Any doubt begins a new life.
     pub doubt: Option<Doubt>,
+    /// The life of every copy here, but for each one's own incarnation.
+    pub life: Life,
+    /// The disks that have been declared gone for good.
+    pub lost: BTreeSet<DiskId>,
 }
 
 /// One world's part of the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WorldLog {
+    /// Whether the node has a copy: it has been created, and not dropped since.
+    pub is_held: bool,
+    /// As in [`Life`].
+    pub incarnation: u32,
+    /// As it was created with.
+    pub floor: EntryId,
     /// Its epoch and vote.
-    pub standing: Standing,
+    pub hard_state: HardState,
     /// The entry before the first of `entries`.
     pub base: (LogIndex, Epoch),
     /// In order.
@@ -107,7 +123,7 @@ pub struct WorldLog {
     /// No lower than the base, and no higher than the last entry.
     pub commit: LogIndex,
     /// No earlier than the one in force at the base. The entries may hold later ones.
-    pub roster: Roster,
+    pub configuration: Configuration,
 }
 
 /// Why a log cannot prove that it has forgotten nothing.

@@ -32,6 +32,8 @@ ids! {
     NodeId(u64) as "{}";
     /// One run of a node's process, drawn at random when it starts.
     BootId(u64) as "{:016x}";
+    /// A node's log, for as long as it is not found empty, old or damaged. It is drawn at random.
+    DiskId(u64) as "{:016x}";
     /// A world. Ids are never used again.
     WorldId(u64) as "{}";
     /// A table's place in [`Schema::tables`](crate::Schema::tables).

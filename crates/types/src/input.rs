@@ -7,8 +7,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::membership::Configuration;
 use crate::ration::Ration;
-use crate::roster::Roster;
 use crate::whereabouts::Place;
 use crate::{
     BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence, SessionId,
@@ -57,7 +57,7 @@ pub enum Check {
     /// One copy speaks about an input that none may be able to run.
     Ruling(Ruling),
     /// These are the voters from here on.
-    Roster(Roster),
+    Configuration(Box<Configuration>),
 }
 
 /// A step in an operator's decision to fail an input without running it.

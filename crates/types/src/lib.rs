@@ -11,13 +11,13 @@ pub mod input;
 #[cfg(feature = "json")]
 pub mod json;
 pub mod limits;
+pub mod membership;
 mod outcome;
 mod packing;
 pub mod probe;
 pub mod protocol;
 pub mod ration;
 mod revision;
-pub mod roster;
 pub mod row;
 mod schema;
 mod time;

@@ -168,7 +168,7 @@ fn save(world: &mut World, folder: &Arc<Memory>, index: u64, last: Option<&Snaps
         world: WORLD,
         index: LogIndex(index),
         epoch: Epoch(1),
-        roster: Default::default(),
+        configuration: Default::default(),
     };
     let options = SnapshotOptions {
         step_bytes: 64 << 10,

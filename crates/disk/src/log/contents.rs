@@ -4,12 +4,13 @@
 //! history, so for a while it knows of entries that it has not seen; by the end each of those has
 //! been dropped or carried forward, unless the log is damaged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use reprise_types::{LogIndex, WorldId};
+use reprise_types::membership::Life;
+use reprise_types::{DiskId, LogIndex, WorldId};
 
 use super::format::{Item, Summary};
-use crate::{Entry, Record, RecordBody, WorldLog};
+use crate::{Doubt, Entry, Record, RecordBody, Recovered, WorldLog};
 
 /// About what an entry takes on disk besides its data.
 const ENTRY_OVERHEAD_BYTES: u64 = 8;
@@ -18,23 +19,29 @@ const ENTRY_OVERHEAD_BYTES: u64 = 8;
 pub(super) struct Contents {
     worlds: BTreeMap<WorldId, World>,
     live: LiveBytes,
+    pub(super) life: Life,
+    lost: BTreeSet<DiskId>,
 }
 
 impl Contents {
     /// Applies an item that is, or is about to be, in `segment`.
     pub(super) fn apply(&mut self, item: Item, segment: u64) {
-        let (Item::Record(Record { world, .. })
-        | Item::Summary(world, _)
-        | Item::Carried(world, ..)) = item
-        else {
-            return;
+        let world = match item {
+            Item::Life(life) => return self.life = life,
+            Item::Record(Record {
+                body: RecordBody::Lost(disk),
+                ..
+            }) => return self.lost.extend([disk]),
+            Item::Record(Record { world, .. })
+            | Item::Summary(world, _)
+            | Item::Carried(world, ..) => world,
         };
         let (world, live) = (self.worlds.entry(world).or_default(), &mut self.live);
         match item {
             Item::Record(record) => world.apply(record.body, segment, live),
-            Item::Summary(_, summary) => world.summary = summary,
+            Item::Summary(_, summary) => world.summary = *summary,
             Item::Carried(_, index, entry) => world.hold(index.0, Held { entry, segment }, live),
-            Item::Nonce(_) => {}
+            Item::Life(_) => {}
         }
         world.settle(live);
     }
@@ -50,7 +57,12 @@ impl Contents {
 
     pub(super) fn summaries(&self) -> impl Iterator<Item = Item> {
         let worlds = self.worlds.iter();
-        worlds.map(|(&id, world)| Item::Summary(id, world.summary))
+        let worlds = worlds.map(|(&id, world)| Item::Summary(id, Box::new(world.summary)));
+        let lost = self.lost.iter().map(|&disk| Record {
+            world: WorldId::DIRECTORY,
+            body: RecordBody::Lost(disk),
+        });
+        (worlds.chain([Item::Life(self.life)])).chain(lost.map(Item::Record))
     }
 
     pub(super) fn entry(&self, world: WorldId, index: LogIndex) -> Option<&Entry> {
@@ -94,22 +106,24 @@ impl Contents {
         any_lost
     }
 
-    pub(super) fn suspect_every_world(&mut self) {
-        for world in self.worlds.values_mut() {
-            world.summary.standing.suspect = true;
-        }
-    }
-
-    pub(super) fn world_logs(&self) -> BTreeMap<WorldId, WorldLog> {
+    pub(super) fn recovered(&self, doubt: Option<Doubt>) -> Recovered {
         let log = |World { summary, entries }: &World| WorldLog {
-            standing: summary.standing,
+            is_held: summary.is_held,
+            incarnation: summary.incarnation,
+            floor: summary.floor,
+            hard_state: summary.hard_state,
             base: summary.base,
             entries: entries.values().map(|held| held.entry.clone()).collect(),
             commit: summary.commit,
-            roster: summary.roster,
+            configuration: summary.configuration,
         };
         let worlds = self.worlds.iter();
-        worlds.map(|(&id, world)| (id, log(world))).collect()
+        Recovered {
+            worlds: worlds.map(|(&id, world)| (id, log(world))).collect(),
+            doubt,
+            life: self.life,
+            lost: self.lost.clone(),
+        }
     }
 }
 
@@ -134,8 +148,17 @@ impl World {
                 self.hold_after(base.0, entries, segment, live);
             }
             RecordBody::Commit(index) => summary.commit = summary.commit.max(index),
-            RecordBody::Standing(standing) => summary.standing = standing,
-            RecordBody::Roster(roster) => summary.roster = roster,
+            RecordBody::HardState(hard_state) => summary.hard_state = hard_state,
+            RecordBody::Configuration(configuration) => summary.configuration = *configuration,
+            RecordBody::Create { floor } => (summary.is_held, summary.floor) = (true, floor),
+            RecordBody::Drop => {
+                *summary = Summary {
+                    incarnation: summary.incarnation.wrapping_add(1),
+                    hard_state: summary.hard_state,
+                    ..Summary::default()
+                }
+            }
+            RecordBody::Lost(_) => {}
             RecordBody::Trim { index, epoch } if index > summary.base.0 => {
                 summary.base = (index, epoch);
             }

@@ -2,15 +2,15 @@
 
 use std::ops::Range;
 
-use reprise_types::roster::Roster;
+use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Entry, Owner, Record, Standing};
+use crate::{Entry, HardState, Owner, Record};
 
 /// The format that this build writes and reads.
-pub(super) const VERSION: u64 = 3;
+pub(super) const VERSION: u64 = 4;
 pub(super) const SEGMENT_HEADER_BYTES: usize = 56;
 pub(super) const FRAME_HEADER_BYTES: usize = 56;
 /// No segment or frame is really numbered so high, and counting on from one might overflow.
@@ -31,22 +31,25 @@ pub(super) fn segment_number(name: &str) -> Option<u64> {
 pub(super) enum Item {
     Record(Record),
     /// Each segment starts with one for every world, so that only entries pin older segments.
-    Summary(WorldId, Summary),
+    Summary(WorldId, Box<Summary>),
     /// A second copy of an entry, which frees the segment that held the first.
     Carried(WorldId, LogIndex, Entry),
-    /// Follows any doubt. Without it a wiped log would begin with the very frames that it began with
-    /// before, and the new mark would vouch for an image of the old one.
-    Nonce(u64),
+    /// Follows the summaries. Since a new life is random, a wiped log never begins with the frames that
+    /// it began with before, and its mark cannot be taken for that of an image of the old one.
+    Life(Life),
 }
 
 /// All of a world's log except its entries.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Summary {
-    pub(super) standing: Standing,
+    pub(super) is_held: bool,
+    pub(super) incarnation: u32,
+    pub(super) floor: EntryId,
+    pub(super) hard_state: HardState,
     pub(super) base: (LogIndex, Epoch),
     pub(super) commit: LogIndex,
     pub(super) last: LogIndex,
-    pub(super) roster: Roster,
+    pub(super) configuration: Configuration,
 }
 
 /// The same in every version of the format, so that any build can tell whose folder it has.

@@ -15,7 +15,8 @@ mod segments;
 use std::sync::Arc;
 use std::{io, mem};
 
-use reprise_types::{probe, wire};
+use reprise_types::membership::Life;
+use reprise_types::{DiskId, probe, wire};
 
 use self::carry::Carry;
 use self::contents::Contents;
@@ -24,7 +25,7 @@ use self::format::{FRAME_HEADER_BYTES, FrameHeader, Item, Link};
 use self::format::{SEGMENT_HEADER_BYTES, SegmentHeader};
 use self::recover::Found;
 use self::segments::Segments;
-use crate::{Folder, Mark, Owner, Record, RecordBody, Recovered};
+use crate::{Doubt, Folder, Mark, Owner, Record, RecordBody, Recovered};
 
 /// How a log is laid out.
 #[derive(Clone, Copy, Debug)]
@@ -68,8 +69,6 @@ pub struct Log {
     /// The sequence of the last durable frame.
     synced: u64,
     has_failed: bool,
-    /// For the next frame.
-    nonce: Option<u64>,
 }
 
 impl Log {
@@ -87,10 +86,10 @@ impl Log {
         let doubt = doubt.filter(|_| !probe::planted("trust-any-disk"));
 
         // Erasing the mark makes doubt last even on a full disk: the mark returns only once the
-        // new segment, which says that every world is suspect, is durable.
-        if doubt.is_some() {
+        // new segment, which names the new life, is durable.
+        if let Some(doubt) = &doubt {
             mark.iter().try_for_each(|mark| mark.erase())?;
-            contents.suspect_every_world();
+            contents.life = next_life(contents.life, doubt, owner, options.nonce);
             found.keep_evidence(&*folder)?;
         }
         found.make_durable(&*folder, marked)?;
@@ -98,7 +97,7 @@ impl Log {
             mark.store(&found.last().to_bytes())?;
         }
 
-        let worlds = contents.world_logs();
+        let recovered = contents.recovered(doubt);
         let mut log = Self {
             owner,
             options,
@@ -112,7 +111,6 @@ impl Log {
             floor: 0,
             synced: found.last().sequence,
             has_failed: false,
-            nonce: doubt.is_some().then_some(options.nonce),
             segments: Segments::new(folder, found.sizes),
         };
         match log.sync() {
@@ -120,7 +118,7 @@ impl Log {
             Err(LogError::Full) => probe::reached("disk: opened when full"),
             Ok(()) => {}
         }
-        Ok((log, Recovered { worlds, doubt }))
+        Ok((log, recovered))
     }
 
     /// Reads a folder without changing it, and says whose it is. `None` if it holds no log.
@@ -129,9 +127,8 @@ impl Log {
             return Ok(None);
         };
         let mut found = Found::in_folder(folder, owner)?;
-        let worlds = found.replay()?.world_logs();
-        let doubt = found.doubt(None);
-        Ok(Some((owner, Recovered { worlds, doubt })))
+        let contents = found.replay()?;
+        Ok(Some((owner, contents.recovered(found.doubt(None)))))
     }
 
     /// Adds records, in memory only.
@@ -208,9 +205,6 @@ impl Log {
                 wire::write(&mut self.unwritten, &summary);
             }
         }
-        if let Some(nonce) = self.nonce.take() {
-            self.add(Item::Nonce(nonce));
-        }
         for record in mem::take(&mut self.pending) {
             if let RecordBody::Entries { first, .. } = record.body {
                 let last = self.contents.last_index(record.world);
@@ -274,5 +268,18 @@ impl Log {
     fn add(&mut self, item: Item) {
         wire::write(&mut self.unwritten, &item);
         self.contents.apply(item, self.head);
+    }
+}
+
+/// A reboot alone leaves the log what it was, as far as anyone can tell.
+fn next_life(last: Life, doubt: &Doubt, owner: Owner, nonce: u64) -> Life {
+    Life {
+        node: owner.node,
+        disk: match doubt {
+            Doubt::NoMark => last.disk,
+            Doubt::Empty | Doubt::Old | Doubt::Damaged { .. } => DiskId(nonce),
+        },
+        nonce,
+        incarnation: 0,
     }
 }

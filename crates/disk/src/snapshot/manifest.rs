@@ -12,7 +12,7 @@ use super::limits::{MAX_BLOCK_BYTES, MAX_EXPANSION, MAX_LAYERS, MAX_STORED_BYTES
 use super::{Label, Result, SnapshotError};
 
 const MAGIC: &[u8; 8] = b"RPRSSNAP";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -175,7 +175,7 @@ mod tests {
                 world: WorldId(1),
                 index: LogIndex(1),
                 epoch: Epoch(1),
-                roster: Default::default(),
+                configuration: Default::default(),
             },
             position: Position(1),
             hashes: Hashes {

@@ -32,7 +32,7 @@ mod writer;
 use std::sync::Arc;
 
 use reprise_store::Checkpoint;
-use reprise_types::roster::Roster;
+use reprise_types::membership::{Configuration, EntryId};
 use reprise_types::{Bytes, Epoch, LogIndex, Position, Revision, WorldId};
 use reprise_world::Hashes;
 use serde::{Deserialize, Serialize};
@@ -58,8 +58,14 @@ pub struct Label {
     pub index: LogIndex,
     /// The entry's epoch.
     pub epoch: Epoch,
-    /// The world's voters as of that entry, or of a later one that is committed.
-    pub roster: Roster,
+    /// The last that the log had up to that entry, or the default if it had none.
+    pub configuration: Configuration,
+}
+
+impl From<Label> for EntryId {
+    fn from(Label { index, epoch, .. }: Label) -> Self {
+        Self { epoch, index }
+    }
 }
 
 /// Whether a snapshot is known to be of the right state. The name of its manifest records this.

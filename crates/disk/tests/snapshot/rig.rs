@@ -147,7 +147,7 @@ pub(crate) fn label(index: u64) -> Label {
         world: WORLD,
         index: LogIndex(index),
         epoch: Epoch(3),
-        roster: Default::default(),
+        configuration: Default::default(),
     }
 }
 

@@ -1,14 +1,14 @@
 //! What can be asked of the directory.
 
 use reprise_types::input::Invocation;
-use reprise_types::roster::Roster;
-use reprise_types::{BootId, NodeId, WorldId};
+use reprise_types::membership::Configuration;
+use reprise_types::{NodeId, WorldId};
 
 use super::schema::Rule;
-use super::{Newcomer, Placement, Seating, Sighting, Weight};
+use super::{Newcomer, NodeLife, Placement, Seating, Sighting, Weight};
 
 /// Lists the founders, with ids from 1, unless that has been done.
-pub fn found(founders: Vec<Newcomer>) -> Invocation {
+pub fn found(founders: Vec<(Newcomer, NodeLife)>) -> Invocation {
     Rule::Found.call(&founders)
 }
 
@@ -33,8 +33,8 @@ pub fn retire(node: NodeId) -> Invocation {
 }
 
 /// Adds and places a world, unless one has that name. Either way its value is the world's id.
-pub fn create_world(name: &str, boots: &[BootId]) -> Invocation {
-    Rule::CreateWorld.call(&(name.to_owned(), boots.to_vec()))
+pub fn create_world(name: &str, nonce: u64) -> Invocation {
+    Rule::CreateWorld.call(&(name.to_owned(), nonce))
 }
 
 /// Removes a world, and so has every node drop its copy.
@@ -47,9 +47,9 @@ pub fn order(placement: &Placement) -> Invocation {
     Rule::Order.call(&(placement.world, placement.order, placement.goal.clone()))
 }
 
-/// Notes a world's roster, which must be committed and have no move under way.
-pub fn seat(world: WorldId, roster: Roster) -> Invocation {
-    Rule::Seat.call(&(world, Seating::from(roster)))
+/// Notes a world's configuration, which must be committed and not joint.
+pub fn seat(world: WorldId, configuration: &Configuration) -> Invocation {
+    Rule::Seat.call(&(world, Seating::from(configuration)))
 }
 
 /// Notes what a copy of a world costs.

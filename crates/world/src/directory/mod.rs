@@ -16,19 +16,19 @@ mod schema;
 mod tokens;
 
 use reprise_store::{Direction, KeyRange, Tables};
-use reprise_types::roster::SEATS;
+use reprise_types::membership::MAX_SEATS;
 use reprise_types::{Data, IndexId, KeyPart, NodeId, TableId, WorldId};
 
 pub use self::plan::{Observed, Plan, Survey};
 pub use self::rows::*;
 pub(crate) use self::rules::run;
 pub(crate) use self::schema::schema;
-use self::schema::{BURDENS, BY_NAME, BY_NODE, COPIES, NODES, PLACEMENTS, WORLDS};
+use self::schema::{BURDENS, BY_NAME, BY_NODE, COPIES, DELETIONS, NODES, PLACEMENTS, WORLDS};
 pub use self::tokens::{Grant, grant_to, grantee, grants, issue_token, revoke_token};
 
 /// The ids up to this one belong to the nodes that found a cluster, which know each other without
 /// the directory and are its first voters.
-pub const MAX_FOUNDERS: u64 = SEATS as u64;
+pub const MAX_FOUNDERS: u64 = MAX_SEATS as u64;
 
 /// Whether the founders have been listed. Until then no node can join, and no world be created.
 pub fn is_founded(tables: &Tables) -> bool {
@@ -50,9 +50,11 @@ pub fn newest_world(tables: &Tables) -> WorldId {
     WorldId(tables.counter(WORLDS))
 }
 
-/// Whether a world was once listed, and never will be again.
+/// Whether a world was once listed, and never will be again. It takes a row to say so and the lack of
+/// another, so that no one flipped bit can have a node erase a world.
 pub fn is_deleted(tables: &Tables, id: WorldId) -> bool {
-    (WorldId(1)..=newest_world(tables)).contains(&id) && tables.get(WORLDS, &key(&id.0)).is_none()
+    let has_row = |table| tables.get(table, &key(&id.0)).is_some();
+    has_row(DELETIONS) && !has_row(WORLDS)
 }
 
 /// The world with this name.

@@ -1,7 +1,9 @@
 //! The directory's rows, as Rust types. A type's fields are its table's columns.
 
-use reprise_types::roster::Roster;
-use reprise_types::{BootId, Data, Field, Malformed, NodeId, Reader, Revision, Type, WorldId};
+use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::{
+    Data, DiskId, Epoch, Field, LogIndex, Malformed, NodeId, Reader, Revision, Type, WorldId,
+};
 use serde::{Deserialize, Serialize};
 
 macro_rules! records {
@@ -33,8 +35,27 @@ records! {
         id: WorldId,
         /// As clients spell it.
         name: String,
-        /// Runs of processes that began before it was created, and so can have forgotten nothing.
-        boots: Vec<BootId>,
+        /// A random number, since a cluster that is founded again counts its ids from 1 again.
+        nonce: u64,
+        /// Its first voters.
+        founders: Vec<NodeLife>,
+    }
+
+    /// The record that a world has been deleted.
+    Deletion {
+        /// Which world.
+        world: WorldId,
+    }
+
+    /// The life that all of a node's copies share, but for each one's incarnation.
+    #[derive(Copy)]
+    NodeLife {
+        /// Whose.
+        node: NodeId,
+        /// As in [`Life`], or 0 if the node has never been seen.
+        disk: u64,
+        /// As in [`Life`].
+        nonce: u64,
     }
 
     /// What a node says of itself when it joins.
@@ -82,9 +103,9 @@ records! {
     Sighting {
         /// Whether it is within reach, or was a moment ago, and can run the directory's revision.
         is_up: bool,
-        /// The latest run of its process, or 0 if none has been seen.
-        boot: BootId,
-        /// What that run said.
+        /// The latest that has been seen.
+        life: NodeLife,
+        /// What it last said.
         machine: Machine,
     }
 
@@ -114,11 +135,13 @@ records! {
         weight: Weight,
     }
 
-    /// A committed [`Roster`] with no move under way.
+    /// A committed [`Configuration`] that is not joint.
     Seating {
-        /// As in the roster.
-        version: u64,
-        /// As in the roster.
+        /// The epoch of its entry.
+        epoch: u64,
+        /// The index of its entry.
+        index: u64,
+        /// As in the configuration.
         order: u64,
         /// In the order of their seats.
         voters: Vec<NodeId>,
@@ -178,12 +201,6 @@ impl Data for Duty {
 }
 
 impl Placement {
-    /// The latest roster that the directory has heard of.
-    pub fn roster(&self) -> Roster {
-        let Seating { version, order, .. } = self.seating;
-        Roster::stable(version, order, self.seating.voters.iter().copied())
-    }
-
     /// Whether the world has carried out its last order, and so will make no move of its own accord.
     pub fn is_settled(&self) -> bool {
         self.seating.order == self.order
@@ -201,12 +218,54 @@ impl Placement {
     }
 }
 
-impl From<Roster> for Seating {
-    fn from(roster: Roster) -> Self {
+impl Seating {
+    /// The entry that holds the configuration.
+    pub fn at(&self) -> EntryId {
+        EntryId {
+            epoch: Epoch(self.epoch),
+            index: LogIndex(self.index),
+        }
+    }
+}
+
+impl From<&Configuration> for Seating {
+    fn from(configuration: &Configuration) -> Self {
         Self {
-            version: roster.version,
-            order: roster.order,
-            voters: roster.seated().collect(),
+            epoch: configuration.at.epoch.0,
+            index: configuration.at.index.0,
+            order: configuration.order,
+            voters: configuration.voters.nodes().collect(),
+        }
+    }
+}
+
+impl WorldRow {
+    /// The configuration that its log starts from.
+    pub fn founding(&self) -> Configuration {
+        Configuration::founding(self.founders.iter().map(|&founder| founder.into()))
+    }
+}
+
+impl From<Life> for NodeLife {
+    fn from(life: Life) -> Self {
+        Self {
+            node: life.node,
+            disk: life.disk.0,
+            nonce: life.nonce,
+        }
+    }
+}
+
+impl From<NodeLife> for Life {
+    fn from(NodeLife { node, disk, nonce }: NodeLife) -> Self {
+        match disk {
+            0 => Self::unknown(node),
+            _ => Self {
+                node,
+                disk: DiskId(disk),
+                nonce,
+                incarnation: 0,
+            },
         }
     }
 }

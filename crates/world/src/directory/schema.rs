@@ -4,11 +4,14 @@ use std::sync::{Arc, LazyLock};
 
 use reprise_types::input::Invocation;
 use reprise_types::{
-    BootId, Data, Field, Index, IndexId, NodeId, Reducer, ReducerId, Schema, Table, TableId,
-    TableKind, Trigger, Type, Visibility,
+    Data, Field, Index, IndexId, NodeId, Reducer, ReducerId, Schema, Table, TableId, TableKind,
+    Trigger, Type, Visibility,
 };
 
-use super::{Burden, CopyRow, Newcomer, NodeRow, Placement, Seating, Sighting, Weight, WorldRow};
+use super::{
+    Burden, CopyRow, Deletion, Newcomer, NodeLife, NodeRow, Placement, Seating, Sighting, Weight,
+    WorldRow,
+};
 
 pub(super) const WORLDS: TableId = TableId(0);
 pub(super) const NODES: TableId = TableId(1);
@@ -16,6 +19,7 @@ pub(super) const COPIES: TableId = TableId(2);
 pub(super) const PLACEMENTS: TableId = TableId(3);
 pub(super) const BURDENS: TableId = TableId(4);
 pub(super) const TOKENS: TableId = TableId(5);
+pub(super) const DELETIONS: TableId = TableId(6);
 /// Of worlds, nodes and tokens.
 pub(super) const BY_NAME: IndexId = IndexId(1);
 /// Of copies.
@@ -74,14 +78,17 @@ impl Rule {
     fn describe(self) -> Reducer {
         let (world, node) = (field::<u64>("world"), field::<u64>("node"));
         let (name, parameters) = match self {
-            Self::Found => ("found", vec![field::<Vec<Newcomer>>("founders")]),
+            Self::Found => {
+                let founders = field::<Vec<(Newcomer, NodeLife)>>("founders");
+                ("found", vec![founders])
+            }
             Self::Join => ("join", fields::<Newcomer>()),
             Self::Sight => ("sight", vec![node, field::<Sighting>("sighting")]),
             Self::Drain => ("drain", vec![node, field::<bool>("is_draining")]),
             Self::Retire => ("retire", vec![node]),
             Self::CreateWorld => {
-                let boots = field::<Vec<BootId>>("boots");
-                ("create_world", vec![field::<String>("name"), boots])
+                let nonce = field::<u64>("nonce");
+                ("create_world", vec![field::<String>("name"), nonce])
             }
             Self::DeleteWorld => ("delete_world", vec![world]),
             Self::Order => {
@@ -123,6 +130,7 @@ pub(crate) fn schema() -> Arc<Schema> {
                 table::<Placement>("placement", vec![unique("world", &[0])]),
                 table::<Burden>("burden", vec![unique("node", &[0])]),
                 tokens(),
+                table::<Deletion>("deletion", vec![unique("world", &[0])]),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
         })

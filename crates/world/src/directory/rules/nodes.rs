@@ -5,10 +5,10 @@ use reprise_types::{Data, NodeId, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies, worlds};
 use crate::directory::schema::{BURDENS, NODES};
-use crate::directory::{self, Duty, MAX_FOUNDERS, Newcomer, NodeRow, Sighting, key};
+use crate::directory::{self, Duty, MAX_FOUNDERS, Newcomer, NodeLife, NodeRow, Sighting, key};
 use crate::limits::MAX_ADDRESS_BYTES;
 
-pub(super) fn found(store: &mut Store, founders: Vec<Newcomer>) -> Ruled {
+pub(super) fn found(store: &mut Store, founders: Vec<(Newcomer, NodeLife)>) -> Ruled {
     if directory::is_founded(store.tables()) {
         return Ok(());
     }
@@ -16,8 +16,8 @@ pub(super) fn found(store: &mut Store, founders: Vec<Newcomer>) -> Ruled {
         .map(NodeId)
         .take(founders.len())
         .collect();
-    for (&id, founder) in ids.iter().zip(founders) {
-        list(store, id, founder)?;
+    for (&node, (founder, life)) in ids.iter().zip(founders) {
+        list(store, NodeLife { node, ..life }, founder)?;
     }
     worlds::place(store, WorldId::DIRECTORY, ids)
 }
@@ -46,7 +46,11 @@ pub(super) fn join(store: &mut Store, newcomer: Newcomer) -> Ruled {
 
     let id = NodeId(store.tables().counter(NODES).max(MAX_FOUNDERS) + 1);
     let duty = newcomer.duty;
-    list(store, id, newcomer)?;
+    let unseen = NodeLife {
+        node: id,
+        ..NodeLife::default()
+    };
+    list(store, unseen, newcomer)?;
     if duty == Duty::ReadsEveryWorld {
         for world in directory::worlds(store.tables()).collect::<Vec<_>>() {
             copies::add(store, (world.id, id))?;
@@ -55,14 +59,18 @@ pub(super) fn join(store: &mut Store, newcomer: Newcomer) -> Ruled {
     Ok(())
 }
 
-fn list(store: &mut Store, id: NodeId, newcomer: Newcomer) -> Ruled {
+fn list(store: &mut Store, life: NodeLife, newcomer: Newcomer) -> Ruled {
     let row = NodeRow {
-        id,
+        id: life.node,
         name: newcomer.name,
         url: newcomer.url,
         peer: newcomer.peer,
         duty: newcomer.duty,
-        ..NodeRow::default()
+        sighting: Sighting {
+            life,
+            ..Sighting::default()
+        },
+        is_draining: false,
     };
     store.insert(NODES, &row.to_packed())?;
     Ok(())

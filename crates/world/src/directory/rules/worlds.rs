@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 
 use reprise_store::{Store, Tables};
 use reprise_types::probe::planted;
-use reprise_types::roster::Roster;
-use reprise_types::{BootId, Data, NodeId, WorldId};
+use reprise_types::{Data, NodeId, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies};
 use crate::directory::chart::Chart;
-use crate::directory::schema::{BURDENS, COPIES, PLACEMENTS, WORLDS};
+use crate::directory::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, WORLDS};
 use crate::directory::{
-    self, Burden, CopyRow, Duty, Placement, Seating, Weight, WorldRow, copy_key, key,
+    self, Burden, CopyRow, Deletion, Duty, Placement, Seating, Weight, WorldRow, copy_key, key,
 };
 
 /// Every world has as many voters as the cluster had founders.
@@ -21,10 +20,7 @@ pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
     seats.ok_or_else(|| Refusal("the cluster is still being founded".into()))
 }
 
-pub(super) fn create(
-    store: &mut Store,
-    (name, mut boots): (String, Vec<BootId>),
-) -> Ruled<WorldId> {
+pub(super) fn create(store: &mut Store, (name, nonce): (String, u64)) -> Ruled<WorldId> {
     check_name("world", &name)?;
     let tables = store.tables();
     if let Some(world) = directory::find(tables, &name) {
@@ -32,12 +28,16 @@ pub(super) fn create(
     }
     let voters = Chart::of(tables).voters_for_new_world(seats(tables)?);
     let rows = voters.iter().filter_map(|&it| directory::node(tables, it));
-    boots.extend(rows.map(|row| row.sighting.boot));
-    boots.sort_unstable();
-    boots.dedup();
+    let founders = rows.map(|row| row.sighting.life).collect();
 
     let id = WorldId(tables.counter(WORLDS) + 1);
-    store.insert(WORLDS, &WorldRow { id, name, boots }.to_packed())?;
+    let row = WorldRow {
+        id,
+        name,
+        nonce,
+        founders,
+    };
+    store.insert(WORLDS, &row.to_packed())?;
     place(store, id, voters)?;
 
     let nodes = directory::nodes(store.tables());
@@ -51,7 +51,10 @@ pub(super) fn create(
 pub(super) fn place(store: &mut Store, world: WorldId, voters: Vec<NodeId>) -> Ruled {
     let placement = Placement {
         world,
-        seating: Roster::founding(voters.iter().copied()).into(),
+        seating: Seating {
+            voters: voters.clone(),
+            ..Seating::default()
+        },
         goal: voters,
         ..Placement::default()
     };
@@ -62,6 +65,7 @@ pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {
     if !store.delete(WORLDS, &key(&world.0)) {
         return Ok(());
     }
+    store.insert(DELETIONS, &Deletion { world }.to_packed())?;
     take(store, world)?;
     for copy in directory::copies_of(store.tables(), world) {
         store.delete(COPIES, &copy_key(world, copy.node));
@@ -88,9 +92,7 @@ pub(super) fn order(store: &mut Store, (world, order, goal): (WorldId, u64, Vec<
 
 pub(super) fn seat(store: &mut Store, (world, seating): (WorldId, Seating)) -> Ruled {
     match directory::placement(store.tables(), world) {
-        Some(old) if seating.version > old.seating.version => {
-            put(store, &Placement { seating, ..old })
-        }
+        Some(old) if seating.at() > old.seating.at() => put(store, &Placement { seating, ..old }),
         _ => Ok(()),
     }
 }

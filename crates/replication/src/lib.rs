@@ -1,0 +1,3 @@
+//! A log on three disks.
+
+pub mod rules;

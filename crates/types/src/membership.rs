@@ -1,0 +1,170 @@
+//! Who votes in a world.
+//!
+//! Raft assumes that a voter never forgets. A machine can, so a voter is not a machine but a [`Life`]:
+//! one copy, for as long as it can prove that it has forgotten nothing. `docs/REPLICATION.md` has the
+//! protocol.
+
+use serde::{Deserialize, Serialize};
+
+use crate::input::{Batch, Check};
+use crate::{Bytes, DiskId, Epoch, LogIndex, NodeId, Timestamp, wire};
+
+/// The most seats that a world has.
+pub const MAX_SEATS: usize = 3;
+
+/// Names a log entry. Of two logs, the one whose last entry is greater is the more up to date.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct EntryId {
+    /// The epoch of the primary that made it.
+    pub epoch: Epoch,
+    /// Its place in the log.
+    pub index: LogIndex,
+}
+
+/// One copy of a world, from one reboot of its machine to the next.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Life {
+    /// The node that it runs on.
+    pub node: NodeId,
+    /// Drawn again whenever the node finds its log empty, old or damaged.
+    pub disk: DiskId,
+    /// Drawn again whenever the node cannot prove that it has forgotten nothing, as after a reboot.
+    pub nonce: u64,
+    /// How often this disk has lost its copy of the world, or dropped it.
+    pub incarnation: u32,
+}
+
+impl Life {
+    /// The seat of a founder that no one has met yet. Any life of that node may stand in for it.
+    pub fn unknown(node: NodeId) -> Self {
+        Self {
+            node,
+            nonce: node.0,
+            ..Self::default()
+        }
+    }
+
+    /// Its id in Raft, which is never 0.
+    pub fn id(self) -> u64 {
+        self.nonce.wrapping_add(self.incarnation.into()).max(1)
+    }
+
+    /// Whether it goes on from the log of an `earlier` life, with no loss that anyone has noticed.
+    pub fn continues(self, earlier: Self) -> bool {
+        let is_same_copy = (self.disk, self.incarnation) == (earlier.disk, earlier.incarnation);
+        self.node == earlier.node && (is_same_copy || earlier == Self::unknown(self.node))
+    }
+}
+
+/// Up to [`MAX_SEATS`] lives, each of another node.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Seats([Option<Life>; MAX_SEATS]);
+
+impl Seats {
+    /// In the order that they were given.
+    pub fn lives(&self) -> impl Iterator<Item = Life> + Clone + use<> {
+        self.0.into_iter().flatten()
+    }
+
+    /// Their nodes.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        self.lives().map(|life| life.node)
+    }
+
+    /// The life that has a node's seat.
+    pub fn of(&self, node: NodeId) -> Option<Life> {
+        self.lives().find(|life| life.node == node)
+    }
+
+    /// How many there are.
+    pub fn len(&self) -> usize {
+        self.lives().count()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The fewest that are more than half.
+    pub fn majority(&self) -> usize {
+        self.len() / 2 + 1
+    }
+}
+
+impl FromIterator<Life> for Seats {
+    fn from_iter<Lives: IntoIterator<Item = Life>>(lives: Lives) -> Self {
+        let mut lives = lives.into_iter().fuse();
+        Self([(); MAX_SEATS].map(|()| lives.next()))
+    }
+}
+
+/// A world's voters. It is an entry in the world's own log, and takes effect once it is committed.
+///
+/// The default has no voters, and is what a copy has before it knows of any.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Configuration {
+    /// The entry that holds it. A world's founding configuration comes before its log, at 0.
+    pub at: EntryId,
+    /// The last of the directory's orders that has been carried out. No earlier one will be.
+    pub order: u64,
+    /// Who votes.
+    pub voters: Seats,
+    /// Who voted before, while the configuration is joint: a decision then needs a quorum of both.
+    pub outgoing: Seats,
+}
+
+impl Configuration {
+    /// A world's first.
+    pub fn founding(voters: impl IntoIterator<Item = Life>) -> Self {
+        Self {
+            voters: voters.into_iter().collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Whether a change is under way.
+    pub fn is_joint(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
+    /// Every life that has a seat. One that has a seat in both halves comes twice.
+    pub fn lives(&self) -> impl Iterator<Item = Life> + Clone + use<> {
+        self.voters.lives().chain(self.outgoing.lives())
+    }
+
+    /// Every node that has a seat, once each.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        let voters = self.voters;
+        let leavers = (self.outgoing.nodes()).filter(move |&node| voters.of(node).is_none());
+        voters.nodes().chain(leavers)
+    }
+
+    /// Whether some life of a node has a seat.
+    pub fn names(&self, node: NodeId) -> bool {
+        self.lives().any(|life| life.node == node)
+    }
+
+    /// As a log entry: a batch with no inputs, so that whatever reads a log can read this too.
+    pub fn to_entry(&self) -> Bytes {
+        let mut batch = Batch::new(Timestamp::default(), [0; 16], Vec::new());
+        batch.checks.push(Check::Configuration(Box::new(*self)));
+        wire::encode(&batch).into()
+    }
+
+    /// The configuration in a log entry, if it is one.
+    pub fn from_entry(data: &[u8]) -> Option<Self> {
+        match &Batch::peek_checks(data)[..] {
+            [Check::Configuration(configuration)] => Some(**configuration),
+            _ => None,
+        }
+    }
+}
