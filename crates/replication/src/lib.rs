@@ -1,3 +1,38 @@
-//! A log on three disks.
+//! A log on three disks. `docs/REPLICATION.md` has the protocol and the reasons why it is safe.
+//!
+//! A [`Group`] is one copy's part in one world's Raft group. The crate owns the entries, elections,
+//! who votes, and recovery. It must not know what an entry means, how a snapshot travels, or where a
+//! world ought to live. It does no I/O, but asks a [`Host`].
+//!
+//! Raft itself is the `raft` crate, and its ids are [lives](reprise_types::membership::Life). All that
+//! we add to its safety argument is in [`rules`].
+//!
+//! # Where the `raft` crate is not used as its authors meant
+//!
+//! | | What we do | Why | Where |
+//! |---|---|---|---|
+//! | 1 | Lower an acknowledgement to what the primary has flushed, and repeat it after the flush | Promise 1: two replicas must not commit without the primary's disk | `primary.rs` |
+//! | 2 | Declare a candidate elected, or an entry committed, on the word of stand-ins | The crate counts only seated lives, and a power cut leaves none | `recovery.rs` |
+//! | 3 | Start Raft again from a snapshot that the copy has fetched, and tell a replica where the primary's log begins with an empty append | A snapshot is gigabytes, and may come from any peer | `group.rs` |
+//! | 4 | Keep learners out of the log | Stand-ins must be sent entries when nothing can be committed, and every node is a learner of the directory | `membership.rs` |
+//! | 5 | Never tick: campaign, step down and send heartbeats by what the node knows of its peers | An idle world must cost no messages | `election.rs`, `primary.rs` |
+//! | 6 | Tell a successor to stand once it really has the log | Under 1, a primary whose disk has stalled never seems to have a successor | `transfer.rs` |
 
+mod block_queue;
+mod election;
+mod group;
+mod host;
+mod log;
+mod membership;
+mod message;
+mod primary;
+mod recovery;
 pub mod rules;
+mod storage;
+mod transfer;
+
+pub use group::{Group, Need};
+pub use host::{Host, Settings};
+pub use log::Log;
+pub use message::Message;
+pub use recovery::Obstacle;

@@ -7,12 +7,12 @@ use std::collections::VecDeque;
 use std::ops::{Index, Range};
 
 /// Every block but the first and the last holds exactly `BLOCK` items, and none is empty.
-pub(super) struct Reel<T, const BLOCK: usize> {
+pub(crate) struct BlockQueue<T, const BLOCK: usize> {
     blocks: VecDeque<VecDeque<T>>,
     len: usize,
 }
 
-impl<T, const BLOCK: usize> Default for Reel<T, BLOCK> {
+impl<T, const BLOCK: usize> Default for BlockQueue<T, BLOCK> {
     fn default() -> Self {
         Self {
             blocks: VecDeque::new(),
@@ -21,20 +21,20 @@ impl<T, const BLOCK: usize> Default for Reel<T, BLOCK> {
     }
 }
 
-impl<T, const BLOCK: usize> Reel<T, BLOCK> {
-    pub(super) fn len(&self) -> usize {
+impl<T, const BLOCK: usize> BlockQueue<T, BLOCK> {
+    pub(crate) fn len(&self) -> usize {
         self.len
     }
 
-    pub(super) fn back(&self) -> Option<&T> {
+    pub(crate) fn back(&self) -> Option<&T> {
         self.blocks.back()?.back()
     }
 
-    pub(super) fn range(&self, places: Range<usize>) -> impl DoubleEndedIterator<Item = &T> {
+    pub(crate) fn range(&self, places: Range<usize>) -> impl DoubleEndedIterator<Item = &T> {
         places.map(|place| &self[place])
     }
 
-    pub(super) fn push_front(&mut self, item: T) {
+    pub(crate) fn push_front(&mut self, item: T) {
         match self.blocks.front_mut().filter(|it| it.len() < BLOCK) {
             Some(block) => block.push_front(item),
             None => self.blocks.push_front([item].into()),
@@ -42,7 +42,7 @@ impl<T, const BLOCK: usize> Reel<T, BLOCK> {
         self.len += 1;
     }
 
-    pub(super) fn extend(&mut self, items: impl IntoIterator<Item = T>) {
+    pub(crate) fn extend(&mut self, items: impl IntoIterator<Item = T>) {
         for item in items {
             match self.blocks.back_mut().filter(|it| it.len() < BLOCK) {
                 Some(block) => block.push_back(item),
@@ -53,7 +53,7 @@ impl<T, const BLOCK: usize> Reel<T, BLOCK> {
     }
 
     /// Drops the first `count`, of which there must be that many.
-    pub(super) fn drop_front(&mut self, count: usize) {
+    pub(crate) fn drop_front(&mut self, count: usize) {
         for _ in 0..count {
             self.blocks[0].pop_front();
             self.blocks.pop_front_if(|block| block.is_empty());
@@ -61,7 +61,7 @@ impl<T, const BLOCK: usize> Reel<T, BLOCK> {
         self.len -= count;
     }
 
-    pub(super) fn truncate(&mut self, kept: usize) {
+    pub(crate) fn truncate(&mut self, kept: usize) {
         while self.len > kept {
             self.blocks.back_mut().and_then(VecDeque::pop_back);
             self.blocks.pop_back_if(|block| block.is_empty());
@@ -70,15 +70,15 @@ impl<T, const BLOCK: usize> Reel<T, BLOCK> {
     }
 }
 
-impl<T, const BLOCK: usize> FromIterator<T> for Reel<T, BLOCK> {
+impl<T, const BLOCK: usize> FromIterator<T> for BlockQueue<T, BLOCK> {
     fn from_iter<Items: IntoIterator<Item = T>>(items: Items) -> Self {
-        let mut reel = Self::default();
-        reel.extend(items);
-        reel
+        let mut queue = Self::default();
+        queue.extend(items);
+        queue
     }
 }
 
-impl<T, const BLOCK: usize> Index<usize> for Reel<T, BLOCK> {
+impl<T, const BLOCK: usize> Index<usize> for BlockQueue<T, BLOCK> {
     type Output = T;
 
     fn index(&self, place: usize) -> &T {
@@ -96,31 +96,31 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reel_holds_what_a_plain_queue_would() {
+    fn it_holds_what_a_plain_queue_would() {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        let (mut reel, mut plain) = (Reel::<u32, 4>::default(), VecDeque::new());
+        let (mut queue, mut plain) = (BlockQueue::<u32, 4>::default(), VecDeque::new());
         for item in (0..100_000).step_by(10) {
             let some = random.random_range(0..=plain.len().min(9));
             match random.random_range(0..4) {
                 0 => {
-                    reel.push_front(item);
+                    queue.push_front(item);
                     plain.push_front(item);
                 }
                 1 => {
-                    reel.extend(item..item + 6);
+                    queue.extend(item..item + 6);
                     plain.extend(item..item + 6);
                 }
                 2 => {
-                    reel.drop_front(some);
+                    queue.drop_front(some);
                     plain.drain(..some);
                 }
                 _ => {
-                    reel.truncate(plain.len() - some);
+                    queue.truncate(plain.len() - some);
                     plain.truncate(plain.len() - some);
                 }
             }
-            assert!(reel.range(0..reel.len()).eq(&plain));
-            assert_eq!(reel.back(), plain.back());
+            assert!(queue.range(0..queue.len()).eq(&plain));
+            assert_eq!(queue.back(), plain.back());
         }
     }
 }

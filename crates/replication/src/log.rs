@@ -1,56 +1,39 @@
 //! A copy's log as it is in memory: every entry since the last snapshot, flushed or not.
 
-use reprise_disk::snapshot::Label;
-use reprise_disk::{Entry, RecordBody};
-use reprise_types::roster::Roster;
-use reprise_types::{Epoch, LogIndex};
-use serde::{Deserialize, Serialize};
+use reprise_disk::Entry;
+use reprise_types::LogIndex;
+use reprise_types::membership::EntryId;
 
-use super::reel::Reel;
-use super::rosters::Rosters;
-use super::turn::Turn;
-use crate::limits::ENTRIES_PER_BLOCK;
+use crate::block_queue::BlockQueue;
 
-/// Names an entry. Of two logs, the one whose last entry is greater is the better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Tip {
-    pub epoch: Epoch,
-    pub index: LogIndex,
-}
+/// The most entries that are ever moved to make room for one more.
+const ENTRIES_PER_BLOCK: usize = 1024;
 
-impl From<Label> for Tip {
-    fn from(Label { index, epoch, .. }: Label) -> Self {
-        Self { epoch, index }
-    }
-}
-
+/// The entries that follow a base.
 #[derive(Default)]
-pub(super) struct Entries {
-    base: Tip,
-    entries: Reel<Entry, ENTRIES_PER_BLOCK>,
+pub struct Log {
+    base: EntryId,
+    entries: BlockQueue<Entry, ENTRIES_PER_BLOCK>,
     bytes: u64,
-    rosters: Rosters,
 }
 
-impl Entries {
-    pub(super) fn new(base: Tip, entries: Vec<Entry>, committed: Roster) -> Self {
-        let mut rosters = Rosters::new(committed);
-        rosters.read(LogIndex(base.index.0 + 1), &entries);
+impl Log {
+    pub(crate) fn new(base: EntryId, entries: Vec<Entry>) -> Self {
         Self {
             base,
-            rosters,
             bytes: bytes_of(entries.iter()),
             entries: entries.into_iter().collect(),
         }
     }
 
     /// The entry before the first that is held.
-    pub(super) fn base(&self) -> Tip {
+    pub fn base(&self) -> EntryId {
         self.base
     }
 
-    pub(super) fn tip(&self) -> Tip {
-        Tip {
+    /// The last entry, or the base if there is none.
+    pub fn last(&self) -> EntryId {
+        EntryId {
             epoch: self
                 .entries
                 .back()
@@ -59,25 +42,27 @@ impl Entries {
         }
     }
 
-    pub(super) fn at(&self, index: LogIndex) -> Option<Tip> {
+    /// The entry at an index, from the base on.
+    pub fn at(&self, index: LogIndex) -> Option<EntryId> {
         let epoch = match self.count_through(index)? {
             0 => self.base.epoch,
             count => self.entries[count - 1].epoch,
         };
-        Some(Tip { epoch, index })
+        Some(EntryId { epoch, index })
     }
 
-    pub(super) fn contains(&self, tip: Tip) -> bool {
-        self.at(tip.index) == Some(tip)
+    /// Whether it has that very entry, or has it as its base.
+    pub fn contains(&self, entry: EntryId) -> bool {
+        self.at(entry.index) == Some(entry)
     }
 
     /// Whether it holds, or has trimmed, an entry that is known to be committed.
-    pub(super) fn reaches(&self, committed: Tip) -> bool {
+    pub fn reaches(&self, committed: EntryId) -> bool {
         self.contains(committed) || self.base.index > committed.index
     }
 
     /// The entries in `(after, through]`, cut short once they pass `max_bytes`.
-    pub(super) fn between(
+    pub fn between(
         &self,
         after: LogIndex,
         through: LogIndex,
@@ -91,7 +76,7 @@ impl Entries {
     }
 
     /// The last entries up to `through`, about `max_bytes` of them, and the one before those.
-    pub(super) fn ending_at(&self, through: Tip, max_bytes: usize) -> Option<(Tip, Vec<Entry>)> {
+    pub fn ending_at(&self, through: EntryId, max_bytes: usize) -> Option<(EntryId, Vec<Entry>)> {
         self.contains(through).then_some(())?;
         let end = self.count_through(through.index)?;
         let count = fitting(self.entries.range(0..end).rev(), max_bytes).count();
@@ -101,8 +86,8 @@ impl Entries {
     }
 
     /// Puts back the entries that follow `after`, if they end at the base. Says whether they do.
-    pub(super) fn prepend(&mut self, after: Tip, entries: &[Entry]) -> bool {
-        let last = entries.last().map(|last| Tip {
+    pub(crate) fn prepend(&mut self, after: EntryId, entries: &[Entry]) -> bool {
+        let last = entries.last().map(|last| EntryId {
             epoch: last.epoch,
             index: LogIndex(after.index.0.saturating_add(entries.len() as u64)),
         });
@@ -116,18 +101,17 @@ impl Entries {
     }
 
     /// Replaces everything from `first` on.
-    pub(super) fn replace(&mut self, first: LogIndex, entries: &[Entry]) {
+    pub(crate) fn replace(&mut self, first: LogIndex, entries: &[Entry]) {
         let kept = self.count_through(LogIndex(first.0 - 1));
         let kept = kept.expect("a log has no gaps");
         let replaced = self.entries.range(kept..self.entries.len());
         self.bytes = self.bytes + bytes_of(entries.iter()) - bytes_of(replaced);
-        self.rosters.read(first, entries);
         self.entries.truncate(kept);
         self.entries.extend(entries.iter().cloned());
     }
 
     /// Drops the entries up to `through`, which becomes the base.
-    pub(super) fn trim(&mut self, through: LogIndex) -> Tip {
+    pub(crate) fn trim(&mut self, through: LogIndex) -> EntryId {
         let count = self
             .count_through(through)
             .expect("only what is held is trimmed");
@@ -137,31 +121,9 @@ impl Entries {
         self.base
     }
 
-    pub(super) fn bytes(&self) -> u64 {
+    /// The size of the entries' data.
+    pub fn bytes(&self) -> u64 {
         self.bytes
-    }
-
-    /// The one in force.
-    pub(super) fn roster(&self) -> Roster {
-        self.rosters.in_force()
-    }
-
-    pub(super) fn committed_roster(&self) -> Roster {
-        self.rosters.committed()
-    }
-
-    /// See [`Rosters::take_through`]. The result must be learned before its entry is trimmed.
-    pub(super) fn take_rosters_through(&mut self, commit: LogIndex) -> Option<Roster> {
-        self.rosters.take_through(commit)
-    }
-
-    /// Takes a roster that is committed, and returns whether it is news.
-    pub(super) fn learn(&mut self, roster: Roster, turn: &mut Turn<'_>) -> bool {
-        let is_news = self.rosters.learn(roster);
-        if is_news {
-            turn.write(RecordBody::Roster(roster));
-        }
-        is_news
     }
 
     fn count_through(&self, index: LogIndex) -> Option<usize> {

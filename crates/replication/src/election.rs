@@ -1,0 +1,192 @@
+//! Keeping a primary without a heartbeat for each world.
+//!
+//! A copy believes in its primary for as long as the link to that node is up, the same process is at
+//! the other end, and it has not said [`Hello`], which no primary does. While it believes, it ignores
+//! candidates. Once it does not, it says hello and campaigns until it hears from a primary. None of
+//! this bears on safety.
+
+use std::time::Duration;
+
+use raft::INVALID_ID;
+use raft::eraftpb::{self, MessageType};
+use reprise_types::probe::reached;
+use reprise_types::{Epoch, Moment, NodeId};
+
+use crate::message::{Body, Hello};
+use crate::{Group, Host};
+
+/// How many retries longer a copy that would rather not lead waits for another to stand. It must stand
+/// in the end, since its log may be the only one that can win.
+const RELUCTANCE: u32 = 10;
+/// However many elections have failed, the next waits no longer than this.
+const MAX_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Election {
+    /// When to campaign next. `None` while there is a primary.
+    campaign_at: Option<Moment>,
+    /// When to say hello next. `None` once the primary has been heard from.
+    hello_at: Option<Moment>,
+    /// The epoch at the last turn, and how many have passed since one had a primary.
+    epoch: Epoch,
+    failures: u32,
+    is_reluctant: bool,
+    /// Whether this copy was the primary at the last turn.
+    has_led: bool,
+}
+
+impl Election {
+    pub(crate) fn on_primary_heard(&mut self) {
+        self.hello_at = None;
+    }
+}
+
+impl Group {
+    /// Campaigns, steps down or hands over, as need be. `is_willing` says whether this copy would make a
+    /// good primary.
+    pub fn keep_a_primary(&mut self, is_willing: bool, host: &mut impl Host) {
+        let was_reluctant = std::mem::replace(&mut self.election.is_reluctant, !is_willing);
+        if was_reluctant && is_willing && self.election.failures == 0 {
+            // Its turn was put off for a reason that has passed, as when a new copy gets its state.
+            self.election.campaign_at = None;
+        }
+
+        let is_lost = match self.primary() {
+            Some(_) if self.is_primary() => !self.could_lead(host),
+            Some(primary) => !host.is_up(primary),
+            None => self.raft.raft.leader_id != INVALID_ID,
+        };
+        if is_lost {
+            reached("replication: the primary is out of reach");
+            self.disbelieve();
+        }
+
+        self.say_hello(host);
+        match self.primary() {
+            None => self.seek_primary(host),
+            Some(_) => (self.election.campaign_at, self.election.failures) = (None, 0),
+        }
+        if self.is_primary() && !is_willing {
+            self.transfer(None, host);
+        }
+        self.election.epoch = self.epoch();
+    }
+
+    /// Some of a node's messages have been lost. One of them may have said that it no longer leads.
+    pub fn on_messages_lost(&mut self, node: NodeId, host: &impl Host) {
+        if self.primary() == Some(node) {
+            self.election.hello_at.get_or_insert(host.now());
+        }
+    }
+
+    fn say_hello(&mut self, host: &mut impl Host) {
+        let is_primary = self.is_primary();
+        if std::mem::replace(&mut self.election.has_led, is_primary) && !is_primary {
+            // A copy that cannot hear the next primary would go on believing in this one.
+            let followers: Vec<_> = self.copies().collect();
+            (followers.into_iter()).for_each(|node| self.introduce_to(node, host));
+        }
+
+        let due = match self.primary() {
+            Some(_) if is_primary => return self.election.hello_at = None,
+            Some(_) => self.election.hello_at,
+            None => self.election.hello_at.or(Some(host.now())),
+        };
+        if !due.is_some_and(|due| host.has_come(due)) {
+            return;
+        }
+        let mut nodes = Vec::from_iter(self.primary());
+        if nodes.is_empty() {
+            nodes.extend(self.configuration.nodes().chain(host.likely_voters()));
+            nodes.sort_unstable();
+            nodes.dedup();
+        }
+        (nodes.into_iter()).for_each(|node| self.introduce_to(node, host));
+        self.election.hello_at = Some(host.wake_after(self.settings.retry));
+    }
+
+    /// Tells a node's copy who this one is, and whether it leads.
+    pub fn introduce_to(&mut self, node: NodeId, host: &mut impl Host) {
+        if self.is_primary() {
+            self.admit_learners();
+            self.sparing_learners(Some(node), |group| group.raft.ping());
+        } else if node != self.life.node {
+            let commit = self.log().at(self.commit());
+            let hello = Hello {
+                primary: self.primary(),
+                commit: commit.expect("what is committed is in the log"),
+                accepts_loss: self.accepts_loss().then(|| self.epoch()),
+            };
+            self.send(node, Body::Hello(hello), host);
+        }
+    }
+
+    pub(crate) fn on_hello(&mut self, from: NodeId, hello: Hello, host: &mut impl Host) {
+        if self.primary() == Some(from) {
+            reached("replication: the primary has resigned");
+            self.disbelieve();
+        }
+        self.learn_from(&hello);
+        if self.is_primary() || hello.primary == Some(self.life.node) {
+            self.introduce_to(from, host);
+        }
+    }
+
+    fn seek_primary(&mut self, host: &mut impl Host) {
+        // A vote needs a flush at each end, which may take any time. So the wait starts again at each new
+        // epoch and after our own flush, and grows while epochs pass without a winner.
+        let is_new_epoch = self.election.epoch != self.epoch() && self.election.epoch != Epoch(0);
+        self.election.failures += u32::from(is_new_epoch);
+        let is_voting = self.election.campaign_at.is_some() && !self.has_flushed_hard_state(host);
+        if is_new_epoch || is_voting {
+            self.election.campaign_at = Some(host.now() + self.patience(host));
+        }
+
+        let first = host.now() + self.head_start(host);
+        let campaign_at = *self.election.campaign_at.get_or_insert(first);
+        if !host.has_come(campaign_at) || self.awaits_flush() {
+            return;
+        }
+        if self.could_lead(host) {
+            self.campaign();
+        }
+        let patience = self.patience(host);
+        self.election.campaign_at = Some(host.wake_after(patience));
+    }
+
+    /// How long to leave the first try to others. The voters take turns by world, which spreads the
+    /// primaries and avoids most split votes.
+    fn head_start(&self, host: &impl Host) -> Duration {
+        let voters = self.configuration.nodes().filter(|&it| host.is_up(it));
+        let place = voters.clone().position(|voter| voter == self.life.node);
+        let rank = place.map_or(0, |place| {
+            (place as u64 + self.settings.rotation) % voters.count() as u64
+        });
+        self.settings.retry * rank as u32 / 4 + self.reluctance()
+    }
+
+    fn patience(&self, host: &mut impl Host) -> Duration {
+        let wait = self.settings.retry * (1 << self.election.failures.min(8));
+        host.jitter(wait.min(MAX_PATIENCE)) + self.reluctance()
+    }
+
+    fn reluctance(&self) -> Duration {
+        self.settings.retry * RELUCTANCE * u32::from(self.election.is_reluctant)
+    }
+
+    /// Steps down, or stops following.
+    pub(crate) fn disbelieve(&mut self) {
+        let raft = &mut self.raft.raft;
+        raft.become_follower(raft.term, INVALID_ID);
+    }
+
+    /// Whether a message should reach Raft.
+    pub(crate) fn heeds(&self, message: &eraftpb::Message) -> bool {
+        let is_timely = match message.msg_type {
+            MessageType::MsgRequestPreVote => self.primary().is_none(),
+            MessageType::MsgTimeoutNow => !self.election.is_reluctant,
+            _ => true,
+        };
+        is_timely && self.is_safe_to_heed(message)
+    }
+}

@@ -1,0 +1,72 @@
+//! What a group needs from the node that it runs on.
+
+use std::time::Duration;
+
+use reprise_disk::RecordBody;
+use reprise_types::{DiskId, Moment, NodeId};
+
+use crate::Message;
+
+/// Intervals and sizes. None of them bears on safety.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How long to wait for a peer's answer before asking again.
+    pub retry: Duration,
+    /// How long a transfer of leadership may take.
+    pub transfer_timeout: Duration,
+    /// About the most bytes of entries in one message.
+    pub message_bytes: usize,
+    /// How many messages of entries a replica may owe an answer for.
+    pub messages_in_flight: usize,
+    /// A primary logs nothing more while this much is uncommitted.
+    pub uncommitted_bytes: usize,
+    /// Decides which voter stands first. It differs between worlds, to spread their primaries.
+    pub rotation: u64,
+}
+
+/// The node, as one of its groups sees it. Nothing here blocks.
+pub trait Host {
+    /// By a clock that never goes back.
+    fn now(&self) -> Moment;
+    /// Has [`Group::advance`](crate::Group::advance) called again by then.
+    fn wake_at(&mut self, moment: Moment);
+    /// Between `wait` and half as much again, at random.
+    fn jitter(&mut self, wait: Duration) -> Duration;
+
+    /// Logs a record, and returns the number of the write that will hold it. Writes count up from 1,
+    /// and each is durable wholly or not at all.
+    fn write(&mut self, record: RecordBody) -> u64;
+    /// Whether a write, and every one before it, is durable.
+    fn is_flushed(&self, write: u64) -> bool;
+    /// Whether the disk owes so much that it should be given no more entries.
+    fn is_disk_backlogged(&self) -> bool;
+    /// Whether the disk is far behind a peer's.
+    fn is_disk_stalled(&self) -> bool;
+
+    /// Sends a message to a node's copy. Messages keep their order, but may be lost.
+    fn send(&mut self, node: NodeId, message: Message);
+    /// Whether this node and that one hear each other. A node hears itself.
+    fn is_up(&self, node: NodeId) -> bool;
+    /// Whether a peer is up, and fit to take on a primary's work.
+    fn is_willing_to_lead(&self, node: NodeId) -> bool;
+    /// Where else to look for a primary, since a copy that has been away has an old configuration.
+    fn likely_voters(&self) -> Vec<NodeId>;
+    /// The disks that an operator has declared gone for good.
+    fn lost_disks(&self) -> &[DiskId];
+
+    /// Whether `moment` has come. If it has not, the group is woken when it does.
+    fn has_come(&mut self, moment: Moment) -> bool {
+        let has_come = moment <= self.now();
+        if !has_come {
+            self.wake_at(moment);
+        }
+        has_come
+    }
+
+    /// Has the group woken after `wait`, and returns when that is.
+    fn wake_after(&mut self, wait: Duration) -> Moment {
+        let moment = self.now() + wait;
+        self.wake_at(moment);
+        moment
+    }
+}

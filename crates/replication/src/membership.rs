@@ -1,0 +1,290 @@
+//! Who votes, and who else is sent the log.
+//!
+//! A new life starts as a learner, whether its node has rebooted or is new to the world. Once it has
+//! caught up, the primary seats it by an ordinary joint change: one entry for the old and new seats
+//! together, and another for the new alone. Each takes effect when it is applied.
+
+use std::collections::BTreeSet;
+
+use raft::eraftpb::{
+    self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+    EntryType,
+};
+use raft::{Changer, ProgressTracker};
+use reprise_disk::{RecordBody, WorldLog};
+use reprise_types::membership::{Configuration, EntryId, Life, Seats};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{LogIndex, NodeId};
+
+use crate::primary::Follower;
+use crate::{Group, Host, rules};
+
+impl Group {
+    /// The one in force: the last that this copy has applied.
+    pub fn configuration(&self) -> &Configuration {
+        &self.configuration
+    }
+
+    /// Whether another life has this node's seat, in either half of the configuration.
+    pub fn is_stand_in(&self) -> bool {
+        let mut seats = self.configuration.lives();
+        seats.any(|seat| seat.node == self.life.node && seat != self.life)
+    }
+
+    /// The nodes that have a seat, and any other that has been heard from.
+    pub fn copies(&self) -> impl Iterator<Item = NodeId> {
+        let learners = self.peers.keys().copied();
+        (self.configuration.nodes()).chain(learners.filter(|&it| !self.configuration.names(it)))
+    }
+
+    /// A node has no copy any more, or has a new process, whose copy may have a new life.
+    pub fn forget(&mut self, node: NodeId) {
+        if self.primary() == Some(node) {
+            self.disbelieve();
+        }
+        self.leadership.has_admitted_all &= self.peers.remove(&node).is_none();
+    }
+
+    pub(crate) fn meet(&mut self, life: Life) {
+        self.leadership.has_admitted_all &= self.peers.insert(life.node, life) == Some(life);
+    }
+
+    /// A node's present life, which is taken to be the seated one until another is heard from.
+    pub(crate) fn life_of(&self, node: NodeId) -> Option<Life> {
+        let known = (node == self.life.node).then_some(self.life);
+        let known = known.or_else(|| self.peers.get(&node).copied());
+        known.or_else(|| self.configuration.lives().find(|it| it.node == node))
+    }
+
+    /// The life that has an id in Raft.
+    pub(crate) fn find(&self, id: u64) -> Option<Life> {
+        let others = self
+            .configuration
+            .lives()
+            .chain(self.peers.values().copied());
+        [self.life]
+            .into_iter()
+            .chain(others)
+            .find(|it| it.id() == id)
+    }
+
+    pub(crate) fn is_voter(&self, id: u64) -> bool {
+        self.configuration.lives().any(|it| it.id() == id)
+    }
+
+    /// Has the primary send its log to every life that it has heard from.
+    pub(crate) fn admit_learners(&mut self) {
+        if std::mem::replace(&mut self.leadership().has_admitted_all, true) {
+            return;
+        }
+        self.track_copies();
+        let (target, tracked) = (self.last_index(), self.raft.raft.prs());
+        let followers = &mut self.leadership.followers;
+        followers.retain(|&id, _| tracked.get(id).is_some());
+        for (&id, _) in tracked.iter().filter(|(id, _)| **id != self.life.id()) {
+            let flushed = LogIndex(0);
+            followers.entry(id).or_insert(Follower { flushed, target });
+        }
+    }
+
+    /// Gives Raft the configuration, with this life and those that have been heard from as learners. The
+    /// crate changes no learner while it is joint, so its record is built afresh.
+    pub(crate) fn track_copies(&mut self) {
+        let lives = self.peers.values().chain([&self.life]).map(|it| it.id());
+        let learners: BTreeSet<_> = lives.filter(|&id| !self.is_voter(id)).collect();
+        let next = self.last_index().0 + 1;
+        let mut tracker = tracker(&self.configuration, learners, next, &self.raft.raft);
+
+        let raft = &mut self.raft.raft;
+        for (&id, progress) in tracker.iter_mut() {
+            if let Some(known) = raft.mut_prs().get_mut(id) {
+                std::mem::swap(progress, known);
+            }
+        }
+        *raft.mut_prs() = tracker;
+        raft.post_conf_change();
+    }
+
+    /// The configuration, if this is the primary and no change is under way. A majority then knows that it
+    /// is committed, so a node that it left out may drop its copy.
+    pub fn settled_configuration(&self) -> Option<&Configuration> {
+        let is_announced = self.commit() >= self.leadership.announcement;
+        (self.may_change() && is_announced && !self.configuration.is_joint())
+            .then_some(&self.configuration)
+    }
+
+    /// Begins to give the seats to `nodes`, if the configuration is [settled](Self::settled_configuration)
+    /// and every newcomer has caught up. Returns whether it has begun.
+    pub fn change_voters(&mut self, nodes: &[NodeId], order: u64, host: &impl Host) -> bool {
+        let seats = self.next_seats(nodes.iter().copied(), host);
+        let seats = seats.filter(|_| self.settled_configuration().is_some());
+        seats.is_some_and(|seats| self.propose_change(seats, self.configuration.voters, order))
+    }
+
+    /// Takes the primary's next step in a change, or begins one to seat the new life of a seated node.
+    pub(crate) fn continue_change(&mut self, host: &impl Host) {
+        if !self.may_change() {
+            return;
+        }
+        let Configuration { voters, order, .. } = self.configuration;
+        if self.configuration.is_joint() {
+            self.propose_change(voters, Seats::default(), order);
+        } else if self.last_index() < self.leadership.announcement {
+            self.propose(Vec::new());
+        } else if let Some(seats) = self.next_seats(voters.nodes(), host)
+            && (seats != voters || self.accepts_loss())
+        {
+            reached("replication: a new life is given its node's seat");
+            self.propose_change(seats, voters, order);
+        }
+    }
+
+    fn may_change(&self) -> bool {
+        let raft = &self.raft.raft;
+        self.takes_entries() && raft.commit_to_current_term() && !raft.has_pending_conf()
+    }
+
+    fn next_seats(&self, nodes: impl Iterator<Item = NodeId>, host: &impl Host) -> Option<Seats> {
+        let has_caught_up = |life: &Life| {
+            let follower = self.leadership.followers.get(&life.id());
+            *life == self.life
+                || follower.is_some_and(|it| it.flushed >= it.target)
+                || planted("vote-before-catching-up")
+        };
+        rules::next_seats(&self.configuration.voters, nodes, |node| {
+            self.life_of(node)
+                .filter(|life| host.is_up(node) && has_caught_up(life))
+        })
+    }
+
+    fn propose_change(&mut self, voters: Seats, outgoing: Seats, order: u64) -> bool {
+        let at = EntryId {
+            epoch: self.epoch(),
+            index: LogIndex(self.last_index().0 + 1),
+        };
+        let next = Configuration {
+            at,
+            order,
+            voters,
+            outgoing,
+        };
+        let context = next.to_entry().into();
+        self.raft
+            .propose_conf_change(context, conf_change(&next))
+            .is_ok()
+    }
+
+    /// Takes an entry that is committed and on this node's disk.
+    pub(crate) fn apply(&mut self, entry: &eraftpb::Entry, host: &mut impl Host) {
+        if entry.entry_type != EntryType::EntryConfChangeV2 {
+            return;
+        }
+        let next =
+            Configuration::from_entry(&entry.context).expect("that is what gave it its type");
+        // A log that was cut short by damage meets again those that it had applied.
+        if next.at <= self.configuration.at {
+            return;
+        }
+        let is_first_known = self.configuration.voters.is_empty();
+        self.configuration = next;
+        host.write(RecordBody::Configuration(Box::new(next)));
+        if is_first_known {
+            self.track_copies();
+        } else {
+            let applied = self.raft.apply_conf_change(&conf_change(&next));
+            applied.expect("each configuration follows from the one before");
+        }
+        self.on_configuration_applied();
+
+        self.leadership.announcement = LogIndex(self.last_index().0 + 1);
+        self.leadership.has_admitted_all = false;
+        if self.is_primary() && !next.names(self.life.node) {
+            reached("replication: a primary has given up its node's seat");
+            self.disbelieve();
+            host.wake_at(host.now());
+        }
+    }
+}
+
+/// The last configuration that a stored log shows to be committed, and how much of the log is.
+pub(crate) fn latest_committed(stored: &WorldLog) -> (Configuration, LogIndex) {
+    let last = LogIndex(stored.base.0.0 + stored.entries.len() as u64);
+    let commit = stored.commit.max(stored.configuration.at.index.min(last));
+    let committed = &stored.entries[..(commit.0 - stored.base.0.0) as usize];
+    let logged = committed
+        .iter()
+        .rev()
+        .find_map(|it| Configuration::from_entry(&it.data));
+    let later = logged.filter(|it| it.at > stored.configuration.at);
+    (later.unwrap_or(stored.configuration), commit)
+}
+
+pub(crate) fn conf_state(configuration: &Configuration) -> ConfState {
+    ConfState {
+        voters: configuration.voters.lives().map(Life::id).collect(),
+        voters_outgoing: configuration.outgoing.lives().map(Life::id).collect(),
+        ..Default::default()
+    }
+}
+
+/// The change that leads to a configuration. An outgoing life becomes a learner, so that it hears of it.
+fn conf_change(next: &Configuration) -> ConfChangeV2 {
+    if !next.is_joint() {
+        return ConfChangeV2::default();
+    }
+    let unseated = next
+        .outgoing
+        .lives()
+        .filter(|&it| next.voters.of(it.node) != Some(it));
+    let demotions = unseated.map(|it| change(ConfChangeType::AddLearnerNode, it.id()));
+    let promotions = next
+        .voters
+        .lives()
+        .map(|it| change(ConfChangeType::AddNode, it.id()));
+    ConfChangeV2 {
+        transition: ConfChangeTransition::Explicit,
+        changes: promotions.chain(demotions).collect(),
+        ..Default::default()
+    }
+}
+
+/// Raft's record of these copies, none of which is known to have any entry.
+fn tracker(
+    configuration: &Configuration,
+    learners: BTreeSet<u64>,
+    next: u64,
+    raft: &raft::Raft<impl raft::Storage>,
+) -> ProgressTracker {
+    let first = match configuration.is_joint() {
+        true => configuration.outgoing,
+        false => configuration.voters,
+    };
+    let voters = first
+        .lives()
+        .map(|it| vec![change(ConfChangeType::AddNode, it.id())]);
+    let learners = learners
+        .into_iter()
+        .map(|id| change(ConfChangeType::AddLearnerNode, id));
+
+    let mut tracker = ProgressTracker::new(raft.max_inflight);
+    for changes in voters.chain([learners.collect()]) {
+        let changed = Changer::new(&tracker).simple(&changes);
+        let (conf, changes) = changed.expect("one voter is added at a time");
+        tracker.apply_conf(conf, changes, next);
+    }
+    if configuration.is_joint() {
+        let changed =
+            Changer::new(&tracker).enter_joint(false, &conf_change(configuration).changes);
+        let (conf, changes) = changed.expect("it has a voter");
+        tracker.apply_conf(conf, changes, next);
+    }
+    tracker
+}
+
+fn change(change_type: ConfChangeType, node_id: u64) -> ConfChangeSingle {
+    ConfChangeSingle {
+        change_type,
+        node_id,
+        ..Default::default()
+    }
+}

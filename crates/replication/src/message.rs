@@ -1,0 +1,134 @@
+//! What the copies of a world say to each other about its log.
+
+use raft::eraftpb::{self, MessageType};
+use reprise_disk::Entry;
+use reprise_types::membership::{EntryId, Life};
+use reprise_types::{Bytes, Epoch, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{from_raft_entry, to_raft_entries};
+
+/// From one copy of a world to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) from: Life,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Raft(RaftMessage),
+    Hello(Hello),
+    /// The primary would have sent entries that it has trimmed. Its log goes on after `base`.
+    Trimmed {
+        epoch: Epoch,
+        base: EntryId,
+    },
+    /// Asks the primary to hand over, to this voter or to any.
+    Transfer(Option<NodeId>),
+}
+
+/// The sender exists, wants the log, and is not the primary.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    /// Whom it believes to be.
+    pub primary: Option<NodeId>,
+    /// The last entry that it knows to be committed.
+    pub commit: EntryId,
+    /// Its epoch, if an operator has told it to go on even if entries are missing.
+    pub accepts_loss: Option<Epoch>,
+}
+
+/// The parts of the `raft` crate's message that we use, so that its protobuf parser never sees bytes
+/// from outside.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    kind: u8,
+    to: u64,
+    term: u64,
+    log_term: u64,
+    index: u64,
+    commit: u64,
+    commit_term: u64,
+    reject_hint: Option<u64>,
+    context: Bytes,
+    entries: Vec<Entry>,
+}
+
+/// The kinds that cross between nodes, by their number on the wire.
+const KINDS: [MessageType; 11] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgTimeoutNow,
+    MessageType::MsgReadIndex,
+    MessageType::MsgReadIndexResp,
+];
+
+impl Message {
+    /// The epoch that its sender leads, if only a primary would send it.
+    pub fn leads(&self) -> Option<Epoch> {
+        match &self.body {
+            Body::Raft(message) => match KINDS.get(usize::from(message.kind))? {
+                MessageType::MsgAppend | MessageType::MsgHeartbeat => Some(Epoch(message.term)),
+                _ => None,
+            },
+            Body::Trimmed { epoch, .. } => Some(*epoch),
+            Body::Hello(_) | Body::Transfer(_) => None,
+        }
+    }
+
+    /// Who sent it.
+    pub fn sender(&self) -> Life {
+        self.from
+    }
+}
+
+impl RaftMessage {
+    pub(crate) fn new(message: eraftpb::Message) -> Self {
+        let kind = KINDS.iter().position(|&kind| kind == message.msg_type);
+        Self {
+            kind: kind.expect("Raft sends no other kind") as u8,
+            to: message.to,
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            reject_hint: message.reject.then_some(message.reject_hint),
+            entries: message.entries.iter().map(from_raft_entry).collect(),
+            context: message.context,
+        }
+    }
+
+    pub(crate) fn into_raft(self, from: Life) -> Option<eraftpb::Message> {
+        Some(eraftpb::Message {
+            msg_type: *KINDS.get(usize::from(self.kind))?,
+            from: from.id(),
+            to: self.to,
+            term: self.term,
+            log_term: self.log_term,
+            index: self.index,
+            commit: self.commit,
+            commit_term: self.commit_term,
+            reject: self.reject_hint.is_some(),
+            reject_hint: self.reject_hint.unwrap_or_default(),
+            context: self.context,
+            entries: to_raft_entries(self.index, self.entries.into_iter()).into(),
+            ..Default::default()
+        })
+    }
+}
+
+/// Such a request is for whichever life a node has. Any other message is for one life alone.
+pub(crate) fn asks_for_vote(message: &eraftpb::Message) -> bool {
+    matches!(
+        message.msg_type,
+        MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
+    )
+}

@@ -1,0 +1,180 @@
+//! What only the primary does: count acknowledgements, and see that every copy gets the log.
+//!
+//! Left alone, Raft would commit an entry that two replicas hold before the primary's own flush, against
+//! promise 1. So it never sees an acknowledgement for more than the primary has flushed: the rest is held
+//! back here until the flush catches up. The commit index is then right wherever it appears, and none of
+//! its many ways out needs a guard.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::{self, MessageType};
+use reprise_types::membership::Life;
+use reprise_types::probe::planted;
+use reprise_types::{Epoch, LogIndex, Moment, NodeId};
+
+use crate::message::Body;
+use crate::transfer::Transfers;
+use crate::{Group, Host};
+
+/// The messages of entries that may be on their way to a learner that is far behind.
+const CATCH_UP_MESSAGES: usize = 4;
+
+/// What the primary knows in one epoch.
+#[derive(Default)]
+pub(crate) struct Leadership {
+    epoch: Epoch,
+    /// By the id of each one's life.
+    pub followers: BTreeMap<u64, Follower>,
+    /// Whether Raft has been told of every life that has come or gone.
+    pub has_admitted_all: bool,
+    /// The first entry to be appended after the configuration was applied.
+    pub announcement: LogIndex,
+    pub transfers: Transfers,
+    /// Set while some copy within reach has not caught up.
+    heartbeat_at: Option<Moment>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Follower {
+    /// How far it has really flushed.
+    pub flushed: LogIndex,
+    /// It has caught up once it has this entry, which was the last when the primary met it.
+    pub target: LogIndex,
+}
+
+impl Group {
+    pub(crate) fn leadership(&mut self) -> &mut Leadership {
+        let epoch = self.epoch();
+        if self.leadership.epoch != epoch {
+            self.leadership = Leadership {
+                epoch,
+                ..Leadership::default()
+            };
+        }
+        &mut self.leadership
+    }
+
+    pub(crate) fn lead(&mut self, host: &mut impl Host) {
+        self.admit_learners();
+        self.pace_learners();
+        self.count_held_acknowledgements();
+        self.count_stand_in_acknowledgements(host);
+        self.send_heartbeats(host);
+        self.continue_transfer(host);
+        self.continue_change(host);
+    }
+
+    /// How much of its own log the primary has flushed.
+    pub(crate) fn flushed(&self) -> LogIndex {
+        LogIndex(self.raft.raft.raft_log.persisted)
+    }
+
+    /// How much of the primary's log a life has.
+    pub(crate) fn flushed_by(&self, life: Life) -> Option<LogIndex> {
+        Some(self.leadership.followers.get(&life.id())?.flushed)
+    }
+
+    /// Lowers an acknowledgement to what the primary has flushed, and remembers the truth.
+    pub(crate) fn hold_back(&mut self, ack: &mut eraftpb::Message) {
+        if ack.reject || !self.is_primary() || ack.term != self.epoch().0 {
+            return;
+        }
+        self.admit_learners();
+        if let Some(follower) = self.leadership.followers.get_mut(&ack.from) {
+            follower.flushed = follower.flushed.max(LogIndex(ack.index));
+        }
+        if !planted("answer-before-primary-flush") {
+            ack.index = ack.index.min(self.flushed().0);
+        }
+    }
+
+    fn count_held_acknowledgements(&mut self) {
+        let followers = std::mem::take(&mut self.leadership.followers);
+        for (&from, follower) in &followers {
+            let index = follower.flushed.min(self.flushed()).0;
+            if (self.raft.raft.prs().get(from)).is_some_and(|it| it.matched < index) {
+                self.step(eraftpb::Message {
+                    msg_type: MessageType::MsgAppendResponse,
+                    from,
+                    term: self.epoch().0,
+                    index,
+                    ..Default::default()
+                });
+            }
+        }
+        self.leadership.followers = followers;
+    }
+
+    /// The other copies within reach, and how far Raft takes each to have come.
+    fn progress(&self, host: &impl Host) -> impl Iterator<Item = (Life, &raft::Progress)> {
+        let nodes = self
+            .copies()
+            .filter(|&it| it != self.life.node && host.is_up(it));
+        let lives = nodes.filter_map(|node| self.life_of(node));
+        lives.filter_map(|life| Some((life, self.raft.raft.prs().get(life.id())?)))
+    }
+
+    /// Heartbeats only make up for lost messages, so they stop when every copy has caught up.
+    fn send_heartbeats(&mut self, host: &mut impl Host) {
+        let (last, commit) = (self.last_index().0, self.raft.raft.raft_log.committed);
+        let is_behind = |it: &raft::Progress| it.matched < last || it.committed_index < commit;
+        let is_anyone_behind = self.progress(host).any(|(_, it)| is_behind(it));
+
+        let retry = self.settings.retry;
+        let due = self.leadership.heartbeat_at.unwrap_or(host.now() + retry);
+        self.leadership.heartbeat_at = if !is_anyone_behind {
+            None
+        } else if host.has_come(due) {
+            self.raft.ping();
+            self.tell_of_trimming(host);
+            Some(host.wake_after(retry))
+        } else {
+            Some(due)
+        };
+    }
+
+    /// Raft has nothing to send to a copy whose next entry has been trimmed.
+    fn tell_of_trimming(&self, host: &mut impl Host) {
+        let (epoch, base) = (self.epoch(), self.log().base());
+        let behind = (self.progress(host)).filter(|(_, it)| it.next_idx <= base.index.0);
+        for node in Vec::from_iter(behind.map(|(life, _)| life.node)) {
+            self.send(node, Body::Trimmed { epoch, base }, host);
+        }
+    }
+
+    /// How much of the log every learner within reach has. Only the primary knows.
+    pub fn held_by_learners(&self, host: &impl Host) -> LogIndex {
+        let is_learner = |life: &Life| self.is_primary() && !self.is_voter(life.id());
+        let learners = self.progress(host).filter(|(life, _)| is_learner(life));
+        LogIndex(learners.map(|(_, it)| it.matched).min().unwrap_or(u64::MAX))
+    }
+
+    /// Raft sends a copy that is far behind a whole window of full messages at once. A narrow window keeps
+    /// a new learner from holding up the primary's thread.
+    fn pace_learners(&mut self) {
+        let (last, usual) = (self.last_index().0, self.settings.messages_in_flight);
+        let voters = self.configuration.lives().map(Life::id);
+        for (&id, progress) in self.raft.raft.mut_prs().iter_mut() {
+            let is_far_behind = progress.matched + (usual as u64) < last;
+            let window = match is_far_behind && voters.clone().all(|voter| voter != id) {
+                true => CATCH_UP_MESSAGES.min(usual),
+                false => usual,
+            };
+            progress.ins.set_cap(window);
+        }
+    }
+
+    /// Raft answers one copy's question with a heartbeat to all. Every node follows the directory and asks
+    /// after an election, so that would be the square of the fleet.
+    pub(crate) fn sparing_learners(&mut self, asker: Option<NodeId>, act: impl FnOnce(&mut Self)) {
+        let earlier = self.raft.raft.msgs.len();
+        act(self);
+        let asker = asker.and_then(|node| self.life_of(node));
+        let needed = self.configuration.lives().chain(asker).map(Life::id);
+        let is_needless = |message: &mut eraftpb::Message| {
+            message.msg_type == MessageType::MsgHeartbeat
+                && needed.clone().all(|id| id != message.to)
+        };
+        (self.raft.raft.msgs.extract_if(earlier.., is_needless)).for_each(drop);
+    }
+}

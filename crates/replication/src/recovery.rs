@@ -1,0 +1,248 @@
+//! Going on when no majority of seated lives is left, as after a power cut.
+//!
+//! There is no second protocol. New lives stand, vote and acknowledge by Raft's own rules, and the `raft`
+//! crate ignores them, since they have no seats. Here they are counted again, as stand-ins, by
+//! [`rules::is_quorum`]. The primary that they elect then seats them like any other learner.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::{self, MessageType};
+use raft::{CAMPAIGN_ELECTION, INVALID_ID, StateRole};
+use reprise_types::membership::{EntryId, Life};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{DiskId, Epoch, LogIndex, NodeId};
+
+use crate::message::{Hello, asks_for_vote};
+use crate::rules::{self, Losses};
+use crate::{Group, Host, Message};
+
+/// Accepting a loss moves the epoch on to the next multiple of this. The epochs that were lost are then
+/// never used again, and any copy can tell that it has missed the decision.
+const EPOCHS_PER_ERA: u64 = 1 << 32;
+
+pub(crate) struct Recovery {
+    /// An entry that is known to be committed, and that the log may lack.
+    floor: EntryId,
+    /// The stage of a campaign that the votes are for, and its epoch.
+    ballot: (StateRole, Epoch),
+    votes: BTreeMap<NodeId, Life>,
+    /// An operator has said to go on even if entries are missing, and the world has not yet.
+    accepts_loss: bool,
+}
+
+/// Why a world can have no primary.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// Most of its nodes are out of reach.
+    Unreachable,
+    /// Too few seated lives are left to do without this node, which is out of reach.
+    Absent(NodeId),
+    /// Every node has answered or been declared lost, and their logs may lack acknowledged entries.
+    Incomplete,
+}
+
+impl Recovery {
+    pub(crate) fn new(floor: EntryId) -> Self {
+        Self {
+            floor,
+            ballot: Default::default(),
+            votes: BTreeMap::new(),
+            accepts_loss: false,
+        }
+    }
+}
+
+impl Group {
+    /// Whether it has a seat or stands in for one, lacks nothing that it knows of, and reaches a quorum.
+    pub(crate) fn could_lead(&self, host: &impl Host) -> bool {
+        self.configuration.names(self.life.node)
+            && self.log().reaches(self.floor())
+            && self.reaches_quorum(self.losses(host), host)
+    }
+
+    fn reaches_quorum(&self, losses: Losses<'_>, host: &impl Host) -> bool {
+        rules::is_quorum(&self.configuration, losses, |node| {
+            self.life_of(node).filter(|_| host.is_up(node))
+        })
+    }
+
+    /// What stands in the way, if this copy has no primary and can see why.
+    pub fn obstacle(&self, host: &impl Host) -> Option<Obstacle> {
+        if self.primary().is_some() {
+            return None;
+        }
+        let losses = self.losses(host);
+        let is_absent = |seat: &Life| !host.is_up(seat.node) && !losses.disks.contains(&seat.disk);
+        let absent: Vec<_> = self.configuration.lives().filter(is_absent).collect();
+        let has_quorum = self.reaches_quorum(losses, host);
+        match absent.first() {
+            None if has_quorum && self.log().reaches(self.floor()) => None,
+            None if self.configuration.voters.is_empty() => None,
+            None => Some(Obstacle::Incomplete),
+            Some(_) if has_quorum => None,
+            Some(first) if absent.iter().all(|it| it.node == first.node) => {
+                Some(Obstacle::Absent(first.node))
+            }
+            Some(_) => Some(Obstacle::Unreachable),
+        }
+    }
+
+    /// The disks that a node has a seat with.
+    pub fn seated_disks(&self, node: NodeId) -> impl Iterator<Item = DiskId> + use<> {
+        let seats = self.configuration.lives().filter(move |it| it.node == node);
+        seats.map(|seat| seat.disk)
+    }
+
+    fn losses<'a>(&self, host: &'a impl Host) -> Losses<'a> {
+        Losses {
+            disks: host.lost_disks(),
+            is_accepted: self.recovery.accepts_loss || planted("trust-two-harmed-copies"),
+        }
+    }
+
+    pub(crate) fn campaign(&mut self) {
+        // A primary must know of itself, even if it has no seat.
+        self.track_copies();
+        self.recovery.votes.clear();
+        self.raft.campaign().expect("any copy may campaign");
+    }
+
+    pub(crate) fn note_vote(&mut self, from: Life, answer: &eraftpb::Message) {
+        let raft = &self.raft.raft;
+        let asked = match raft.state {
+            StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, raft.term + 1),
+            StateRole::Candidate => (MessageType::MsgRequestVoteResponse, raft.term),
+            StateRole::Follower | StateRole::Leader => return,
+        };
+        if !answer.reject && (answer.msg_type, answer.term) == asked {
+            self.votes().insert(from.node, from);
+        }
+    }
+
+    /// Those for the present stage of the present campaign, this copy's own included.
+    fn votes(&mut self) -> &mut BTreeMap<NodeId, Life> {
+        let ballot = (self.raft.raft.state, self.epoch());
+        if std::mem::replace(&mut self.recovery.ballot, ballot) != ballot {
+            self.recovery.votes.clear();
+        }
+        self.recovery.votes.insert(self.life.node, self.life);
+        &mut self.recovery.votes
+    }
+
+    pub(crate) fn count_stand_in_votes(&mut self, host: &impl Host) {
+        let state = self.raft.raft.state;
+        if matches!(state, StateRole::Follower | StateRole::Leader) {
+            return;
+        }
+        let (configuration, losses) = (self.configuration, self.losses(host));
+        let votes = self.votes();
+        if !rules::is_quorum(&configuration, losses, |node| votes.get(&node).copied()) {
+            return;
+        }
+        if state == StateRole::PreCandidate {
+            self.raft.raft.campaign(CAMPAIGN_ELECTION);
+        } else if self.has_flushed_hard_state(host) {
+            reached("replication: stand-ins elect a primary");
+            self.raft.raft.become_leader();
+            self.raft.raft.bcast_append();
+        }
+    }
+
+    pub(crate) fn count_stand_in_acknowledgements(&mut self, host: &impl Host) {
+        let losses = self.losses(host);
+        let is_present = |seat: Life| {
+            self.life_of(seat.node) == Some(seat) && !losses.disks.contains(&seat.disk)
+        };
+        if self.configuration.lives().all(is_present) {
+            return;
+        }
+        let followers = self.peers.values();
+        let followers = followers.filter_map(|&life| Some((life, self.flushed_by(life)?)));
+        let held: Vec<_> = [(self.life, self.flushed())]
+            .into_iter()
+            .chain(followers)
+            .collect();
+        let LogIndex(index) = rules::commit_index(&self.configuration, losses, &held);
+
+        let raft = &mut self.raft.raft;
+        if raft.r.raft_log.maybe_commit(index, raft.r.term) {
+            reached("replication: stand-ins commit an entry");
+            raft.bcast_append();
+        }
+    }
+
+    /// An entry from before a loss was accepted may be one of those that were given up.
+    fn floor(&self) -> EntryId {
+        let is_void = era(self.recovery.floor.epoch) < era(self.epoch()) || planted("ignore-floor");
+        if is_void {
+            EntryId::default()
+        } else {
+            self.recovery.floor
+        }
+    }
+
+    pub(crate) fn learn_from(&mut self, hello: &Hello) {
+        if let Some(epoch) = hello.accepts_loss
+            && era(epoch) > era(self.epoch())
+            && self.primary().is_none()
+            && self.configuration.names(self.life.node)
+        {
+            self.enter_era(era(epoch));
+        }
+
+        let is_lacking = |entry| !self.log().reaches(entry);
+        let is_news = !is_lacking(self.floor()) || hello.commit > self.floor();
+        if is_lacking(hello.commit) && is_news && era(hello.commit.epoch) == era(self.epoch()) {
+            self.recovery.floor = hello.commit;
+        }
+    }
+
+    pub(crate) fn is_safe_to_heed(&self, message: &eraftpb::Message) -> bool {
+        let last = EntryId {
+            epoch: Epoch(message.log_term),
+            index: LogIndex(message.index),
+        };
+        !self.has_missed_loss(Epoch(message.term))
+            && (!asks_for_vote(message) || rules::may_vote_for(last, self.floor()))
+    }
+
+    /// Goes on with the best log among the nodes that answer, even if it lacks acknowledged entries. It does
+    /// nothing unless that is the [`Obstacle`]. The other voters hear of it from this one.
+    pub fn accept_loss(&mut self, host: &impl Host) -> bool {
+        let is_needed = self.obstacle(host) == Some(Obstacle::Incomplete) && !self.accepts_loss();
+        if is_needed {
+            self.enter_era(era(self.epoch()) + 1);
+        }
+        is_needed
+    }
+
+    fn enter_era(&mut self, era: u64) {
+        reached("replication: a loss is accepted");
+        self.recovery.accepts_loss = true;
+        (self.raft.raft).become_follower(era.saturating_mul(EPOCHS_PER_ERA), INVALID_ID);
+    }
+
+    pub(crate) fn accepts_loss(&self) -> bool {
+        self.recovery.accepts_loss
+    }
+
+    pub(crate) fn on_configuration_applied(&mut self) {
+        let is_of_this_era = era(self.configuration.at.epoch) == era(self.epoch());
+        self.recovery.accepts_loss &= self.configuration.is_joint() || !is_of_this_era;
+    }
+
+    /// Whether the world has a primary again, after a loss that this copy had no part in accepting.
+    pub(crate) fn is_left_behind_by(&self, message: &Message) -> bool {
+        message
+            .leads()
+            .is_some_and(|epoch| self.has_missed_loss(epoch))
+    }
+
+    fn has_missed_loss(&self, epoch: Epoch) -> bool {
+        era(epoch) > era(self.epoch()) && self.commit() > LogIndex(0) && !self.accepts_loss()
+    }
+}
+
+fn era(epoch: Epoch) -> u64 {
+    epoch.0 / EPOCHS_PER_ERA
+}

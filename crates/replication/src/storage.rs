@@ -1,0 +1,87 @@
+//! The log as the `raft` crate reads it.
+
+use raft::eraftpb::{self, EntryType};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use reprise_disk::Entry;
+use reprise_types::membership::Configuration;
+use reprise_types::{Epoch, LogIndex};
+
+use crate::Log;
+
+pub(crate) struct Storage {
+    pub log: Log,
+    pub initial: RaftState,
+}
+
+/// The crate keeps a configuration change in its own form, with ours as the context. We store only
+/// ours, since the crate reads its own just once, when it is proposed.
+pub(crate) fn from_raft_entry(entry: &eraftpb::Entry) -> Entry {
+    Entry {
+        epoch: Epoch(entry.term),
+        data: match entry.entry_type {
+            EntryType::EntryNormal => entry.data.clone(),
+            _ => entry.context.clone(),
+        },
+    }
+}
+
+pub(crate) fn to_raft_entries(
+    after: u64,
+    entries: impl Iterator<Item = Entry>,
+) -> Vec<eraftpb::Entry> {
+    let convert = |(Entry { epoch, data }, offset)| {
+        let mut entry = eraftpb::Entry {
+            index: after.saturating_add(offset),
+            term: epoch.0,
+            ..Default::default()
+        };
+        match Configuration::from_entry(&data) {
+            Some(_) => (entry.entry_type, entry.context) = (EntryType::EntryConfChangeV2, data),
+            None => entry.data = data,
+        }
+        entry
+    };
+    entries.zip(1..).map(convert).collect()
+}
+
+impl raft::Storage for Storage {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _context: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.log.base().index.0 {
+            return Err(StorageError::Compacted.into());
+        }
+        let max_bytes = max_size.into().map_or(usize::MAX, |bytes| bytes as usize);
+        let entries = (self.log).between(LogIndex(low - 1), LogIndex(high - 1), max_bytes);
+        Ok(to_raft_entries(low - 1, entries.cloned()))
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.log.at(LogIndex(index)) {
+            Some(entry) => Ok(entry.epoch.0),
+            None if index < self.log.base().index.0 => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.log.base().index.0 + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.log.last().index.0)
+    }
+
+    /// Raft never carries a snapshot. A copy that needs one fetches it by itself.
+    fn snapshot(&self, _index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
