@@ -33,8 +33,6 @@ pub struct Config {
     pub sign_in: SignIn,
     /// How many gateways share the clients; at least one.
     pub gateways: u8,
-    /// An operator swears that this disk has forgotten nothing, so no copy starts as a suspect.
-    pub vouched: bool,
     /// Where its worlds are backed up, if anywhere.
     pub archiving: Option<Archiving>,
     /// Intervals and sizes. None of them bears on safety.
@@ -124,6 +122,8 @@ pub struct Tuning {
     pub survey_interval: Duration,
     /// How long a node may be out of reach before its copies are made again elsewhere.
     pub repair_grace: Duration,
+    /// How long a voter may be out of reach before the other two give up its seat, if they ever do.
+    pub drop_absent_after: Option<Duration>,
     /// How many copies a node may be fetching at once, to repair, drain or balance.
     pub moves_per_node: usize,
 }
@@ -164,6 +164,7 @@ impl Default for Tuning {
             load_jobs: 8,
             survey_interval: Duration::from_secs(1),
             repair_grace: Duration::from_secs(30),
+            drop_absent_after: None,
             moves_per_node: 4,
         }
     }

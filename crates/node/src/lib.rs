@@ -32,6 +32,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use reprise_disk::{Folder, Recovered};
 use reprise_sandbox::Runtime;
+use reprise_types::membership::Life;
 use reprise_types::{BootId, WorldId};
 use reprise_world::World;
 
@@ -44,7 +45,8 @@ pub use config::{Config, Member, Tuning};
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
 pub use executor::{Executor, ExecutorEvent};
 pub use gateway::{
-    FleetRequest, Gateway, GatewayEvent, Publication, Request, RequestKind, TokenRequest, Until,
+    FleetRequest, Gateway, GatewayEvent, Publication, RecoveryRequest, Request, RequestKind,
+    TokenRequest, Until,
 };
 pub use replicator::{Archiving, Replicator, ReplicatorEvent, leadership_claimed};
 pub use report::{ArchiveNews, Report, Severity, Shortfall};
@@ -67,6 +69,7 @@ pub struct Node {
 pub(crate) struct Process {
     config: Config,
     boot: BootId,
+    life: Life,
     refusals: Refusals,
     metrics: Arc<Metrics>,
     runtime: Arc<Runtime>,
@@ -114,6 +117,7 @@ impl Node {
         let process = Arc::new(Process {
             config,
             boot,
+            life: recovered.life,
             refusals: Refusals::default(),
             metrics: Arc::default(),
             runtime,

@@ -10,8 +10,6 @@ pub(crate) const BUSY_BATCH_INPUTS: usize = 2;
 pub(crate) const BUSY_ALARM_GAPS: u32 = 3;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
-/// The messages of entries that may be on their way to a read copy that is far behind.
-pub(crate) const CATCH_UP_MESSAGES: usize = 4;
 /// Entries that an executor has been given and has not yet run.
 pub(crate) const MAX_UNEXECUTED_ENTRIES: u64 = 4096;
 /// About the entries in one event for an executor. Its results leave between events.
@@ -107,8 +105,6 @@ pub(crate) const MAX_DETACH_TRIES: u8 = 100;
 pub(crate) const REPLAY_US_PER_POSITION: u64 = 4;
 /// However large a world is, it is saved once its log has grown by this much.
 pub(crate) const MAX_SNAPSHOT_LOG_BYTES: u64 = 256 << 20;
-/// The most entries that are ever moved to make room for one more.
-pub(crate) const ENTRIES_PER_BLOCK: usize = 1024;
 /// The entries that one step of trimming drops, and the pause between steps.
 pub(crate) const TRIM_ENTRIES: u64 = 512;
 pub(crate) const TRIM_PAUSE: Duration = Duration::from_millis(4);

@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use reprise_archive::Life;
 use reprise_store::Tables;
-use reprise_types::roster::Roster;
+use reprise_types::Revision;
 use reprise_types::{NodeId, Position, WorldId};
-use reprise_types::{Revision, wire};
 use reprise_world::{World, directory};
 
 use crate::{Config, Member};
@@ -52,18 +51,7 @@ impl Listing {
     /// the same secrets counts from 1 again.
     pub(crate) fn name_and_life(&self, world: WorldId) -> Option<(String, Life)> {
         let row = directory::worlds(&self.tables).find(|row| row.id == world)?;
-        let hash = blake3::hash(&wire::encode(&(row.id, row.boots)));
-        let life = hash.as_bytes().first_chunk().expect("a hash is 32 bytes");
-        Some((row.name, Life(u64::from_be_bytes(*life))))
-    }
-
-    /// The last that the directory has heard of, if it has heard of the world.
-    pub(crate) fn roster(&self, world: WorldId) -> Roster {
-        match directory::placement(&self.tables, world) {
-            Some(placement) => placement.roster(),
-            None if directory::is_deleted(&self.tables, world) => Roster::DISBANDED,
-            None => Roster::default(),
-        }
+        Some((row.name, Life(row.nonce)))
     }
 
     /// Whether this node is meant to have a copy of a listed world.

@@ -8,12 +8,15 @@ use serde_json::{Value as Json, json};
 
 use crate::Role;
 
+pub(crate) const INCOMPLETE: &str = "two of the world's copies are empty, old, damaged or lost, so \
+    acknowledged writes may be missing; if no better disk can be found, run `reprise recover --accept-loss`";
+
 /// Something worth a line in the node's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Report {
-    /// Why the log cannot prove that it has forgotten nothing, which makes every copy a suspect.
+    /// Why the log cannot prove that it has forgotten nothing, which gives every copy a new life.
     Doubt(String),
     /// A peer came within reach, or went out of it.
     Link { peer: String, up: bool },
@@ -28,8 +31,10 @@ pub enum Report {
         world: WorldId,
         refusal: Option<String>,
     },
-    /// A suspect copy has caught up, durably, and takes part again.
-    Cleared { world: WorldId, through: LogIndex },
+    /// A new life has caught up, and has its node's seat.
+    Seated { world: WorldId },
+    /// The world has stopped, since what is left of it may lack acknowledged writes.
+    Incomplete { world: WorldId },
     /// A snapshot is durable, and a majority has borne out its hashes.
     Saved {
         world: WorldId,
@@ -73,6 +78,8 @@ pub enum Report {
     Dropped { world: WorldId },
     /// The directory no longer lists this node, which has dropped its copies and can exit.
     Retired,
+    /// An operator has declared this node's disk lost, so no peer will speak to it and it can exit.
+    DeclaredLost,
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
 }
@@ -125,6 +132,8 @@ impl Report {
                 ..
             }
             | Self::Stopped { .. }
+            | Self::Incomplete { .. }
+            | Self::DeclaredLost
             | Self::Outdated { .. }
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
@@ -159,9 +168,12 @@ impl fmt::Display for Report {
                 Some(reason) => write!(out, "not serving: {reason}"),
                 None => write!(out, "serving"),
             },
-            Self::Cleared { through, .. } => {
-                write!(out, "caught up through entry {through}")
-            }
+            Self::Seated { .. } => write!(out, "caught up, and voting again"),
+            Self::Incomplete { .. } => write!(out, "stopped: {INCOMPLETE}"),
+            Self::DeclaredLost => write!(
+                out,
+                "this node has been declared lost; to come back, it needs an empty data folder"
+            ),
             Self::Saved {
                 position, bytes, ..
             } => write!(out, "snapshot at position {position}, {bytes} bytes"),

@@ -13,8 +13,8 @@ pub enum Role {
     Primary,
     /// It follows the primary, or is waiting for there to be one.
     Replica,
-    /// Its disk may have forgotten something, so it takes no part until it has caught up.
-    Suspect,
+    /// It is a new life, as after a reboot, and has yet to be given its node's seat.
+    Recovering,
     /// It met a fault that it cannot get past.
     Stopped,
 }
@@ -25,7 +25,7 @@ impl Role {
         match self {
             Self::Primary => "primary",
             Self::Replica => "replica",
-            Self::Suspect => "suspect",
+            Self::Recovering => "recovering",
             Self::Stopped => "stopped",
         }
     }

@@ -73,7 +73,8 @@ impl Verifier {
         let first = snapshots.last().filter(|it| it.label().index == origin);
         let jury = Jury {
             node: self.node,
-            roster: first.map_or(log.roster, |snapshot| snapshot.label().roster),
+            configuration: first.map(|it| it.label().configuration).unwrap_or_default(),
+            founders: log.configuration.voters,
         };
         let mut replay = Replay {
             id,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use raft::INVALID_ID;
 use raft::eraftpb::{self, MessageType};
+use reprise_types::membership::Life;
 use reprise_types::probe::reached;
 use reprise_types::{Epoch, Moment, NodeId};
 
@@ -73,10 +74,13 @@ impl Group {
     }
 
     /// Some of a node's messages have been lost. One of them may have said that it no longer leads.
-    pub fn on_messages_lost(&mut self, node: NodeId, host: &impl Host) {
-        if self.primary() == Some(node) {
-            self.election.hello_at.get_or_insert(host.now());
+    /// Returns whether that matters here.
+    pub fn on_messages_lost(&mut self, node: NodeId, now: Moment) -> bool {
+        let is_primary = self.primary() == Some(node);
+        if is_primary {
+            self.election.hello_at.get_or_insert(now);
         }
+        is_primary
     }
 
     fn say_hello(&mut self, host: &mut impl Host) {
@@ -115,20 +119,24 @@ impl Group {
             let hello = Hello {
                 primary: self.primary(),
                 commit: commit.expect("what is committed is in the log"),
+                last: self.log().last(),
+                obstacle: self.obstacle(host),
+                declared_lost: host.declared_lost().to_vec(),
                 accepts_loss: self.accepts_loss().then(|| self.epoch()),
             };
             self.send(node, Body::Hello(hello), host);
         }
     }
 
-    pub(crate) fn on_hello(&mut self, from: NodeId, hello: Hello, host: &mut impl Host) {
-        if self.primary() == Some(from) {
+    pub(crate) fn on_hello(&mut self, from: Life, hello: Hello, host: &mut impl Host) {
+        if self.primary() == Some(from.node) {
             reached("replication: the primary has resigned");
             self.disbelieve();
         }
-        self.learn_from(&hello);
-        if self.is_primary() || hello.primary == Some(self.life.node) {
-            self.introduce_to(from, host);
+        let is_followed = hello.primary == Some(self.life.node);
+        self.learn_from(from, hello);
+        if self.is_primary() || is_followed {
+            self.introduce_to(from.node, host);
         }
     }
 

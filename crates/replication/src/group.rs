@@ -222,7 +222,7 @@ impl Group {
         self.meet(from);
         match body {
             Body::Raft(message) => self.on_raft_message(from, message.into_raft(from)?, host),
-            Body::Hello(hello) => self.on_hello(from.node, hello, host),
+            Body::Hello(hello) => self.on_hello(from, hello, host),
             Body::Trimmed { base, .. } if !self.log().reaches(base) => {
                 return Some(Need::Snapshot(base.index));
             }
@@ -234,10 +234,7 @@ impl Group {
     }
 
     fn on_raft_message(&mut self, from: Life, mut message: eraftpb::Message, host: &mut impl Host) {
-        if message.to != self.life.id()
-            && !asks_for_vote(&message)
-            && !planted("answer-for-any-life")
-        {
+        if message.to != self.life.id() && !planted("answer-for-any-life") {
             reached("replication: a message is for another life");
             return self.introduce_to(from.node, host);
         }
@@ -371,11 +368,15 @@ impl Group {
         }
     }
 
-    fn send_raft(&self, message: eraftpb::Message, host: &mut impl Host) {
-        let Some(to) = self.find(message.to).filter(|it| it.node != self.life.node) else {
+    /// A request for a vote goes to the life that a seat's node has now, so every stand-in that a candidate
+    /// counts was there when it asked. Otherwise one harmed copy after another could add up to a quorum.
+    fn send_raft(&self, mut message: eraftpb::Message, host: &mut impl Host) {
+        let present = self.find(message.to).and_then(|to| self.life_of(to.node));
+        let Some(to) = present.filter(|it| it.node != self.life.node) else {
             return;
         };
-        if asks_for_vote(&message) || self.life_of(to.node) == Some(to) {
+        if to.id() == message.to || asks_for_vote(&message) {
+            message.to = to.id();
             self.send(to.node, Body::Raft(RaftMessage::new(message)), host);
         }
     }

@@ -53,6 +53,8 @@ pub trait Host {
     fn likely_voters(&self) -> Vec<NodeId>;
     /// The disks that an operator has declared gone for good.
     fn lost_disks(&self) -> &[DiskId];
+    /// The nodes of which an operator has said so to this very process.
+    fn declared_lost(&self) -> &[NodeId];
 
     /// Whether `moment` has come. If it has not, the group is woken when it does.
     fn has_come(&mut self, moment: Moment) -> bool {

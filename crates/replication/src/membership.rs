@@ -78,12 +78,18 @@ impl Group {
             return;
         }
         self.track_copies();
-        let (target, tracked) = (self.last_index(), self.raft.raft.prs());
-        let followers = &mut self.leadership.followers;
-        followers.retain(|&id, _| tracked.get(id).is_some());
-        for (&id, _) in tracked.iter().filter(|(id, _)| **id != self.life.id()) {
-            let flushed = LogIndex(0);
-            followers.entry(id).or_insert(Follower { flushed, target });
+        let (flushed, target) = (LogIndex(0), self.last_index());
+        let mut known = std::mem::take(&mut self.leadership.followers);
+        for life in Vec::from_iter(self.copies().filter_map(|node| self.life_of(node))) {
+            let follower = known.remove(&life.id());
+            if follower.is_none()
+                && self.configuration.names(life.node)
+                && !self.is_voter(life.id())
+            {
+                self.leadership.barrier = LogIndex(target.0 + 1);
+            }
+            let follower = follower.unwrap_or(Follower { flushed, target });
+            self.leadership.followers.insert(life.id(), follower);
         }
     }
 
@@ -108,7 +114,7 @@ impl Group {
     /// The configuration, if this is the primary and no change is under way. A majority then knows that it
     /// is committed, so a node that it left out may drop its copy.
     pub fn settled_configuration(&self) -> Option<&Configuration> {
-        let is_announced = self.commit() >= self.leadership.announcement;
+        let is_announced = self.commit() >= self.leadership.barrier;
         (self.may_change() && is_announced && !self.configuration.is_joint())
             .then_some(&self.configuration)
     }
@@ -129,8 +135,6 @@ impl Group {
         let Configuration { voters, order, .. } = self.configuration;
         if self.configuration.is_joint() {
             self.propose_change(voters, Seats::default(), order);
-        } else if self.last_index() < self.leadership.announcement {
-            self.propose(Vec::new());
         } else if let Some(seats) = self.next_seats(voters.nodes(), host)
             && (seats != voters || self.accepts_loss())
         {
@@ -196,7 +200,7 @@ impl Group {
         }
         self.on_configuration_applied();
 
-        self.leadership.announcement = LogIndex(self.last_index().0 + 1);
+        self.leadership.barrier = LogIndex(self.last_index().0 + 1);
         self.leadership.has_admitted_all = false;
         if self.is_primary() && !next.names(self.life.node) {
             reached("replication: a primary has given up its node's seat");

@@ -6,6 +6,7 @@ use reprise_types::membership::{EntryId, Life};
 use reprise_types::{Bytes, Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::Obstacle;
 use crate::storage::{from_raft_entry, to_raft_entries};
 
 /// From one copy of a world to another.
@@ -29,12 +30,18 @@ pub(crate) enum Body {
 }
 
 /// The sender exists, wants the log, and is not the primary.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// Whom it believes to be.
     pub primary: Option<NodeId>,
     /// The last entry that it knows to be committed.
     pub commit: EntryId,
+    /// Where its log ends.
+    pub last: EntryId,
+    /// What stands in the way of a primary, as far as it can see.
+    pub obstacle: Option<Obstacle>,
+    /// The nodes that an operator has told this very life are lost.
+    pub declared_lost: Vec<NodeId>,
     /// Its epoch, if an operator has told it to go on even if entries are missing.
     pub accepts_loss: Option<Epoch>,
 }
@@ -125,7 +132,6 @@ impl RaftMessage {
     }
 }
 
-/// Such a request is for whichever life a node has. Any other message is for one life alone.
 pub(crate) fn asks_for_vote(message: &eraftpb::Message) -> bool {
     matches!(
         message.msg_type,

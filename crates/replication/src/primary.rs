@@ -27,8 +27,9 @@ pub(crate) struct Leadership {
     pub followers: BTreeMap<u64, Follower>,
     /// Whether Raft has been told of every life that has come or gone.
     pub has_admitted_all: bool,
-    /// The first entry to be appended after the configuration was applied.
-    pub announcement: LogIndex,
+    /// The first entry since the configuration was applied, or a stand-in was met. Whoever acknowledges it
+    /// does so after that, and knows the configuration to be committed.
+    pub barrier: LogIndex,
     pub transfers: Transfers,
     /// Set while some copy within reach has not caught up.
     heartbeat_at: Option<Moment>,
@@ -62,6 +63,9 @@ impl Group {
         self.send_heartbeats(host);
         self.continue_transfer(host);
         self.continue_change(host);
+        if self.last_index() < self.leadership.barrier {
+            self.propose(Vec::new());
+        }
     }
 
     /// How much of its own log the primary has flushed.

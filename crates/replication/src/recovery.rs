@@ -14,7 +14,7 @@ use reprise_types::{DiskId, Epoch, LogIndex, NodeId};
 
 use crate::message::{Hello, asks_for_vote};
 use crate::rules::{self, Losses};
-use crate::{Group, Host, Message};
+use crate::{Group, Host, Message, Obstacle};
 
 /// Accepting a loss moves the epoch on to the next multiple of this. The epochs that were lost are then
 /// never used again, and any copy can tell that it has missed the decision.
@@ -26,19 +26,10 @@ pub(crate) struct Recovery {
     /// The stage of a campaign that the votes are for, and its epoch.
     ballot: (StateRole, Epoch),
     votes: BTreeMap<NodeId, Life>,
+    /// The latest from each node, and the life that said it.
+    hellos: BTreeMap<NodeId, (Life, Hello)>,
     /// An operator has said to go on even if entries are missing, and the world has not yet.
     accepts_loss: bool,
-}
-
-/// Why a world can have no primary.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Obstacle {
-    /// Most of its nodes are out of reach.
-    Unreachable,
-    /// Too few seated lives are left to do without this node, which is out of reach.
-    Absent(NodeId),
-    /// Every node has answered or been declared lost, and their logs may lack acknowledged entries.
-    Incomplete,
 }
 
 impl Recovery {
@@ -47,6 +38,7 @@ impl Recovery {
             floor,
             ballot: Default::default(),
             votes: BTreeMap::new(),
+            hellos: BTreeMap::new(),
             accepts_loss: false,
         }
     }
@@ -57,45 +49,51 @@ impl Group {
     pub(crate) fn could_lead(&self, host: &impl Host) -> bool {
         self.configuration.names(self.life.node)
             && self.log().reaches(self.floor())
-            && self.reaches_quorum(self.losses(host), host)
+            && self.reaches_quorum(host)
     }
 
-    fn reaches_quorum(&self, losses: Losses<'_>, host: &impl Host) -> bool {
-        rules::is_quorum(&self.configuration, losses, |node| {
-            self.life_of(node).filter(|_| host.is_up(node))
-        })
+    pub(crate) fn reaches_quorum(&self, host: &impl Host) -> bool {
+        self.is_quorum(host, |node| self.life_of(node).filter(|_| host.is_up(node)))
     }
 
-    /// What stands in the way, if this copy has no primary and can see why.
-    pub fn obstacle(&self, host: &impl Host) -> Option<Obstacle> {
-        if self.primary().is_some() {
-            return None;
-        }
-        let losses = self.losses(host);
-        let is_absent = |seat: &Life| !host.is_up(seat.node) && !losses.disks.contains(&seat.disk);
-        let absent: Vec<_> = self.configuration.lives().filter(is_absent).collect();
-        let has_quorum = self.reaches_quorum(losses, host);
-        match absent.first() {
-            None if has_quorum && self.log().reaches(self.floor()) => None,
-            None if self.configuration.voters.is_empty() => None,
-            None => Some(Obstacle::Incomplete),
-            Some(_) if has_quorum => None,
-            Some(first) if absent.iter().all(|it| it.node == first.node) => {
-                Some(Obstacle::Absent(first.node))
+    fn is_quorum(&self, host: &impl Host, agrees: impl Fn(NodeId) -> Option<Life>) -> bool {
+        let lost = self.lost_seats(host);
+        rules::is_quorum(&self.configuration, self.losses(&lost), agrees)
+    }
+
+    /// The latest from a node's present life.
+    pub(crate) fn hello_from(&self, node: NodeId) -> Option<&Hello> {
+        let (life, hello) = self.recovery.hellos.get(&node)?;
+        (self.peers.get(&node) == Some(life)).then_some(hello)
+    }
+
+    /// The seats to count as lost. A disk stays lost for ever, but the world may since have replaced it,
+    /// and a stand-in may have been rolled back to before that. So each must have heard the operator itself.
+    pub(crate) fn lost_seats(&self, host: &impl Host) -> Vec<DiskId> {
+        let has_heard = |life: Life, lost| match life == self.life {
+            true => host.declared_lost().contains(&lost),
+            false => {
+                (self.hello_from(life.node)).is_some_and(|it| it.declared_lost.contains(&lost))
             }
-            Some(_) => Some(Obstacle::Unreachable),
-        }
+        };
+        let is_lost = |seat: &Life| {
+            let present = |other: Life| self.life_of(other.node).filter(|&it| it != other);
+            let others = self.configuration.lives().filter(|it| it.node != seat.node);
+            host.lost_disks().contains(&seat.disk)
+                && others
+                    .filter_map(present)
+                    .all(|it| has_heard(it, seat.node))
+        };
+        self.configuration
+            .lives()
+            .filter(is_lost)
+            .map(|seat| seat.disk)
+            .collect()
     }
 
-    /// The disks that a node has a seat with.
-    pub fn seated_disks(&self, node: NodeId) -> impl Iterator<Item = DiskId> + use<> {
-        let seats = self.configuration.lives().filter(move |it| it.node == node);
-        seats.map(|seat| seat.disk)
-    }
-
-    fn losses<'a>(&self, host: &'a impl Host) -> Losses<'a> {
+    fn losses<'a>(&self, disks: &'a [DiskId]) -> Losses<'a> {
         Losses {
-            disks: host.lost_disks(),
+            disks,
             is_accepted: self.recovery.accepts_loss || planted("trust-two-harmed-copies"),
         }
     }
@@ -134,9 +132,14 @@ impl Group {
         if matches!(state, StateRole::Follower | StateRole::Leader) {
             return;
         }
-        let (configuration, losses) = (self.configuration, self.losses(host));
-        let votes = self.votes();
-        if !rules::is_quorum(&configuration, losses, |node| votes.get(&node).copied()) {
+        let votes = self.votes().clone();
+        let vote_of = |node| {
+            votes
+                .get(&node)
+                .copied()
+                .filter(|&it| self.life_of(node) == Some(it))
+        };
+        if !self.is_quorum(host, vote_of) {
             return;
         }
         if state == StateRole::PreCandidate {
@@ -149,10 +152,9 @@ impl Group {
     }
 
     pub(crate) fn count_stand_in_acknowledgements(&mut self, host: &impl Host) {
-        let losses = self.losses(host);
-        let is_present = |seat: Life| {
-            self.life_of(seat.node) == Some(seat) && !losses.disks.contains(&seat.disk)
-        };
+        let lost = self.lost_seats(host);
+        let is_present =
+            |seat: Life| self.life_of(seat.node) == Some(seat) && !lost.contains(&seat.disk);
         if self.configuration.lives().all(is_present) {
             return;
         }
@@ -162,17 +164,18 @@ impl Group {
             .into_iter()
             .chain(followers)
             .collect();
-        let LogIndex(index) = rules::commit_index(&self.configuration, losses, &held);
+        let index = rules::commit_index(&self.configuration, self.losses(&lost), &held);
 
+        // As with votes, every stand-in must have been there before the question was put.
         let raft = &mut self.raft.raft;
-        if raft.r.raft_log.maybe_commit(index, raft.r.term) {
+        if index >= self.leadership.barrier && raft.r.raft_log.maybe_commit(index.0, raft.r.term) {
             reached("replication: stand-ins commit an entry");
             raft.bcast_append();
         }
     }
 
     /// An entry from before a loss was accepted may be one of those that were given up.
-    fn floor(&self) -> EntryId {
+    pub(crate) fn floor(&self) -> EntryId {
         let is_void = era(self.recovery.floor.epoch) < era(self.epoch()) || planted("ignore-floor");
         if is_void {
             EntryId::default()
@@ -181,7 +184,7 @@ impl Group {
         }
     }
 
-    pub(crate) fn learn_from(&mut self, hello: &Hello) {
+    pub(crate) fn learn_from(&mut self, from: Life, hello: Hello) {
         if let Some(epoch) = hello.accepts_loss
             && era(epoch) > era(self.epoch())
             && self.primary().is_none()
@@ -195,6 +198,7 @@ impl Group {
         if is_lacking(hello.commit) && is_news && era(hello.commit.epoch) == era(self.epoch()) {
             self.recovery.floor = hello.commit;
         }
+        self.recovery.hellos.insert(from.node, (from, hello));
     }
 
     pub(crate) fn is_safe_to_heed(&self, message: &eraftpb::Message) -> bool {
@@ -209,7 +213,9 @@ impl Group {
     /// Goes on with the best log among the nodes that answer, even if it lacks acknowledged entries. It does
     /// nothing unless that is the [`Obstacle`]. The other voters hear of it from this one.
     pub fn accept_loss(&mut self, host: &impl Host) -> bool {
-        let is_needed = self.obstacle(host) == Some(Obstacle::Incomplete) && !self.accepts_loss();
+        let is_needed = self.obstacle(host) == Some(Obstacle::Incomplete)
+            && !self.accepts_loss()
+            && self.configuration.names(self.life.node);
         if is_needed {
             self.enter_era(era(self.epoch()) + 1);
         }

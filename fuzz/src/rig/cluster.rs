@@ -189,7 +189,6 @@ impl Process {
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
             gateways: 1,
-            vouched: false,
             archiving: None,
             tuning,
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use reprise_harness::{Cluster, wait_for};
-use reprise_types::roster::SEATS;
+use reprise_types::membership::MAX_SEATS as SEATS;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 

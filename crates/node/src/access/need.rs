@@ -40,7 +40,7 @@ impl RequestKind {
             | Self::Fleet(CreateWorld | DeleteWorld | AddCopy(_) | RemoveCopy(_)) => Need::Manage,
             Self::Fleet(Nodes | Worlds) => Need::Oversee,
             // Whoever can list a node can have clients sent to it, with their tokens.
-            Self::Fleet(_) | Self::Tokens(_) => Need::Own,
+            Self::Fleet(_) | Self::Tokens(_) | Self::Recover(_) => Need::Own,
             // It protects other worlds from this one's administrators.
             Self::SetQuota { .. } => Need::Own,
         })

@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use reprise_types::input::{Attestation, Check};
+use reprise_types::membership::{Configuration, Seats};
 use reprise_types::probe::{planted, reached};
-use reprise_types::roster::Roster;
 use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
 use reprise_world::{Footprint, World};
 
@@ -32,8 +32,19 @@ pub(crate) struct Checks {
 pub(crate) struct Jury {
     /// The node whose copy is being judged.
     pub node: NodeId,
-    /// Those who have a seat in it are the jurors.
-    pub roster: Roster,
+    /// The last that the log has had, or the default.
+    pub configuration: Configuration,
+    /// Who votes until it has had one.
+    pub founders: Seats,
+}
+
+impl Jury {
+    fn seats(&self) -> &Seats {
+        match self.configuration.voters.is_empty() {
+            true => &self.founders,
+            false => &self.configuration.voters,
+        }
+    }
 }
 
 struct Round {
@@ -77,8 +88,8 @@ impl Checks {
         }
     }
 
-    pub(super) fn roster(&self) -> Roster {
-        self.jury.roster
+    pub(super) fn configuration(&self) -> Configuration {
+        self.jury.configuration
     }
 
     pub(super) fn follow(&mut self, footprints: &mut Vec<Footprint>) {
@@ -97,7 +108,7 @@ impl Checks {
             Check::Round => self.open_round(index, world),
             Check::Attest(attestation) => self.hear(attestation, world)?,
             Check::Ruling(_) => {}
-            Check::Roster(roster) => self.jury.roster = self.jury.roster.or_later(roster),
+            Check::Configuration(configuration) => self.jury.configuration = *configuration,
         }
         Ok(())
     }
@@ -192,10 +203,10 @@ impl Checks {
             .filter(|it| Some(it.position) > self.agreed);
 
         // No voter wants entries from a read copy.
-        let Jury { node, roster } = self.jury;
-        let others = roster
-            .voters()
-            .filter(|&it| it != node && roster.is_voter(node));
+        let (node, seats) = (self.jury.node, self.jury.seats());
+        let others = seats
+            .nodes()
+            .filter(|&it| it != node && seats.of(node).is_some());
         let held = others.map(|node| self.attested.get(&node).copied().unwrap_or_default());
         CheckProgress {
             checked: latest.map(|round| round.position),
@@ -211,13 +222,13 @@ impl Round {
     fn voters<'a>(&'a self, jury: &'a Jury) -> impl Iterator<Item = &'a Attestation> {
         self.testimony
             .values()
-            .filter(|it| jury.roster.seated().any(|node| node == it.node))
+            .filter(|it| jury.seats().of(it.node).is_some())
     }
 
     fn majority<'a>(&'a self, jury: &'a Jury) -> Option<&'a Attestation> {
         let backers = |claim: &Attestation| self.voters(jury).filter(|it| agree(it, claim)).count();
         self.voters(jury)
-            .find(|claim| backers(claim) > jury.roster.seated().count() / 2)
+            .find(|claim| backers(claim) >= jury.seats().majority())
     }
 
     fn has_dissent(&self, jury: &Jury) -> bool {

@@ -6,7 +6,7 @@ use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_query::{FeedId, LiveQuery, Query};
 use reprise_store::Tables;
-use reprise_types::roster::Roster;
+use reprise_types::membership::{Configuration, Seats};
 use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Moment, Position};
 use reprise_world::{Frozen, World};
 
@@ -96,7 +96,9 @@ pub struct State {
     /// The last entry that it has run.
     pub index: LogIndex,
     pub(crate) epoch: Epoch,
-    pub(crate) roster: Roster,
+    pub(crate) configuration: Configuration,
+    /// Who compares hashes until the log has a configuration.
+    pub(crate) voters: Seats,
     /// How the state that it replaces went astray.
     pub(crate) suspicion: Option<Divergence>,
 }

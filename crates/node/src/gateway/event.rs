@@ -8,8 +8,7 @@ use reprise_types::input::Restoration;
 use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::upgrade::Standing;
 use reprise_types::{
-    BootId, Bytes, Error, Identity, LogLine, Moment, Position, RequestId, SessionId, Timestamp,
-    WorldId,
+    Bytes, Error, Identity, LogLine, Moment, Position, RequestId, SessionId, Timestamp, WorldId,
 };
 use reprise_world::directory::{Grant, Newcomer};
 use reprise_world::{Bar, Hashes, Notice, Room};
@@ -119,6 +118,19 @@ pub enum RequestKind {
     Fleet(FleetRequest),
     /// About administrators' tokens. It ignores the request's world.
     Tokens(TokenRequest),
+    /// About machines and data that are gone.
+    Recover(RecoveryRequest),
+}
+
+/// What the owner can tell one node about a loss, even while the directory is down. The answer is
+/// `{"worlds", "nodes": [{"name", "url"}]}`: the worlds that it concerns there, and whom else to tell.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum RecoveryRequest {
+    /// The machine with this name is gone for good.
+    Lost { name: String },
+    /// The request's world, or every one if it names none, is to go on without the writes that it may lack.
+    AcceptLoss,
 }
 
 /// What the owner can ask about administrators' tokens.
@@ -163,8 +175,6 @@ pub enum FleetRequest {
 pub enum ToGateway {
     /// The directory has changed.
     Listed(Listing),
-    /// The voters' processes, as far as this node knows them.
-    Boots(Vec<BootId>),
     /// The copy's standing has changed.
     Status(Status),
     /// The copy has a new state or its first module, and every feed has ended.
@@ -203,6 +213,7 @@ pub enum Done {
     Watching(Result<Watching, Error>),
     Inspected(Position, Hashes, Room),
     Logs(Position, Vec<LogLine>),
+    LossNoted(Result<Vec<WorldId>, Error>),
 }
 
 /// Feeds that are open, with the operations that bring each to `position`.

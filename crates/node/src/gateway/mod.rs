@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_types::input::Origin;
-use reprise_types::{BootId, Error, ErrorCode, Moment, Timestamp, WorldId};
+use reprise_types::{Error, ErrorCode, Moment, Timestamp, WorldId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -33,7 +33,9 @@ use self::connection::Connection;
 use self::errand::Errand;
 pub use self::errand::{Publication, Until};
 pub(crate) use self::event::{Advance, Done, ToGateway, Watching};
-pub use self::event::{FleetRequest, GatewayEvent, Request, RequestKind, TokenRequest};
+pub use self::event::{
+    FleetRequest, GatewayEvent, RecoveryRequest, Request, RequestKind, TokenRequest,
+};
 use self::farewell::Farewell;
 use self::outbox::Schedule;
 pub(crate) use self::switch::Switch;
@@ -58,7 +60,6 @@ pub struct Gateway {
 
     listing: Listing,
     venues: Venues,
-    boots: Vec<BootId>,
 
     connections: Slab<Connection>,
     slots: FxHashMap<ConnectionId, usize>,
@@ -148,7 +149,6 @@ impl Gateway {
             wall: Timestamp::default(),
             effects: Vec::new(),
             venues: Venues::default(),
-            boots: Vec::new(),
             connections: Slab::new(),
             slots: FxHashMap::default(),
             errands: BTreeMap::new(),
@@ -162,7 +162,6 @@ impl Gateway {
     fn on_news(&mut self, world: WorldId, news: ToGateway) {
         match news {
             ToGateway::Listed(listing) => self.on_listed(listing),
-            ToGateway::Boots(boots) => self.boots = boots,
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(edition, _) if edition < self.venues.get(world).edition => {}
             ToGateway::Catalog(edition, catalog) => {

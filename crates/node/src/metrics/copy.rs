@@ -108,7 +108,12 @@ impl CopyMeter {
             return;
         };
         let labels = &[("world", world)];
-        for role in [Role::Primary, Role::Replica, Role::Suspect, Role::Stopped] {
+        for role in [
+            Role::Primary,
+            Role::Replica,
+            Role::Recovering,
+            Role::Stopped,
+        ] {
             page.add_flag(
                 ROLE,
                 &[labels[0], ("role", role.name())],

@@ -3,13 +3,13 @@
 
 use std::time::Duration;
 
+use reprise_replication::Group;
 use reprise_types::input::{Check, Input};
 use reprise_types::probe::reached;
 use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use super::Progress;
 use super::delivery::Delivery;
-use super::group::Group;
 use super::intake::{Intake, stamp};
 use super::revisions::Reviser;
 use super::turn::Turn;

@@ -3,12 +3,11 @@
 use std::collections::VecDeque;
 
 use reprise_disk::snapshot::Label;
-use reprise_types::roster::Roster;
+use reprise_replication::Log;
 use reprise_types::{LogIndex, Moment, Revision};
 use reprise_world::World;
 
 use super::Progress;
-use super::entries::Entries;
 use super::turn::Turn;
 use crate::executor::{Divergence, Incarnation, State};
 use crate::limits::{MAX_DELIVERY_BYTES, MAX_UNEXECUTED_ENTRIES};
@@ -31,7 +30,7 @@ pub(super) struct Delivery {
 impl Delivery {
     /// Hands over what is committed, whether or not this node's own disk has it yet: it is durable
     /// on the primary and a replica, which is all that promise 1 asks.
-    pub(super) fn deliver(&mut self, log: &Entries, commit: LogIndex, turn: &mut Turn<'_>) {
+    pub(super) fn deliver(&mut self, log: &Log, commit: LogIndex, turn: &mut Turn<'_>) {
         let through = commit.min(LogIndex(self.progress.index.0 + MAX_UNEXECUTED_ENTRIES));
         while self.is_running() && self.delivered < through {
             let first = LogIndex(self.delivered.0 + 1);
@@ -63,7 +62,6 @@ impl Delivery {
         &mut self,
         world: Box<World>,
         at: Option<Label>,
-        committed: Roster,
         suspicion: Option<Divergence>,
         turn: &mut Turn<'_>,
     ) {
@@ -86,7 +84,8 @@ impl Delivery {
             world,
             index,
             epoch,
-            roster: at.map_or(committed, |at| at.roster),
+            configuration: at.map(|at| at.configuration).unwrap_or_default(),
+            voters: turn.configuration.voters,
             suspicion,
         });
         turn.effects

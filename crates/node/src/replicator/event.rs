@@ -9,6 +9,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_world::Candidate;
 
+use super::Loss;
 use crate::executor::{CheckProgress, Divergence, Incarnation};
 use crate::gateway::Ticket;
 use crate::listing::Listing;
@@ -56,6 +57,8 @@ pub enum ToReplicator {
     Faulted(Incarnation, Box<Fault>),
     /// A job has a result for the copy.
     Stir,
+    /// An operator says that something is gone for good.
+    Loss(Ticket, Loss),
     /// The directory has changed.
     Listed(Listing),
 }

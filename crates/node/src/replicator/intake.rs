@@ -6,11 +6,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
+use reprise_replication::Group;
 use reprise_types::input::{Action, Batch, Check, Import, Input, Restoration};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, WorldId, wire};
 
-use super::group::Group;
 use super::message::Message;
 use super::turn::Turn;
 use crate::limits::{BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, MAX_WAITING_INPUTS};

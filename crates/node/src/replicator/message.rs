@@ -5,12 +5,12 @@ use std::time::Duration;
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Proof;
 use reprise_types::input::{Check, Input};
-use reprise_types::roster::Roster;
-use reprise_types::{BootId, Bytes, Epoch, LogIndex, NodeId, Revision, Timestamp, WorldId, wire};
+use reprise_types::membership::{EntryId, Life};
+use reprise_types::{
+    BootId, Bytes, DiskId, Epoch, LogIndex, NodeId, Revision, Timestamp, WorldId, wire,
+};
 use serde::{Deserialize, Serialize};
 
-use super::entries::Tip;
-use super::group::is_from_primary;
 use super::steward::Census;
 
 /// Every message, with what the receiver needs to tell whether it is current.
@@ -22,6 +22,8 @@ pub(super) struct Envelope {
     pub to_boot: Option<BootId>,
     /// Counts up, so that a message that was overtaken or repeated can be dropped.
     pub sequence: u64,
+    /// That of the message before it on this link, so that a loss is noticed.
+    pub previous: u64,
     pub hears_you: bool,
     pub body: Body,
 }
@@ -30,9 +32,7 @@ pub(super) struct Envelope {
 /// this to see every primary, even one that is deposed before it can report or log anything.
 pub fn leadership_claimed(message: &[u8]) -> Option<(WorldId, Epoch)> {
     match wire::decode::<Envelope>(message).ok()?.body {
-        Body::World(world, Message::Raft(raft)) if is_from_primary(&raft) => {
-            Some((world, Epoch(raft.term)))
-        }
+        Body::World(world, Message::Replication(message)) => Some((world, message.leads()?)),
         _ => None,
     }
 }
@@ -54,8 +54,11 @@ pub(super) struct Ping {
     pub health: Health,
     /// Whether the sender needs this link. One that neither end needs is dropped.
     pub is_wanted: bool,
-    /// The directory's committed roster, so that any node can lead another to it.
-    pub directory: Roster,
+    pub life: Life,
+    /// A digest of the disks that the sender knows to be lost.
+    pub lost_digest: u64,
+    /// Those disks, if the receiver's last digest was another.
+    pub lost: Vec<DiskId>,
 }
 
 /// Whether a node is fit to take on more.
@@ -65,6 +68,8 @@ pub(super) struct Health {
     pub flush_time: Duration,
     pub willing_to_lead: bool,
     pub is_disk_full: bool,
+    /// This is how a node finds the directory, however long it has been away.
+    pub votes_in_directory: bool,
     /// The newest that it can run.
     pub revision: Revision,
 }
@@ -72,91 +77,35 @@ pub(super) struct Health {
 /// From one copy of a world to another.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
-    Raft(RaftMessage),
+    Replication(reprise_replication::Message),
+    /// The answer to that, from a node that has no copy.
+    NoCopy,
     /// Inputs for the primary to log.
     Forward {
         inputs: Vec<Input>,
         checks: Vec<Check>,
     },
-    /// The primary would have sent entries that it has trimmed. Its log goes on after `base`.
-    Behind {
-        epoch: Epoch,
-        base: Tip,
-    },
     Snapshot(SnapshotMessage),
-    Follow(FollowMessage),
-    /// The sender knows of no primary, so it is not one either.
-    Leaderless,
     /// The sender votes, and its executor is far behind its log.
     Lagging {
         /// Whether that is from a great deal of new work.
         is_swamped: bool,
     },
-    /// Asks the primary to hand over, to this voter or to any.
-    Failover(Option<NodeId>),
     /// The steward would like the receiver to be the primary.
     Nominate,
     /// The sender has seen this order give it a seat, and is fit to take it.
     Volunteer {
         order: u64,
     },
-    /// A suspect asks how far the receiver has come.
-    Inquire {
-        nonce: u64,
-    },
-    /// The answer.
-    Testify {
-        nonce: u64,
-        testimony: Box<Testimony>,
-    },
-    /// Where the directory's members are, for a suspect that cannot yet read the directory.
-    Addresses(Vec<(NodeId, String)>),
-    /// A suspect asks for the entries after one that it has.
-    Fetch {
-        nonce: u64,
-        after: Tip,
-    },
-    /// Those entries; none if the sender's log does not go on from there.
-    Fetched {
-        nonce: u64,
-        epoch: Epoch,
-        after: Tip,
-        entries: Vec<Entry>,
-        commit: LogIndex,
-    },
-    /// Those entries have been trimmed, up to `base`.
-    Trimmed {
-        base: Tip,
-    },
     /// A copy with no snapshot that its log goes on from asks for the entries that end at its base.
     Recall {
-        base: Tip,
+        base: EntryId,
     },
     /// As many of them as fit, which follow `after`.
     Recalled {
-        after: Tip,
+        after: EntryId,
         entries: Vec<Entry>,
     },
-}
-
-/// How far a copy has come.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Testimony {
-    pub epoch: Epoch,
-    pub tip: Tip,
-    pub in_force: Roster,
-    pub committed: Roster,
-}
-
-/// Between a copy and a member of its world. The nonce names one life of the copy.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) enum FollowMessage {
-    /// Asks to be sent the log.
-    Ask(u64),
-    /// The answer, with the committed roster, in case the copy has missed it.
-    Admit(u64, Roster),
-    /// The sender's copy has been dropped.
-    Quit,
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.
@@ -186,26 +135,4 @@ pub(super) enum SnapshotMessage {
     Withdrawn {
         index: LogIndex,
     },
-}
-
-impl Message {
-    pub(super) fn is_from_primary(&self) -> bool {
-        matches!(self, Self::Raft(message) if super::group::is_from_primary(message))
-    }
-}
-
-/// The parts of the `raft` crate's message that we use, so that its protobuf parser never sees
-/// bytes from outside.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct RaftMessage {
-    pub kind: u8,
-    /// The version of the roster that its sender obeys.
-    pub roster: u64,
-    pub term: u64,
-    pub log_term: u64,
-    pub index: u64,
-    pub commit: u64,
-    pub reject_hint: Option<u64>,
-    pub context: Bytes,
-    pub entries: Vec<Entry>,
 }

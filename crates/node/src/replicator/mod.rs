@@ -8,28 +8,22 @@ mod archivist;
 mod chores;
 mod copy;
 mod delivery;
-mod entries;
 mod event;
-mod group;
-mod inquiry;
 mod intake;
 mod keeper;
+mod lifecycle;
 mod links;
+mod losses;
 mod message;
 mod moves;
 mod pace;
 mod peers;
 mod placement;
 mod poison;
-mod read_copies;
 mod reads;
-mod reel;
 mod revisions;
-mod rosters;
 mod service;
-mod stage;
 mod steward;
-mod suspect;
 mod turn;
 mod upgrades;
 mod writes;
@@ -38,15 +32,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
-use reprise_disk::{RecordBody, Recovered, WorldLog};
+use reprise_disk::{Recovered, WorldLog};
 use reprise_types::probe::planted;
-use reprise_types::roster::Roster;
 use reprise_types::{Moment, NodeId, WorldId};
 
 pub use self::archivist::Archiving;
 use self::copy::WorldCopy;
 pub use self::event::ReplicatorEvent;
 pub(crate) use self::event::{Effort, Fault, Progress, ToReplicator};
+use self::lifecycle::Lifecycle;
+pub(crate) use self::losses::Loss;
 use self::message::Health;
 pub use self::message::leadership_claimed;
 use self::peers::Peers;
@@ -55,6 +50,7 @@ use self::steward::Steward;
 use self::turn::{Host, Turn};
 use self::writes::Writes;
 use crate::alarms::Alarms;
+use crate::gateway::Done;
 use crate::{Actor, Effect, Now, Process, Report};
 
 /// Replicates every world of one node.
@@ -67,8 +63,6 @@ pub struct Replicator {
     steward: Steward,
     /// What the shell was last told to dial.
     dialled: Vec<(NodeId, String)>,
-    /// Addresses that peers have given, for as long as the listing may not have them.
-    hearsay: BTreeMap<NodeId, String>,
     /// Copies that get a turn at the next poll.
     stirred: BTreeSet<WorldId>,
     /// Copies that get a turn at the next flush.
@@ -112,6 +106,10 @@ impl Actor for Replicator {
             ReplicatorEvent::Local(_, ToReplicator::Listed(listing)) => {
                 self.on_listed(listing, now, effects);
             }
+            ReplicatorEvent::Local(world, ToReplicator::Loss(ticket, loss)) => {
+                let done = Done::LossNoted(self.on_loss(loss, now, effects));
+                effects.push(ticket.done(world, done));
+            }
             ReplicatorEvent::Local(_, ToReplicator::Propose(_))
                 if planted("wait-for-directory") && self.directory().primary().is_none() => {}
             ReplicatorEvent::Local(world, message) => {
@@ -140,14 +138,15 @@ impl Actor for Replicator {
         self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
 
+        let config = &self.host.process.config;
         let health = Health {
             flush_time: self.host.writes.flush_time(now.steady),
             willing_to_lead: self.host.is_willing_to_lead(),
             is_disk_full: self.host.writes.is_full(),
-            revision: self.host.process.config.machine.revision,
+            votes_in_directory: self.directory().configuration().names(config.node),
+            revision: config.machine.revision,
         };
-        let directory = self.directory().committed_roster();
-        self.host.peers.ping(health, directory, now, effects);
+        self.host.peers.ping(health, now, effects);
         self.review_leaving(effects);
         self.review_retirement(effects);
     }
@@ -171,12 +170,15 @@ impl Replicator {
         random: ChaCha12Rng,
         now: Now,
     ) -> Self {
-        let peers = Peers::new(process.clone(), now.steady);
+        let peers = Peers::new(
+            process.clone(),
+            recovered.lost.iter().copied().collect(),
+            now.steady,
+        );
         Self {
-            placement: Placement::new(&recovered),
+            placement: Placement::default(),
             steward: Steward::default(),
             dialled: Vec::new(),
-            hearsay: BTreeMap::new(),
             host: Host {
                 listing: process.empty_listing(),
                 process,
@@ -184,6 +186,7 @@ impl Replicator {
                 writes: Writes::default(),
                 random,
                 is_leaving: false,
+                declared_lost: Vec::new(),
                 are_links_stale: true,
                 directory_calls: Vec::new(),
                 next_trim_at: now.steady,
@@ -200,66 +203,47 @@ impl Replicator {
     }
 
     fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        let Some(recovered) = self.recovered.take() else {
+        let Some(mut recovered) = self.recovered.take() else {
             return;
         };
         if let Some(doubt) = recovered.doubt {
             effects.push(Effect::Report(Report::Doubt(doubt.to_string())));
         }
-        let process = self.host.process.clone();
-        let config = &process.config;
-        for (world, mut log) in recovered.worlds {
-            if config.vouched {
-                log.standing.suspect = false;
-                self.host
-                    .writes
-                    .push(world, RecordBody::Standing(log.standing));
-            }
-            // A copy with an empty log and no seat has been dropped, or might as well have been.
-            let is_empty = log.entries.is_empty() && log.base == Default::default();
-            let is_unseated = log.roster.version > 0 && !log.roster.names(config.node);
-            let is_held = !(is_empty && is_unseated) || world == WorldId::DIRECTORY;
-            self.add_copy(world, log, is_held, now, effects);
-        }
-        if !self.copies.contains_key(&WorldId::DIRECTORY) {
-            // An empty folder cannot tell a new cluster from a wiped disk.
-            let log = self.begin_log(WorldId::DIRECTORY, !config.vouched);
-            self.add_copy(WorldId::DIRECTORY, log, true, now, effects);
-        }
-        if !config.founders.is_empty() {
-            let founders = Roster::founding(config.founders.iter().map(|it| it.id));
-            self.learn_directory_roster(founders, now, effects);
+        self.exit_if_lost(effects);
+
+        let directory = recovered.worlds.remove(&WorldId::DIRECTORY);
+        let mut lifecycle = match &directory {
+            Some(log) => Lifecycle::new(log.is_held, now.steady),
+            None => Lifecycle::vacant(),
+        };
+        lifecycle.want(true);
+        let log = directory.unwrap_or_default();
+        self.add_copy(WorldId::DIRECTORY, log, lifecycle, now, effects);
+        for (world, log) in recovered.worlds {
+            let lifecycle = Lifecycle::new(log.is_held, now.steady);
+            self.add_copy(world, log, lifecycle, now, effects);
         }
         self.seek_leftovers(effects);
-        self.announce_boots(effects);
-    }
-
-    /// The standing must be a world's first record, since a log that has none is read as trusted.
-    fn begin_log(&mut self, world: WorldId, suspect: bool) -> WorldLog {
-        let mut log = WorldLog::default();
-        log.standing.suspect = suspect;
-        (self.host.writes).push(world, RecordBody::Standing(log.standing));
-        log
     }
 
     fn add_copy(
         &mut self,
         world: WorldId,
         log: WorldLog,
-        is_held: bool,
+        lifecycle: Lifecycle,
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
         let mut turn = Turn {
             world,
-            roster: log.roster,
+            configuration: log.configuration,
             host: &mut self.host,
             effects,
             clocks: now,
             alarm: None,
         };
         self.copies
-            .insert(world, WorldCopy::new(log, is_held, &mut turn));
+            .insert(world, WorldCopy::new(log, lifecycle, &mut turn));
         self.stirred.insert(world);
         self.host.are_links_stale = true;
     }
@@ -282,7 +266,7 @@ impl Replicator {
             .into_iter()
             .flat_map(|it| [it, WorldId::DIRECTORY]);
         let mut copies = yardsticks.filter_map(|world| self.copies.get(&world));
-        let best_peer = copies.find_map(|copy| peers.best_flush_time(copy.roster()));
+        let best_peer = copies.find_map(|copy| peers.best_flush_time(copy.configuration()));
         writes.compare(best_peer, process.config.tuning.disk_stall, now.steady);
         if writes.is_stalled() != was_stalled {
             self.stir_all();
@@ -349,17 +333,17 @@ impl Replicator {
         act: impl FnOnce(&mut WorldCopy, &mut Turn<'_>) -> T,
     ) -> Option<T> {
         let copy = self.copies.get_mut(&world)?;
-        let company = copy.company();
+        let before = (copy.is_held(), copy.configuration().at);
         let mut turn = Turn {
             world,
-            roster: copy.roster(),
+            configuration: *copy.configuration(),
             host: &mut self.host,
             effects,
             clocks: now,
             alarm: None,
         };
         let result = act(copy, &mut turn);
-        self.host.are_links_stale |= copy.company() != company;
+        self.host.are_links_stale |= (copy.is_held(), copy.configuration().at) != before;
         Some(result)
     }
 }

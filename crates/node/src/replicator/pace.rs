@@ -69,11 +69,11 @@ impl Pace {
     /// Whether the world takes in more than most of its voters can run.
     pub(super) fn is_outrun(&self, turn: &Turn<'_>) -> bool {
         let swamped = self.behind.values().filter(|lag| lag.is_swamped);
-        swamped.count() * 2 > turn.roster.voters().count()
+        swamped.count() * 2 > turn.configuration.nodes().count()
     }
 
     fn are_most_behind(&self, turn: &Turn<'_>) -> bool {
-        let are_most = self.behind.len() * 2 > turn.roster.voters().count();
+        let are_most = self.behind.len() * 2 > turn.configuration.nodes().count();
         if are_most {
             reached("node: a majority of copies is behind");
         }

@@ -2,8 +2,7 @@
 //!
 //! A link is up while each end hears the other, so a cut in one direction takes it down at both.
 //! Messages cross it in order and at most once, and only between the two processes that shook
-//! hands. That matters for safety: once a peer has met a restarted node, nothing that the node said
-//! before it lost its memory can reach that peer.
+//! hands. A process whose disk has been declared lost gets no link.
 //!
 //! A link lasts for as long as either end wants it, and a little longer. So a node pings the
 //! members of its worlds and whoever follows those worlds, however large the fleet is.
@@ -13,9 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use reprise_types::membership::{Configuration, Life};
 use reprise_types::probe::reached;
-use reprise_types::roster::Roster;
-use reprise_types::{BootId, Moment, NodeId, Revision, Timestamp, wire};
+use reprise_types::{BootId, DiskId, Moment, NodeId, Revision, Timestamp, wire};
 
 use super::message::{Body, Envelope, Health, Ping};
 use crate::{Effect, Now, Process};
@@ -23,6 +22,8 @@ use crate::{Effect, Now, Process};
 pub(super) struct Peers {
     process: Arc<Process>,
     links: BTreeMap<NodeId, Link>,
+    /// The disks that have been declared lost, which every ping helps to spread.
+    lost: Vec<DiskId>,
     sent: u64,
     next_ping: Moment,
     started_at: Moment,
@@ -32,6 +33,9 @@ pub(super) struct Peers {
 #[derive(Default)]
 struct Link {
     boot: Option<BootId>,
+    life: Option<Life>,
+    lost_digest: u64,
+    sent: u64,
     received: u64,
     /// Ours changes whenever we meet a new process, so that an older one can never echo it.
     challenge: u64,
@@ -56,14 +60,17 @@ pub(super) struct Arrival {
     pub is_new_process: bool,
     /// The link has come up or gone down, or the peer's disk has filled or found room.
     pub is_news: bool,
+    /// Messages before it have been lost.
+    pub follows_gap: bool,
     pub body: Option<Body>,
 }
 
 impl Peers {
-    pub(super) fn new(process: Arc<Process>, now: Moment) -> Self {
+    pub(super) fn new(process: Arc<Process>, lost: Vec<DiskId>, now: Moment) -> Self {
         Self {
             process,
             links: BTreeMap::new(),
+            lost,
             sent: 0,
             next_ping: now,
             started_at: now,
@@ -97,16 +104,22 @@ impl Peers {
 
     pub(super) fn receive(
         &mut self,
-        bytes: &[u8],
+        envelope: Envelope,
         random: &mut impl Rng,
         now: Moment,
     ) -> Option<Arrival> {
-        let envelope: Envelope = wire::decode(bytes).ok()?;
         if matches!(&envelope.body, Body::Ping(ping) if ping.is_wanted) {
             let link = self.links.entry(envelope.from);
             link.or_insert_with(|| Link::new(random, now)).wanted_at = now;
         }
         let link = self.links.get_mut(&envelope.from)?;
+        if let Body::Ping(ping) = &envelope.body {
+            link.lost_digest = ping.lost_digest;
+            if self.lost.contains(&ping.life.disk) {
+                reached("node: a machine that was declared lost is back");
+                return None;
+            }
+        }
 
         let is_new_process = link.boot != Some(envelope.boot);
         if is_new_process && !link.meet(&envelope, now) {
@@ -116,7 +129,8 @@ impl Peers {
             reached("node: a peer's message is late or repeated");
             return None;
         }
-        link.received = envelope.sequence;
+        let follows_gap =
+            std::mem::replace(&mut link.received, envelope.sequence) != envelope.previous;
         link.owes_ping |= link.heard_at.is_none();
         link.heard_at = Some(now);
         link.hears_us = envelope.hears_you && envelope.to_boot == Some(self.process.boot);
@@ -125,7 +139,7 @@ impl Peers {
         let body = match envelope.body {
             Body::Ping(ref ping) => {
                 is_news |= link.health.is_disk_full != ping.health.is_disk_full;
-                link.echo = ping.challenge;
+                (link.echo, link.life) = (ping.challenge, Some(ping.life));
                 link.clock = Some((ping.clock, now));
                 link.health = ping.health;
                 Some(envelope.body)
@@ -136,8 +150,27 @@ impl Peers {
             from: envelope.from,
             is_new_process,
             is_news,
+            follows_gap,
             body,
         })
+    }
+
+    /// Refuses a disk from now on. Returns whether that is news.
+    pub(super) fn fence(&mut self, disk: DiskId) -> bool {
+        if self.lost.contains(&disk) {
+            return false;
+        }
+        self.lost.push(disk);
+        for link in self.links.values_mut() {
+            if link.life.is_some_and(|life| life.disk == disk) {
+                (link.boot, link.heard_at) = (None, None);
+            }
+        }
+        true
+    }
+
+    pub(super) fn lost(&self) -> &[DiskId] {
+        &self.lost
     }
 
     pub(super) fn on_closed(&mut self, peer: NodeId) {
@@ -177,29 +210,24 @@ impl Peers {
         idle.map(|(peer, _)| peer).collect()
     }
 
-    pub(super) fn ping(
-        &mut self,
-        health: Health,
-        directory: Roster,
-        now: Now,
-        effects: &mut Vec<Effect>,
-    ) {
+    pub(super) fn ping(&mut self, health: Health, now: Now, effects: &mut Vec<Effect>) {
         let is_due = now.steady >= self.next_ping;
         if is_due {
             self.next_ping = now.steady + self.process.config.tuning.ping_interval;
         }
         for (&peer, link) in &mut self.links {
             if std::mem::take(&mut link.owes_ping) || is_due {
-                let Link {
-                    challenge, echo, ..
-                } = *link;
+                let lost_digest = self.lost.iter().fold(0, |digest, disk| digest ^ disk.0);
+                let lost = (link.lost_digest != lost_digest).then(|| self.lost.clone());
                 let ping = Body::Ping(Ping {
-                    challenge,
-                    echo,
+                    challenge: link.challenge,
+                    echo: link.echo,
                     clock: now.wall,
                     health,
                     is_wanted: link.is_wanted,
-                    directory,
+                    life: self.process.life,
+                    lost_digest,
+                    lost: lost.unwrap_or_default(),
                 });
                 self.sent += 1;
                 effects.push(Effect::SendPeer(
@@ -212,16 +240,16 @@ impl Peers {
 
     /// Sends a message, or drops it if the peer is out of reach.
     pub(super) fn send(&mut self, peer: NodeId, body: Body, effects: &mut Vec<Effect>) {
-        if let Some(link) = self
-            .links
-            .get(&peer)
-            .filter(|link| link.down_since.is_none())
-        {
-            self.sent += 1;
-            effects.push(Effect::SendPeer(
+        let Some(link) = self.links.get_mut(&peer) else {
+            return;
+        };
+        self.sent += 1;
+        match link.down_since {
+            None => effects.push(Effect::SendPeer(
                 peer,
                 link.seal(&self.process, self.sent, body),
-            ));
+            )),
+            Some(_) => link.sent = self.sent,
         }
     }
 
@@ -247,6 +275,20 @@ impl Peers {
         }
     }
 
+    /// The last that a node was seen to have.
+    pub(super) fn life(&self, node: NodeId) -> Option<Life> {
+        match node == self.process.config.node {
+            true => Some(self.process.life),
+            false => self.links.get(&node)?.life,
+        }
+    }
+
+    /// The peers that say they vote in the directory.
+    pub(super) fn directory_voters(&self) -> impl Iterator<Item = NodeId> {
+        let links = self.links.iter();
+        links.filter_map(|(&peer, link)| link.health.votes_in_directory.then_some(peer))
+    }
+
     /// The newest that a node can run, if it is within reach.
     pub(super) fn revision(&self, node: NodeId) -> Option<Revision> {
         let own = self.process.config.machine.revision;
@@ -268,16 +310,18 @@ impl Peers {
     }
 
     /// Among the other voters that are within reach.
-    pub(super) fn best_flush_time(&self, roster: Roster) -> Option<Duration> {
-        let links = roster.voters().filter_map(|voter| self.links.get(&voter));
+    pub(super) fn best_flush_time(&self, configuration: &Configuration) -> Option<Duration> {
+        let links = configuration
+            .nodes()
+            .filter_map(|voter| self.links.get(&voter));
         let up = links.filter(|link| link.down_since.is_none());
         up.map(|link| link.health.flush_time).min()
     }
 
     /// The middle of the voters' clocks, or the earlier of two, so that one wrong clock cannot throw
     /// a world's time ahead.
-    pub(super) fn agreed_time(&self, roster: Roster, now: Now) -> Timestamp {
-        let readings = (roster.voters()).filter_map(|voter| self.links.get(&voter)?.clock);
+    pub(super) fn agreed_time(&self, configuration: &Configuration, now: Now) -> Timestamp {
+        let readings = (configuration.nodes()).filter_map(|voter| self.links.get(&voter)?.clock);
         let mut clocks: Vec<_> = readings
             .map(|(clock, at)| clock + now.steady.since(at))
             .collect();
@@ -319,12 +363,13 @@ impl Link {
         true
     }
 
-    fn seal(&self, process: &Process, sequence: u64, body: Body) -> Vec<u8> {
+    fn seal(&mut self, process: &Process, sequence: u64, body: Body) -> Vec<u8> {
         wire::encode(&Envelope {
             from: process.config.node,
             boot: process.boot,
             to_boot: self.boot,
             sequence,
+            previous: std::mem::replace(&mut self.sent, sequence),
             hears_you: self.heard_at.is_some(),
             body,
         })

@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use reprise_replication::Group;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{BootId, LogIndex, Moment, wire};
 
 use super::delivery::Delivery;
-use super::group::Group;
 use super::turn::Turn;
 use crate::executor::ToExecutor;
 use crate::gateway::Ticket;

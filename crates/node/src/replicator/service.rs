@@ -5,19 +5,19 @@
 
 use std::sync::Arc;
 
+use reprise_replication::{Group, Obstacle};
 use reprise_types::{ErrorCode, Moment};
 
 use super::archivist::Archivist;
 use super::delivery::Delivery;
-use super::group::Group;
 use super::keeper::Keeper;
+use super::lifecycle::Lifecycle;
 use super::pace::Pace;
-use super::read_copies::Tenancy;
 use super::reads::Reads;
-use super::stage::Stage;
 use super::turn::Turn;
 use crate::gateway::ToGateway;
 use crate::metrics::{CopyMeter, Headway};
+use crate::report::INCOMPLETE;
 use crate::status::Status;
 use crate::{Report, Role};
 
@@ -28,56 +28,55 @@ pub(super) struct Service {
     disputed_since: Option<Moment>,
     /// Whether the dispute has lasted long enough to be reported.
     is_stopped: bool,
+    /// Whether the world has stopped because it may lack acknowledged entries.
+    is_incomplete: bool,
     meter: Option<Arc<CopyMeter>>,
 }
 
 /// The other parts of a copy, any of which may make it unfit.
 pub(super) struct Parts<'a> {
-    pub stage: &'a Stage,
+    pub group: &'a Group,
     pub keeper: &'a Keeper,
     pub delivery: &'a Delivery,
     pub pace: &'a Pace,
-    pub tenancy: &'a Tenancy,
+    pub lifecycle: &'a Lifecycle,
     pub archivist: &'a Archivist,
 }
 
 impl Service {
     pub(super) fn review(&mut self, parts: Parts<'_>, reads: &mut Reads, turn: &mut Turn<'_>) {
         let Parts {
-            stage,
+            group,
             keeper,
             delivery,
             pace,
-            tenancy,
+            lifecycle,
             archivist,
         } = parts;
+        let cut_off = self
+            .cut_off(group, turn)
+            .filter(|_| lifecycle.is_following());
         let stopped = keeper.stopped().or(self.dispute(delivery, turn));
-        let (role, trouble) = match (stage, stopped) {
-            (_, Some(reason)) => (
-                Role::Stopped,
-                Some(format!("this copy has stopped: {reason}")),
-            ),
-            (Stage::Suspect(suspect), _) => (Role::Suspect, Some(suspect.explain(turn))),
-            (Stage::Joining { was_suspect, .. }, _) => {
-                let role = if *was_suspect {
-                    Role::Suspect
-                } else {
-                    Role::Replica
-                };
-                (role, Some("this copy is joining its peers".to_owned()))
+        let stopped = stopped.or(self.is_incomplete.then_some(INCOMPLETE));
+        let role = match stopped {
+            Some(_) => Role::Stopped,
+            None if group.is_stand_in() => Role::Recovering,
+            None if group.is_primary() => Role::Primary,
+            None => Role::Replica,
+        };
+        let trouble = match (stopped, keeper.explain()) {
+            (Some(reason), _) => Some(format!("this copy has stopped: {reason}")),
+            (_, Some(reason)) if role != Role::Recovering => Some(reason.to_owned()),
+            _ if turn.host.is_leaving => Some("this node is shutting down".to_owned()),
+            _ if cut_off.is_some() => cut_off.clone(),
+            _ if role == Role::Recovering => {
+                Some("this copy is catching up with its peers".to_owned())
             }
-            (Stage::Member(group), _) => {
-                let role = if group.is_primary() {
-                    Role::Primary
-                } else {
-                    Role::Replica
-                };
-                let trouble = self.trouble(group, delivery, pace, turn);
-                (role, keeper.explain().or(trouble).map(str::to_owned))
-            }
+            _ => (role == Role::Replica && pace.is_straggling(delivery, turn))
+                .then(|| "this copy is lagging".to_owned()),
         };
 
-        let trouble = tenancy.explain().map(str::to_owned).or(trouble);
+        let trouble = lifecycle.explain().map(str::to_owned).or(trouble);
         let is_leaving = turn.host.is_leaving && trouble.is_none();
         let refusal = match trouble {
             Some(trouble) => {
@@ -88,13 +87,12 @@ impl Service {
             None if reads.is_current(delivery, turn) => None,
             None => Some("this copy is catching up".to_owned()),
         };
-        let is_cut_off =
-            refusal.is_some() && (keeper.is_outdated() || self.cut_off(turn).is_some());
+        let is_cut_off = refusal.is_some() && (keeper.is_outdated() || cut_off.is_some());
         let refusal = refusal.map(|reason| ErrorCode::Unavailable.because(reason));
         let status = Status {
             role,
-            epoch: stage.epoch(),
-            primary: stage.primary(),
+            epoch: group.epoch(),
+            primary: group.primary(),
             refusal,
             is_leaving,
             is_cut_off,
@@ -131,36 +129,35 @@ impl Service {
         is_stopped.then_some("the world's copies have different hashes, and no two agree")
     }
 
-    fn trouble(
-        &mut self,
-        group: &Group,
-        delivery: &Delivery,
-        pace: &Pace,
-        turn: &mut Turn<'_>,
-    ) -> Option<&'static str> {
-        let since = self.leaderless_since.unwrap_or(turn.now());
-        self.leaderless_since = group.primary().is_none().then_some(since);
-
-        if turn.host.is_leaving {
-            return Some("this node is shutting down");
-        }
-        self.cut_off(turn).or_else(|| {
-            let is_lagging = !group.is_primary() && pace.is_straggling(delivery, turn);
-            is_lagging.then_some("this copy is lagging")
-        })
+    pub(super) fn is_incomplete(&self) -> bool {
+        self.is_incomplete
     }
 
     /// Why nothing that this node is asked can get to the world and back, if it cannot.
-    fn cut_off(&self, turn: &mut Turn<'_>) -> Option<&'static str> {
+    fn cut_off(&mut self, group: &Group, turn: &mut Turn<'_>) -> Option<String> {
+        let since = self.leaderless_since.unwrap_or(turn.now());
+        self.leaderless_since = group.primary().is_none().then_some(since);
         let timeout = turn.tuning().peer_timeout;
-        if !turn.reaches_quorum() {
-            Some("this node cannot reach its peers")
-        } else if turn.host.writes.is_stalled() {
-            Some("this node's disk is stalled or full")
-        } else if (self.leaderless_since).is_some_and(|since| turn.has_come(since + timeout)) {
-            Some("this copy knows of no primary")
-        } else {
-            None
+        let has_lasted = (self.leaderless_since).is_some_and(|it| turn.has_come(it + timeout));
+
+        let obstacle = group.obstacle(turn);
+        let is_incomplete = has_lasted && obstacle == Some(Obstacle::Incomplete);
+        if !std::mem::replace(&mut self.is_incomplete, is_incomplete) && is_incomplete {
+            turn.report(Report::Incomplete { world: turn.world });
+        }
+        match obstacle {
+            Some(Obstacle::Unreachable) => Some("this node cannot reach its peers".to_owned()),
+            Some(Obstacle::Absent(node)) => {
+                let name = turn.host.listing.name(node, turn.config());
+                Some(format!(
+                    "the world cannot prove that it has every write without node {name}, which is out \
+                     of reach; if that machine is gone for good, run `reprise node lost {name}`"
+                ))
+            }
+            _ if turn.host.writes.is_stalled() => {
+                Some("this node's disk is stalled or full".to_owned())
+            }
+            _ => has_lasted.then(|| "this copy knows of no primary".to_owned()),
         }
     }
 
@@ -178,6 +175,11 @@ impl Service {
         let (role, epoch) = part(&status);
         if old.map(part) != Some((role, epoch)) {
             turn.report(Report::Role { world, role, epoch });
+        }
+        if old.is_some_and(|old| old.role == Role::Recovering)
+            && matches!(status.role, Role::Primary | Role::Replica)
+        {
+            turn.report(Report::Seated { world });
         }
         if old.is_none_or(|old| old.refusal != status.refusal) {
             let refusal = status.refusal.as_ref().map(|error| error.message.clone());

@@ -8,8 +8,8 @@ use rand::Rng;
 use rand_chacha::ChaCha12Rng;
 use reprise_disk::{Folder, RecordBody};
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
-use reprise_types::roster::Roster;
-use reprise_types::{BootId, Identity, Moment, NodeId, Timestamp, WorldId};
+use reprise_types::membership::Configuration;
+use reprise_types::{BootId, DiskId, Identity, Moment, NodeId, Timestamp, WorldId};
 use reprise_world::directory;
 
 use super::archivist::Backlog;
@@ -17,6 +17,7 @@ use super::message::{Body, Message};
 use super::peers::Peers;
 use super::writes::Writes;
 use crate::executor::ToExecutor;
+use crate::limits::MAX_UNFLUSHED_BYTES;
 use crate::listing::Listing;
 use crate::pending::Pending;
 use crate::{Config, Effect, ExecutorEvent, Now, Process, Report, Tuning};
@@ -30,6 +31,8 @@ pub(super) struct Host {
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
+    /// The nodes that an operator has told this process are lost.
+    pub declared_lost: Vec<NodeId>,
     /// Something that decides which links the node needs has changed.
     pub are_links_stale: bool,
     /// For the directory's log. Whoever wants one repeats it until the listing shows its effect.
@@ -52,6 +55,15 @@ impl Host {
         }
     }
 
+    /// Where a world was last said to vote. It is only a hint of whom to ask: the world's own log decides.
+    pub(super) fn likely_voters(&self, world: WorldId) -> Vec<NodeId> {
+        if world == WorldId::DIRECTORY {
+            return self.peers.directory_voters().collect();
+        }
+        let placement = directory::placement(self.listing.tables(), world);
+        placement.map(|it| it.seating.voters).unwrap_or_default()
+    }
+
     pub(super) fn call_directory(&mut self, invocation: Invocation) {
         // No process has this boot, so no one is sent the answer.
         let origin = Origin {
@@ -70,8 +82,8 @@ impl Host {
 
 pub(super) struct Turn<'a> {
     pub world: WorldId,
-    /// The one that the copy obeys.
-    pub roster: Roster,
+    /// The copy's, as the turn began.
+    pub configuration: Configuration,
     pub host: &'a mut Host,
     pub effects: &'a mut Vec<Effect>,
     pub clocks: Now,
@@ -85,43 +97,37 @@ impl Turn<'_> {
     }
 
     pub(super) fn agreed_time(&self) -> Timestamp {
-        self.host.peers.agreed_time(self.roster, self.clocks)
+        self.host
+            .peers
+            .agreed_time(&self.configuration, self.clocks)
     }
 
-    /// Whether this copy does.
+    /// Whether this node has a seat.
     pub(super) fn votes(&self) -> bool {
-        self.roster.is_voter(self.config().node)
+        self.configuration.names(self.config().node)
     }
 
     pub(super) fn other_voters(&self) -> impl Iterator<Item = NodeId> + use<> {
         let node = self.config().node;
-        self.roster.voters().filter(move |&voter| voter != node)
-    }
-
-    pub(super) fn other_members(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let node = self.config().node;
-        self.roster.members().filter(move |&member| member != node)
+        self.configuration
+            .nodes()
+            .filter(move |&voter| voter != node)
     }
 
     /// The nodes that have a copy of the world, or are getting one.
     pub(super) fn holders(&self) -> Vec<NodeId> {
         let copies = directory::copies_of(self.host.listing.tables(), self.world);
         let listed = copies.into_iter().map(|copy| copy.node);
-        let unnamed = listed.filter(|&node| !self.roster.names(node));
-        self.roster.members().chain(unnamed).collect()
+        let unnamed = listed.filter(|&node| !self.configuration.names(node));
+        self.configuration.nodes().chain(unnamed).collect()
     }
 
-    /// Whether a quorum is within reach, this node included.
-    pub(super) fn reaches_quorum(&self) -> bool {
-        self.roster.is_quorum(|voter| self.host.peers.is_up(voter))
-    }
-
-    /// Whether full disks are what keeps a quorum from logging.
+    /// Whether full disks are what keeps a majority from logging.
     pub(super) fn is_out_of_room(&self) -> bool {
-        let (peers, is_full) = (&self.host.peers, |node| self.host.is_disk_full(node));
-        self.roster.voters().any(is_full)
-            && self.reaches_quorum()
-            && !self.roster.is_quorum(|it| peers.is_up(it) && !is_full(it))
+        let voters = &self.configuration.voters;
+        let up = voters.nodes().filter(|&it| self.host.peers.is_up(it));
+        let with_room = up.clone().filter(|&it| !self.host.is_disk_full(it));
+        with_room.count() < voters.majority() && up.count() >= voters.majority()
     }
 
     pub(super) fn config(&self) -> &Config {
@@ -214,5 +220,59 @@ impl Turn<'_> {
 
     pub(super) fn report(&mut self, report: Report) {
         self.effects.push(Effect::Report(report));
+    }
+}
+
+impl reprise_replication::Host for Turn<'_> {
+    fn now(&self) -> Moment {
+        self.clocks.steady
+    }
+
+    fn wake_at(&mut self, moment: Moment) {
+        Turn::wake_at(self, moment);
+    }
+
+    fn jitter(&mut self, wait: Duration) -> Duration {
+        Turn::jitter(self, wait)
+    }
+
+    fn write(&mut self, record: RecordBody) -> u64 {
+        Turn::write(self, record)
+    }
+
+    fn is_flushed(&self, write: u64) -> bool {
+        Turn::is_flushed(self, write)
+    }
+
+    fn is_disk_backlogged(&self) -> bool {
+        self.host.writes.unflushed_bytes() >= MAX_UNFLUSHED_BYTES
+    }
+
+    fn is_disk_stalled(&self) -> bool {
+        self.host.writes.is_stalled()
+    }
+
+    fn send(&mut self, node: NodeId, message: reprise_replication::Message) {
+        Turn::send(self, node, Message::Replication(message));
+    }
+
+    fn is_up(&self, node: NodeId) -> bool {
+        self.host.peers.is_up(node)
+    }
+
+    fn is_willing_to_lead(&self, node: NodeId) -> bool {
+        self.host.peers.is_willing_to_lead(node)
+    }
+
+    fn likely_voters(&self) -> Vec<NodeId> {
+        self.host.likely_voters(self.world)
+    }
+
+    fn lost_disks(&self) -> &[DiskId] {
+        self.host.peers.lost()
+    }
+
+    fn declared_lost(&self) -> &[NodeId] {
+        &self.host.declared_lost
     }
 }

@@ -4,7 +4,8 @@ use std::str::FromStr;
 
 use http_body_util::BodyExt;
 use reprise_node::{
-    Duty, FleetRequest, Grant, Newcomer, Publication, RequestKind, TokenRequest, Until,
+    Duty, FleetRequest, Grant, Newcomer, Publication, RecoveryRequest, RequestKind, TokenRequest,
+    Until,
 };
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
@@ -59,6 +60,10 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
         (method @ ("PUT" | "DELETE"), &["nodes", node, "drain"]) => {
             RequestKind::Fleet(FleetRequest::Drain(node.to_owned(), method == "PUT"))
         }
+        ("PUT", &["nodes", node, "lost"]) => RequestKind::Recover(RecoveryRequest::Lost {
+            name: node.to_owned(),
+        }),
+        ("POST", ["accept-loss"]) => RequestKind::Recover(RecoveryRequest::AcceptLoss),
         ("GET", ["worlds"]) => RequestKind::Fleet(FleetRequest::Worlds),
         ("GET", ["tokens"]) => RequestKind::Tokens(TokenRequest::List),
         ("POST", &["tokens", name]) => {
@@ -136,6 +141,7 @@ async fn of_world(
             ),
         },
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
+        ("POST", ["accept-loss"]) => RequestKind::Recover(RecoveryRequest::AcceptLoss),
         ("POST", ["failover"]) => RequestKind::Failover,
         _ => return Err(unknown_path(http)),
     })

@@ -66,13 +66,15 @@ impl Running {
             world,
             index,
             epoch,
-            roster,
+            configuration,
+            voters,
             suspicion,
         } = state;
         let checks = Checks::new(
             Jury {
                 node: process.config.node,
-                roster,
+                configuration,
+                founders: voters,
             },
             suspicion,
         );
@@ -82,7 +84,7 @@ impl Running {
                 world: id,
                 index,
                 epoch,
-                roster,
+                configuration,
             },
             meter: process.metrics.meter(id),
             process,
@@ -194,7 +196,7 @@ impl Running {
         for check in batch.checks {
             let checked = self.checks.apply(check, self.applied.index, &self.world);
             checked.map_err(|divergence| self.diverged(divergence))?;
-            self.applied.roster = self.checks.roster();
+            self.applied.configuration = self.checks.configuration();
             self.settle_checks(effects);
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! Each brings this node's directory up to date, has its change logged if it has one, and answers
 //! with the list as it then stands.
 
+use rand::Rng;
 use reprise_types::input::{Action, Invocation};
 use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId};
 use reprise_world::directory::{self, CopyRow, NodeRow, Placement, WorldRow, calls};
@@ -46,14 +47,19 @@ impl Gateway {
         errand.synced.is_some() && directory::is_founded(self.listing.tables())
     }
 
-    fn change_for(&self, request: &FleetRequest, world: &str) -> Result<Option<Invocation>, Error> {
+    fn change_for(
+        &mut self,
+        request: &FleetRequest,
+        world: &str,
+    ) -> Result<Option<Invocation>, Error> {
+        let nonce = self.random.random();
         let id = || self.listed_world(world).map(|row| row.id);
         Ok(Some(match request {
             FleetRequest::Nodes | FleetRequest::Worlds | FleetRequest::Copies => return Ok(None),
             FleetRequest::Join(newcomer) => calls::join(newcomer),
             FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
             FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
-            FleetRequest::CreateWorld => calls::create_world(world, &self.boots),
+            FleetRequest::CreateWorld => calls::create_world(world, nonce),
             FleetRequest::DeleteWorld => calls::delete_world(id()?),
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,

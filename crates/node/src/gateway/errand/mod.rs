@@ -6,6 +6,7 @@
 mod cut_off;
 mod fleet;
 mod load;
+mod losses;
 mod publish;
 mod steps;
 mod tokens;
@@ -210,6 +211,10 @@ impl Gateway {
             }
             (Done::Logs(position, lines), _) => {
                 self.respond(errand.asker, Ok(describe::logs(position, &lines)));
+            }
+            (Done::LossNoted(worlds), _) => {
+                let answer = worlds.map(|worlds| self.describe_loss(&worlds));
+                self.respond(errand.asker, answer);
             }
             (Done::Synced | Done::Watching(_), _) => unreachable!("no errand waits for that"),
         }

@@ -47,6 +47,7 @@ impl Gateway {
                 ..
             } if errand.compiled.is_none() => return Ok(self.compile(ticket, module.clone())),
             RequestKind::Fleet(request) => return self.manage(ticket, errand, request),
+            RequestKind::Recover(request) => return self.report_loss(ticket, errand, request),
             RequestKind::Tokens(request) => return self.manage_tokens(ticket, errand, request),
             _ => {}
         }
@@ -69,22 +70,24 @@ impl Gateway {
                 errand.show_plan(None)
             }
             (None, RequestKind::Publish(_) | RequestKind::Restore { .. }) => {
-                let create =
-                    Action::Invoke(directory::calls::create_world(&errand.name, &self.boots));
+                let create = Action::Invoke(directory::calls::create_world(
+                    &errand.name,
+                    self.random.random(),
+                ));
                 self.propose(WorldId::DIRECTORY, ticket, errand, create, Type::U64)
             }
             (None, _) => Err(unknown_world(&errand.name)),
         }
     }
 
-    /// A node is healthy once it serves the directory, and the steward has seen this run of it.
+    /// A node is healthy once it serves the directory, and the steward has seen its present life.
     fn health(&mut self) -> Stepped {
         if let Some(refusal) = self.venues.get(WorldId::DIRECTORY).refusal() {
             return Err(refusal);
         }
-        let (config, boot) = (&self.process.config, self.process.boot);
+        let (config, life) = (&self.process.config, self.process.life);
         match directory::node(self.listing.tables(), config.node).map(|row| row.sighting) {
-            Some(sighting) if sighting.is_up && sighting.boot == boot => {
+            Some(sighting) if sighting.is_up && sighting.life == life.into() => {
                 Ok(Step::Respond(json!({"node": config.name})))
             }
             _ => {
@@ -160,6 +163,7 @@ impl Gateway {
             | RequestKind::Guest
             | RequestKind::Health
             | RequestKind::Tokens(_)
+            | RequestKind::Recover(_)
             | RequestKind::Fleet(_) => {
                 unreachable!("a copy that has synced has a status, and the others need no world")
             }

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use reprise_archive::{Archive, Bucket, Policy};
 use reprise_disk::snapshot::Snapshot;
+use reprise_replication::Log;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, WorldId};
 
@@ -23,7 +24,6 @@ use self::backlog::Share;
 use self::log::{LogSender, Mark};
 use self::snapshots::SnapshotSender;
 use super::Progress;
-use super::entries::Entries;
 use super::turn::Turn;
 use crate::status::ArchiveStatus;
 use crate::{ArchiveNews, Report};
@@ -60,7 +60,7 @@ pub(super) struct Archivist {
 
 /// What the archivist needs to know of its copy.
 pub(super) struct Holdings<'a> {
-    pub log: &'a Entries,
+    pub log: &'a Log,
     pub commit: LogIndex,
     /// How far the state has come, if it is fit to be shown to clients.
     pub shown: Option<&'a Progress>,

@@ -1,35 +1,35 @@
 //! One world's copy on this node: where its parts meet, in the order that an input passes them.
 
+mod creation;
 mod messages;
 mod seat;
 
 use rand::Rng;
 use reprise_disk::WorldLog;
+use reprise_replication::Group;
 use reprise_types::probe::reached;
-use reprise_types::roster::Roster;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId};
 
 use super::archivist::{Archivist, Holdings};
 use super::chores::Chores;
 use super::delivery::Delivery;
-use super::entries::{Entries, Tip};
 use super::event::{Fault, ToReplicator};
 use super::intake::Intake;
 use super::keeper::{Keeper, Sources};
+use super::lifecycle::{Lifecycle, Transition};
 use super::moves::Moves;
 use super::pace::Pace;
 use super::poison::Poison;
-use super::read_copies::{Followers, Following, Tenancy};
 use super::reads::Reads;
 use super::service::{Parts, Service};
-use super::stage::{Ledger, Stage};
 use super::steward::Scale;
 use super::turn::Turn;
+use crate::limits::{TRIM_ENTRIES, TRIM_PAUSE};
 use crate::{Effect, Executor};
 
 pub(super) struct WorldCopy {
-    stage: Stage,
+    group: Group,
     intake: Intake,
     chores: Chores,
     delivery: Delivery,
@@ -39,11 +39,9 @@ pub(super) struct WorldCopy {
     pace: Pace,
     reads: Reads,
     service: Service,
-    /// Whoever last sent it entries. Even a suspect hears from the primary.
+    /// Whoever last sent it entries. It can lend a snapshot, even while this copy has lost touch.
     last_primary: Option<NodeId>,
-    tenancy: Tenancy,
-    followers: Followers,
-    following: Following,
+    lifecycle: Lifecycle,
     moves: Moves,
     scale: Scale,
     /// The steward has asked it to lead.
@@ -51,18 +49,10 @@ pub(super) struct WorldCopy {
 }
 
 impl WorldCopy {
-    pub(super) fn new(log: WorldLog, is_held: bool, turn: &mut Turn<'_>) -> Self {
+    pub(super) fn new(log: WorldLog, lifecycle: Lifecycle, turn: &mut Turn<'_>) -> Self {
         start_executor(turn);
-
-        let (index, epoch) = log.base;
-        let entries = Entries::new(Tip { epoch, index }, log.entries, log.roster);
-        let ledger = Ledger {
-            standing: log.standing,
-            entries,
-            commit: log.commit,
-        };
         Self {
-            stage: Stage::new(ledger, 0, turn),
+            group: creation::start_group(log, turn),
             intake: Intake::default(),
             chores: Chores::default(),
             delivery: Delivery::default(),
@@ -73,32 +63,20 @@ impl WorldCopy {
             reads: Reads::default(),
             service: Service::default(),
             last_primary: None,
-            tenancy: Tenancy::new(is_held, turn.now()),
-            followers: Followers::default(),
-            following: Following::new(turn),
+            lifecycle,
             moves: Moves::default(),
             scale: Scale::default(),
             is_nominated: false,
         }
     }
 
-    /// Leaves the copy as if it were new. It keeps its executor, and the counts that tell news of
-    /// an old state or an old read from the present one.
-    fn vacate(&mut self, turn: &mut Turn<'_>) {
-        self.delivery.retire(turn);
-        self.reads.abandon();
-        (self.poison, self.archivist) = (Poison::new(turn), Archivist::default());
-        (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
-        (self.following, self.followers) = (Following::new(turn), Followers::default());
-
-        let stage = self.stage.emptied(turn);
-        let stage = std::mem::replace(&mut self.stage, stage);
-        let keeper = std::mem::replace(&mut self.keeper, Keeper::new());
-        turn.discard((stage, keeper));
+    /// Whether the copy has a part in its world.
+    pub(super) fn is_held(&self) -> bool {
+        self.lifecycle.is_following()
     }
 
     pub(super) fn is_vacant(&self) -> bool {
-        self.tenancy.is_vacant()
+        self.lifecycle.is_vacant()
     }
 
     pub(super) fn is_serving(&self) -> bool {
@@ -107,19 +85,18 @@ impl WorldCopy {
 
     pub(super) fn on_local(&mut self, message: ToReplicator, turn: &mut Turn<'_>) {
         match message {
-            _ if !self.tenancy.is_following() => {}
+            _ if !self.lifecycle.is_following() => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Sync(ticket) => self.reads.add(ticket),
-            ToReplicator::Failover => self
-                .stage
-                .group()
-                .into_iter()
-                .for_each(|it| it.request_failover(None, turn)),
+            ToReplicator::Failover => self.group.transfer(None, turn),
             ToReplicator::Executed(progress) => self.delivery.on_executed(*progress),
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
                 self.keeper.on_fault(*fault, &mut self.delivery, turn);
             }
-            ToReplicator::Faulted(..) | ToReplicator::Listed(_) | ToReplicator::Stir => {}
+            ToReplicator::Faulted(..)
+            | ToReplicator::Listed(_)
+            | ToReplicator::Loss(..)
+            | ToReplicator::Stir => {}
         }
     }
 
@@ -140,25 +117,20 @@ impl WorldCopy {
     }
 
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
-        if let Some(listed) = self.moves.listed_roster() {
-            self.stage.learn(listed, turn);
+        match self.lifecycle.advance(turn) {
+            Some(Transition::Create) => self.create(turn),
+            Some(Transition::Drop) => self.vacate(turn),
+            None => {}
         }
-        if self.tenancy.advance(turn) {
-            self.vacate(turn);
-        }
-        if self.tenancy.is_deleted() && !self.tenancy.is_following() {
-            reached("node: a world has been deleted");
-            self.stage.learn(Roster::DISBANDED, turn);
-        }
-        if self.tenancy.is_following() && self.committed_roster().is_known() {
+        if self.is_held() {
             self.take_part(turn);
         }
         let parts = Parts {
-            stage: &self.stage,
+            group: &self.group,
             keeper: &self.keeper,
             delivery: &self.delivery,
             pace: &self.pace,
-            tenancy: &self.tenancy,
+            lifecycle: &self.lifecycle,
             archivist: &self.archivist,
         };
         self.service.review(parts, &mut self.reads, turn);
@@ -166,39 +138,62 @@ impl WorldCopy {
     }
 
     fn take_part(&mut self, turn: &mut Turn<'_>) {
-        self.stage.advance(turn);
         self.replicate(turn);
-        self.following.advance(turn);
         self.keep_pace(turn);
 
         let sources = Sources {
-            log: self.stage.entries(),
-            commit: self.stage.commit(),
+            log: self.group.log(),
+            commit: self.group.commit(),
             primary: self.last_primary,
         };
         if let Some(snapshot) = self.keeper.advance(sources, &mut self.delivery, turn) {
-            self.stage.go_on_from(snapshot, turn);
+            let old = (self.group).install_snapshot(snapshot.into(), snapshot.configuration, turn);
+            if let Some(old) = old {
+                turn.discard(old);
+                turn.again();
+            }
         }
         self.execute(turn);
 
-        let held_by_learners = self.stage.group().map(|it| it.held_by_learners(turn));
+        let held_by_learners = self.group.held_by_learners(turn);
         let held_by_all = self.delivery.progress().checks.held_by_all;
-        let held_by_all = held_by_all.min(held_by_learners.unwrap_or_default());
-        let dispensable = self
-            .keeper
-            .dispensable(self.stage.entries(), held_by_all, turn);
+        let held_by_all = held_by_all.min(held_by_learners);
+        let dispensable = self.keeper.dispensable(self.group.log(), held_by_all, turn);
         let dispensable = self.archive(dispensable.min(self.delivery.delivered()), turn);
-        self.stage.trim(dispensable, turn);
+        self.trim(dispensable, turn);
+    }
+
+    /// Drops entries a few at a time, since freeing them all would be a stall.
+    fn trim(&mut self, through: LogIndex, turn: &mut Turn<'_>) {
+        let base = self.group.log().base().index;
+        if through > base
+            && turn.has_come(turn.host.next_trim_at)
+            && self
+                .group
+                .trim(through.min(LogIndex(base.0 + TRIM_ENTRIES)), turn)
+        {
+            reached("node: the log is trimmed");
+            turn.host.next_trim_at = turn.wake_after(TRIM_PAUSE);
+        }
+    }
+
+    pub(super) fn save_commit(&mut self, turn: &mut Turn<'_>) {
+        self.group.save_commit(turn);
+    }
+
+    /// Returns whether the world was waiting for that.
+    pub(super) fn accept_loss(&mut self, turn: &Turn<'_>) -> bool {
+        self.service.is_incomplete() && self.group.accept_loss(turn)
     }
 
     /// Returns how much of what is otherwise dispensable the archive has no more need of.
     fn archive(&mut self, dispensable: LogIndex, turn: &mut Turn<'_>) -> LogIndex {
         let holdings = Holdings {
-            log: self.stage.entries(),
-            commit: self.stage.commit(),
+            log: self.group.log(),
+            commit: self.group.commit(),
             shown: self.service.is_serving().then(|| self.delivery.progress()),
             proven: self.keeper.proven(),
-            is_primary: self.stage.primary() == Some(turn.config().node),
+            is_primary: self.group.is_primary(),
             dispensable,
         };
         let dispensable = self.archivist.advance(&holdings, turn);
@@ -209,7 +204,7 @@ impl WorldCopy {
     }
 
     fn execute(&mut self, turn: &mut Turn<'_>) {
-        let (log, commit) = (self.stage.entries(), self.stage.commit());
+        let (log, commit) = (self.group.log(), self.group.commit());
         let through = (self.poison).advance(commit, &mut self.keeper, &mut self.delivery, turn);
         self.delivery.deliver(log, through, turn);
 
@@ -220,14 +215,14 @@ impl WorldCopy {
     }
 
     fn replicate(&mut self, turn: &mut Turn<'_>) {
-        let Some(group) = self.stage.group() else {
-            return self.intake.clear();
-        };
         // A copy without a state still logs and votes, since the others may need it to.
-        let is_willing = turn.host.is_willing_to_lead() && self.delivery.is_running();
+        let is_willing = turn.host.is_willing_to_lead()
+            && self.delivery.is_running()
+            && !self.pace.is_straggling(&self.delivery, turn);
         // A dispute needs the third voter's word, which only a primary that reaches it can log.
         let is_deaf = turn.other_voters().any(|it| !turn.host.peers.is_up(it));
         let is_in_the_way = is_deaf && self.delivery.progress().checks.is_disputed;
+        let group = &mut self.group;
         group.keep_a_primary(is_willing && !is_in_the_way, turn);
 
         self.chores
@@ -235,20 +230,17 @@ impl WorldCopy {
         self.intake.submit(group, turn);
         self.reads.ask(group, turn);
         group.advance(turn);
-        let has_moved = self.moves.lead(group, self.delivery.progress().index, turn);
-        if self.followers.advance(group, turn) || has_moved {
+        if self.moves.lead(group, turn) {
             group.advance(turn);
         }
+        turn.configuration = *group.configuration();
         self.reads.on_answers(group, turn);
     }
 
     fn keep_pace(&mut self, turn: &mut Turn<'_>) {
         self.pace.review(&self.delivery, turn);
-        let commit = self.stage.commit();
-        let is_replica = self
-            .stage
-            .primary()
-            .is_some_and(|it| it != turn.config().node);
+        let commit = self.group.commit();
+        let is_replica = self.group.primary().is_some() && !self.group.is_primary();
         if is_replica && self.pace.is_losing(&self.delivery, commit, turn) {
             reached("node: a slow replica skips to a snapshot");
             self.keeper.on_behind(commit, &mut self.delivery, turn);
@@ -256,9 +248,9 @@ impl WorldCopy {
     }
 
     pub(super) fn awaits_flush(&self) -> bool {
-        match &self.stage {
-            Stage::Member(group) => group.awaits_flush() || self.keeper.awaits_flush(),
-            _ => !self.is_vacant(),
+        match self.is_held() {
+            true => self.group.awaits_flush() || self.keeper.awaits_flush(),
+            false => !self.is_vacant(),
         }
     }
 }

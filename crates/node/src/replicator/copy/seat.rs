@@ -1,14 +1,12 @@
 //! A copy as the rest of the fleet sees it: who it takes the voters to be, what it costs, and what
 //! it is fit to take on.
 
-use reprise_types::roster::Roster;
-use reprise_types::{LogIndex, Moment, NodeId, Position};
+use reprise_types::membership::Configuration;
+use reprise_types::{Moment, NodeId, Position};
 use reprise_world::directory::{Placement, Weight};
 
 use super::WorldCopy;
-use crate::replicator::message::Message;
 use crate::replicator::peers::Peers;
-use crate::replicator::stage::Stage;
 use crate::replicator::turn::Turn;
 
 impl WorldCopy {
@@ -20,41 +18,22 @@ impl WorldCopy {
         is_wanted: Option<bool>,
     ) -> bool {
         self.moves.on_listed(placement)
-            | is_wanted.is_some_and(|is_wanted| self.tenancy.want(is_wanted))
+            | is_wanted.is_some_and(|is_wanted| self.lifecycle.want(is_wanted))
     }
 
     /// Returns whether the copy needs a turn.
     pub(in crate::replicator) fn on_deleted(&mut self) -> bool {
-        self.tenancy.on_deleted()
+        let was_held = self.is_held();
+        self.lifecycle.drop_now();
+        self.lifecycle.want(false) || was_held
     }
 
-    pub(in crate::replicator) fn roster(&self) -> Roster {
-        self.stage.roster()
-    }
-
-    pub(in crate::replicator) fn committed_roster(&self) -> Roster {
-        self.stage.entries().committed_roster()
-    }
-
-    /// Takes a roster that is committed.
-    pub(in crate::replicator) fn learn(&mut self, roster: Roster, turn: &mut Turn<'_>) {
-        self.stage.learn(roster, turn);
-    }
-
-    /// Those that it needs links to.
-    pub(in crate::replicator) fn company(&self) -> Roster {
-        match self.tenancy.is_following() {
-            true => self.roster(),
-            false => Roster::default(),
-        }
+    pub(in crate::replicator) fn configuration(&self) -> &Configuration {
+        self.group.configuration()
     }
 
     pub(in crate::replicator) fn primary(&self) -> Option<NodeId> {
-        self.stage.primary()
-    }
-
-    pub(in crate::replicator) fn executed(&self) -> LogIndex {
-        self.delivery.progress().index
+        self.group.primary()
     }
 
     /// What it costs, if it serves.
@@ -81,16 +60,14 @@ impl WorldCopy {
             self.moves.volunteer(primary, turn);
         }
         if is_nominated {
-            turn.send(primary, Message::Failover(Some(node)));
+            self.group.transfer(Some(node), turn);
         }
     }
 
     /// Whether the world would do as well without this copy.
     pub(in crate::replicator) fn is_dispensable(&self, peers: &Peers) -> bool {
-        match &self.stage {
-            _ if peers.best_flush_time(self.company()).is_none() => true,
-            Stage::Member(group) => group.primary().is_some() && !group.is_primary(),
-            _ => true,
-        }
+        peers.best_flush_time(self.configuration()).is_none()
+            || self.group.is_stand_in()
+            || self.primary().is_some() && !self.group.is_primary()
     }
 }

@@ -7,13 +7,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_disk::snapshot::{Need, Proof, Receiver, Snapshot, SnapshotError};
+use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Bytes, LogIndex, Moment, NodeId};
 
 use crate::Report;
 use crate::limits::{MAX_RETRY_WAIT, PIECES_IN_FLIGHT, PIECES_SOUGHT_AT_ONCE};
 use crate::pending::Pending;
-use crate::replicator::entries::Tip;
 use crate::replicator::message::{Message, SnapshotMessage};
 use crate::replicator::turn::Turn;
 
@@ -42,7 +42,7 @@ pub(super) struct Terms {
     /// One that is not proven must lie within the log, since it may not take the log's place.
     pub commit: LogIndex,
     /// Where the log begins, if an earlier snapshot would do once the entries from there have come.
-    pub recall: Option<Tip>,
+    pub recall: Option<EntryId>,
     /// The peer to spare.
     pub primary: Option<NodeId>,
 }
@@ -240,12 +240,17 @@ impl Fetch {
         }
     }
 
-    /// The other voters, and the primary, which may have its vote from a roster that our log does
-    /// not reach. One is spared at first, if another is within reach.
+    /// The other voters, and any that may have become one since our log ended. One is spared at first, if
+    /// another is within reach.
     fn peers_to_ask(&self, turn: &Turn<'_>) -> Vec<NodeId> {
         let primary = self.terms.primary;
-        let is_source = |&peer: &NodeId| turn.roster.is_voter(peer) || Some(peer) == primary;
-        let mut peers: Vec<_> = turn.other_members().filter(is_source).collect();
+        let likely = turn
+            .host
+            .likely_voters(turn.world)
+            .into_iter()
+            .chain(primary);
+        let peers = BTreeSet::from_iter(turn.other_voters().chain(likely));
+        let mut peers = Vec::from_iter(peers.into_iter().filter(|&it| it != turn.config().node));
 
         let spared = (self.shunned.or(primary)).filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
         let can_stand_in = |&peer: &NodeId| Some(peer) != spared && turn.host.peers.is_up(peer);

@@ -18,6 +18,8 @@ mod shards;
 mod shelf;
 
 use reprise_disk::snapshot::{Label, Snapshot};
+use reprise_replication::Log;
+use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, Revision};
@@ -28,7 +30,6 @@ use self::restore::{Restore, Restored};
 use self::save::Saver;
 use self::shelf::Shelf;
 use super::delivery::Delivery;
-use super::entries::{Entries, Tip};
 use super::event::Fault;
 use super::message::SnapshotMessage;
 use super::turn::Turn;
@@ -60,7 +61,7 @@ pub(super) struct Keeper {
 /// What a copy that needs a state has to go by.
 #[derive(Clone, Copy)]
 pub(super) struct Sources<'a> {
-    pub log: &'a Entries,
+    pub log: &'a Log,
     pub commit: LogIndex,
     /// The peer to spare, if another can help.
     pub primary: Option<NodeId>,
@@ -132,7 +133,13 @@ impl Keeper {
     }
 
     /// A peer has sent some, and the log now begins after `base`.
-    pub(super) fn on_recalled(&mut self, peer: NodeId, base: Tip, write: u64, turn: &mut Turn<'_>) {
+    pub(super) fn on_recalled(
+        &mut self,
+        peer: NodeId,
+        base: EntryId,
+        write: u64,
+        turn: &mut Turn<'_>,
+    ) {
         self.recalled = Some(write);
         if let Some(restore) = &mut self.restore {
             restore.on_recalled(peer, base, turn);
@@ -302,13 +309,7 @@ impl Keeper {
             Restored::Outdated(revision) => self.refuse(revision, delivery, turn),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
-                delivery.restore(
-                    world,
-                    at,
-                    sources.log.committed_roster(),
-                    self.suspicion.take(),
-                    turn,
-                );
+                delivery.restore(world, at, self.suspicion.take(), turn);
                 self.saver = Saver::from(snapshot.clone());
                 self.shelf.start_from(snapshot);
                 (self.restore, self.stopped, self.stopped_at) = (None, None, None);
@@ -321,7 +322,7 @@ impl Keeper {
     /// The last entry that the log can do without.
     pub(super) fn dispensable(
         &self,
-        log: &Entries,
+        log: &Log,
         held_by_all: LogIndex,
         turn: &Turn<'_>,
     ) -> LogIndex {

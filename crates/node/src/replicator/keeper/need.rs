@@ -1,10 +1,9 @@
 //! Which snapshots will do for a copy that needs a state.
 
 use reprise_disk::snapshot::{Proof, Snapshot};
+use reprise_replication::Log;
 use reprise_types::probe::planted;
 use reprise_types::{LogIndex, Position};
-
-use crate::replicator::entries::Entries;
 
 #[derive(Clone, Copy)]
 pub(super) struct Need {
@@ -52,7 +51,7 @@ impl Need {
     }
 
     /// The earliest entry that a snapshot may be of.
-    pub(super) fn first(&self, log: &Entries) -> LogIndex {
+    pub(super) fn first(&self, log: &Log) -> LogIndex {
         match self.goal {
             Goal::Resume => log.base().index,
             Goal::CatchUp(first) | Goal::Pass(first) => first.max(log.base().index),
@@ -69,7 +68,7 @@ impl Need {
     }
 
     /// Whether one of this node's own will do. Only a proven one may take the log's place.
-    pub(super) fn is_met_by(&self, snapshot: &Snapshot, log: &Entries) -> bool {
+    pub(super) fn is_met_by(&self, snapshot: &Snapshot, log: &Log) -> bool {
         let label = snapshot.label();
         let is_beyond_doubt = snapshot.position() <= self.doubtful_after;
         label.index >= self.first(log)

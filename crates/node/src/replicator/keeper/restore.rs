@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use reprise_disk::Folder;
 use reprise_disk::snapshot::{self, Label, Load, Proof, ShardRead, Snapshot, SnapshotError};
+use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId, Revision, WorldId};
 use reprise_world::World;
@@ -18,7 +19,6 @@ use super::shards::Shards;
 use crate::Report;
 use crate::limits::{MAX_RETRY_WAIT, MAX_UNFLUSHED_BYTES};
 use crate::pending::Pending;
-use crate::replicator::entries::Tip;
 use crate::replicator::message::{Message, SnapshotMessage};
 use crate::replicator::turn::Turn;
 
@@ -72,7 +72,7 @@ impl Restore {
         match &self.step {
             Step::Fetching(fetch) if fetch.is_unanswered() => {
                 "this copy needs a snapshot that two copies have borne out, and no peer within \
-                 reach has one; if the third node is gone for good, restart the other with --vouch"
+                 reach has one; if the third node is gone for good, run `reprise node lost` with its name"
             }
             Step::Fetching(_) => "this copy is fetching a snapshot from a peer",
             _ => "this copy is loading its snapshot",
@@ -106,7 +106,7 @@ impl Restore {
     }
 
     /// The log now begins after `base`. The peer may have more.
-    pub(super) fn on_recalled(&mut self, peer: NodeId, base: Tip, turn: &mut Turn<'_>) {
+    pub(super) fn on_recalled(&mut self, peer: NodeId, base: EntryId, turn: &mut Turn<'_>) {
         match &mut self.step {
             Step::Fetching(fetch) if base.index > LogIndex(0) => {
                 fetch.take_heart(turn);

@@ -181,8 +181,11 @@ impl Shelf {
         };
         let (position, checks) = (fresh.position(), &progress.checks);
         // With no anchor and the third copy gone for good, an operator's word is all there can be.
+        let is_third_lost = turn
+            .other_voters()
+            .any(|it| turn.host.declared_lost.contains(&it) && !turn.host.peers.is_up(it));
         let is_vouched_for =
-            turn.config().vouched && matches!(self.anchor, Anchor::Lost) && !checks.is_disputed;
+            is_third_lost && matches!(self.anchor, Anchor::Lost) && !checks.is_disputed;
 
         if (Some(position) <= checks.agreed || is_vouched_for) && !self.is_recording() {
             let (world, bytes) = (turn.world, fresh.disk_bytes());

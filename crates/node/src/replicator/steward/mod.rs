@@ -141,7 +141,10 @@ impl Office {
         let (listing, process) = (host.listing.clone(), host.process.clone());
         let mut news = Vec::new();
         if !directory::is_founded(listing.tables()) {
-            let founders = process.config.founders.iter().cloned().map(founder);
+            let founders = process.config.founders.iter().map(|it| {
+                let life = host.peers.life(it.id).map(Into::into);
+                (founder(it.clone()), life.unwrap_or_default())
+            });
             news.push(calls::found(founders.collect()));
         }
         for row in directory::nodes(listing.tables()) {
@@ -164,10 +167,10 @@ impl Office {
             Some(since) => old.is_up && now < since + host.process.config.tuning.node_lost,
             None => machine.memory_bytes > 0,
         };
-        let boot = host.peers.boot(row.id).filter(|_| host.peers.is_up(row.id));
+        let life = host.peers.life(row.id).filter(|_| host.peers.is_up(row.id));
         Sighting {
             is_up,
-            boot: boot.unwrap_or(old.boot),
+            life: life.map_or(old.life, Into::into),
             machine,
         }
     }

@@ -1,0 +1,90 @@
+//! The beginning and the end of a copy's log.
+
+use reprise_disk::{HardState, RecordBody, WorldLog};
+use reprise_replication::{Group, Settings};
+use reprise_types::WorldId;
+use reprise_types::membership::{Configuration, Life};
+use reprise_world::directory;
+
+use super::WorldCopy;
+use crate::replicator::archivist::Archivist;
+use crate::replicator::keeper::Keeper;
+use crate::replicator::poison::Poison;
+use crate::replicator::turn::Turn;
+
+impl WorldCopy {
+    /// Begins an empty log, at the world's founding. The last configuration that the directory has heard
+    /// of is its floor, since this node may once have helped to commit it.
+    pub(super) fn create(&mut self, turn: &mut Turn<'_>) {
+        let placement = directory::placement(turn.host.listing.tables(), turn.world);
+        let floor = placement.map(|it| it.seating.at()).unwrap_or_default();
+        let configuration = founding(turn);
+        turn.write(RecordBody::Create { floor });
+        turn.write(RecordBody::Configuration(Box::new(configuration)));
+
+        let log = WorldLog {
+            floor,
+            configuration,
+            ..self.empty_log(0)
+        };
+        self.group = start_group(log, turn);
+        turn.configuration = configuration;
+    }
+
+    /// Leaves the copy as if it were new. It keeps its executor, and the counts that tell news of an old
+    /// state or an old read from the present one.
+    pub(super) fn vacate(&mut self, turn: &mut Turn<'_>) {
+        self.delivery.retire(turn);
+        self.reads.abandon();
+        (self.poison, self.archivist) = (Poison::new(turn), Archivist::default());
+        (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
+
+        let group = start_group(self.empty_log(1), turn);
+        let group = std::mem::replace(&mut self.group, group);
+        let keeper = std::mem::replace(&mut self.keeper, Keeper::new());
+        turn.discard((group, keeper));
+        turn.configuration = Configuration::default();
+    }
+
+    fn empty_log(&self, incarnations_later: u32) -> WorldLog {
+        WorldLog {
+            incarnation: self
+                .group
+                .life()
+                .incarnation
+                .wrapping_add(incarnations_later),
+            hard_state: HardState {
+                epoch: self.group.epoch(),
+                vote: None,
+            },
+            ..WorldLog::default()
+        }
+    }
+}
+
+/// A node that joined the cluster later learns the directory's voters from its log.
+fn founding(turn: &Turn<'_>) -> Configuration {
+    if turn.world != WorldId::DIRECTORY {
+        let row = directory::world(turn.host.listing.tables(), turn.world);
+        return row.map(|row| row.founding()).unwrap_or_default();
+    }
+    let founders = turn.config().founders.iter().map(|it| Life::unknown(it.id));
+    let founding = Configuration::founding(founders);
+    match founding.names(turn.config().node) {
+        true => founding,
+        false => Configuration::default(),
+    }
+}
+
+pub(super) fn start_group(log: WorldLog, turn: &Turn<'_>) -> Group {
+    let tuning = turn.tuning();
+    let settings = Settings {
+        retry: tuning.peer_retry,
+        transfer_timeout: tuning.peer_timeout,
+        message_bytes: tuning.message_bytes,
+        messages_in_flight: tuning.messages_in_flight,
+        uncommitted_bytes: tuning.uncommitted_bytes,
+        rotation: turn.world.0,
+    };
+    Group::new(turn.host.process.life, log, settings)
+}

@@ -1,0 +1,92 @@
+//! What an operator can say about machines and data that are gone. None of it needs the directory.
+
+use reprise_disk::RecordBody;
+use reprise_types::membership::Life;
+use reprise_types::probe::reached;
+use reprise_types::{DiskId, Error, ErrorCode, NodeId, WorldId};
+use reprise_world::directory;
+
+use super::Replicator;
+use crate::{Effect, Now, Report};
+
+/// An operator's word, as a gateway passes it on.
+pub enum Loss {
+    /// This machine is gone for good.
+    Node(NodeId),
+    /// This world, or every one, is to go on even if it lacks acknowledged entries.
+    Accepted(Option<WorldId>),
+}
+
+impl Replicator {
+    /// Returns the worlds that it concerns on this node.
+    pub(super) fn on_loss(
+        &mut self,
+        loss: Loss,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) -> Result<Vec<WorldId>, Error> {
+        match loss {
+            Loss::Node(node) => self.declare_lost(node, effects),
+            Loss::Accepted(only) => {
+                let mut worlds: Vec<_> = self.copies.keys().copied().collect();
+                worlds.retain(|&world| {
+                    only.is_none_or(|it| it == world)
+                        && self.lend_turn(world, now, effects, |copy, turn| copy.accept_loss(turn))
+                            == Some(true)
+                });
+                self.stirred.extend(&worlds);
+                Ok(worlds)
+            }
+        }
+    }
+
+    fn declare_lost(
+        &mut self,
+        node: NodeId,
+        effects: &mut Vec<Effect>,
+    ) -> Result<Vec<WorldId>, Error> {
+        let (peers, listing) = (&self.host.peers, &self.host.listing);
+        if peers.is_up(node) {
+            let name = listing.name(node, &self.host.process.config);
+            return Err(ErrorCode::Malformed.because(format!("node `{name}` is running")));
+        }
+        reached("node: a machine is declared lost");
+        let sighted = directory::node(listing.tables(), node).map(|it| it.sighting.life.into());
+        let mut lives: Vec<Life> = sighted.into_iter().chain(peers.life(node)).collect();
+        let mut worlds = Vec::new();
+        for (&world, copy) in self
+            .copies
+            .iter()
+            .filter(|(_, it)| it.configuration().names(node))
+        {
+            lives.extend(copy.configuration().lives().filter(|it| it.node == node));
+            worlds.push(world);
+        }
+        for life in lives.into_iter().filter(|&it| it != Life::unknown(node)) {
+            self.fence(life.disk, effects);
+        }
+        if !self.host.declared_lost.contains(&node) {
+            self.host.declared_lost.push(node);
+        }
+        self.stir_all();
+        Ok(worlds)
+    }
+
+    /// Notes for ever that a disk has been declared lost.
+    pub(super) fn fence(&mut self, disk: DiskId, effects: &mut Vec<Effect>) {
+        if self.host.peers.fence(disk) {
+            (self.host.writes).push(WorldId::DIRECTORY, RecordBody::Lost(disk));
+            self.stir_all();
+            self.exit_if_lost(effects);
+        }
+    }
+
+    pub(super) fn exit_if_lost(&self, effects: &mut Vec<Effect>) {
+        let is_lost = self
+            .host
+            .peers
+            .lost()
+            .contains(&self.host.process.life.disk);
+        effects.extend(is_lost.then_some(Effect::Report(Report::DeclaredLost)));
+    }
+}
