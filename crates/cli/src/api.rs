@@ -193,7 +193,8 @@ impl Cluster {
         unreachable!("there is at least one URL")
     }
 
-    fn send_to(&self, url: &str, request: &Request) -> Result<Value, Refusal> {
+    /// Asks one node, once, and follows no redirect.
+    pub(crate) fn send_to(&self, url: &str, request: &Request) -> Result<Value, Refusal> {
         let uri = format!("{}/v1/{}", url.trim_end_matches('/'), request.path);
         self.attempt(url, &uri, request)
     }

@@ -9,6 +9,7 @@ use serde_json::Value;
 
 use crate::api::{Cluster, Request, Target, path_step};
 use crate::output::{Output, list, table};
+use crate::recover::declare_lost;
 
 const NODE_COLUMNS: &[&str] = &[
     "id",
@@ -52,6 +53,8 @@ pub(crate) enum Nodes {
     Resume(Named),
     /// Remove a node that has no votes. It sends its clients elsewhere, drops its copies and exits
     Retire(Named),
+    /// Declare a machine gone for good, so that no world waits for it. Its disk is never let back in
+    Lost(Named),
 }
 
 #[derive(clap::Args)]
@@ -75,6 +78,7 @@ impl Nodes {
                     await_empty(&named)?
                 }
             }
+            Self::Lost(node) => return declare_lost(&node.name, &node.cluster, output),
             Self::Resume(node) => node.cluster.send(&Request::delete(drain(&node)))?,
             Self::Retire(Named { name, cluster }) => {
                 cluster.send(&Request::delete(format!("nodes/{name}")))?

@@ -12,6 +12,7 @@ mod past;
 mod project;
 mod publish;
 mod quota;
+mod recover;
 mod requests;
 mod sql;
 mod subscribe;
@@ -72,6 +73,8 @@ enum Command {
     Quota(quota::Quota),
     /// Make another copy of a world its primary
     Failover(requests::Failover),
+    /// Revive worlds that have stopped because two of their copies were harmed
+    Recover(recover::Recover),
     /// Replay a stopped node's data folder, and check it against the hashes in its log
     Verify(verify::Verify),
     /// List past transactions, with their arguments, outcomes and changes
@@ -121,6 +124,7 @@ impl Command {
             Self::Status(status) => status.run(output),
             Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),
+            Self::Recover(recover) => recover.run(output),
             Self::Verify(verify) => verify.run(output),
             Self::World(command) => command.run(output),
             Self::History(history) => history.run(output),

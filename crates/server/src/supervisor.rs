@@ -99,7 +99,7 @@ impl Reports {
                 Severity::Warning => tracing::warn!(event, world, "{report}"),
                 Severity::Error => tracing::error!(event, world, "{report}"),
             }
-            if matches!(report, Report::Drained | Report::Retired) {
+            if matches!(report, Report::Drained | Report::Retired | Report::DeclaredLost) {
                 break;
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use reprise_harness::{Cluster, wait_for};
-use reprise_types::membership::MAX_SEATS as SEATS;
+use reprise_types::membership::MAX_SEATS;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -78,7 +78,7 @@ impl Atlas {
 
     /// The same, if the world has all three.
     pub(super) fn find(&self, world: &str) -> Option<Vec<String>> {
-        Some(self.voters(world)).filter(|it| it.len() >= SEATS)
+        Some(self.voters(world)).filter(|it| it.len() >= MAX_SEATS)
     }
 
     /// How many worlds have a voter on this node.

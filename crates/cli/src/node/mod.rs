@@ -119,10 +119,6 @@ struct Node {
     /// Keep no mark, so that the node checks with both peers after every start
     #[arg(long, conflicts_with = "mark_dir")]
     no_mark: bool,
-    /// Swear that the data folder is no old copy and has lost nothing, so that the node need not
-    /// check with its peers. If that is untrue, acknowledged writes can be lost
-    #[arg(long)]
-    vouch: bool,
     /// Take a snapshot when the log since the last would take about this long to replay
     /// [default: 10000]
     #[arg(long, value_name = "MS", env = "REPRISE_SNAPSHOT_REPLAY_MS")]
@@ -254,7 +250,6 @@ impl Node {
             admin_token: secrets.token,
             sign_in: self.security.sign_in()?,
             gateways: self.gateways.unwrap_or(gateways),
-            vouched: self.vouch,
             archiving: self.archive.open()?,
             tuning: self.tuning(),
         })
