@@ -33,6 +33,8 @@ pub struct Run {
     pub trace: Trace,
     /// The rare paths that it took.
     pub reached: Reached,
+    /// Whether some world could not go on until an operator declared a machine lost.
+    pub needed_operator: bool,
 }
 
 /// A seed that broke a promise.
@@ -53,6 +55,8 @@ pub struct Summary {
     pub seeds: u64,
     /// In order of seed.
     pub failures: Vec<Failure>,
+    /// How many needed an operator.
+    pub needed_operator: u64,
     /// Their simulated time in all.
     pub simulated_s: f64,
     /// Covers every seed's trace.
@@ -77,6 +81,7 @@ impl Simulator {
 
         Run {
             verdict,
+            needed_operator: simulation.storm.has_needed_operator,
             trace: simulation.into_trace(),
             reached,
         }
@@ -127,6 +132,7 @@ impl Summary {
     /// Counts one more seed.
     pub fn add(&mut self, seed: u64, run: &Run) {
         self.seeds += 1;
+        self.needed_operator += u64::from(run.needed_operator);
         self.simulated_s += run.trace.seconds();
         self.trace_hash ^= xxh3_64_with_seed(&run.trace.hash().to_le_bytes(), seed);
         for path in run.reached.keys() {

@@ -165,6 +165,7 @@ impl Command {
         let mut report = json!({
             "seeds": summary.seeds,
             "failures": summary.failures.len(),
+            "needed_operator": summary.needed_operator,
             "simulated_s": summary.simulated_s,
             "wall_s": wall_s,
             "trace_hash": format!("{:016x}", summary.trace_hash),
@@ -217,6 +218,7 @@ impl Command {
 
         let Summary {
             seeds,
+            needed_operator,
             simulated_s,
             trace_hash,
             ..
@@ -224,8 +226,8 @@ impl Command {
         let failures = summary.failures.len();
         write!(
             text,
-            "{failures} of {seeds} seeds failed. {simulated_s:.0} simulated seconds in {wall_s:.1} s. \
-             Trace hash {trace_hash:016x}."
+            "{failures} of {seeds} seeds failed, and {needed_operator} needed an operator. \
+             {simulated_s:.0} simulated seconds in {wall_s:.1} s. Trace hash {trace_hash:016x}."
         )?;
         Ok(text)
     }

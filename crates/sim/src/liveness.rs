@@ -137,7 +137,7 @@ impl Simulation {
 
     fn has_caught_up(&self, node: NodeId, world: WorldId, finish: Position) -> bool {
         let reached = self.copy(node, world).map(|copy| copy.position());
-        reached >= Some(finish) && !self.checker.ledger.is_suspect(node, world)
+        reached >= Some(finish) && self.checker.ledger.has_caught_up(node, world)
     }
 
     fn owed_to_views(&self, finish_line: &[Position]) -> Option<String> {

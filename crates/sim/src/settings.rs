@@ -163,7 +163,6 @@ impl Settings {
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
             gateways: self.gateways,
-            vouched: false,
             archiving: None,
             tuning: self.tuning.clone(),
         }

@@ -41,7 +41,7 @@ fn the_fixed_seeds_keep_every_promise() {
         "client: call repeated",
         "node: a log starts again from a snapshot",
         "node: a seat has changed hands",
-        "node: a suspect fetched entries that it lacked",
+        "sim: an operator declares a machine lost",
         "sim: a fault never heals",
         "sim: a fault strikes in the middle of a move",
         "sim: a power cut loses part of a write",

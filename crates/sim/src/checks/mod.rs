@@ -2,7 +2,7 @@
 //!
 //! | File | Watches | Promises |
 //! |---|---|---|
-//! | `ledger/`, `seats.rs` | What each disk has synced, votes, elections and moves | 1, 2, 6, 10 |
+//! | `ledger/` | What each disk has synced, votes, elections and moves | 1, 2, 6, 10 |
 //! | `history.rs` | The committed log, and each copy's hashes | 2, 3, 4, 7, 8 |
 //! | `tables.rs` | The rows and indexes after each input | 3, 7 |
 //! | `answers.rs` | What calls and queries return, and in what order | 3, 5, 8 |
@@ -12,7 +12,6 @@ mod answers;
 mod history;
 mod ledger;
 mod promise;
-mod seats;
 mod tables;
 mod views;
 
@@ -22,13 +21,14 @@ use std::sync::Arc;
 
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
-use reprise_types::roster::Roster;
+use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{Data, Field, LogIndex, Malformed, NodeId, Position, Type, Value, WorldId};
-use reprise_world::directory::{CopyRow, Placement, WorldRow};
+use reprise_world::directory::{CopyRow, WorldRow};
 
 pub(crate) use self::answers::{Asked, KeyedCalls, SessionCalls};
 pub(crate) use self::history::History;
 use self::ledger::Ledger;
+pub(crate) use self::ledger::describe_seats;
 pub(crate) use self::promise::require;
 pub use self::promise::{Checked, Promise, Violation};
 pub(crate) use self::views::ViewCheck;
@@ -53,7 +53,8 @@ impl Checker {
         let of_game = |(name, game)| History::of_game(name, runtime.clone(), game);
         histories.extend(games.into_iter().map(of_game));
         let mut ledger = Ledger::default();
-        ledger.found(WorldId::DIRECTORY, Roster::founding(FOUNDERS));
+        let founding = Configuration::founding(FOUNDERS.map(Life::unknown));
+        ledger.found(WorldId::DIRECTORY, founding);
         Self {
             ledger,
             runtime: runtime.clone(),
@@ -92,7 +93,8 @@ impl Checker {
         let realm = self.realm(world)?;
         for (index, entry) in (first.0..).map(LogIndex).zip(entries) {
             if self.histories[realm].is_new(node, index, entry)? {
-                self.ledger.commit(world, entry.epoch)?;
+                let epoch = entry.epoch;
+                self.ledger.commit(node, world, EntryId { epoch, index })?;
                 self.histories[realm].extend(entry)?;
                 self.follow_directory()?;
             }
@@ -118,10 +120,6 @@ impl Checker {
                     let CopyRow { world, node, .. } = unpack(&row);
                     self.ledger.place(node, world);
                 }
-                ("placement", None, Some(row)) => {
-                    let placement: Placement = unpack(&row);
-                    self.ledger.found(placement.world, placement.roster());
-                }
                 _ => {}
             }
         }
@@ -129,7 +127,9 @@ impl Checker {
     }
 
     /// A game is the first world to have its name. One that has it later is another world.
-    fn list(&mut self, WorldRow { id, name, .. }: WorldRow) {
+    fn list(&mut self, row: WorldRow) {
+        self.ledger.found(row.id, row.founding());
+        let WorldRow { id, name, .. } = row;
         let mut games = self.histories.iter();
         let game = games.position(|it| it.is_played() && it.name == name);
         let realm = game

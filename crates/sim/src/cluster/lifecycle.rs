@@ -55,7 +55,6 @@ impl Simulation {
         config.archiving = self.backups.as_ref().map(Backups::settings);
         let runtime = self.runtime.clone();
         let machine = self.machine(node);
-        config.vouched = machine.is_vouched_for;
         config.machine.revision = machine.binary.start();
         machine.life += 1;
         machine.serving.clear();
@@ -137,7 +136,7 @@ impl Simulation {
         self.schedule(node, time, Internal::Exit);
     }
 
-    /// A harmed node has caught up when its logs are trusted and it has its worlds' states again, and
+    /// A harmed node has caught up when it has its seats back and it has its worlds' states again, and
     /// the right ones, since the harm may have been to a snapshot. What else it had, it has dropped.
     /// One that is gone for good has when every world has replaced it. A world that was founded on
     /// such a machine cannot wait for that, but a node that never had its log has lost none of it.
@@ -146,7 +145,7 @@ impl Simulation {
         let is_mended = |(world, _)| match self.is_in_service(node) {
             true if self.has_gap(world) && !ledger.has_ever_held(node, world) => true,
             true if self.is_involved(node, world) => {
-                self.copy(node, world).is_some() && !ledger.is_suspect(node, world)
+                self.copy(node, world).is_some() && ledger.has_caught_up(node, world)
             }
             true => self.life(node).is_some() && self.leftover(node, world).is_none(),
             false => !ledger.members(world).contains(&node),

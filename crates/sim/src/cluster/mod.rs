@@ -41,8 +41,6 @@ pub(crate) struct Machine {
     pub(crate) disk_stalled_until: Moment,
     /// How the process ends if the disk's fuse blows, and for how long.
     pub(crate) doom: (Ending, Duration),
-    /// An operator vouches for the disk at the next start.
-    pub(crate) is_vouched_for: bool,
     /// The files that were damaged, which may lie about long after the node has caught up.
     pub(crate) damaged: Vec<String>,
     /// The worlds that its process last said it serves.
@@ -90,7 +88,6 @@ impl Machine {
             silenced: None,
             disk_stalled_until: Moment(0),
             doom: (Ending::Crash, Duration::ZERO),
-            is_vouched_for: false,
             damaged: Vec::new(),
             serving: Vec::new(),
             backups: Vec::new(),
@@ -306,7 +303,7 @@ impl Simulation {
         if self.meets_doom(node) {
             return Ok(());
         }
-        // A roster holds from the moment it is appended, so the checks must see it before its results.
+        // The checks must see what a node has logged before they see what follows from it.
         effects.sort_by_key(|effect| !matches!(effect, Effect::WriteLog { .. }));
         (effects.into_iter()).try_for_each(|effect| self.carry_out(node, actor, effect))
     }

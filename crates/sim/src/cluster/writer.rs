@@ -8,7 +8,7 @@ use reprise_node::ReplicatorEvent;
 use reprise_types::{Moment, NodeId};
 
 use super::{Ending, Internal, Mail};
-use crate::checks::{Checked, Promise, require};
+use crate::checks::{Checked, Promise, describe_seats, require};
 use crate::faults::Cue;
 use crate::simulation::Simulation;
 
@@ -49,8 +49,8 @@ impl Simulation {
         write: u64,
         mut records: Vec<Record>,
     ) -> Checked {
-        for (world, roster) in self.checker.ledger.appended(node, &records)? {
-            self.harass_move(node, world, roster);
+        for (world, configuration) in self.checker.ledger.appended(node, &records)? {
+            self.harass_move(node, world, &configuration);
         }
         for Record { world, body } in &records {
             let is_primary = self.checker.ledger.primary(*world) == Some(node);
@@ -58,7 +58,7 @@ impl Simulation {
                 self.spring_ambush(node, *world);
             }
             let votes = self.checker.ledger.votes_in(node, *world);
-            if matches!(body, RecordBody::Reset { .. }) || !votes {
+            if matches!(body, RecordBody::Reset { .. } | RecordBody::Drop) || !votes {
                 self.may_have_lost_entries(node, *world);
             }
         }
@@ -118,9 +118,12 @@ impl Simulation {
                     let epochs: Vec<_> = entries.iter().map(|entry| entry.epoch.0).collect();
                     format!("node {node} synced world {world} from {first}: epochs {epochs:?}")
                 }
+                RecordBody::Configuration(it) => {
+                    format!("node {node} synced world {world}: {}", describe_seats(it))
+                }
                 _ => format!("node {node} synced world {world}: {body:?}"),
             });
-            if matches!(body, RecordBody::Standing(standing) if standing.vote.is_some()) {
+            if matches!(body, RecordBody::HardState(it) if it.vote.is_some()) {
                 self.cue(Cue::Voted, node);
             }
             match *body {

@@ -1,8 +1,8 @@
 //! The end of the storm: everything heals, except perhaps for one node.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use reprise_node::{RecoveryRequest, RequestKind};
 use reprise_types::{Moment, NodeId, WorldId, probe};
 
 use super::{Fault, FaultEvent};
@@ -13,8 +13,8 @@ use crate::simulation::{Event, Simulation};
 /// Later than any run ends.
 pub(super) const NEVER: Moment = Moment(1 << 40);
 
-/// How often an operator looks for copies that are stuck.
-const VOUCH_INTERVAL: Duration = Duration::from_secs(2);
+/// How often an operator looks for worlds that are stuck.
+const INSPECTION_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Faults that may strike as the storm ends, so that recovering from them meets the lasting one.
 const PARTING: [Fault; 3] = [Fault::Blackout, Fault::Wipe, Fault::Loss];
@@ -57,12 +57,12 @@ impl Simulation {
             self.finish_roll_out(node);
         }
 
+        (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));
         let victim = self.choose_victim();
         for node in self.settings.node_ids().filter(|node| *node != victim) {
             self.start(node)?;
         }
         if self.settings.is_fleet() && !self.dice.one_in(4) && self.fell_directory() {
-            self.vouch_for_the_stuck()?;
             return self.start(victim);
         }
         let mut bearable = LASTING.to_vec();
@@ -73,15 +73,22 @@ impl Simulation {
             probe::reached("sim: a fault never heals");
             self.inflict(fault, victim, NEVER);
         }
-        self.vouch_for_the_stuck()?;
         self.start(victim)
     }
 
-    /// Progress is owed when all three can talk, or two copies that are not suspect. If a machine is
-    /// gone for good and the other disks are intact, an operator can vouch for them.
+    /// Whether every world would still owe progress, if need be once the victim is declared lost.
     fn can_do_without(&self, victim: NodeId, fault: Fault) -> bool {
-        let (ledger, suspects) = (&self.checker.ledger, self.suspects_besides(victim));
-        let is_unharmed = |node| ledger.harmed() != Some(node);
+        let ledger = &self.checker.ledger;
+        let mut others = self.sound_machines();
+        others.retain(|it| *it != victim);
+        let is_dead = matches!(fault, Fault::Stop(_) | Fault::DiskStall | Fault::DiskFull);
+        let can_go_on = |(world, _)| {
+            let is_harmed = |it| it != victim && !ledger.has_caught_up(it, world);
+            let is_other_harmed = (ledger.harmed())
+                .is_some_and(|it| ledger.members(world).contains(&it) && is_harmed(it));
+            ledger.is_enough(world, &others)
+                || is_dead && !is_other_harmed && ledger.is_enough_without(world, &others, victim)
+        };
         match fault {
             // A copy that has gone astray is outvoted only by both of the others.
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
@@ -89,16 +96,13 @@ impl Simulation {
             _ if self.poison.is_some() => false,
             // Some world is short of a machine already.
             _ if self.checker.worlds().any(|(world, _)| self.has_gap(world)) => false,
-            Fault::DiskFull => true,
-            _ if self.is_last_resort(victim, fault) => false,
-            Fault::DiskStall => true,
-            Fault::Stop(_) => suspects.into_iter().all(is_unharmed),
-            _ => suspects.is_empty(),
+            _ if fault != Fault::DiskFull && self.is_last_resort(victim, fault) => false,
+            _ => self.checker.worlds().all(can_go_on),
         }
     }
 
     /// A disk that is never read again is lost, and may not be the second that an entry was on. If the
-    /// harmed node is trusted and has a state, then it lost nothing of that world.
+    /// harmed node has a state, then it lost nothing of that world.
     fn is_last_resort(&self, victim: NodeId, fault: Fault) -> bool {
         let ledger = &self.checker.ledger;
         let Some(harmed) = ledger.harmed().filter(|it| *it != victim) else {
@@ -113,50 +117,54 @@ impl Simulation {
         })
     }
 
-    fn suspects_besides(&self, victim: NodeId) -> BTreeSet<NodeId> {
-        let suspects = self
-            .checker
-            .worlds()
-            .flat_map(|(it, _)| self.suspects_in(it));
-        suspects.filter(|node| *node != victim).collect()
+    /// The nodes that have the lasting fault. A cut link is blamed on one of its ends.
+    fn ailing_machines(&self) -> &[NodeId] {
+        match self.storm.has_felled_directory {
+            true => &self.storm.casualties,
+            false => &self.storm.casualties[..self.storm.casualties.len().min(1)],
+        }
     }
 
-    fn suspects_in(&self, world: WorldId) -> impl Iterator<Item = NodeId> {
-        let ledger = &self.checker.ledger;
-        let members = ledger.members(world).into_iter();
-        members.filter(move |&node| self.is_in_service(node) && ledger.is_suspect(node, world))
+    /// Those that can all talk to each other, for the rest of the run.
+    pub(super) fn sound_machines(&self) -> Vec<NodeId> {
+        let is_sound =
+            |it: &NodeId| self.is_in_service(*it) && !self.ailing_machines().contains(it);
+        self.settings.node_ids().filter(is_sound).collect()
     }
 
-    /// A suspect must hear from every member, so it needs an operator if one will never answer. That
-    /// may come about late, in a world that it had yet to hear of.
-    pub(super) fn vouch_for_the_stuck(&mut self) -> Checked {
-        (self.agenda).after(VOUCH_INTERVAL, Event::Fault(FaultEvent::Vouch));
-        let can_answer = matches!(self.storm.lasting, Some(Fault::DiskStall | Fault::DiskFull));
-        let is_silent =
-            |node| self.storm.is_casualty(node) && !can_answer || !self.is_in_service(node);
-
-        let ledger = &self.checker.ledger;
-        let worlds = self
-            .checker
-            .worlds()
-            .filter(|it| !self.storm.stranded.contains(&it.0));
-        let stuck = worlds.filter(|it| ledger.members(it.0).into_iter().any(is_silent));
-        let suspects = stuck.flat_map(|(world, _)| self.suspects_in(world));
-        let is_running =
-            |node| self.life(node).is_some() && self.storm.casualties.first() != Some(&node);
-        let intact = suspects.filter(|&node| is_running(node) && ledger.harmed() != Some(node));
-        (BTreeSet::from_iter(intact).into_iter()).try_for_each(|node| self.vouch_for(node))
+    /// A world with too few seated lives must hear from every name, so it needs an operator if one
+    /// will never answer. That may come about late, in a world that has only just been founded.
+    pub(super) fn write_off_what_holds_worlds_up(&mut self) {
+        (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));
+        let worlds: Vec<WorldId> = self.checker.worlds().map(|(world, _)| world).collect();
+        for world in worlds {
+            let (ledger, sound) = (&self.checker.ledger, self.sound_machines());
+            if self.storm.stranded.contains(&world) || ledger.is_enough(world, &sound) {
+                continue;
+            }
+            let mut gone = self.fleet.lost.iter().chain(self.ailing_machines());
+            let culprit = gone.find(|&&it| ledger.is_enough_without(world, &sound, it));
+            let mut members = Vec::from_iter(ledger.members(world));
+            members.retain(|it| sound.contains(it));
+            if let (Some(&culprit), Some(&asked)) = (culprit, self.dice.pick_any(&members)) {
+                self.declare_lost(culprit, asked);
+            }
+        }
     }
 
-    fn vouch_for(&mut self, node: NodeId) -> Checked {
-        probe::reached("sim: an operator vouches for a disk");
-        (self.trace).note(
-            self.agenda.now(),
-            &[node],
-            format!("an operator vouches for node {node}"),
-        );
-        self.stop(node, Ending::Crash);
-        self.machine(node).is_vouched_for = true;
-        self.start(node)
+    /// An ailing machine is switched off first, so that it is gone for good when the operator says so.
+    pub(crate) fn declare_lost(&mut self, node: NodeId, asked: NodeId) {
+        probe::reached("sim: an operator declares a machine lost");
+        if self.storm.is_casualty(node) && !matches!(self.storm.lasting, Some(Fault::Stop(_))) {
+            self.inflict(Fault::Stop(Ending::PowerCut), node, NEVER);
+        }
+        self.storm.has_needed_operator = true;
+        self.checker.ledger.declare_lost(node);
+
+        let text = format!("an operator tells node {asked} that node {node} is lost");
+        self.trace.note(self.agenda.now(), &[node], text);
+        let name = node.to_string();
+        let kind = RequestKind::Recover(RecoveryRequest::Lost { name });
+        self.ask_as_operator(asked, kind, String::new());
     }
 }

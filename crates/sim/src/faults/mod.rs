@@ -61,8 +61,8 @@ pub(crate) enum FaultEvent {
     Install,
     /// The storm is over.
     Calm,
-    /// An operator looks for copies that wait for a node which will never answer.
-    Vouch,
+    /// An operator looks for worlds that wait for a node which will never answer.
+    Inspect,
 }
 
 /// One seed's faults.
@@ -84,6 +84,8 @@ pub(crate) struct Storm {
     /// Whether that is the end of two of the directory's voters, and the worlds that go with them.
     pub(crate) has_felled_directory: bool,
     pub(crate) stranded: Vec<WorldId>,
+    /// Whether some world could not go on until an operator declared a machine lost.
+    pub(crate) has_needed_operator: bool,
 }
 
 impl Storm {
@@ -107,6 +109,7 @@ impl Storm {
             casualties: Vec::new(),
             has_felled_directory: false,
             stranded: Vec::new(),
+            has_needed_operator: false,
         }
     }
 
@@ -150,7 +153,7 @@ impl Simulation {
     pub(crate) fn fault_event(&mut self, event: FaultEvent) -> Checked {
         match event {
             FaultEvent::Calm => return self.calm_down(),
-            FaultEvent::Vouch => return self.vouch_for_the_stuck(),
+            FaultEvent::Inspect => self.write_off_what_holds_worlds_up(),
             FaultEvent::Operator => self.treat_poison(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),

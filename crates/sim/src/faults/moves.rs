@@ -2,7 +2,7 @@
 //! the directory.
 
 use reprise_node::FleetRequest;
-use reprise_types::roster::Roster;
+use reprise_types::membership::Configuration;
 use reprise_types::{NodeId, WorldId, probe};
 use reprise_world::directory;
 
@@ -28,9 +28,9 @@ const MID_MOVE: &[(Fault, u32)] = &[
 ];
 
 impl Simulation {
-    /// A primary has just logged a step of a move, and has yet to send it.
-    pub(crate) fn harass_move(&mut self, primary: NodeId, world: WorldId, roster: Roster) {
-        let mut members: Vec<_> = roster.members().collect();
+    /// A primary has just logged a step of a change of seats, and has yet to send it.
+    pub(crate) fn harass_move(&mut self, primary: NodeId, world: WorldId, next: &Configuration) {
+        let mut members: Vec<_> = next.nodes().collect();
         members.retain(|node| self.settings.has_machine(*node));
         if self.dice.one_in(3) {
             let node = *self.dice.pick(&members);
@@ -40,9 +40,14 @@ impl Simulation {
         if self.is_calm() || !self.dice.one_in(self.storm.move_odds) {
             return;
         }
-        match (roster.change, self.dice.within(0..6)) {
-            (Some(change), 0) => self.orphan_roster(primary, change.joiner, &members),
-            (Some(change), 1) => self.countermand(change.joiner, primary, world),
+        let mut newcomers = (next.voters.lives())
+            .filter(|it| next.is_joint() && next.outgoing.of(it.node) != Some(*it));
+        let newcomer = newcomers.next().map(|it| it.node);
+        match (newcomer, self.dice.within(0..6)) {
+            (Some(joiner), 0) if joiner != primary => self.orphan_step(primary, joiner, &members),
+            (Some(joiner), 1) if next.outgoing.of(joiner).is_none() => {
+                self.countermand(joiner, primary, world)
+            }
             _ => self.strike_members(&members),
         }
     }
@@ -58,8 +63,8 @@ impl Simulation {
     }
 
     /// The step reaches only the joiner, which then loses power. So the others elect a primary that
-    /// has never heard of it, and the joiner comes back a suspect with a roster that never was.
-    fn orphan_roster(&mut self, primary: NodeId, joiner: NodeId, members: &[NodeId]) {
+    /// has never heard of it, and the joiner comes back with a configuration that never was.
+    fn orphan_step(&mut self, primary: NodeId, joiner: NodeId, members: &[NodeId]) {
         probe::reached("sim: a step of a move reaches only the joiner");
         let span = self.settings.tuning.peer_timeout * 4;
         for &member in members.iter().filter(|it| ![primary, joiner].contains(it)) {
@@ -126,8 +131,12 @@ impl Simulation {
         let is_gone = |node: &&NodeId| victims.contains(node) || !self.is_in_service(**node);
         let knows =
             |node: &NodeId| victims.contains(node) || self.checker.ledger.has_entries(*node, world);
+        let (ledger, mut others) = (&self.checker.ledger, self.sound_machines());
+        others.retain(|it| !victims.contains(it));
+        let is_enough_without = |&it| ledger.is_enough_without(world, &others, it);
         nodes.iter().filter(is_gone).count() <= 1
-            && self.checker.ledger.members(world).iter().all(knows)
+            && ledger.members(world).iter().all(knows)
+            && victims.iter().any(is_enough_without)
     }
 
     /// Whether one of a world's members is gone for good, or has the lasting fault.

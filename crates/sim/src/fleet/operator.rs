@@ -151,11 +151,14 @@ impl Simulation {
         (self.trace).detail(self.now(), || {
             format!("node {node} is asked {order:?} of {world}")
         });
+        self.ask_as_operator(node, RequestKind::Fleet(order), world);
+    }
 
+    pub(crate) fn ask_as_operator(&mut self, node: NodeId, kind: RequestKind, world: String) {
         let request = Box::new(Request {
             world,
             token: Some(ADMIN_TOKEN.into()),
-            kind: RequestKind::Fleet(order),
+            kind,
         });
         let (id, gateway) = (OPERATOR, self.dice.within(0..self.settings.gateways));
         let event = GatewayEvent::Request { id, request };

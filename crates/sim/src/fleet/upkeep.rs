@@ -5,6 +5,7 @@ use reprise_types::{NodeId, WorldId};
 use reprise_world::World;
 use reprise_world::directory::{self, Duty, NodeRow};
 
+use crate::checks::describe_seats;
 use crate::settings::FOUNDERS;
 use crate::simulation::Simulation;
 
@@ -33,12 +34,16 @@ impl Simulation {
     /// No one calls a retired node. One that has missed a move, or lost its disk, may have no one to ask.
     fn can_find_directory(&self, node: NodeId) -> bool {
         let ledger = &self.checker.ledger;
-        let roster = ledger.roster(WorldId::DIRECTORY);
+        let latest = ledger.configuration(WorldId::DIRECTORY);
         let listing = self.copy(node, WorldId::DIRECTORY).map(World::tables);
         let has_address = |voter| listing.is_some_and(|it| directory::node(it, voter).is_some());
-        let is_in_touch = ledger.roster_on(node, WorldId::DIRECTORY) == roster
-            && roster.voters().all(has_address);
-        is_in_touch || roster.version == 1 && FOUNDERS.contains(&node)
+        let is_in_touch = ledger
+            .configuration_on(node, WorldId::DIRECTORY)
+            .nodes()
+            .eq(latest.nodes())
+            && latest.nodes().all(has_address);
+        let has_never_moved = ledger.past_voters(WorldId::DIRECTORY) == FOUNDERS.into();
+        is_in_touch || has_never_moved && FOUNDERS.contains(&node)
     }
 
     fn owed_by_copy(&self, node: NodeId, world: WorldId) -> Option<String> {
@@ -55,7 +60,7 @@ impl Simulation {
     pub(crate) fn leftover(&self, node: NodeId, world: WorldId) -> Option<&'static str> {
         if self.copy(node, world).is_some() {
             Some("still runs")
-        } else if self.checker.ledger.has_entries(node, world) {
+        } else if self.checker.ledger.holds(node, world) {
             Some("still has a log of")
         } else {
             let listed = snapshot::list(&self.machines[node.0 as usize - 1].disk).ok()?;
@@ -78,12 +83,23 @@ impl Simulation {
             return None;
         }
         directory::placements(self.directory()).find_map(|placement| {
-            let (world, roster) = (placement.world, self.checker.ledger.roster(placement.world));
+            let (world, latest) = (
+                placement.world,
+                self.checker.ledger.configuration(placement.world),
+            );
             let is_done = placement.is_settled()
-                && placement.roster() == roster
-                && roster.members().all(|node| fit.contains(&node));
+                && !latest.is_joint()
+                && placement.seating.order == latest.order
+                && latest.nodes().eq(placement.seating.voters.iter().copied())
+                && self
+                    .checker
+                    .ledger
+                    .members(world)
+                    .iter()
+                    .all(|it| fit.contains(it));
             (!is_done && !self.is_stillborn(world)).then(|| {
-                format!("world {world} has {roster:?}, {fit:?} are fit, and the directory has {placement:?}")
+                let seats = describe_seats(&latest);
+format!("world {world} has {seats}, {fit:?} are fit, and the directory has {placement:?}")
             })
         })
     }

@@ -1,270 +1,216 @@
 //! What each disk durably holds, and has ever held: the evidence for promises 1, 2, 6 and 10.
 //!
-//! It follows the records that each log has synced. That the disks really hold them is checked by
-//! recovering the disks, at every restart and at a sample of the moments when something leaves a node.
+//! It follows the records that each log is given and has synced. That the disks really hold them is
+//! checked by recovering the disks, at every restart and at a sample of the moments when something
+//! leaves a node.
 
+mod elections;
+mod group;
+mod log;
 mod moves;
-mod quorums;
+mod progress;
+mod quorum;
+mod restarts;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
-use reprise_disk::{Entry, Record, RecordBody, Recovered, Standing};
-use reprise_types::roster::Roster;
+use reprise_disk::{Record, RecordBody};
+use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
 
-use super::Promise::{CatchUpFirst, Survival};
-use super::seats::{Seats, Slot};
-use super::{Checked, require};
+use self::group::Group;
+use self::log::Log;
+use self::quorum::WriteOffs;
+pub(crate) use self::quorum::describe_seats;
+use super::Promise::{DurableFirst, Survival};
+use super::{Checked, Violation, require};
 
 #[derive(Default)]
 pub(crate) struct Ledger {
+    /// Every life that each machine has had, but for its copies' incarnations. The present one is last.
+    lives: BTreeMap<NodeId, Vec<Life>>,
     copies: BTreeMap<(NodeId, WorldId), Copy>,
-    /// The nodes on which each entry has ever been durable.
-    holders: BTreeMap<(WorldId, LogIndex, Epoch), BTreeSet<NodeId>>,
-    /// The epoch of each committed entry, from the first.
-    committed: BTreeMap<WorldId, Vec<Epoch>>,
     /// Of the worlds that have ever been listed.
-    seats: BTreeMap<WorldId, Seats>,
-    deleted: BTreeSet<WorldId>,
-    primaries: BTreeMap<(WorldId, Epoch), NodeId>,
-    votes: BTreeMap<(NodeId, WorldId, Epoch), NodeId>,
+    groups: BTreeMap<WorldId, Group>,
     /// The copies that the directory has ever taken away, and whether it has given each back.
     removed: BTreeMap<(NodeId, WorldId), bool>,
+    lost: WriteOffs,
     /// The one node whose disk has lost something, until it has caught up.
     harmed: Option<NodeId>,
 }
 
-/// One world's log on one disk.
-#[derive(Clone, Default)]
+/// One world on one machine.
+#[derive(Default)]
 struct Copy {
-    /// There is none until the disk has heard of the world.
-    standing: Option<Standing>,
-    /// The latest that it knows to be committed.
-    roster: Roster,
-    base: u64,
-    epochs: Vec<Epoch>,
+    /// With all that the present process has asked to be logged.
+    written: Log,
+    synced: Log,
     /// It once held the committed entries up to here, whatever has happened to the disk since.
     owes: LogIndex,
-    /// The latest epoch that it has ever synced.
-    highest_epoch: Epoch,
-    /// The present process has asked for the log to be emptied, and that has not been synced.
-    is_being_dropped: bool,
-}
-
-impl Copy {
-    fn last(&self) -> LogIndex {
-        LogIndex(self.base + self.epochs.len() as u64)
-    }
-
-    /// It still has whatever was trimmed since it was last recovered or reset.
-    fn prepend(&mut self, base: LogIndex, entries: &[Entry]) {
-        let missing = self.base.saturating_sub(base.0) as usize;
-        let epochs = entries.iter().take(missing).map(|entry| entry.epoch);
-        self.epochs.splice(..0, epochs);
-        self.base = self.base.min(base.0);
-    }
-
-    /// How far it agrees with the committed entries.
-    fn agreement(&self, committed: &[Epoch]) -> LogIndex {
-        let rest = committed.iter().skip(self.base as usize);
-        let same = self.epochs.iter().zip(rest).take_while(|(a, b)| a == b);
-        LogIndex(self.base + same.count() as u64)
-    }
-
-    fn holds(&self, (index, epoch): Slot) -> bool {
-        let place = index.0.checked_sub(self.base + 1);
-        place.and_then(|place| self.epochs.get(place as usize)) == Some(&epoch)
-    }
-
-    fn is_trusted(&self) -> bool {
-        self.standing.is_some_and(|standing| !standing.suspect)
-    }
+    has_had_entries: bool,
 }
 
 impl Ledger {
-    /// A node asks for these to be logged. Returns the rosters among them that no one had yet.
+    /// A node asks for these to be logged. Returns the configurations among them that no one had yet.
     pub(crate) fn appended(
         &mut self,
         node: NodeId,
         records: &[Record],
-    ) -> Checked<Vec<(WorldId, Roster)>> {
-        let mut rosters = Vec::new();
+    ) -> Checked<Vec<(WorldId, Configuration)>> {
+        let worlds: BTreeSet<WorldId> = records.iter().map(|it| it.world).collect();
+        let commit = |&world| {
+            (
+                world,
+                self.copies.entry((node, world)).or_default().written.commit,
+            )
+        };
+        let commits: Vec<_> = worlds.iter().map(commit).collect();
+
+        let mut news = Vec::new();
         for &Record { world, ref body } in records {
-            match *body {
-                RecordBody::Entries { first, ref entries } => {
-                    self.credit_author(node, world, entries)?;
-                    let news = self.read_rosters(world, first, entries)?;
-                    rosters.extend(news.into_iter().map(|roster| (world, roster)));
-                }
-                RecordBody::Reset {
-                    index: LogIndex(0), ..
-                } => self.begin_drop(node, world)?,
-                _ => {}
+            self.judge(node, world, body)?;
+            self.copy_mut(node, world).written.apply(body);
+            if let RecordBody::Entries { first, entries } = body {
+                self.credit_author(node, world, entries)?;
+                let proposed = self.read_configurations(node, world, *first, entries)?;
+                news.extend(proposed.into_iter().map(|it| (world, it)));
             }
         }
-        Ok(rosters)
+        (commits.into_iter()).try_for_each(|(world, commit)| self.keeps(node, world, commit))?;
+        Ok(news)
+    }
+
+    /// Whether a node has the right to write a record.
+    fn judge(&mut self, node: NodeId, world: WorldId, body: &RecordBody) -> Checked {
+        match *body {
+            RecordBody::Commit(index) => self.commit_through(node, world, index),
+            RecordBody::Configuration(ref it) => self.adopt(node, world, it),
+            RecordBody::Reset { index, epoch } => {
+                self.relies_on(node, world, EntryId { epoch, index })
+            }
+            RecordBody::Create { floor } => {
+                self.relies_on(node, world, floor)?;
+                self.begin_life(node, world)
+            }
+            RecordBody::Drop => self.may_drop(node, world),
+            RecordBody::Lost(disk) => {
+                require!(
+                    Survival,
+                    self.lost.disks.iter().any(|it| it.1 == disk),
+                    "node {node} writes off {disk:x?}, and no operator has said that it is lost"
+                );
+                Ok(())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A log has synced these.
     pub(crate) fn synced(&mut self, node: NodeId, records: &[Record]) -> Checked {
-        for Record { world, body } in records {
-            let copy = self.copies.entry((node, *world)).or_default();
-            match *body {
-                RecordBody::Entries { first, ref entries } => {
-                    self.add(node, *world, first, entries)
-                }
-                RecordBody::Standing(standing) => {
-                    copy.standing = Some(standing);
-                    copy.highest_epoch = copy.highest_epoch.max(standing.epoch);
-                    self.count_vote(node, *world, standing)?;
-                }
-                RecordBody::Reset { index, .. } => {
-                    (copy.base, copy.epochs) = (index.0, Vec::new());
-                    if index == LogIndex(0) {
-                        (copy.is_being_dropped, copy.owes) = (false, index);
-                    }
-                }
-                RecordBody::Earlier { base, ref entries } => copy.prepend(base.0, entries),
-                RecordBody::Roster(roster) => copy.roster = roster,
-                RecordBody::Commit(_) | RecordBody::Trim { .. } => {}
-            }
-        }
-        self.catches_up_before_voting(node)
-    }
-
-    /// A node has started with these logs.
-    pub(crate) fn recovered(&mut self, node: NodeId, recovered: &Recovered) -> Checked {
-        self.disk_keeps_what_it_synced(node, recovered)?;
-        for (&(_, world), copy) in self.copies.range_mut(on(node)) {
-            let committed = self.committed.get(&world).map_or(&[][..], Vec::as_slice);
-            *copy = Copy {
-                owes: copy.owes.max(copy.agreement(committed)),
-                highest_epoch: copy.highest_epoch,
-                ..Copy::default()
+        for &Record { world, ref body } in records {
+            let log = &mut self.copy_mut(node, world).synced;
+            let (unchanged, epoch) = match *body {
+                RecordBody::Entries { first, .. } => (LogIndex(first.0 - 1), log.hard_state.epoch),
+                RecordBody::Lost(_) => continue,
+                _ => (log.last(), log.hard_state.epoch),
             };
-        }
-        for (&world, log) in &recovered.worlds {
-            let copy = self.copies.entry((node, world)).or_default();
-            (copy.standing, copy.base) = (Some(log.standing), log.base.0.0);
-            copy.roster = log.roster;
-            copy.highest_epoch = copy.highest_epoch.max(log.standing.epoch);
-            self.add(node, world, LogIndex(log.base.0.0 + 1), &log.entries);
-        }
-        self.catches_up_before_voting(node)
-    }
-
-    /// Promise 2, for one disk that nothing has harmed.
-    pub(crate) fn disk_keeps_what_it_synced(&self, node: NodeId, found: &Recovered) -> Checked {
-        for (&(_, world), copy) in self.copies.range(on(node)) {
-            let committed = self.committed.get(&world).map_or(&[][..], Vec::as_slice);
-            let kept = found.worlds.get(&world).map(|log| Copy {
-                base: log.base.0.0,
-                epochs: log.entries.iter().map(|entry| entry.epoch).collect(),
-                ..Copy::default()
-            });
-            let kept = kept.unwrap_or_default();
-            // A record that drops a copy may outlive a crash before it is synced.
-            let is_dropped = copy.is_being_dropped
-                && kept.last() == LogIndex(0)
-                && found.worlds.contains_key(&world);
-            let kept = kept.agreement(committed);
-            let synced = copy.agreement(committed);
-            require!(
-                Survival,
-                kept >= synced || is_dropped || self.harmed == Some(node),
-                "node {node} had synced world {world} through entry {synced}, and its disk holds \
-                 it only through {kept}"
-            );
+            log.apply(body);
+            if let RecordBody::Drop = body {
+                self.copy_mut(node, world).owes = LogIndex(0);
+            }
+            self.count_vote(node, world, epoch)?;
+            self.count_entries(node, world, unchanged)?;
         }
         Ok(())
     }
 
-    /// The committed entries that a copy held before its latest restart, and must hold to answer.
-    pub(crate) fn owed_by(&self, node: NodeId, world: WorldId) -> LogIndex {
-        let copy = self.copies.get(&(node, world));
-        copy.map_or(LogIndex(0), |copy| copy.owes)
+    /// Promises 1 and 2, for an entry that a node is about to execute.
+    pub(crate) fn commit(&mut self, node: NodeId, world: WorldId, entry: EntryId) -> Checked {
+        let group = self.groups.get_mut(&world).ok_or_else(|| unlisted(world))?;
+        group.commit(node, entry, &self.lost)
     }
 
-    pub(crate) fn last_entry(&self, node: NodeId, world: WorldId) -> LogIndex {
-        self.copies
-            .get(&(node, world))
-            .map_or(LogIndex(0), Copy::last)
+    fn commit_through(&mut self, node: NodeId, world: WorldId, last: LogIndex) -> Checked {
+        let log = &self.copies[&(node, world)].written;
+        let group = self.groups.get_mut(&world).ok_or_else(|| unlisted(world))?;
+        let mut entries = log.after(log.commit).take_while(|it| it.index <= last);
+        entries.try_for_each(|entry| group.commit(node, entry, &self.lost))
     }
 
-    /// Whether the node's disk has every committed entry of a world.
-    pub(crate) fn holds_all(&self, node: NodeId, world: WorldId) -> bool {
-        let committed = self.committed.get(&world).map_or(&[][..], Vec::as_slice);
-        let copy = self.copies.get(&(node, world));
-        copy.is_some_and(|it| it.agreement(committed).0 >= committed.len() as u64)
+    /// A node builds on an entry that it does not have.
+    fn relies_on(&self, node: NodeId, world: WorldId, entry: EntryId) -> Checked {
+        require!(
+            DurableFirst,
+            self.group(world)?.is_committed(entry),
+            "node {node} builds its log of world {world} on {entry:?}, which is not committed"
+        );
+        Ok(())
     }
 
-    /// A disk that has never heard of a world may have forgotten it.
-    pub(crate) fn is_suspect(&self, node: NodeId, world: WorldId) -> bool {
-        !(self.copies.get(&(node, world))).is_some_and(Copy::is_trusted)
+    /// Promise 2: a seated life gives up no entry that it knew to be committed.
+    fn keeps(&self, node: NodeId, world: WorldId, commit: LogIndex) -> Checked {
+        let (group, life) = (self.group(world)?, self.life(node, world));
+        let log = &self.copies[&(node, world)].written;
+        require!(
+            Survival,
+            log.reaches(commit, &group.committed)
+                || !group
+                    .open()
+                    .flat_map(Configuration::lives)
+                    .any(|it| it == life),
+            "node {node} gives up entry {commit} of world {world}, which it knew to be committed"
+        );
+        Ok(())
     }
 
-    pub(crate) fn has_ever_held(&self, node: NodeId, world: WorldId) -> bool {
-        let all = (world, LogIndex(0), Epoch(0))..=(world, LogIndex(u64::MAX), Epoch(u64::MAX));
-        self.holders.range(all).any(|(_, it)| it.contains(&node))
-    }
-
-    pub(crate) fn has_entries(&self, node: NodeId, world: WorldId) -> bool {
-        let copy = self.copies.get(&(node, world));
-        copy.is_some_and(|copy| copy.last() > LogIndex(0))
-    }
-
-    pub(crate) fn harmed(&self) -> Option<NodeId> {
-        self.harmed
-    }
-
-    /// The node's disk has lost something, while its process is down. If that was a campaign which no
-    /// one had heard of, it is free to vote in that epoch after all.
-    pub(crate) fn harm(&mut self, node: NodeId) {
-        self.harmed = Some(node);
-        let has_won = |world, epoch| self.primaries.get(&(world, epoch)) == Some(&node);
-        (self.votes).retain(|&(voter, world, epoch), vote| {
-            (voter, *vote) != (node, node) || has_won(world, epoch)
-        });
-    }
-
-    /// The harmed node has caught up, so another may be harmed.
-    pub(crate) fn heal(&mut self) {
-        self.harmed = None;
-    }
-
-    fn add(&mut self, node: NodeId, world: WorldId, first: LogIndex, entries: &[Entry]) {
+    fn count_entries(&mut self, node: NodeId, world: WorldId, after: LogIndex) -> Checked {
+        let life = self.durable_life(node, world);
         let copy = self.copies.entry((node, world)).or_default();
-        copy.standing.get_or_insert_default();
-        copy.epochs
-            .truncate(first.0.saturating_sub(copy.base + 1) as usize);
-        for (index, entry) in (first.0..).map(LogIndex).zip(entries) {
-            copy.epochs.push(entry.epoch);
-            let holders = self.holders.entry((world, index, entry.epoch));
-            holders.or_default().insert(node);
+        copy.has_had_entries |= copy.synced.last() > LogIndex(0);
+        let group = self.groups.get_mut(&world).ok_or_else(|| unlisted(world))?;
+        group.synced(life, &copy.synced, after);
+        Ok(())
+    }
+
+    /// The life that a machine's copy has, or would have if it were created now.
+    fn life(&self, node: NodeId, world: WorldId) -> Life {
+        let copy = self.copies.get(&(node, world));
+        self.incarnation(node, copy.map_or(0, |it| it.written.incarnation))
+    }
+
+    /// The life that the records now being synced belong to.
+    fn durable_life(&self, node: NodeId, world: WorldId) -> Life {
+        let copy = self.copies.get(&(node, world));
+        self.incarnation(node, copy.map_or(0, |it| it.synced.incarnation))
+    }
+
+    fn incarnation(&self, node: NodeId, incarnation: u32) -> Life {
+        let life = self.lives.get(&node).and_then(|it| it.last());
+        Life {
+            incarnation,
+            ..life.copied().unwrap_or_default()
         }
     }
 
-    /// Promise 10.
-    fn catches_up_before_voting(&self, node: NodeId) -> Checked {
-        for (&(_, world), copy) in self.copies.range(on(node)) {
-            require!(
-                CatchUpFirst,
-                !copy.is_trusted()
-                    || copy.last() >= copy.owes
-                    || !self.votes_in(node, world)
-                    || self.has_been_unseated(node, world, copy.roster),
-                "node {node} trusts its copy of world {world}, which ends at entry {} but once \
-                 held the committed entry {}",
-                copy.last(),
-                copy.owes
-            );
-        }
-        Ok(())
+    fn copy_mut(&mut self, node: NodeId, world: WorldId) -> &mut Copy {
+        self.copies.entry((node, world)).or_default()
+    }
+
+    fn group(&self, world: WorldId) -> Checked<&Group> {
+        self.groups.get(&world).ok_or_else(|| unlisted(world))
+    }
+
+    fn group_mut(&mut self, world: WorldId) -> Checked<&mut Group> {
+        self.groups.get_mut(&world).ok_or_else(|| unlisted(world))
+    }
+
+    fn committed(&self, world: WorldId) -> &[Epoch] {
+        (self.groups.get(&world)).map_or(&[], |it| it.committed.as_slice())
     }
 }
 
-/// The keys of one node's copies.
-fn on(node: NodeId) -> RangeInclusive<(NodeId, WorldId)> {
-    (node, WorldId(0))..=(node, WorldId(u64::MAX))
+fn unlisted(world: WorldId) -> Violation {
+    DurableFirst.broken(format!(
+        "world {world} has a log before the directory lists it"
+    ))
 }

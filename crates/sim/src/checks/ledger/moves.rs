@@ -1,27 +1,26 @@
-//! Worlds and their copies coming and going. No move may leave a world with fewer than three.
+//! Worlds, copies and seats coming and going. No change may leave a world with fewer than three.
 
 use std::collections::BTreeSet;
 
 use reprise_disk::Entry;
-use reprise_types::input::{Batch, Check};
-use reprise_types::roster::Roster;
+use reprise_types::membership::{Configuration, EntryId, Life, Seats};
 use reprise_types::{LogIndex, NodeId, WorldId};
 
 use super::Ledger;
-use crate::checks::Promise::{DurableFirst, OnePrimary, Survival, ThreeCopies};
-use crate::checks::seats::{Seats, Slot, is_quorum};
-use crate::checks::{Checked, Violation, require};
+use super::group::Group;
+use super::quorum::{describe, describe_seats};
+use crate::checks::Promise::{CatchUpFirst, OnePrimary, Survival, ThreeCopies};
+use crate::checks::{Checked, require};
 
 impl Ledger {
-    /// The directory has placed a world. Only the first time counts.
-    pub(crate) fn found(&mut self, world: WorldId, roster: Roster) {
-        self.seats
-            .entry(world)
-            .or_insert_with(|| Seats::new(roster));
+    /// The directory has listed a world.
+    pub(crate) fn found(&mut self, world: WorldId, founding: Configuration) {
+        let group = Group::new(format!("world {world}"), founding);
+        self.groups.insert(world, group);
     }
 
     pub(crate) fn delete(&mut self, world: WorldId) {
-        self.deleted.insert(world);
+        (self.groups.entry(world)).and_modify(|it| it.is_deleted = true);
     }
 
     /// The directory no longer wants a copy that it did.
@@ -29,8 +28,8 @@ impl Ledger {
         self.removed.insert((node, world), false);
         require!(
             ThreeCopies,
-            !self.open_rosters(world).any(|it| it.is_voter(node)),
-            "the directory takes world {world} from node {node}, which has a vote there"
+            !self.open(world).any(|it| it.names(node)),
+            "the directory takes world {world} from node {node}, which has a seat there"
         );
         Ok(())
     }
@@ -41,125 +40,170 @@ impl Ledger {
     }
 
     pub(crate) fn is_deleted(&self, world: WorldId) -> bool {
-        self.deleted.contains(&world)
+        self.groups.get(&world).is_some_and(|it| it.is_deleted)
     }
 
     /// The latest that is committed, unless the world has been deleted.
-    pub(crate) fn roster(&self, world: WorldId) -> Roster {
-        self.open_rosters(world).next().unwrap_or_default()
+    pub(crate) fn configuration(&self, world: WorldId) -> Configuration {
+        self.open(world).next().copied().unwrap_or_default()
     }
 
-    /// The latest that a node's disk has.
-    pub(crate) fn roster_on(&self, node: NodeId, world: WorldId) -> Roster {
-        (self.copies.get(&(node, world))).map_or(Roster::default(), |copy| copy.roster)
+    /// The latest that a node's disk knows to be committed.
+    pub(crate) fn configuration_on(&self, node: NodeId, world: WorldId) -> Configuration {
+        let copy = self.copies.get(&(node, world));
+        let known =
+            (copy.zip(self.groups.get(&world))).map(|(it, group)| group.known_to(&it.synced));
+        known.copied().unwrap_or_default()
     }
 
     pub(crate) fn voters(&self, world: WorldId) -> Vec<NodeId> {
-        self.roster(world).voters().collect()
+        self.configuration(world).nodes().collect()
     }
 
-    /// The voters, and any node that is about to be one or has just been.
+    /// The voters, and any node that may be about to be one.
     pub(crate) fn members(&self, world: WorldId) -> BTreeSet<NodeId> {
-        self.open_rosters(world).flat_map(Roster::members).collect()
+        self.open(world).flat_map(Configuration::nodes).collect()
     }
 
-    /// Every node that has ever had a vote.
+    /// Every node that has ever had a seat.
     pub(crate) fn past_voters(&self, world: WorldId) -> BTreeSet<NodeId> {
-        self.seats[&world].all().flat_map(Roster::voters).collect()
+        let all = self.groups[&world].configurations.iter();
+        all.flat_map(Configuration::nodes).collect()
     }
 
-    /// The voters that no roster has dismissed. One that has may be committed before any copy runs it.
+    /// The voters that are not on their way out.
     pub(crate) fn lasting_voters(&self, world: WorldId) -> Vec<NodeId> {
         let mut voters = self.voters(world);
-        voters.retain(|&node| self.open_rosters(world).all(|it| it.is_voter(node)));
+        voters.retain(|&node| self.open(world).all(|it| it.voters.of(node).is_some()));
         voters
     }
 
     pub(crate) fn votes_in(&self, node: NodeId, world: WorldId) -> bool {
-        self.roster(world).is_voter(node)
+        self.open(world).next().is_some_and(|it| it.names(node))
     }
 
-    pub(super) fn begin_drop(&mut self, node: NodeId, world: WorldId) -> Checked {
+    /// A machine has a copy, whose life must get what is committed by now before it gets a seat.
+    pub(super) fn begin_life(&mut self, node: NodeId, world: WorldId) -> Checked {
+        let life = self.life(node, world);
+        let group = self.group_mut(world)?;
+        if !group.caught_up.contains(&life) {
+            let due = group.last_commit();
+            group.catching_up.entry(life).or_insert(due);
+        }
+        Ok(())
+    }
+
+    pub(super) fn may_drop(&self, node: NodeId, world: WorldId) -> Checked {
+        let name = self.life(node, world).node;
         require!(
             Survival,
-            self.removed.contains_key(&(node, world)),
-            "node {node} empties its log of world {world}, and has not been told to"
+            self.removed.contains_key(&(name, world)) || self.is_deleted(world),
+            "node {node} drops its copy of world {world}, and has not been told to"
         );
         require!(
             ThreeCopies,
-            !self.open_rosters(world).any(|it| it.is_voter(node)),
-            "node {node} empties its log of world {world}, where it has a vote"
+            !self.open(world).any(|it| it.names(name)),
+            "node {node} drops its copy of world {world}, where it has a seat"
         );
-        (self.copies.entry((node, world)).or_default()).is_being_dropped = true;
+        Ok(())
+    }
+
+    /// A node puts a configuration in force, and so takes its entry to be committed.
+    pub(super) fn adopt(&mut self, node: NodeId, world: WorldId, it: &Configuration) -> Checked {
+        if self.copies[&(node, world)].written.entry(it.at.index) == Some(it.at) {
+            self.commit_through(node, world, it.at.index)?;
+        }
+        require!(
+            OnePrimary,
+            self.group(world)?.configurations.contains(it) || *it == Configuration::default(),
+            "node {node} obeys {} in world {world}, which is not committed",
+            describe_seats(it)
+        );
         Ok(())
     }
 
     /// Returns those that are news.
-    pub(super) fn read_rosters(
+    pub(super) fn read_configurations(
         &mut self,
+        node: NodeId,
         world: WorldId,
         first: LogIndex,
         entries: &[Entry],
-    ) -> Checked<Vec<Roster>> {
+    ) -> Checked<Vec<Configuration>> {
         let mut news = Vec::new();
-        for (index, entry) in (first.0..).map(LogIndex).zip(entries) {
-            for check in Batch::peek_checks(&entry.data) {
-                if let Check::Roster(roster) = check
-                    && let Some(before) =
-                        self.seats_mut(world)?.log((index, entry.epoch), roster)?
-                {
-                    self.may_follow(world, before, roster)?;
-                    news.push(roster);
-                }
+        for (index, &Entry { epoch, ref data }) in (first.0..).map(LogIndex).zip(entries) {
+            let group = self.group(world)?;
+            if index > group.last_commit()
+                && !group.proposed.contains_key(&(index, epoch))
+                && let Some(found) = Configuration::from_entry(data)
+            {
+                let at = EntryId { epoch, index };
+                let next = Configuration { at, ..found };
+                self.may_propose(node, world, &next)?;
+                self.group_mut(world)?.proposed.insert((index, epoch), next);
+                news.push(next);
             }
         }
         Ok(news)
     }
 
-    fn may_follow(&self, world: WorldId, (slot, before): (Slot, Roster), next: Roster) -> Checked {
-        let holders = self.holders.get(&(world, slot.0, slot.1));
-        let holders = holders.cloned().unwrap_or_default();
+    /// One change at a time, and each so small that its quorums meet the last one's.
+    fn may_propose(&mut self, node: NodeId, world: WorldId, next: &Configuration) -> Checked {
+        let log = &self.copies[&(node, world)].written;
+        let before = self.group(world)?.configurations_in(log).next().copied();
+        let before = before.expect("every log starts from the first");
+        self.commit_through(node, world, before.at.index)?;
+
+        let set = |seats: Seats| BTreeSet::from_iter(seats.lives());
+        let is_one_step = match next.is_joint() {
+            true => !before.is_joint() && set(next.outgoing) == set(before.voters),
+            false => set(next.voters) == set(before.voters),
+        };
+        let (old, new) = (describe_seats(&before), describe_seats(next));
         require!(
             OnePrimary,
-            self.seats[&world].is_committed(slot) || is_quorum(before, &holders),
-            "world {world} logs {next:?} when only {holders:?} have the roster before it"
+            is_one_step,
+            "in world {world}, {old} and then {new} could each elect a primary of its own"
+        );
+        require!(
+            ThreeCopies,
+            BTreeSet::from_iter(next.voters.nodes()).len() == 3,
+            "in world {world}, {old} is followed by {new}"
         );
 
-        for joiner in next.voters().filter(|it| !before.is_voter(*it)) {
-            require!(
-                ThreeCopies,
-                self.removed.get(&(joiner, world)) != Some(&false) || self.is_deleted(world),
-                "node {joiner} gets a vote in world {world}, and has been told to drop its copy"
-            );
-            let copy = self.copies.get(&(joiner, world));
-            let reached = copy.map_or(LogIndex(0), |it| it.last().max(it.owes));
-            require!(
-                ThreeCopies,
-                holders.contains(&joiner) || reached >= slot.0,
-                "node {joiner} gets a vote in world {world} when its log ends at entry {reached}, \
-                 and it was announced at {}",
-                slot.0
-            );
-        }
+        // A primary that has been deposed knows no better, and what it logs is never committed.
+        let is_deposed = self.group(world)?.primaries.keys().next_back() > Some(&next.at.epoch);
+        let mut newcomers = (next.voters.lives()).filter(|it| !set(before.voters).contains(it));
+        newcomers.try_for_each(|life| match is_deposed {
+            true => Ok(()),
+            false => self.may_be_seated(life, world, before.names(life.node)),
+        })
+    }
+
+    /// Promise 10, or for a node that had no seat, the promise of three copies.
+    fn may_be_seated(&self, life: Life, world: WorldId, had_a_seat: bool) -> Checked {
+        let (group, name) = (self.group(world)?, describe([life]));
+        require!(
+            ThreeCopies,
+            self.removed.get(&(life.node, world)) != Some(&false) || group.is_deleted,
+            "{name} gets a seat in world {world}, and has been told to drop its copy"
+        );
+        require!(
+            if had_a_seat {
+                CatchUpFirst
+            } else {
+                ThreeCopies
+            },
+            group.caught_up.contains(&life),
+            "{name} gets a seat in world {world} before it has synced entry {:?}, which was \
+             committed when it began",
+            group.catching_up.get(&life)
+        );
         Ok(())
     }
 
-    fn open_rosters(&self, world: WorldId) -> impl Iterator<Item = Roster> {
-        let seats = self.seats.get(&world).filter(|_| !self.is_deleted(world));
-        seats.into_iter().flat_map(Seats::open)
+    /// The latest committed configuration, and any that may follow it.
+    pub(super) fn open(&self, world: WorldId) -> impl Iterator<Item = &Configuration> {
+        self.groups.get(&world).into_iter().flat_map(Group::open)
     }
-
-    pub(super) fn seats(&self, world: WorldId) -> Checked<&Seats> {
-        self.seats.get(&world).ok_or_else(|| unlisted(world))
-    }
-
-    pub(super) fn seats_mut(&mut self, world: WorldId) -> Checked<&mut Seats> {
-        self.seats.get_mut(&world).ok_or_else(|| unlisted(world))
-    }
-}
-
-fn unlisted(world: WorldId) -> Violation {
-    DurableFirst.broken(format!(
-        "world {world} has a log before the directory lists it"
-    ))
 }

@@ -1,0 +1,161 @@
+//! What is true of one world across all its copies: its committed entries and its configurations.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::{Epoch, LogIndex, NodeId};
+
+use super::log::Log;
+use super::quorum::{WriteOffs, describe, describe_seats, is_quorum};
+use crate::checks::Promise::{DurableFirst, Survival};
+use crate::checks::{Checked, require};
+
+pub(super) struct Group {
+    name: String,
+    /// The epoch of each entry that some node has treated as committed, from the first.
+    pub(super) committed: Vec<Epoch>,
+    /// The lives that have ever synced each later entry.
+    pub(super) holders: BTreeMap<(LogIndex, Epoch), Vec<Life>>,
+    /// The committed configurations, from the founding one.
+    pub(super) configurations: Vec<Configuration>,
+    /// Those that have been logged and not committed.
+    pub(super) proposed: BTreeMap<(LogIndex, Epoch), Configuration>,
+    /// The machine and the life that led each epoch.
+    pub(super) primaries: BTreeMap<Epoch, (NodeId, Life)>,
+    /// The votes that have been synced, for the ids of lives.
+    pub(super) votes: BTreeMap<Epoch, BTreeMap<Life, u64>>,
+    /// The last entry that was committed when each life began, until that life has synced it.
+    pub(super) catching_up: BTreeMap<Life, LogIndex>,
+    /// The lives that have.
+    pub(super) caught_up: BTreeSet<Life>,
+    pub(super) is_deleted: bool,
+}
+
+impl Group {
+    pub(super) fn new(name: String, founding: Configuration) -> Self {
+        Self {
+            name,
+            committed: Vec::new(),
+            holders: BTreeMap::new(),
+            configurations: vec![founding],
+            proposed: BTreeMap::new(),
+            primaries: BTreeMap::new(),
+            votes: BTreeMap::new(),
+            catching_up: BTreeMap::new(),
+            caught_up: BTreeSet::new(),
+            is_deleted: false,
+        }
+    }
+
+    pub(super) fn last_commit(&self) -> LogIndex {
+        LogIndex(self.committed.len() as u64)
+    }
+
+    pub(super) fn is_committed(&self, EntryId { epoch, index }: EntryId) -> bool {
+        let place = (index.0 as usize).checked_sub(1);
+        place.is_none_or(|place| self.committed.get(place) == Some(&epoch))
+    }
+
+    /// The latest that is committed.
+    pub(super) fn configuration(&self) -> &Configuration {
+        self.configurations.last().expect("the first always is")
+    }
+
+    /// That one, and any that may yet be committed.
+    pub(super) fn open(&self) -> impl Iterator<Item = &Configuration> {
+        let epoch = self.committed.last().copied().unwrap_or_default();
+        let later = self
+            .proposed
+            .values()
+            .filter(move |it| it.at.epoch >= epoch);
+        let all = [self.configuration()].into_iter().chain(later);
+        all.filter(|_| !self.is_deleted)
+    }
+
+    /// Those that a log has, or has a snapshot for, the latest first.
+    pub(super) fn configurations_in(&self, log: &Log) -> impl Iterator<Item = &Configuration> {
+        let is_in_log = |it: &&Configuration| log.entry(it.at.index) == Some(it.at);
+        let is_known =
+            move |it: &&Configuration| it.at.index <= log.base.max(log.applied) || is_in_log(it);
+        let proposed = self.proposed.values().rev().filter(is_in_log);
+        proposed.chain(self.configurations.iter().rev().filter(is_known))
+    }
+
+    /// The latest that a log knows to be committed.
+    pub(super) fn known_to(&self, log: &Log) -> &Configuration {
+        let mut latest_first = self.configurations.iter().rev();
+        let known = latest_first.find(|it| it.at.index <= log.commit.max(log.applied));
+        known.expect("the first always is")
+    }
+
+    /// A life has synced a log, of which the entries after an index are new.
+    pub(super) fn synced(&mut self, life: Life, log: &Log, after: LogIndex) {
+        for EntryId { epoch, index } in log.after(after.max(self.last_commit())) {
+            let holders = self.holders.entry((index, epoch)).or_default();
+            if !holders.contains(&life) {
+                holders.push(life);
+            }
+        }
+        if (self.catching_up.get(&life)).is_some_and(|&due| log.reaches(due, &self.committed)) {
+            self.catching_up.remove(&life);
+            self.caught_up.insert(life);
+        }
+    }
+
+    /// A node treats an entry as committed: it executes it, or writes down that it may.
+    pub(super) fn commit(&mut self, node: NodeId, entry: EntryId, lost: &WriteOffs) -> Checked {
+        let (EntryId { epoch, index }, name) = (entry, &self.name);
+        if index.0 != self.last_commit().0 + 1 {
+            require!(
+                Survival,
+                self.is_committed(entry),
+                "node {node} takes entry {index} of epoch {epoch} to be committed in {name}, where \
+                 {} are, and that one is of epoch {:?}",
+                self.last_commit(),
+                self.committed.get(index.0 as usize - 1)
+            );
+            return Ok(());
+        }
+        require!(
+            DurableFirst,
+            self.is_durable(entry, lost),
+            "node {node} takes entry {index} of {name} to be committed when it is durable on {}, the \
+             primary of its epoch {epoch} is {}, and the voters are {}",
+            describe(self.holders_of(entry).iter().copied()),
+            describe(self.primaries.get(&epoch).map(|it| it.1)),
+            describe_seats(self.configuration())
+        );
+
+        self.committed.push(epoch);
+        (self.configurations).extend(self.proposed.get(&(index, epoch)));
+        let next = (LogIndex(index.0 + 1), Epoch(0));
+        self.holders = self.holders.split_off(&next);
+        self.proposed = self.proposed.split_off(&next);
+        Ok(())
+    }
+
+    /// Promise 1. An entry from an earlier epoch is committed along with a later one, by that one's
+    /// primary. A primary may be one configuration behind its log, unless it is proposing the next.
+    fn is_durable(&self, entry: EntryId, lost: &WriteOffs) -> bool {
+        let is_configuration = self.proposed.contains_key(&(entry.index, entry.epoch));
+        let holders = self.holders_of(entry);
+        let mut later = self.holders.range((entry.index, entry.epoch)..);
+        later.any(|(&(_, epoch), later_holders)| {
+            let is_enough = |configuration, lives: &[Life]| {
+                self.primaries.get(&epoch).is_some_and(|(_, primary)| {
+                    lives.contains(primary)
+                        && lives.iter().any(|it| it.node != primary.node)
+                        && is_quorum(configuration, lives, lost)
+                })
+            };
+            let latest_first = self.configurations.iter().rev();
+            let mut in_force = latest_first.take(if is_configuration { 1 } else { 2 });
+            epoch >= entry.epoch
+                && in_force.any(|it| is_enough(it, holders) && is_enough(it, later_holders))
+        })
+    }
+
+    fn holders_of(&self, entry: EntryId) -> &[Life] {
+        (self.holders.get(&(entry.index, entry.epoch))).map_or(&[], Vec::as_slice)
+    }
+}

@@ -1,0 +1,69 @@
+//! When a world owes progress, and when a copy has caught up.
+
+use reprise_types::membership::{Configuration, Life};
+use reprise_types::{DiskId, NodeId, WorldId};
+
+use super::Ledger;
+use super::quorum::{WriteOffs, is_quorum};
+
+impl Ledger {
+    /// Whether a voter's disk knows that its present life is seated, with no change under way. Any
+    /// other copy has only to hold what it once did.
+    pub(crate) fn has_caught_up(&self, node: NodeId, world: WorldId) -> bool {
+        let Some(copy) = self.copies.get(&(node, world)) else {
+            return false;
+        };
+        let (known, life) = (self.configuration_on(node, world), self.life(node, world));
+        let is_seated = !known.is_joint() && known.voters.of(node) == Some(life);
+        copy.synced.is_held
+            && copy.synced.reaches(copy.owes, self.committed(world))
+            && (is_seated || !known.names(node) && !self.members(world).contains(&node))
+    }
+
+    /// Whether these machines are enough for a world: a majority of its seated lives, or some life of
+    /// every seated name.
+    pub(crate) fn is_enough(&self, world: WorldId, machines: &[NodeId]) -> bool {
+        self.is_enough_given(world, machines, &WriteOffs::default())
+    }
+
+    /// Whether they are once another has been declared lost.
+    pub(crate) fn is_enough_without(
+        &self,
+        world: WorldId,
+        machines: &[NodeId],
+        gone: NodeId,
+    ) -> bool {
+        let disks = self.disks_of(gone).collect();
+        self.is_enough_given(world, machines, &WriteOffs { disks })
+    }
+
+    /// An operator says that a machine is gone for good.
+    pub(crate) fn declare_lost(&mut self, node: NodeId) {
+        let disks: Vec<_> = self.disks_of(node).collect();
+        self.lost.disks.extend(disks);
+    }
+
+    /// A change has ended for these machines only once one of them knows that it has.
+    fn is_enough_given(&self, world: WorldId, machines: &[NodeId], lost: &WriteOffs) -> bool {
+        let Some(group) = self.groups.get(&world).filter(|it| !it.is_deleted) else {
+            return true;
+        };
+        let lives: Vec<Life> = machines.iter().map(|&it| self.life(it, world)).collect();
+        let logs = || {
+            let copies = machines
+                .iter()
+                .filter_map(|&it| self.copies.get(&(it, world)));
+            copies.map(|copy| &copy.written)
+        };
+        let known = logs().map(|log| group.known_to(log).at.index).max();
+        let committed = (group.configurations.iter()).filter(|it| Some(it.at.index) >= known);
+        let is_held = |it: &&Configuration| logs().any(|log| log.entry(it.at.index) == Some(it.at));
+        let mut possible = committed.chain(group.open().filter(is_held));
+        possible.all(|it| is_quorum(it, &lives, lost))
+    }
+
+    fn disks_of(&self, node: NodeId) -> impl Iterator<Item = (NodeId, DiskId)> {
+        let lives = self.lives.get(&node).into_iter().flatten();
+        lives.map(|life| (life.node, life.disk))
+    }
+}

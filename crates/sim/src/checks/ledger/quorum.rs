@@ -1,0 +1,69 @@
+//! Who is enough to elect a primary or commit an entry. This restates `docs/REPLICATION.md`, and shares
+//! no code with the rule that it checks.
+
+use std::collections::BTreeSet;
+
+use reprise_types::membership::{Configuration, Life, Seats};
+use reprise_types::{DiskId, NodeId};
+
+/// What an operator has given up.
+#[derive(Clone, Default)]
+pub(super) struct WriteOffs {
+    /// Every disk that a machine had, if it has been declared lost.
+    pub(super) disks: BTreeSet<(NodeId, DiskId)>,
+}
+
+impl WriteOffs {
+    fn covers(&self, seat: Life) -> bool {
+        let is_of_seat = |&(node, disk): &(NodeId, DiskId)| {
+            node == seat.node && (disk == seat.disk || seat == Life::unknown(node))
+        };
+        self.disks.iter().any(is_of_seat)
+    }
+}
+
+/// A joint configuration needs both its old voters and its new.
+pub(super) fn is_quorum(configuration: &Configuration, lives: &[Life], lost: &WriteOffs) -> bool {
+    let halves = [configuration.voters, configuration.outgoing];
+    (halves.iter().filter(|it| !it.is_empty())).all(|seats| carries(seats, lives, lost))
+}
+
+/// Two of the three seated lives; or else someone for every name, with at most one disk that is gone.
+fn carries(seats: &Seats, lives: &[Life], lost: &WriteOffs) -> bool {
+    let (mut seated, mut same_disk, mut accounted_for) = (0, 0, 0);
+    for seat in seats.lives() {
+        let mut present = lives.iter().filter(|it| it.node == seat.node).peekable();
+        let has_its_log = |it: &Life| {
+            (it.disk, it.incarnation) == (seat.disk, seat.incarnation)
+                || seat == Life::unknown(seat.node)
+        };
+        seated += u8::from(lives.contains(&seat));
+        accounted_for += u8::from(present.peek().is_some() || lost.covers(seat));
+        same_disk += u8::from(present.any(has_its_log));
+    }
+    seated >= 2 || accounted_for == 3 && same_disk >= 2
+}
+
+/// For a person to read.
+pub(super) fn describe(lives: impl IntoIterator<Item = Life>) -> String {
+    let name = |it: Life| {
+        let (disk, nonce) = (it.disk.0 >> 48, it.nonce >> 48);
+        format!("{}:{disk:04x}/{nonce:04x}+{}", it.node, it.incarnation)
+    };
+    let names: Vec<String> = lives.into_iter().map(name).collect();
+    format!("[{}]", names.join(", "))
+}
+
+/// The same.
+pub(crate) fn describe_seats(configuration: &Configuration) -> String {
+    let (voters, at) = (describe(configuration.voters.lives()), configuration.at);
+    let outgoing = match configuration.is_joint() {
+        true => format!(" jointly with {}", describe(configuration.outgoing.lives())),
+        false => String::new(),
+    };
+    let order = configuration.order;
+    format!(
+        "{voters}{outgoing} (entry {} of epoch {}, order {order})",
+        at.index, at.epoch
+    )
+}

@@ -1,0 +1,144 @@
+//! What a disk must still hold when it is read back, and what a copy owes if it does not.
+
+use std::ops::RangeInclusive;
+
+use reprise_disk::Recovered;
+use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
+
+use super::Ledger;
+use super::log::Log;
+use super::quorum::describe;
+use crate::checks::Promise::{CatchUpFirst, Survival};
+use crate::checks::{Checked, require};
+
+impl Ledger {
+    /// A node has started with these logs.
+    pub(crate) fn recovered(&mut self, node: NodeId, recovered: &Recovered) -> Checked {
+        self.disk_keeps_what_it_synced(node, recovered)?;
+        self.resume_life(node, recovered)?;
+        for (&(_, world), copy) in self.copies.range_mut(on(node)) {
+            let committed = self.groups.get(&world).map_or(&[][..], |it| &it.committed);
+            copy.owes = copy.owes.max(copy.synced.agreement(committed));
+            let found = recovered.worlds.get(&world);
+            // A record that drops a copy may outlive a crash before it is synced.
+            if found.is_some_and(|it| it.incarnation > copy.synced.incarnation) {
+                copy.owes = LogIndex(0);
+            }
+            (copy.written, copy.synced) = Default::default();
+        }
+        for (&world, log) in &recovered.worlds {
+            let copy = self.copy_mut(node, world);
+            (copy.written, copy.synced) = (Log::recovered(log), Log::recovered(log));
+            if log.is_held {
+                self.begin_life(node, world)?;
+            }
+            self.count_vote(node, world, Epoch(0))?;
+            self.count_entries(node, world, LogIndex(0))?;
+        }
+        Ok(())
+    }
+
+    /// Promise 10 rests on this: a life goes on only if it has forgotten nothing, and is never had twice.
+    fn resume_life(&mut self, node: NodeId, recovered: &Recovered) -> Checked {
+        let life = recovered.life;
+        if self.lives.get(&node).and_then(|it| it.last()) == Some(&life) {
+            return self.forgotten(node, recovered).map_or(Ok(()), |loss| {
+                Err(CatchUpFirst.broken(format!("node {node} keeps its life, though {loss}")))
+            });
+        }
+        require!(
+            CatchUpFirst,
+            !self.lives.values().flatten().any(|it| *it == life),
+            "node {node} takes up the life {}, which has ended",
+            describe([life])
+        );
+        self.lives.entry(node).or_default().push(life);
+        Ok(())
+    }
+
+    /// Promise 2, for one disk that nothing has harmed.
+    pub(crate) fn disk_keeps_what_it_synced(&self, node: NodeId, found: &Recovered) -> Checked {
+        match self.forgotten(node, found) {
+            Some(loss) if self.harmed != Some(node) => {
+                Err(Survival.broken(format!("on node {node}, {loss}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A committed entry, an epoch or a vote that was synced and has not been found.
+    fn forgotten(&self, node: NodeId, found: &Recovered) -> Option<String> {
+        self.copies.range(on(node)).find_map(|(&(_, world), copy)| {
+            let kept = found.worlds.get(&world).map(Log::recovered);
+            let (kept, committed) = (kept.unwrap_or_default(), self.committed(world));
+            let (before, after) = (copy.synced.hard_state, kept.hard_state);
+            let is_same_vote = before.vote.is_none() || before.vote == after.vote;
+            if after.epoch < before.epoch || after.epoch == before.epoch && !is_same_vote {
+                return Some(format!(
+                    "world {world} had synced {before:x?}, and the disk holds {after:x?}"
+                ));
+            }
+            let incarnations = copy.synced.incarnation + 1..=copy.written.incarnation;
+            let is_dropped = incarnations.contains(&kept.incarnation);
+            let (synced, kept) = (copy.synced.agreement(committed), kept.agreement(committed));
+            (kept < synced && !is_dropped).then(|| {
+                format!(
+                    "world {world} was synced through entry {synced}, and the disk holds it only \
+                     through {kept}"
+                )
+            })
+        })
+    }
+
+    /// The committed entries that a copy held before its latest restart, and must hold to answer.
+    pub(crate) fn owed_by(&self, node: NodeId, world: WorldId) -> LogIndex {
+        let copy = self.copies.get(&(node, world));
+        copy.map_or(LogIndex(0), |copy| copy.owes)
+    }
+
+    pub(crate) fn last_entry(&self, node: NodeId, world: WorldId) -> LogIndex {
+        let copy = self.copies.get(&(node, world));
+        copy.map_or(LogIndex(0), |copy| copy.synced.last())
+    }
+
+    /// Whether the node's disk has every committed entry of a world.
+    pub(crate) fn holds_all(&self, node: NodeId, world: WorldId) -> bool {
+        let (copy, committed) = (self.copies.get(&(node, world)), self.committed(world));
+        copy.is_some_and(|it| {
+            it.synced
+                .reaches(LogIndex(committed.len() as u64), committed)
+        })
+    }
+
+    pub(crate) fn has_ever_held(&self, node: NodeId, world: WorldId) -> bool {
+        (self.copies.get(&(node, world))).is_some_and(|it| it.has_had_entries)
+    }
+
+    pub(crate) fn has_entries(&self, node: NodeId, world: WorldId) -> bool {
+        self.last_entry(node, world) > LogIndex(0)
+    }
+
+    /// Whether the node's disk has a copy, if only an empty one.
+    pub(crate) fn holds(&self, node: NodeId, world: WorldId) -> bool {
+        (self.copies.get(&(node, world))).is_some_and(|it| it.synced.is_held)
+    }
+
+    pub(crate) fn harmed(&self) -> Option<NodeId> {
+        self.harmed
+    }
+
+    /// The node's disk has lost something, while its process is down.
+    pub(crate) fn harm(&mut self, node: NodeId) {
+        self.harmed = Some(node);
+    }
+
+    /// The harmed node has caught up, so another may be harmed.
+    pub(crate) fn heal(&mut self) {
+        self.harmed = None;
+    }
+}
+
+/// The keys of one node's copies.
+fn on(node: NodeId) -> RangeInclusive<(NodeId, WorldId)> {
+    (node, WorldId(0))..=(node, WorldId(u64::MAX))
+}
