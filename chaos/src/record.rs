@@ -185,7 +185,7 @@ pub(crate) struct Status {
 pub(crate) enum Role {
     Primary,
     Replica,
-    Suspect,
+    Recovering,
     Stopped,
 }
 

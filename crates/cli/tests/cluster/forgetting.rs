@@ -8,9 +8,9 @@ use reprise_harness::wait_for;
 use serde_json::json;
 
 use crate::rig::files::{edit, files, length};
-use crate::rig::{Crowd, NODES, Stage, assert_says, find, wait_until};
+use crate::rig::{Crowd, NODES, Stage, find, wait_until};
 
-const WORLDS: [&str; 3] = ["amber", "basalt", "cinder"];
+pub(crate) const WORLDS: [&str; 3] = ["amber", "basalt", "cinder"];
 const A: usize = 0;
 const B: usize = 1;
 const C: usize = 2;
@@ -68,7 +68,7 @@ fn only_b_remembers(stage: &mut Stage, make_a_forget: impl FnOnce(&Stage)) {
     stage.restart_all(&[A, C]);
     wait_until("A to say what it waits for", || {
         assert_refusals(stage, &[A, C]);
-        (stage.log(A).unwrap()).contains("waits to hear from node b;")
+        (stage.log(A).unwrap()).contains("without node b, which is out of reach")
     });
     assert_no_service(stage, &[A, C]);
 
@@ -82,7 +82,7 @@ fn only_b_remembers(stage: &mut Stage, make_a_forget: impl FnOnce(&Stage)) {
     stage.restart(B).unwrap();
 }
 
-fn assert_no_service(stage: &Stage, nodes: &[usize]) {
+pub(crate) fn assert_no_service(stage: &Stage, nodes: &[usize]) {
     let started = Instant::now();
     while started.elapsed() < TEMPTATION {
         assert_refusals(stage, nodes);
@@ -161,18 +161,3 @@ fn stall_a_write(stage: &Stage) -> Option<[(PathBuf, usize); 3]> {
     Some(tails)
 }
 
-#[test]
-fn with_one_machine_gone_for_good_an_operator_can_vouch_for_a_rebooted_one() {
-    let mut stage = Stage::start("mischief", &WORLDS, &[]);
-    let acknowledged = Crowd::gather(&stage).disperse();
-    stage.kill_together(&[A, B]);
-    stage.erase_mark(A).unwrap();
-
-    stage.restart(A).unwrap();
-    assert_no_service(&stage, &[A, C]);
-    assert_says(stage.log(A).unwrap(), "restart with --vouch");
-
-    stage.kill(A).unwrap();
-    stage.restart_with(A, &["--vouch"]).unwrap();
-    acknowledged.assert_kept_by(&stage, &[A, C]);
-}

@@ -18,6 +18,7 @@ mod failover;
 mod fleet;
 mod folders;
 mod forgetting;
+mod losses;
 mod monitoring;
 mod neighbours;
 #[cfg(debug_assertions)]

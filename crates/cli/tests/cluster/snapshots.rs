@@ -117,8 +117,7 @@ fn a_snapshot_that_no_majority_has_seen_is_lent_only_on_an_operators_word() {
     });
     assert_eq!(stage.copy(behind, "amber")["serving"], false);
 
-    stage.kill(lender).unwrap();
-    stage.restart_with(lender, &["--vouch"]).unwrap();
+    stage.order("node lost c");
     stage.wait_to_serve(behind);
     crowd.disperse().assert_kept_by(&stage, &[behind, lender]);
 }

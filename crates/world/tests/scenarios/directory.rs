@@ -1,15 +1,15 @@
 //! The world that lists the others.
 
 use reprise_types::input::Action;
-use reprise_types::{BootId, Data, ErrorCode, Identity, NodeId, WorldId};
+use reprise_types::{Data, ErrorCode, Identity, NodeId, WorldId};
 use reprise_world::World;
 use reprise_world::directory::{self, Duty, Newcomer, calls};
 
 use crate::recorder;
 use crate::stage::*;
 
-fn create(name: &str, boot: u64) -> Action {
-    Action::Invoke(calls::create_world(name, &[BootId(boot)]))
+fn create(name: &str, nonce: u64) -> Action {
+    Action::Invoke(calls::create_world(name, nonce))
 }
 
 #[test]
@@ -17,14 +17,14 @@ fn a_name_is_given_one_id_however_often_it_is_asked_for() {
     let mut stage = founded();
 
     let ids = [("vale", 1), ("val", 2), ("vale", 3)]
-        .map(|(name, boot)| u64::from_packed(&value(stage.ask(create(name, boot)))).unwrap());
+        .map(|(name, nonce)| u64::from_packed(&value(stage.ask(create(name, nonce)))).unwrap());
 
     assert_eq!(ids, [1, 2, 1]);
     let restored = World::restore(runtime(), stage.world.freeze()).unwrap();
     let worlds: Vec<_> = directory::worlds(restored.tables()).collect();
     assert_eq!(worlds.len(), 2);
     assert_eq!(worlds[0].id, WorldId(1));
-    assert!(worlds[0].boots.contains(&BootId(1)) && !worlds[0].boots.contains(&BootId(3)));
+    assert_eq!(worlds[0].nonce, 1);
     assert_eq!(
         directory::find(restored.tables(), "val").as_ref(),
         worlds.get(1)
@@ -46,7 +46,7 @@ pub(crate) fn join(name: &str, duty: Duty) -> Action {
 
 pub(crate) fn founded() -> Stage {
     let mut stage = Stage::over(World::directory(runtime()));
-    let founders = ["a", "b", "c"].map(|name| newcomer(name, Duty::Votes));
+    let founders = ["a", "b", "c"].map(|name| (newcomer(name, Duty::Votes), Default::default()));
     value(stage.ask(Action::Invoke(calls::found(founders.into()))));
     stage
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use reprise_store::Tables;
 use reprise_types::input::{Action, Invocation};
-use reprise_types::roster::Roster;
-use reprise_types::{BootId, NodeId, Revision, WorldId};
+use reprise_types::membership::{Configuration, Life};
+use reprise_types::{NodeId, Revision, WorldId};
 use reprise_world::directory::{
     self, Duty, Machine, Observed, Placement, Plan, Sighting, Survey, Weight, calls,
 };
@@ -36,7 +36,7 @@ impl Fleet {
         };
         (1..=nodes).for_each(|node| fleet.add_node(node));
         for world in 1..=worlds {
-            fleet.call(calls::create_world(&format!("w{world}"), &[]));
+            fleet.call(calls::create_world(&format!("w{world}"), 0));
         }
         for Placement {
             world,
@@ -60,12 +60,12 @@ impl Fleet {
             memory_bytes: MEMORY_BYTES,
             revision: Revision::NEWEST,
         };
-        let (is_up, boot) = (true, BootId(node));
+        let (is_up, life) = (true, Life::unknown(NodeId(node)).into());
         self.call(calls::sight(
             NodeId(node),
             Sighting {
                 is_up,
-                boot,
+                life,
                 machine,
             },
         ));
@@ -120,8 +120,9 @@ impl Fleet {
             ..
         }: &Placement,
     ) {
-        let roster = Roster::stable(seating.version + 4, *order, goal.iter().copied());
-        self.call(calls::seat(*world, roster));
+        let mut next = Configuration::founding(goal.iter().copied().map(Life::unknown));
+        (next.at.index.0, next.order) = (seating.index + 2, *order);
+        self.call(calls::seat(*world, &next));
     }
 
     /// Plans until there is nothing to do. Returns how many plans and moves that took.
@@ -201,7 +202,7 @@ fn a_new_world_goes_to_a_draining_node_rather_than_to_one_that_is_down() {
     fleet.call(calls::drain(NodeId(2), true));
     fleet.call(calls::sight(NodeId(3), Sighting::default()));
 
-    fleet.call(calls::create_world("late", &[]));
+    fleet.call(calls::create_world("late", 0));
 
     assert_eq!(fleet.voters(1), [4, 1, 2].map(NodeId));
 }
