@@ -46,10 +46,8 @@ pub trait File: Send + Sync {
 /// Whatever puts an old disk under a node leaves the mark alone or erases it. So a log that agrees
 /// with its mark has forgotten nothing.
 pub trait Mark: Send + Sync {
-    /// What was last stored, unless it has been erased.
+    /// What was last stored, if anything.
     fn load(&self) -> Option<Vec<u8>>;
     /// Replaces the bytes.
     fn store(&self, bytes: &[u8]) -> io::Result<()>;
-    /// Forgets the bytes.
-    fn erase(&self) -> io::Result<()>;
 }

@@ -24,6 +24,7 @@ const OPTIONS: LogOptions = LogOptions {
 };
 const MAGIC: &[u8] = b"RepriLog";
 const HEADER_BYTES: usize = 56;
+const VERDICT_BYTES: usize = 8;
 
 pub fn run(bytes: &[u8]) {
     let [high, low, flaw, bytes @ ..] = bytes else {
@@ -52,10 +53,10 @@ fn open_twice(folder: &Arc<Memory>) {
     let Ok((mut log, mut first)) = open() else {
         return;
     };
+    assert!(first.doubt.is_some(), "nothing vouches for this log");
     for (&world, held) in &mut first.worlds {
         let last = held.base.0.0 + held.entries.len() as u64;
         assert!((held.base.0.0..=last).contains(&held.commit.0));
-        assert!(held.standing.suspect, "nothing vouches for this log");
 
         if let Some(next) = last.checked_add(1) {
             let (epoch, data) = (Epoch(1), Bytes::from_static(b"more"));
@@ -82,7 +83,8 @@ fn seal_segment(segment: &mut [u8], checksum: &mut u64) -> u64 {
     };
     let number = u64::from_le_bytes(words(header)[4]);
     words(header)[6] = xxh3_64(&header[..48]).to_le_bytes();
-    let seed = xxh3_64(&header[16..40]);
+    let seed = xxh3_64(&header[8..40]);
+    rest = rest.get_mut(VERDICT_BYTES..).unwrap_or_default();
 
     while let Some((header, after)) = std::mem::take(&mut rest).split_first_chunk_mut() {
         let length = u64::from_le_bytes(words(header)[4]).min(after.len() as u64);

@@ -11,7 +11,11 @@ use crate::{Entry, HardState, Owner, Record};
 
 /// The format that this build writes and reads.
 pub(super) const VERSION: u64 = 4;
-pub(super) const SEGMENT_HEADER_BYTES: usize = 56;
+/// The header proper, and then a word that is 0 or [`CONDEMNED`].
+pub(super) const SEGMENT_HEADER_BYTES: usize = 64;
+pub(super) const VERDICT: Range<usize> = 56..64;
+/// Says that a log which ends in this segment has been found to lack something.
+pub(super) const CONDEMNED: [u8; 8] = *b"OutDated";
 pub(super) const FRAME_HEADER_BYTES: usize = 56;
 /// No segment or frame is really numbered so high, and counting on from one might overflow.
 pub(super) const MAX_NUMBER: u64 = u64::MAX / 2;
@@ -86,7 +90,7 @@ impl SegmentHeader {
 
 /// Seeds the checksums of a segment's frames, so that they are valid nowhere else.
 pub(super) fn seed(owner: Owner, segment: u64) -> u64 {
-    let words = [owner.cluster.0, owner.node.0, segment].map(u64::to_le_bytes);
+    let words = [VERSION, owner.cluster.0, owner.node.0, segment].map(u64::to_le_bytes);
     xxh3_64(words.as_flattened())
 }
 

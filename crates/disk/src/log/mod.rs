@@ -85,10 +85,11 @@ impl Log {
         let doubt = found.doubt(marked);
         let doubt = doubt.filter(|_| !probe::planted("trust-any-disk"));
 
-        // Erasing the mark makes doubt last even on a full disk: the mark returns only once the
-        // new segment, which names the new life, is durable.
+        // The mark is left as it is until the new segment, which names the new life, is durable.
         if let Some(doubt) = &doubt {
-            mark.iter().try_for_each(|mark| mark.erase())?;
+            if *doubt != Doubt::NoMark {
+                found.condemn(&*folder)?;
+            }
             contents.life = next_life(contents.life, doubt, owner, options.nonce);
             found.keep_evidence(&*folder)?;
         }

@@ -11,6 +11,7 @@ use reprise_types::{probe, wire};
 
 use super::OpenError;
 use super::contents::Contents;
+use super::format::{CONDEMNED, VERDICT};
 use super::format::{Frame, Item, Link, SegmentHeader, segment_name, segment_number};
 use super::limits::EVIDENCE_FILES;
 use super::scan::{Scanned, read_file};
@@ -98,6 +99,7 @@ impl Found {
         }
         match mark {
             _ if self.chain.is_empty() => Some(Doubt::Empty),
+            _ if self.chain[0].bytes[VERDICT] == CONDEMNED => Some(Doubt::Old),
             None => Some(Doubt::NoMark),
             Some(mark) if self.agrees_with(mark) => None,
             Some(_) => Some(Doubt::Old),
@@ -113,6 +115,18 @@ impl Found {
         let mut frames = self.chain[0].frames.iter().rev();
         last.header.synced <= mark.sequence
             && (last.link == mark || frames.any(|frame| frame.header.previous == mark))
+    }
+
+    /// Records that the log lacks something, so that a reboot cannot hide it. This overwrites, and so
+    /// works on a full disk.
+    pub(super) fn condemn(&mut self, folder: &dyn Folder) -> io::Result<()> {
+        let Some(head) = self.chain.first_mut() else {
+            return Ok(());
+        };
+        head.bytes[VERDICT].copy_from_slice(&CONDEMNED);
+        let file = folder.open(&segment_name(head.number))?;
+        file.write_at(VERDICT.start as u64, &CONDEMNED)?;
+        file.sync()
     }
 
     /// Makes sure of the frames that are not known to be durable. Syncing them is not enough: if an

@@ -197,10 +197,4 @@ impl Mark for Disk {
         self.state().mark = Some(bytes.to_vec());
         Ok(())
     }
-
-    fn erase(&self) -> io::Result<()> {
-        self.state().step()?;
-        self.state().mark = None;
-        Ok(())
-    }
 }

@@ -15,7 +15,7 @@ const OWNER: Owner = Owner {
 };
 
 fn open_as(disk: &disk::Disk, owner: Owner, bytes: u64) -> Result<(Log, Recovered), OpenError> {
-    thread_local!(static OPENINGS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+    thread_local!(static OPENINGS: std::cell::Cell<u64> = const { std::cell::Cell::new(1) });
     let options = LogOptions {
         segment_bytes: bytes,
         nonce: OPENINGS.replace(OPENINGS.get() + 1),

@@ -1,19 +1,22 @@
 //! Random histories, compared with a plain model after every restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use reprise_disk::{
-    Doubt, Entry, Log, LogError, Record, RecordBody, Recovered, Standing, WorldLog,
-};
-use reprise_types::roster::Roster;
-use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
+use reprise_disk::{Doubt, Entry, HardState, Log, LogError, Record, RecordBody};
+use reprise_disk::{Recovered, WorldLog};
+use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::{DiskId, Epoch, LogIndex, NodeId, WorldId};
 
 use crate::disk::Disk;
 use crate::{OWNER, open_as};
 
-type Worlds = BTreeMap<WorldId, WorldLog>;
+#[derive(Clone, Debug, Default, PartialEq)]
+struct State {
+    worlds: BTreeMap<WorldId, WorldLog>,
+    lost: BTreeSet<DiskId>,
+}
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -38,7 +41,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
             dies_opening_after,
         })
     });
-    let append = (0..3_u64, 0..17_u8, any::<u8>());
+    let append = (0..3_u64, 0..19_u8, any::<u8>());
     let step = prop_oneof![
         24 => append.prop_map(|(world, kind, amount)| Step::Append { world, kind, amount }),
         4 => Just(Step::Write),
@@ -68,15 +71,26 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
             RecordBody::Trim { index, epoch }
         }
         4 if amount.is_multiple_of(2) => {
-            log.roster = Roster::stable(serial, some, [NodeId(some + 1)]);
-            RecordBody::Roster(log.roster)
+            log.configuration = Configuration::founding([Life::unknown(NodeId(serial))]);
+            RecordBody::Configuration(Box::new(log.configuration))
         }
         3 | 4 => {
-            log.standing = Standing {
-                epoch,
-                ..Standing::default()
+            let vote = Some(some);
+            log.hard_state = HardState { epoch, vote };
+            RecordBody::HardState(log.hard_state)
+        }
+        17 if log.is_held => {
+            *log = WorldLog {
+                incarnation: log.incarnation + 1,
+                hard_state: log.hard_state,
+                ..WorldLog::default()
             };
-            RecordBody::Standing(log.standing)
+            RecordBody::Drop
+        }
+        17 => {
+            let index = LogIndex(some);
+            (log.is_held, log.floor) = (true, EntryId { epoch, index });
+            RecordBody::Create { floor: log.floor }
         }
         5..=8 => {
             log.commit = log.commit.max(LogIndex(last.saturating_sub(some % 2)));
@@ -102,29 +116,27 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
     }
 }
 
-fn all_suspect(mut worlds: Worlds) -> Worlds {
-    (worlds.values_mut()).for_each(|log| log.standing.suspect = true);
-    worlds
-}
-
 struct Run {
     disk: Disk,
     segment_bytes: u64,
     log: Log,
     /// The state after every record, and after every restart.
-    history: Vec<Worlds>,
+    history: Vec<State>,
     /// The place in `history` of the last state that was promised to be durable.
     durable: usize,
+    life: Life,
 }
 
 impl Run {
     fn through(steps: Vec<Step>, segment_bytes: u64) -> Self {
         let disk = Disk::default();
+        let (log, Recovered { life, .. }) = open_as(&disk, OWNER, segment_bytes).unwrap();
         let mut run = Self {
-            log: open_as(&disk, OWNER, segment_bytes).unwrap().0,
+            log,
+            life,
             disk,
             segment_bytes,
-            history: vec![Worlds::new()],
+            history: vec![State::default()],
             durable: 0,
         };
         steps.into_iter().for_each(|step| run.take(step));
@@ -138,11 +150,16 @@ impl Run {
                 kind,
                 amount,
             } => {
-                let (world, mut worlds) = (WorldId(world), self.history.last().unwrap().clone());
+                let (world, mut state) = (WorldId(world), self.history.last().unwrap().clone());
                 let serial = self.history.len() as u64;
-                let body = change(worlds.entry(world).or_default(), kind, amount, serial);
+                let body = if kind == 18 {
+                    state.lost.insert(DiskId(serial));
+                    RecordBody::Lost(DiskId(serial))
+                } else {
+                    change(state.worlds.entry(world).or_default(), kind, amount, serial)
+                };
                 self.log.append(vec![Record { world, body }]);
-                self.history.push(worlds);
+                self.history.push(state);
             }
             Step::Write => drop(self.log.write()),
             Step::Sync => match self.log.sync() {
@@ -172,16 +189,24 @@ impl Run {
             drop(open_as(&self.disk, OWNER, self.segment_bytes));
             cut_power(&self.disk);
         }
-        let Recovered { worlds, doubt } = self.reopen();
+        let Recovered {
+            worlds,
+            doubt,
+            life,
+            lost,
+            ..
+        } = self.reopen();
 
         assert!(!matches!(doubt, Some(Doubt::Damaged { .. } | Doubt::Old)));
         assert!(!had_mark || doubt.is_none(), "needless doubt: {doubt:?}");
         assert!(restart.power_cut.is_none() || doubt.is_some());
-        let mut allowed = self.history[self.durable..].iter().cloned();
-        let expected = |state| if had_mark { state } else { all_suspect(state) };
-        assert!(allowed.any(|state| expected(state) == worlds), "{worlds:?}");
+        assert!(life.continues(self.life));
+        assert_eq!(life == self.life, had_mark);
+        let state = State { worlds, lost };
+        assert!(self.history[self.durable..].contains(&state), "{state:?}");
 
-        self.history.push(worlds);
+        self.life = life;
+        self.history.push(state);
         self.durable = self.history.len() - 1;
     }
 }
@@ -189,7 +214,7 @@ impl Run {
 /// Whether `log` is `whole` with, perhaps, its last entries missing.
 fn is_start_of(log: &WorldLog, whole: &WorldLog) -> bool {
     let last = LogIndex(log.base.0.0 + log.entries.len() as u64);
-    (log.base, log.standing.epoch) == (whole.base, whole.standing.epoch)
+    (log.base, log.hard_state) == (whole.base, whole.hard_state)
         && whole.entries.starts_with(&log.entries)
         && log.commit == whole.commit.min(last)
 }
@@ -214,15 +239,15 @@ proptest! {
         let (name, size) = file.get(&files);
         run.disk.flip(name, bit.index(size * 8));
 
-        let Recovered { worlds, doubt } = run.reopen();
-        if doubt.is_none() {
-            prop_assert_eq!(&worlds, run.history.last().unwrap());
+        let found = run.reopen();
+        prop_assert_eq!(found.life.continues(run.life), found.doubt.is_none());
+        if found.doubt.is_none() {
+            prop_assert_eq!(&found.worlds, &run.history.last().unwrap().worlds);
         }
-        for (id, log) in &worlds {
-            prop_assert!(doubt.is_none() || log.standing.suspect);
-            let mut states = run.history.iter().filter_map(|state| state.get(id));
+        for (id, log) in &found.worlds {
+            let mut states = run.history.iter().filter_map(|state| state.worlds.get(id));
             prop_assert!(states.any(|whole| is_start_of(log, whole)));
         }
-        prop_assert_eq!(run.reopen(), Recovered { worlds, doubt: None });
+        prop_assert_eq!(run.reopen(), Recovered { doubt: None, ..found });
     }
 }

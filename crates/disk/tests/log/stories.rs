@@ -61,8 +61,54 @@ fn an_idle_world_pins_no_segments() {
 }
 
 #[test]
-fn an_old_copy_is_doubted_and_its_worlds_stay_suspect() {
+fn a_restart_keeps_the_life_and_a_reboot_keeps_only_the_disk() {
+    let disk = disk_with(1);
+    let life = open(&disk).1.life;
+    assert_eq!(open(&disk).1.life, life);
+
+    disk.cut_power(0);
+    let next = open(&disk).1.life;
+    assert!(next.continues(life) && next.id() != life.id());
+}
+
+#[test]
+fn an_old_copy_is_still_known_to_be_old_after_a_full_disk_and_a_reboot() {
     let disk = disk_with(2);
+    let yesterday = disk.state().clone();
+    let life = open(&disk).1.life;
+    disk.restore(&yesterday);
+    disk.state().room = Some(0);
+
+    for reboots in [false, true, false] {
+        assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+        if reboots {
+            disk.cut_power(0);
+        }
+    }
+    disk.state().room = None;
+    assert!(!open(&disk).1.life.continues(life));
+    assert_eq!(open(&disk).1.doubt, None);
+}
+
+#[test]
+fn an_old_copy_is_still_known_to_be_old_wherever_its_opening_is_cut_short() {
+    for steps in 0..10 {
+        let disk = disk_with(2);
+        let yesterday = disk.state().clone();
+        let life = open(&disk).1.life;
+        disk.restore(&yesterday);
+
+        disk.state().steps_left = Some(steps);
+        drop(open_as(&disk, OWNER, 1000));
+        disk.state().steps_left = None;
+        assert!(!open(&disk).1.life.continues(life), "{steps}");
+    }
+}
+
+#[test]
+fn an_old_copy_is_doubted_and_begins_a_life_on_another_disk() {
+    let disk = disk_with(2);
+    let life = open(&disk).1.life;
     let yesterday = disk.state().clone();
     commit(&mut open(&disk).0, [3], 0);
 
@@ -70,7 +116,7 @@ fn an_old_copy_is_doubted_and_its_worlds_stay_suspect() {
     assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
     let (_, again) = open(&disk);
     assert_eq!(again.doubt, None);
-    assert!(again.worlds[&BUSY].standing.suspect);
+    assert!(!again.life.continues(life));
 }
 
 #[test]
@@ -151,7 +197,7 @@ fn a_full_disk_opens_and_loses_nothing() {
     let disk = disk_with(1);
     disk.cut_power(0);
     disk.state().room = Some(0);
-    let (mut log, _) = open(&disk);
+    let (mut log, Recovered { life, .. }) = open(&disk);
     for (index, room) in [(2, 0), (3, 150)] {
         disk.state().room = Some(room);
         append(&mut log, BUSY, index, 0);
@@ -160,8 +206,8 @@ fn a_full_disk_opens_and_loses_nothing() {
 
     disk.state().room = None;
     log.sync().unwrap();
-    let world = &open(&disk).1.worlds[&BUSY];
-    assert_eq!((world.entries.len(), world.standing.suspect), (3, true));
+    let (_, again) = open(&disk);
+    assert_eq!((again.worlds[&BUSY].entries.len(), again.life), (3, life));
 }
 
 #[test]
@@ -194,12 +240,12 @@ fn forge(disk: &Disk, name: &str, change: impl FnOnce(&mut [u8])) {
     let file = disk.open(name).unwrap();
     let mut bytes = vec![0; file.len().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
-    let (header, frame) = bytes.split_at_mut(56);
+    let (header, frame) = bytes.split_at_mut(64);
     change(frame);
 
     let checksum = xxh3_64(&frame[56..]);
     frame[40..48].copy_from_slice(&checksum.to_le_bytes());
-    let checksum = xxh3_64_with_seed(&frame[..48], xxh3_64(&header[16..40]));
+    let checksum = xxh3_64_with_seed(&frame[..48], xxh3_64(&header[8..40]));
     frame[48..56].copy_from_slice(&checksum.to_le_bytes());
     file.write_at(0, &bytes).unwrap();
 }

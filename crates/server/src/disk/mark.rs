@@ -60,8 +60,4 @@ impl Mark for MarkFile {
     fn store(&self, bytes: &[u8]) -> io::Result<()> {
         (self.file).write_all_at(&[&self.machine_boot, bytes].concat(), 0)
     }
-
-    fn erase(&self) -> io::Result<()> {
-        self.file.set_len(0)
-    }
 }

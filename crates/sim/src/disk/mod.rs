@@ -280,9 +280,4 @@ impl Mark for Disk {
         self.operate()?.mark = Some(bytes.to_vec());
         Ok(())
     }
-
-    fn erase(&self) -> io::Result<()> {
-        self.operate()?.mark = None;
-        Ok(())
-    }
 }
