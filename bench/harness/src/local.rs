@@ -321,6 +321,24 @@ impl LocalCluster {
         copy_files(backup.as_ref(), self.data(node))
     }
 
+    /// Swaps an ended node's machine for a new one. Returns the old one's data folder and its mark.
+    pub fn set_aside(&self, node: usize) -> Result<(TempDir, Vec<u8>)> {
+        let machine = (self.back_up(node)?, fs::read(self.mark(node)?)?);
+        self.wipe(node)?;
+        self.erase_mark(node)?;
+        Ok(machine)
+    }
+
+    /// Swaps it back, as if it had been away and never rebooted.
+    pub fn bring_back(&self, node: usize, (data, mark): &(TempDir, Vec<u8>)) -> Result<()> {
+        self.restore(node, data)?;
+        Ok(fs::write(self.mark(node)?, mark)?)
+    }
+
+    fn mark(&self, node: usize) -> Result<&Path> {
+        (self.ended(node)?.mark.as_deref()).context("the node keeps no mark")
+    }
+
     fn ended(&self, node: usize) -> Result<&Node> {
         ensure!(self.nodes[node].pid.is_none(), "node {node} is running");
         Ok(&self.nodes[node])

@@ -262,7 +262,7 @@ fn an_old_disk_that_believes_in_old_voters_does_not_revive_them() {
     let refusal = find("node d to say what it waits for", || {
         let status = stage.status(d, "ash").ok()?;
         assert_eq!(status["serving"], false);
-        Some(status["refusal"].to_string()).filter(|it| it.contains("from node e;"))
+        Some(status["refusal"].to_string()).filter(|it| it.contains("without node e,"))
     });
     assert_says(refusal, "cannot prove");
 

@@ -160,4 +160,3 @@ fn stall_a_write(stage: &Stage) -> Option<[(PathBuf, usize); 3]> {
     }
     Some(tails)
 }
-

@@ -1,0 +1,155 @@
+//! Machines that are replaced or gone for good, and more harm than a world can bear: it needs an operator
+//! only when it must, says which command to give, and never serves less than it acknowledged unasked.
+
+use crate::forgetting::{WORLDS, assert_no_service};
+use crate::rig::{Crowd, NODES, Stage, assert_says, output, wait_until};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+fn start() -> Stage {
+    Stage::start("mischief", &WORLDS, &[])
+}
+
+#[track_caller]
+fn wait_for_advice(stage: &Stage, node: usize, command: &str) {
+    wait_until(&format!("node {node} to advise `{command}`"), || {
+        stage.log(node).unwrap().contains(command)
+    });
+}
+
+fn reboot(stage: &mut Stage, node: usize) {
+    stage.kill(node).unwrap();
+    stage.erase_mark(node).unwrap();
+    stage.restart(node).unwrap();
+}
+
+fn complaint(stage: &Stage, words: &str) -> String {
+    output(stage.command().args(words.split(' '))).unwrap_err()
+}
+
+#[test]
+fn one_command_revives_a_cluster_that_lost_a_machine_and_rebooted_another() {
+    let mut stage = start();
+    stage.kill(C).unwrap();
+    let acknowledged = Crowd::gather(&stage).disperse();
+    reboot(&mut stage, A);
+    wait_for_advice(&stage, A, "reprise node lost c");
+    assert_no_service(&stage, &[A, B]);
+    assert_says(complaint(&stage, "node lost b"), "is running");
+
+    stage.order("node lost c");
+    acknowledged.assert_kept_by(&stage, &[A, B]);
+
+    // Once the two have given up the third seat, either can reboot and need no one.
+    wait_until("the seat to be given up", || {
+        let worlds = stage.listed_worlds();
+        stage.nodes()[C]["directory"] == false && worlds.iter().all(|it| it["voters"][2].is_null())
+    });
+    reboot(&mut stage, B);
+    let later = Crowd::gather(&stage).disperse();
+
+    // The lost disk is not let back in, but a new machine may have its name.
+    stage.launch(C, &[]).unwrap();
+    wait_until("the lost machine to exit", || stage.has_died(C).unwrap());
+    assert_says(stage.log(C).unwrap(), "has been declared lost");
+    stage.wipe(C).unwrap();
+    stage.restart(C).unwrap();
+    wait_until("the new machine to vote", || {
+        let votes = |world| stage.copy(C, world)["votes"] == true;
+        WORLDS.into_iter().all(votes)
+    });
+    stage.kill(A).unwrap();
+    later.assert_kept_by(&stage, &[B, C]);
+}
+
+#[test]
+fn a_machine_that_was_replaced_has_no_vote_when_it_returns() {
+    let mut stage = start();
+    stage.kill(C).unwrap();
+    let old = stage.set_aside(C).unwrap();
+    stage.restart(C).unwrap();
+    stage.settle();
+
+    stage.kill(B).unwrap();
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.kill_together(&[A, C]);
+    stage.bring_back(C, &old).unwrap();
+    stage.restart_all(&[B, C]);
+    assert_no_service(&stage, &[B, C]);
+    assert!(!stage.log(C).unwrap().contains("the log is not the one"));
+
+    stage.restart(A).unwrap();
+    acknowledged.assert_kept(&stage);
+}
+
+#[test]
+fn a_disk_that_is_known_to_be_old_does_not_stand_in_beside_a_lost_one() {
+    let mut stage = start();
+    stage.kill_together(&[B, C]);
+    let yesterday = stage.back_up(B).unwrap();
+    stage.restart(B).unwrap();
+    Crowd::gather(&stage).disperse();
+    stage.kill_together(&[A, B]);
+    stage.restore(B, &yesterday).unwrap();
+    stage.restart_all(&[B, C]);
+
+    stage.order("node lost a");
+    wait_for_advice(&stage, B, "reprise recover --accept-loss");
+    assert_no_service(&stage, &[B, C]);
+}
+
+#[test]
+fn two_empty_disks_stop_a_world_until_the_loss_is_accepted() {
+    let mut stage = start();
+    let early = Crowd::gather(&stage).disperse();
+    stage.settle();
+    assert_says(
+        complaint(&stage, "recover --accept-loss"),
+        "nothing was changed",
+    );
+    stage.kill(B).unwrap();
+    Crowd::gather(&stage).disperse();
+    stage.kill_together(&[A, C]);
+    [A, C].iter().for_each(|&node| stage.wipe(node).unwrap());
+    stage.restart_all(&NODES);
+    wait_for_advice(&stage, B, "reprise recover --accept-loss");
+    assert_no_service(&stage, &NODES);
+
+    wait_until("every world to be revived", || {
+        _ = output(stage.command().args(["recover", "--accept-loss"]));
+        let serves = |world| stage.status(B, world).is_ok_and(|it| it["serving"] == true);
+        WORLDS.into_iter().all(serves)
+    });
+    early.assert_kept(&stage);
+    Crowd::gather(&stage).disperse().assert_kept(&stage);
+}
+
+/// Everything moves from a, b and c to d, e and f while c is off. Then a and b get new disks.
+#[test]
+fn founders_that_have_been_replaced_do_not_serve_the_past() {
+    let mut stage = Stage::fleet(6, &WORLDS, &[], 3_600_000);
+    stage.kill(C).unwrap();
+    for name in ["c", "a", "b"] {
+        stage.order(&format!("node drain {name}"));
+    }
+    let acknowledged = Crowd::gather_at(&stage, &WORLDS, &[3]).disperse();
+    stage.kill_together(&[A, B, 3, 4, 5]);
+    [A, B].iter().for_each(|&node| stage.wipe(node).unwrap());
+    (3..6).for_each(|node| stage.erase_mark(node).unwrap());
+
+    stage.restart_all(&NODES);
+    for node in NODES {
+        let is_refused = |world| {
+            stage
+                .sql(node, world, "SELECT * FROM tally")
+                .unwrap()
+                .status
+                != 200
+        };
+        assert!(WORLDS.into_iter().all(is_refused));
+    }
+    stage.restart_all(&[3, 4, 5]);
+    acknowledged.assert_kept_by(&stage, &[3, 4, 5]);
+}
