@@ -222,6 +222,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),
+        drop_absent_after: usual.drop_absent_after,
     }
 }
 

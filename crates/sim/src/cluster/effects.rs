@@ -207,7 +207,7 @@ impl Simulation {
                 self.think_better_of(node, world)?;
                 self.cue(Cue::Cleared, node);
             }
-            Report::Cleared { .. } => self.cue(Cue::Cleared, node),
+
             _ => {}
         }
         self.trace.detail(at, || text);

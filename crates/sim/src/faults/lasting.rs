@@ -143,10 +143,12 @@ impl Simulation {
                 continue;
             }
             let mut gone = self.fleet.lost.iter().chain(self.ailing_machines());
-            let culprit = gone.find(|&&it| ledger.is_enough_without(world, &sound, it));
+            let culprit = gone
+                .find(|&&it| ledger.is_enough_without(world, &sound, it))
+                .copied();
             let mut members = Vec::from_iter(ledger.members(world));
             members.retain(|it| sound.contains(it));
-            if let (Some(&culprit), Some(&asked)) = (culprit, self.dice.pick_any(&members)) {
+            if let (Some(culprit), Some(&asked)) = (culprit, self.dice.pick_any(&members)) {
                 self.declare_lost(culprit, asked);
             }
         }

@@ -1,4 +1,4 @@
-//! Worlds, copies and seats coming and going. No change may leave a world with fewer than three.
+//! Worlds, copies and seats coming and going. Only a lost machine may leave a world with two.
 
 use std::collections::BTreeSet;
 
@@ -165,9 +165,14 @@ impl Ledger {
             is_one_step,
             "in world {world}, {old} and then {new} could each elect a primary of its own"
         );
+        let mut leavers = (before.voters.lives()).filter(|it| next.voters.of(it.node).is_none());
+        let has_enough = match BTreeSet::from_iter(next.voters.nodes()).len() {
+            2 => before.voters.len() == 2 || leavers.all(|it| self.lost.covers(it)),
+            names => names == 3,
+        };
         require!(
             ThreeCopies,
-            BTreeSet::from_iter(next.voters.nodes()).len() == 3,
+            has_enough,
             "in world {world}, {old} is followed by {new}"
         );
 

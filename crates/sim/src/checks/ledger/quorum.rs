@@ -14,7 +14,7 @@ pub(super) struct WriteOffs {
 }
 
 impl WriteOffs {
-    fn covers(&self, seat: Life) -> bool {
+    pub(super) fn covers(&self, seat: Life) -> bool {
         let is_of_seat = |&(node, disk): &(NodeId, DiskId)| {
             node == seat.node && (disk == seat.disk || seat == Life::unknown(node))
         };
@@ -28,7 +28,7 @@ pub(super) fn is_quorum(configuration: &Configuration, lives: &[Life], lost: &Wr
     (halves.iter().filter(|it| !it.is_empty())).all(|seats| carries(seats, lives, lost))
 }
 
-/// Two of the three seated lives; or else someone for every name, with at most one disk that is gone.
+/// Two seated lives, of two or three; or else someone for every name, with at most one disk that is gone.
 fn carries(seats: &Seats, lives: &[Life], lost: &WriteOffs) -> bool {
     let (mut seated, mut same_disk, mut accounted_for) = (0, 0, 0);
     for seat in seats.lives() {
@@ -37,11 +37,11 @@ fn carries(seats: &Seats, lives: &[Life], lost: &WriteOffs) -> bool {
             (it.disk, it.incarnation) == (seat.disk, seat.incarnation)
                 || seat == Life::unknown(seat.node)
         };
-        seated += u8::from(lives.contains(&seat));
-        accounted_for += u8::from(present.peek().is_some() || lost.covers(seat));
-        same_disk += u8::from(present.any(has_its_log));
+        seated += usize::from(lives.contains(&seat));
+        accounted_for += usize::from(present.peek().is_some() || lost.covers(seat));
+        same_disk += usize::from(present.any(has_its_log));
     }
-    seated >= 2 || accounted_for == 3 && same_disk >= 2
+    seated >= 2 || accounted_for == seats.len() && same_disk + 1 >= seats.len()
 }
 
 /// For a person to read.
