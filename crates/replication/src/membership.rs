@@ -42,7 +42,15 @@ impl Group {
         if self.primary() == Some(node) {
             self.disbelieve();
         }
-        self.leadership.has_admitted_all &= self.peers.remove(&node).is_none();
+        // Its disk may have gone with it, so what is not committed yet must be acknowledged again.
+        if self.is_primary() && !planted("trust-old-acknowledgements") {
+            let seats = self.configuration.lives().filter(|it| it.node == node);
+            for life in seats.chain(self.peers.get(&node).copied()) {
+                self.forget_acknowledgements(life);
+            }
+        }
+        self.peers.remove(&node);
+        self.leadership.has_admitted_all = false;
     }
 
     pub(crate) fn meet(&mut self, life: Life) {

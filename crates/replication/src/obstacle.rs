@@ -12,7 +12,7 @@ use crate::{Group, Host};
 pub enum Obstacle {
     /// Most of its nodes are out of reach.
     Unreachable,
-    /// Too few seated lives are left to do without this node, which is out of reach.
+    /// Too few seated lives are left to do without this node, which is out of reach or cannot write.
     Absent(NodeId),
     /// Every node has answered or been declared lost, and their logs may lack acknowledged entries.
     Incomplete,
@@ -36,13 +36,15 @@ impl Group {
 
     fn judge(&self, host: &impl Host) -> Option<Obstacle> {
         let lost = self.lost_seats(host);
-        let is_absent = |seat: &Life| !host.is_up(seat.node) && !lost.contains(&seat.disk);
+        // A vote must be flushed, so a node whose disk has stalled is of no more use than one that is away.
+        let can_vote = |node| node == self.life.node || host.is_willing_to_lead(node);
+        let is_absent = |seat: &Life| !can_vote(seat.node) && !lost.contains(&seat.disk);
         let mut absent = self
             .configuration
             .lives()
             .filter(is_absent)
             .map(|seat| seat.node);
-        let has_quorum = self.reaches_quorum(host);
+        let has_quorum = self.is_quorum(host, |node| self.life_of(node).filter(|_| can_vote(node)));
         match absent.next() {
             Some(_) if has_quorum => None,
             Some(node) if absent.all(|it| it == node) => Some(Obstacle::Absent(node)),

@@ -92,6 +92,14 @@ impl Group {
         }
     }
 
+    pub(crate) fn forget_acknowledgements(&mut self, life: Life) {
+        self.leadership.followers.remove(&life.id());
+        let fresh = raft::Progress::new(self.last_index().0 + 1, self.settings.messages_in_flight);
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(life.id()) {
+            *progress = fresh;
+        }
+    }
+
     fn count_held_acknowledgements(&mut self) {
         let followers = std::mem::take(&mut self.leadership.followers);
         for (&from, follower) in &followers {

@@ -52,11 +52,15 @@ impl Group {
             && self.reaches_quorum(host)
     }
 
-    pub(crate) fn reaches_quorum(&self, host: &impl Host) -> bool {
+    fn reaches_quorum(&self, host: &impl Host) -> bool {
         self.is_quorum(host, |node| self.life_of(node).filter(|_| host.is_up(node)))
     }
 
-    fn is_quorum(&self, host: &impl Host, agrees: impl Fn(NodeId) -> Option<Life>) -> bool {
+    pub(crate) fn is_quorum(
+        &self,
+        host: &impl Host,
+        agrees: impl Fn(NodeId) -> Option<Life>,
+    ) -> bool {
         let lost = self.lost_seats(host);
         rules::is_quorum(&self.configuration, self.losses(&lost), agrees)
     }

@@ -48,7 +48,9 @@ impl Replicator {
         let (peers, listing) = (&self.host.peers, &self.host.listing);
         if peers.is_up(node) {
             let name = listing.name(node, &self.host.process.config);
-            return Err(ErrorCode::Malformed.because(format!("node `{name}` is running")));
+            return Err(
+                ErrorCode::Malformed.because(format!("node `{name}` is running; stop it first"))
+            );
         }
         reached("node: a machine is declared lost");
         let sighted = directory::node(listing.tables(), node).map(|it| it.sighting.life.into());

@@ -151,7 +151,7 @@ impl Service {
                 let name = turn.host.listing.name(node, turn.config());
                 Some(format!(
                     "the world cannot prove that it has every write without node {name}, which is out \
-                     of reach; if that machine is gone for good, run `reprise node lost {name}`"
+                     of reach or cannot write; if that machine is gone for good, run `reprise node lost {name}`"
                 ))
             }
             _ if turn.host.writes.is_stalled() => {
