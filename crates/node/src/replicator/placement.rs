@@ -45,7 +45,9 @@ impl Replicator {
         if std::mem::take(&mut self.placement.has_news) {
             // A node that restarts while the directory is down must get back all that it has acted on.
             self.with_copy(WorldId::DIRECTORY, now, effects, WorldCopy::save_commit);
-            self.add_copies(now, effects);
+            if self.placement.has_been_current {
+                self.add_copies(now, effects);
+            }
             self.tell_copies();
         }
         if self.placement.has_been_current {

@@ -145,17 +145,20 @@ impl Service {
         if !std::mem::replace(&mut self.is_incomplete, is_incomplete) && is_incomplete {
             turn.report(Report::Incomplete { world: turn.world });
         }
+        if turn.host.writes.is_stalled() {
+            return Some("this node's disk is stalled or full".to_owned());
+        }
         match obstacle {
-            Some(Obstacle::Unreachable) => Some("this node cannot reach its peers".to_owned()),
-            Some(Obstacle::Absent(node)) => {
+            // Nodes that start together should not each be told to declare the other lost.
+            Some(Obstacle::Absent(node)) if turn.has_come(since + turn.tuning().node_lost) => {
                 let name = turn.host.listing.name(node, turn.config());
                 Some(format!(
                     "the world cannot prove that it has every write without node {name}, which is out \
                      of reach or cannot write; if that machine is gone for good, run `reprise node lost {name}`"
                 ))
             }
-            _ if turn.host.writes.is_stalled() => {
-                Some("this node's disk is stalled or full".to_owned())
+            Some(Obstacle::Absent(_) | Obstacle::Unreachable) => {
+                Some("this node cannot reach its peers".to_owned())
             }
             _ => has_lasted.then(|| "this copy knows of no primary".to_owned()),
         }
