@@ -77,6 +77,11 @@ impl Lifecycle {
         matches!(self.step, Step::Held | Step::Leaving(_))
     }
 
+    /// Whether it has one, or soon will.
+    pub(super) fn takes_requests(&self) -> bool {
+        self.is_following() || self.is_wanted
+    }
+
     pub(super) fn is_vacant(&self) -> bool {
         matches!(self.step, Step::Vacant)
     }

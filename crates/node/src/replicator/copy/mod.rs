@@ -85,7 +85,7 @@ impl WorldCopy {
 
     pub(super) fn on_local(&mut self, message: ToReplicator, turn: &mut Turn<'_>) {
         match message {
-            _ if !self.lifecycle.is_following() => {}
+            _ if !self.lifecycle.takes_requests() => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Sync(ticket) => self.reads.add(ticket),
             ToReplicator::Failover => self.group.transfer(None, turn),

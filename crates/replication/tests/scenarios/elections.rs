@@ -1,0 +1,77 @@
+//! Keeping a primary.
+
+use reprise_replication::Obstacle;
+
+use crate::cluster::{Cluster, node};
+
+#[test]
+fn two_voters_go_on_without_their_primary() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    cluster.connect("a bc");
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Unreachable));
+    cluster.commit("gem");
+
+    cluster.connect("abc");
+    assert!(cluster.has_committed('a', "ore") && cluster.has_committed('a', "gem"));
+}
+
+#[test]
+fn a_voter_that_cannot_reach_the_primary_does_not_depose_it() {
+    let mut cluster = Cluster::founded_by("abc");
+    let epoch = cluster['a'].group.epoch();
+    cluster.connect("ab bc");
+    assert_eq!(
+        (cluster.primary(), cluster['a'].group.epoch()),
+        (Some('a'), epoch)
+    );
+}
+
+#[test]
+fn a_primary_hands_over_to_the_voter_that_asks() {
+    let mut cluster = Cluster::founded_by("abc");
+    let c = &mut cluster['c'];
+    c.group.transfer(Some(node('c')), &mut c.node);
+    cluster.run();
+    assert_eq!(cluster.primary(), Some('c'));
+}
+
+#[test]
+fn an_unwilling_primary_passes_over_an_unwilling_successor() {
+    for (unwilling, successor) in [('b', 'c'), ('c', 'b')] {
+        let mut cluster = Cluster::founded_by("abc");
+        (cluster['a'].is_willing, cluster[unwilling].is_willing) = (false, false);
+        cluster.run();
+        assert_eq!(cluster.primary(), Some(successor));
+    }
+}
+
+#[test]
+fn a_primary_whose_disk_stalls_hands_over_what_it_has_not_flushed() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.propose('a', "ore");
+    cluster['a'].node.is_stalled = true;
+    (0..30).for_each(|_| cluster.step());
+    assert!(cluster.has_committed('b', "ore") && cluster.has_committed('c', "ore"));
+}
+
+#[test]
+fn a_learner_that_misses_a_resignation_asks_again() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.lossy.insert(('a', 'd'));
+    cluster.restart('b');
+    cluster.restart('c');
+    cluster.connect("abc ad");
+    cluster['a'].is_willing = false;
+    cluster.run();
+    cluster.lossy.clear();
+    cluster.connect("abc ad");
+    assert_eq!(cluster['d'].group.primary(), Some(node('a')));
+
+    let d = &mut cluster['d'];
+    assert!(d.group.on_messages_lost(node('a'), d.node.now));
+    cluster.connect("abcd");
+    assert_eq!(cluster['d'].group.primary(), cluster.primary().map(node));
+}

@@ -1,0 +1,148 @@
+//! One machine: a group, a disk that flushes when it is told to, and what the node would know.
+
+use std::time::Duration;
+
+use reprise_disk::{RecordBody, WorldLog};
+use reprise_replication::{Group, Host, Message, Need, Settings};
+use reprise_types::membership::Life;
+use reprise_types::{DiskId, LogIndex, Moment, NodeId};
+
+const SETTINGS: Settings = Settings {
+    retry: Duration::from_millis(40),
+    transfer_timeout: Duration::from_millis(160),
+    message_bytes: 1 << 10,
+    messages_in_flight: 64,
+    uncommitted_bytes: 1 << 20,
+    rotation: 0,
+};
+
+pub(crate) struct Machine {
+    pub group: Group,
+    pub node: Node,
+    pub is_willing: bool,
+    pub need: Option<Need>,
+}
+
+/// The group's host.
+#[derive(Default)]
+pub(crate) struct Node {
+    pub life: Life,
+    pub now: Moment,
+    pub disk: WorldLog,
+    pub is_stalled: bool,
+    pub peers: Vec<NodeId>,
+    pub stalled_peers: Vec<NodeId>,
+    pub outbox: Vec<(NodeId, Message)>,
+    pub lost_disks: Vec<DiskId>,
+    pub declared_lost: Vec<NodeId>,
+    unflushed: Vec<RecordBody>,
+    flushed: u64,
+}
+
+impl Machine {
+    pub(crate) fn start(life: Life, disk: WorldLog) -> Self {
+        Self {
+            group: Group::new(life, disk.clone(), SETTINGS),
+            node: Node {
+                life,
+                disk,
+                ..Node::default()
+            },
+            is_willing: true,
+            need: None,
+        }
+    }
+
+    pub(crate) fn take_turn(&mut self) {
+        if !self.node.is_stalled {
+            self.node.flush();
+        }
+        let is_willing = self.is_willing && !self.node.is_stalled;
+        self.group.keep_a_primary(is_willing, &mut self.node);
+        self.group.advance(&mut self.node);
+    }
+}
+
+impl Node {
+    fn flush(&mut self) {
+        self.flushed += 1;
+        let log = &mut self.disk;
+        for record in self.unflushed.drain(..) {
+            let count = |through: LogIndex| (through.0 - log.base.0.0) as usize;
+            match record {
+                RecordBody::Entries { first, entries } => {
+                    log.entries.splice(count(first) - 1.., entries);
+                }
+                RecordBody::Trim { index, epoch } => {
+                    log.entries.drain(..count(index));
+                    log.base = (index, epoch);
+                }
+                RecordBody::Reset { index, epoch } => {
+                    (log.base, log.entries) = ((index, epoch), Vec::new())
+                }
+                RecordBody::Earlier { base, entries } => {
+                    log.entries.splice(..0, entries);
+                    log.base = base;
+                }
+                RecordBody::Commit(index) => log.commit = log.commit.max(index),
+                RecordBody::HardState(hard_state) => log.hard_state = hard_state,
+                RecordBody::Configuration(configuration) => log.configuration = *configuration,
+                record => panic!("a group does not write {record:?}"),
+            }
+            log.commit = log.commit.max(log.base.0);
+        }
+    }
+}
+
+impl Host for Node {
+    fn now(&self) -> Moment {
+        self.now
+    }
+
+    fn wake_at(&mut self, _: Moment) {}
+
+    fn jitter(&mut self, wait: Duration) -> Duration {
+        wait + wait * self.life.node.0 as u32 / 12
+    }
+
+    fn write(&mut self, record: RecordBody) -> u64 {
+        self.unflushed.push(record);
+        self.flushed + 1
+    }
+
+    fn is_flushed(&self, write: u64) -> bool {
+        write <= self.flushed
+    }
+
+    fn is_disk_backlogged(&self) -> bool {
+        false
+    }
+
+    fn is_disk_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    fn send(&mut self, node: NodeId, message: Message) {
+        self.outbox.push((node, message));
+    }
+
+    fn is_up(&self, node: NodeId) -> bool {
+        node == self.life.node || self.peers.contains(&node)
+    }
+
+    fn is_willing_to_lead(&self, node: NodeId) -> bool {
+        self.peers.contains(&node) && !self.stalled_peers.contains(&node)
+    }
+
+    fn likely_voters(&self) -> Vec<NodeId> {
+        self.peers.clone()
+    }
+
+    fn lost_disks(&self) -> &[DiskId] {
+        &self.lost_disks
+    }
+
+    fn declared_lost(&self) -> &[NodeId] {
+        &self.declared_lost
+    }
+}

@@ -1,0 +1,9 @@
+//! Stories of a few copies of one log, each aimed at one rule of the protocol. Nothing here is random.
+
+mod cluster;
+mod commits;
+mod elections;
+mod losses;
+mod machine;
+mod membership;
+mod recovery;

@@ -1,0 +1,114 @@
+//! Seats changing hands.
+
+use reprise_replication::Obstacle;
+
+use crate::cluster::{Cluster, node};
+
+fn with_learner() -> Cluster {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster
+}
+
+#[test]
+fn a_restart_keeps_its_seat_and_a_reboot_is_given_it_again() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.restart('b');
+    cluster.run();
+    assert_eq!(cluster['a'].group.configuration().at, Default::default());
+
+    cluster.reboot('b');
+    assert!(cluster['b'].group.is_stand_in());
+    cluster.run();
+    cluster.assert_seated("abc");
+    cluster.connect("bc");
+    cluster.commit("ore");
+}
+
+#[test]
+fn no_life_is_seated_before_it_has_flushed_the_log() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    for name in ['c', 'd'] {
+        cluster.wipe(name);
+        cluster[name].node.is_stalled = true;
+    }
+    cluster.connect("abcd");
+    assert_eq!(cluster['a'].group.configuration().at, Default::default());
+    assert!(!cluster.begin_change("abd"));
+}
+
+#[test]
+fn a_primary_can_give_up_its_own_seat() {
+    let mut cluster = with_learner();
+    cluster.change("dbc");
+    assert_ne!(cluster.primary(), Some('a'));
+    cluster.commit("ore");
+    assert!(cluster.has_committed('a', "ore"));
+}
+
+#[test]
+fn a_change_that_a_deposed_primary_began_alone_comes_to_nothing() {
+    let mut cluster = with_learner();
+    cluster.lossy.extend([('a', 'b'), ('a', 'c')]);
+    assert!(cluster.begin_change("abd"));
+    cluster.propose('a', "ore");
+    cluster.run();
+
+    // Another primary makes the very same change, and the first then hears only the joiner.
+    cluster.lossy.clear();
+    cluster.connect("bcd");
+    cluster.commit("gem");
+    cluster.connect("ad bc");
+    cluster.connect("abcd");
+    assert!(cluster.has_committed('a', "gem") && !cluster.has_committed('a', "ore"));
+    cluster.assert_seated("abc");
+}
+
+#[test]
+fn one_change_ends_before_the_next_begins() {
+    let mut cluster = with_learner();
+    assert!(cluster.begin_change("abd"));
+    while cluster['a'].group.settled_configuration().is_none() {
+        assert!(!cluster.begin_change("adc"));
+        cluster.step();
+    }
+    assert!(cluster.begin_change("adc"));
+}
+
+#[test]
+fn once_a_change_is_settled_the_leaver_and_one_more_can_go() {
+    let mut cluster = with_learner();
+    cluster.connect("acd");
+    assert!(cluster.begin_change("abd"));
+    cluster.run_until(|it| it['a'].group.settled_configuration().is_some());
+
+    cluster.restart('d');
+    cluster.connect("bd");
+    cluster.commit("ore");
+}
+
+#[test]
+fn a_joiner_that_falls_silent_holds_up_no_one() {
+    let mut cluster = with_learner();
+    assert!(cluster.begin_change("abd"));
+    cluster.split("abc");
+    cluster.step();
+    "abc".chars().for_each(|name| cluster.reboot(name));
+    cluster.run();
+    cluster.commit("ore");
+}
+
+#[test]
+fn a_second_machine_under_one_name_gives_no_second_majority() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('C');
+    cluster.connect("abC c");
+    cluster.assert_seated("abC");
+
+    cluster.connect("aC bc");
+    cluster.commit("ore");
+    assert_eq!(cluster.obstacle('b'), Some(Obstacle::Absent(node('a'))));
+    assert!(!cluster['b'].group.is_primary() && !cluster['c'].group.is_primary());
+}

@@ -1,0 +1,105 @@
+//! Reboots and rollbacks that leave no majority of seated lives.
+
+use reprise_replication::Obstacle;
+
+use crate::cluster::{Cluster, node};
+
+/// `a` and `b` have committed "ore" while `c` was away. Also returns the disk that `a` had before.
+fn with_c_behind() -> (Cluster, reprise_disk::WorldLog) {
+    let mut cluster = Cluster::founded_by("abc");
+    let yesterday = cluster.image('a');
+    cluster.connect("ab");
+    cluster.commit("ore");
+    (cluster, yesterday)
+}
+
+/// `c` has been replaced by `d` without hearing of it, and "ore" committed since. Also returns the disks
+/// that `a` and `b` had before.
+fn with_c_left_behind(c_leads: bool) -> (Cluster, [reprise_disk::WorldLog; 2]) {
+    let mut cluster = Cluster::founded_by("abc");
+    if c_leads {
+        let a = &mut cluster['a'];
+        a.group.transfer(Some(node('c')), &mut a.node);
+        cluster.run();
+    }
+    let images = ['a', 'b'].map(|name| cluster.image(name));
+    cluster.wipe('d');
+    cluster.connect("abd");
+    cluster.change("abd");
+    cluster.commit("ore");
+    (cluster, images)
+}
+
+#[test]
+fn after_a_power_cut_the_best_log_is_adopted_though_one_disk_is_old() {
+    let (mut cluster, yesterday) = with_c_behind();
+    cluster.roll_back('a', yesterday);
+    "bc".chars().for_each(|name| cluster.reboot(name));
+
+    cluster.connect("ac");
+    assert_eq!(cluster.primary(), None);
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Absent(node('b'))));
+
+    cluster.connect("abc");
+    cluster.assert_seated("abc");
+    assert!("abc".chars().all(|name| cluster.has_committed(name, "ore")));
+}
+
+#[test]
+fn a_primary_that_outlives_both_its_replicas_seats_their_new_lives() {
+    let mut cluster = Cluster::founded_by("abc");
+    "bc".chars().for_each(|name| cluster.reboot(name));
+    cluster.run();
+    cluster.assert_seated("abc");
+}
+
+#[test]
+fn a_stand_in_whose_disk_has_stalled_has_promised_nothing() {
+    let mut cluster = Cluster::founded_by("abc");
+    "abc".chars().for_each(|name| cluster.reboot(name));
+    cluster['c'].node.is_stalled = true;
+    cluster.run();
+    assert_eq!(cluster.primary(), None);
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Absent(node('c'))));
+}
+
+#[test]
+fn a_new_copy_does_not_help_to_revive_the_voters_that_its_node_once_left() {
+    let (mut cluster, [_, old_b]) = with_c_left_behind(false);
+    let floor = cluster['a'].group.configuration().at;
+    cluster.create('a', floor);
+    cluster.roll_back('b', old_b);
+    cluster.connect("abc");
+    assert_eq!(cluster.primary(), None);
+}
+
+#[test]
+fn an_old_primary_does_not_add_up_one_rolled_back_copy_after_another() {
+    let (mut cluster, [old_a, old_b]) = with_c_left_behind(true);
+    cluster.propose('c', "gem");
+    cluster.roll_back('a', old_a);
+    cluster.lossy.extend([('b', 'c'), ('c', 'b')]);
+    cluster.connect("ac bc");
+    assert!(cluster['c'].group.is_primary());
+
+    cluster.connect("abd");
+    cluster.assert_seated("abd");
+    cluster.roll_back('b', old_b);
+    cluster.lossy = [('a', 'c'), ('c', 'a')].into();
+    cluster.connect("ac bc");
+    assert!(!cluster.has_committed('c', "gem"));
+}
+
+#[test]
+fn a_learner_that_knows_better_stops_two_copies_that_were_rolled_back() {
+    let mut cluster = Cluster::founded_by("abc");
+    let images = ['a', 'b'].map(|name| cluster.image(name));
+    cluster.wipe('d');
+    cluster.connect("abd");
+    cluster.commit("ore");
+    for (name, image) in "ab".chars().zip(images) {
+        cluster.roll_back(name, image);
+    }
+    cluster.connect("abcd");
+    assert_eq!(cluster.primary(), None);
+}
