@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::checks::{Checked, Promise, Violation};
 use crate::dice::Dice;
-use crate::faults::Storm;
+use crate::faults::{Scenario, Storm};
 use crate::scale::FleetReport;
 use crate::settings::Settings;
 use crate::simulation::Simulation;
@@ -22,6 +22,7 @@ use crate::workloads::Workload;
 pub struct Simulator {
     runtime: Arc<Runtime>,
     workloads: Vec<Arc<dyn Workload>>,
+    scenario: Option<Scenario>,
 }
 
 /// What came of one seed.
@@ -68,16 +69,32 @@ pub struct Summary {
 impl Simulator {
     /// Each world of each seed plays one of `workloads`, of which there must be some.
     pub fn new(runtime: Arc<Runtime>, workloads: Vec<Arc<dyn Workload>>) -> Self {
-        Self { runtime, workloads }
+        let scenario = None;
+        Self {
+            runtime,
+            workloads,
+            scenario,
+        }
+    }
+
+    /// Has every seed play a scenario, in place of a storm.
+    pub fn playing(self, scenario: Option<Scenario>) -> Self {
+        Self { scenario, ..self }
     }
 
     /// Runs one seed. With `is_verbose` it prints what happens to standard error.
     pub fn run(&self, seed: u64, is_verbose: bool) -> Run {
         let mut dice = Dice::new(seed);
-        let drawn = (Settings::draw(&mut dice), Storm::draw(&mut dice));
+        let drawn = match &self.scenario {
+            Some(scenario) => (scenario.settings(&mut dice), Storm::none()),
+            None => (Settings::draw(&mut dice), Storm::draw(&mut dice)),
+        };
+        let script = self
+            .scenario
+            .map_or(Simulation::run as fn(&mut _) -> _, |it| it.script);
         let mut simulation = self.simulation(drawn, dice, is_verbose);
         let (verdict, reached) =
-            probe::count_reached(|| catch_panic(is_verbose, || simulation.run()));
+            probe::count_reached(|| catch_panic(is_verbose, || script(&mut simulation)));
 
         Run {
             verdict,

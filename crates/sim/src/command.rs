@@ -11,11 +11,12 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
+use clap::builder::PossibleValuesParser;
 use reprise_sandbox::{Compilation, Runtime};
 use serde_json::json;
 
 use crate::workloads::{self, Studio, Workload};
-use crate::{Failure, Simulator, Summary, sources};
+use crate::{Failure, SCENARIOS, Simulator, Summary, sources};
 
 /// Failures that are told in full. Of the rest, only the seeds are.
 const FAILURES_IN_FULL: usize = 3;
@@ -39,6 +40,9 @@ pub struct Command {
     /// Play your own module (a folder or a .wasm), with made-up calls and its invariant reducers
     #[arg(long, value_name = "PATH", conflicts_with = "workload")]
     module: Option<PathBuf>,
+    /// Play this directed scenario, instead of a storm
+    #[arg(long, value_name = "NAME", value_parser = scenario_names(), hide_possible_values = true)]
+    scenario: Option<String>,
     /// Write a page that draws the seed's nodes, epochs and faults over time
     #[arg(long, value_name = "FILE", requires = "seed")]
     trace: Option<PathBuf>,
@@ -64,6 +68,10 @@ pub struct Command {
 #[error("some seeds failed")]
 pub struct SeedsFailed;
 
+fn scenario_names() -> PossibleValuesParser {
+    PossibleValuesParser::new(SCENARIOS.iter().map(|it| it.name))
+}
+
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
     let ends = text.split_once("..");
     let range = ends.and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
@@ -76,7 +84,10 @@ impl Command {
     pub fn run(&self, in_json: bool) -> Result<()> {
         let runtime = Runtime::new(Compilation::Serial)?;
         let workloads = self.workloads(&runtime)?;
-        let simulator = Simulator::new(runtime, workloads);
+        let scenario = SCENARIOS
+            .iter()
+            .find(|it| Some(it.name) == self.scenario.as_deref());
+        let simulator = Simulator::new(runtime, workloads).playing(scenario.copied());
         if let [nodes, worlds] = self.fleet[..] {
             return measure_fleet(&simulator, nodes.get() as u64, worlds.get(), in_json);
         }
@@ -130,7 +141,14 @@ impl Command {
             (None, Some(name)) => format!(" --workload {name}"),
             (None, None) => String::new(),
         };
-        format!("reprise sim --seed {seed}{game}")
+        let scenario = self
+            .scenario
+            .as_ref()
+            .map(|name| format!(" --scenario {name}"));
+        format!(
+            "reprise sim --seed {seed}{game}{}",
+            scenario.unwrap_or_default()
+        )
     }
 
     /// Each rare path in the code and how many seeds took it, the rarest first.

@@ -41,5 +41,6 @@ pub mod workloads;
 pub use batch::{Failure, Run, Simulator, Summary};
 pub use checks::{Checked, Promise, Violation};
 pub use command::{Command, SeedsFailed};
+pub use faults::{SCENARIOS, Scenario};
 pub use scale::{FleetReport, Load, Recovery, Traffic};
 pub use trace::Trace;

@@ -1,6 +1,6 @@
 //! The links between nodes, which delay, lose, repeat and reorder messages, and can be cut.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -38,6 +38,8 @@ struct Link {
 pub(crate) struct Network {
     weather: Weather,
     links: BTreeMap<(NodeId, NodeId), Link>,
+    /// The links that a scenario has cut, until it says otherwise.
+    severed: BTreeSet<(NodeId, NodeId)>,
     dice: Dice,
 }
 
@@ -81,6 +83,7 @@ impl Network {
         Self {
             weather,
             links,
+            severed: BTreeSet::new(),
             dice,
         }
     }
@@ -115,6 +118,20 @@ impl Network {
     pub(crate) fn cut(&mut self, from: NodeId, to: NodeId, cut: Cut, span: Range<Moment>) {
         let link = self.links.entry((from, to)).or_default();
         link.cuts.push((cut, span));
+    }
+
+    pub(crate) fn set_severed(&mut self, one: NodeId, other: NodeId, is_severed: bool) {
+        for link in [(one, other), (other, one)] {
+            match is_severed {
+                true => self.severed.insert(link),
+                false => self.severed.remove(&link),
+            };
+        }
+    }
+
+    /// Whether a message that would arrive now is lost.
+    pub(crate) fn is_severed(&self, from: NodeId, to: NodeId) -> bool {
+        self.severed.contains(&(from, to))
     }
 
     /// From here on, messages on links that are not cut arrive once, in order and promptly.

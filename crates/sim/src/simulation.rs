@@ -17,7 +17,7 @@ use crate::clock::Clock;
 use crate::cluster::{Internal, Life, Machine, Packet};
 use crate::dice::Dice;
 use crate::disk::{Disk, Image};
-use crate::faults::{FaultEvent, Poison, Storm, Stray};
+use crate::faults::{FaultEvent, Poison, Storm, Stray, Twin};
 use crate::fleet::Fleet;
 use crate::network::Network;
 use crate::scale::Meter;
@@ -37,6 +37,7 @@ pub(crate) struct Simulation {
     pub(crate) settings: Settings,
     pub(crate) storm: Storm,
     pub(crate) stray: Option<Stray>,
+    pub(crate) twin: Option<Twin>,
     pub(crate) fleet: Fleet,
     pub(crate) backups: Option<Backups>,
     pub(crate) poison: Option<Poison>,
@@ -127,6 +128,7 @@ impl Simulation {
             administrator: Administrator::default(),
             meter: None,
             stray: None,
+            twin: None,
             backups,
             fleet: Fleet::default(),
             poison: None,
@@ -155,6 +157,10 @@ impl Simulation {
     /// Runs until all is well after the storm, or until a promise is broken.
     pub(crate) fn run(&mut self) -> Checked {
         self.fill_agenda();
+        self.run_to_the_end()
+    }
+
+    pub(crate) fn run_to_the_end(&mut self) -> Checked {
         for _ in 0..MAX_EVENTS {
             if self.step()? {
                 if self.has_recovered()? {
@@ -173,7 +179,7 @@ impl Simulation {
     }
 
     /// Lets the next event happen, and says whether it is time for a review.
-    fn step(&mut self) -> Checked<bool> {
+    pub(crate) fn step(&mut self) -> Checked<bool> {
         match self.agenda.advance().expect("a review is always to come") {
             Event::Start(node) => self.start(node)?,
             Event::Internal(node, life, internal) => self.internal(node, life, internal)?,

@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 use reprise_builder::bundled_module;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_sim::workloads::{self, Studio};
-use reprise_sim::{Promise, Simulator, Summary};
+use reprise_sim::{Promise, SCENARIOS, Simulator, Summary};
 
 static RUNTIME: LazyLock<Arc<Runtime>> =
     LazyLock::new(|| Runtime::new(Compilation::Serial).unwrap());
@@ -56,6 +56,17 @@ fn every_seed_that_ever_failed_passes() {
     let words = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());
 
     assert_all_pass(&run(&USUAL, words.map(|word| word.parse().unwrap())));
+}
+
+#[test]
+fn every_directed_scenario_keeps_every_promise() {
+    for &scenario in SCENARIOS {
+        println!("reprise sim --workload bank --scenario {}", scenario.name);
+        let bank = workloads::named("bank", &RUNTIME).unwrap();
+        let simulator = Simulator::new(RUNTIME.clone(), vec![bank]).playing(Some(scenario));
+
+        assert_all_pass(&run(&simulator, 0..4));
+    }
 }
 
 #[test]

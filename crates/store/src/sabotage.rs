@@ -6,7 +6,7 @@ use crate::tree::Edit;
 impl Tables {
     /// Flips the bit of some row or index entry that `choice` picks, behind the back of every hash
     /// and index. Says where, unless there was nothing there.
-    pub(crate) fn flip_bit(&mut self, mut choice: u64) -> Option<String> {
+    pub fn flip_bit(&mut self, mut choice: u64) -> Option<String> {
         let mut pick = |count: usize| {
             let place = choice.checked_rem(count as u64)?;
             choice /= count as u64;

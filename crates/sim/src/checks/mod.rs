@@ -91,6 +91,9 @@ impl Checker {
         entries: &[Entry],
     ) -> Checked {
         let realm = self.realm(world)?;
+        if self.ledger.is_forfeit(world) {
+            return Ok(());
+        }
         for (index, entry) in (first.0..).map(LogIndex).zip(entries) {
             if self.histories[realm].is_new(node, index, entry)? {
                 let epoch = entry.epoch;
@@ -161,7 +164,7 @@ impl Checker {
         let owed = history.position_after(self.ledger.owed_by(node, world));
         require!(
             Promise::CatchUpFirst,
-            reached.is_none_or(|it| it >= owed) || self.ledger.harmed() != Some(node),
+            reached.is_none_or(|it| it >= owed) || !self.ledger.is_harmed(node),
             "node {node} answers from position {reached:?} of {name}, and once held {owed}"
         );
         Ok(())

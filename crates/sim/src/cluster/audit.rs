@@ -56,10 +56,10 @@ impl Simulation {
         })?;
         (self.checker.ledger).disk_keeps_what_it_synced(node, &recovered)?;
 
-        let is_harmed = self.checker.ledger.harmed() == Some(node);
+        let is_harmed = self.checker.ledger.is_harmed(node);
         for (&world, log) in &recovered.worlds {
             let (base, _) = log.base;
-            if base > LogIndex(0) && !is_harmed {
+            if base > LogIndex(0) && !is_harmed && !self.checker.ledger.is_forfeit(world) {
                 self.audit_snapshots(node, &disk, world, base)?;
             }
         }
@@ -72,7 +72,8 @@ impl Simulation {
         let history = self.checker.history(world)?;
         require!(
             Promise::SameHash,
-            index == LogIndex(0) || history.proven.contains(&history.position_after(index)),
+            self.checker.ledger.is_forfeit(world)
+                || history.proven.contains(&history.position_after(index)),
             "node {node} takes a snapshot of {} at entry {index} that no majority has borne out",
             history.name
         );

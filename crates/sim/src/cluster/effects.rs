@@ -91,7 +91,9 @@ impl Simulation {
             let process = self.machines[from.0 as usize - 1].process.as_ref();
             process.is_some_and(|it| it.dialled.contains(&to))
         };
-        self.settings.has_machine(other) && (dials(one, other) || dials(other, one))
+        self.settings.has_machine(other)
+            && (self.route(one, other))
+                .is_some_and(|it| dials(one, other) || dials(it, self.name_of(one)))
     }
 
     fn pass(&mut self, node: NodeId, sender: Option<Address>, mail: Mail) {
@@ -133,7 +135,7 @@ impl Simulation {
     }
 
     /// Nothing is promised of a world that has been deleted, and another may take its name.
-    fn cut_off_deleted_games(&mut self) {
+    pub(crate) fn cut_off_deleted_games(&mut self) {
         if (1..=self.settings.worlds).any(|realm| self.is_deleted(realm)) {
             for node in self.settings.node_ids() {
                 self.cut_off_sockets(node);
@@ -167,7 +169,7 @@ impl Simulation {
                     (self.stray.as_ref()).is_some_and(|it| (it.node, it.world) == (node, world));
                 require!(
                     Promise::SameHash,
-                    is_stray || is_poison,
+                    is_stray || is_poison || self.checker.ledger.is_forfeit(world),
                     "with no fault to explain it, {text}"
                 );
                 self.trace.note(at, &[node], text);
@@ -189,6 +191,8 @@ impl Simulation {
             } => _ = self.checker.history_mut(world)?.proven.insert(position),
             Report::Link { ref peer, up: true } => {
                 let peer = self.settings.node_ids().find(|it| it.to_string() == *peer);
+                let name = self.name_of(node);
+                let peer = peer.filter(|&it| !self.has_twin(name) && !self.has_twin(it));
                 peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
             }
             Report::Ordered { .. } => {
@@ -201,10 +205,11 @@ impl Simulation {
                 news: ArchiveNews::Forsaken(_),
             } => self.may_have_lost_entries(node, world),
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
+            Report::Retired if self.name_of(node) != node => self.switch_off_twin(),
             Report::Retired => self.has_retired(node)?,
             Report::Dropped { world } => {
                 self.trace.dropped(at, node, world);
-                self.think_better_of(node, world)?;
+                self.think_better_of(self.name_of(node), world)?;
                 self.cue(Cue::Cleared, node);
             }
             Report::Cleared { .. } => self.cue(Cue::Cleared, node),

@@ -30,7 +30,8 @@ pub(crate) enum Ending {
 impl Simulation {
     /// Starts a node's process, unless it is running or has to stay down.
     pub(crate) fn start(&mut self, node: NodeId) -> Checked {
-        let (time, is_in_service) = (self.now(), self.is_in_service(node));
+        let (time, name) = (self.now(), self.name_of(node));
+        let is_in_service = self.is_in_service(name);
         let machine = self.machine(node);
         if machine.process.is_some() || machine.down_until > time || !is_in_service {
             return Ok(());
@@ -51,7 +52,7 @@ impl Simulation {
         self.trace.note(time, &[node], text);
         self.checker.ledger.recovered(node, &recovered)?;
 
-        let (mut config, seed) = (self.settings.config(node), self.dice.bytes());
+        let (mut config, seed) = (self.settings.config(name), self.dice.bytes());
         config.archiving = self.backups.as_ref().map(Backups::settings);
         let runtime = self.runtime.clone();
         let machine = self.machine(node);
@@ -136,28 +137,6 @@ impl Simulation {
         self.schedule(node, time, Internal::Exit);
     }
 
-    /// A harmed node has caught up when it has its seats back and it has its worlds' states again, and
-    /// the right ones, since the harm may have been to a snapshot. What else it had, it has dropped.
-    /// One that is gone for good has when every world has replaced it. A world that was founded on
-    /// such a machine cannot wait for that, but a node that never had its log has lost none of it.
-    pub(crate) fn review_harm(&mut self, node: NodeId) {
-        let ledger = &self.checker.ledger;
-        let is_mended = |(world, _)| match self.is_in_service(node) {
-            true if self.has_gap(world) && !ledger.has_ever_held(node, world) => true,
-            true if self.is_involved(node, world) => {
-                self.copy(node, world).is_some() && ledger.has_caught_up(node, world)
-            }
-            true => self.life(node).is_some() && self.leftover(node, world).is_none(),
-            false => !ledger.members(world).contains(&node),
-        };
-        if ledger.harmed() == Some(node)
-            && self.checker.worlds().all(is_mended)
-            && !(self.stray.as_ref()).is_some_and(|it| self.is_astray(node, it.world))
-        {
-            self.checker.ledger.heal();
-        }
-    }
-
     pub(super) fn open_log(
         &self,
         node: NodeId,
@@ -167,7 +146,7 @@ impl Simulation {
         let mark = has_mark.then(|| Arc::new(disk.clone()) as Arc<dyn Mark>);
         let owner = Owner {
             cluster: CLUSTER,
-            node,
+            node: self.name_of(node),
         };
         let options = LogOptions {
             segment_bytes: self.settings.segment_bytes,

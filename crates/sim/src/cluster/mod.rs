@@ -47,6 +47,8 @@ pub(crate) struct Machine {
     pub(crate) serving: Vec<WorldId>,
     /// The old ones are kept, since a world may have had other voters altogether then.
     pub(crate) backups: Vec<Image>,
+    /// The world whose executor gets no thread.
+    pub(crate) hung: Option<WorldId>,
     pub(crate) crumbs: Crumbs,
     pub(crate) binary: Binary,
 }
@@ -91,6 +93,7 @@ impl Machine {
             damaged: Vec::new(),
             serving: Vec::new(),
             backups: Vec::new(),
+            hung: None,
             crumbs: Crumbs::default(),
             binary: Binary::NEWEST,
         }
@@ -167,16 +170,24 @@ impl Simulation {
 
     pub(crate) fn packet_arrives(&mut self, Packet { from, to, message }: Packet) {
         let (sender, life) = from;
+        let name = self.name_of(sender);
+        if self.is_silenced_twin(sender) || self.network.is_severed(name, self.name_of(to)) {
+            return;
+        }
         let event = match message {
             Some(_) if self.machine(sender).silenced == Some(life) => return,
             Some(message) => ReplicatorEvent::Peer(message),
-            None => ReplicatorEvent::PeerClosed(sender),
+            None => ReplicatorEvent::PeerClosed(name),
         };
         self.deliver(to, Mail::Replicator(event));
     }
 
     pub(crate) fn send_packet(&mut self, from: NodeId, to: NodeId, message: Option<Vec<u8>>) {
-        let [first, again] = self.network.send(from, to, self.agenda.now());
+        let Some(machine) = self.route(from, to) else {
+            return;
+        };
+        let [first, again] = self.network.send(self.name_of(from), to, self.agenda.now());
+        let to = machine;
         let from = (from, self.machine(from).life);
         let packet = |message| Event::Packet(Packet { from, to, message });
         if let Some(time) = again.filter(|_| message.is_some()) {
@@ -195,6 +206,9 @@ impl Simulation {
     }
 
     fn wake(&mut self, node: NodeId, address: Address) {
+        if self.machine(node).hung.map(Address::Executor) == Some(address) {
+            return;
+        }
         let now = self.now();
         let schedule = self.process(node).schedule(address);
         if !std::mem::replace(&mut schedule.is_woken, true) {

@@ -50,7 +50,7 @@ impl Simulation {
         mut records: Vec<Record>,
     ) -> Checked {
         for (world, configuration) in self.checker.ledger.appended(node, &records)? {
-            self.harass_move(node, world, &configuration);
+            self.harass_move(self.name_of(node), world, &configuration);
         }
         for Record { world, body } in &records {
             let is_primary = self.checker.ledger.primary(*world) == Some(node);

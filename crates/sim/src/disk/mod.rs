@@ -69,6 +69,12 @@ impl Disk {
         self.device().contents = image.0;
     }
 
+    /// Takes on what another disk holds, and its mark.
+    pub(crate) fn copy_from(&self, other: &Self) {
+        let (mut device, other) = (self.device(), other.device());
+        (device.contents, device.mark) = (other.contents.clone(), other.mark.clone());
+    }
+
     pub(crate) fn cut_power(&self) {
         self.restore(self.back_up());
         self.device().mark = None;

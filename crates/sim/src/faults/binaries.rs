@@ -35,6 +35,11 @@ impl Binary {
         }
     }
 
+    /// For another machine, which has the binary that this one runs.
+    pub(super) fn as_running(self) -> Self {
+        Self::of(self.running)
+    }
+
     /// Returns what the new process can run.
     pub(crate) fn start(&mut self) -> Revision {
         (self.running, self.best) = (self.installed, self.best.max(self.installed));

@@ -1,5 +1,7 @@
 //! The kinds of fault, how often each is drawn, and how it is shown.
 
+use reprise_types::WorldId;
+
 use crate::cluster::Ending;
 use crate::trace::Legend;
 
@@ -15,6 +17,7 @@ pub(crate) enum Fault {
     Pause,
     BusyThread,
     Starvation,
+    HungExecutor(WorldId),
     DiskStall,
     EveryDiskStalls,
     DiskError,
@@ -30,6 +33,8 @@ pub(crate) enum Fault {
     Ambush,
     /// A machine is gone for good, and its disk with it.
     Loss,
+    /// A machine is replaced, and the old one is still there.
+    Twin,
     Misstep,
     BitFlip,
     ExecutorPanic,
@@ -73,6 +78,7 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::LostSnapshots, 2),
     (Fault::Ambush, 2),
     (Fault::Loss, 2),
+    (Fault::Twin, 4),
     (Fault::Misstep, 2),
     (Fault::BitFlip, 2),
     (Fault::ExecutorPanic, 1),
@@ -100,13 +106,14 @@ impl Fault {
             Self::StopAmidDiskWork(_) => ("process", "dies"),
             Self::HandOver => ("process", "exit"),
             Self::Pause => ("process", "pause"),
-            Self::BusyThread | Self::Starvation => ("process", "busy"),
+            Self::BusyThread | Self::Starvation | Self::HungExecutor(_) => ("process", "busy"),
             Self::ClockJump | Self::EveryClockLeaps => ("process", "clock"),
             Self::DiskStall | Self::EveryDiskStalls | Self::Ambush => ("disk", "stall"),
             Self::DiskError => ("disk", "error"),
             Self::DiskFull => ("disk", "full"),
             Self::Wipe | Self::LostLog => ("loss", "wipe"),
             Self::Loss => ("loss", "gone"),
+            Self::Twin => ("loss", "twin"),
             Self::RollBack => ("loss", "old disk"),
             Self::Damage | Self::LostSnapshots => ("loss", "damage"),
             Self::Misstep | Self::BitFlip | Self::ExecutorPanic => ("loss", "astray"),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use reprise_node::{RecoveryRequest, RequestKind};
 use reprise_types::{Moment, NodeId, WorldId, probe};
+use reprise_world::directory;
 
 use super::{Fault, FaultEvent};
 use crate::checks::Checked;
@@ -43,6 +44,7 @@ impl Simulation {
         }
         self.trace.note(now, &[], "the storm is over".into());
         self.network.calm();
+        self.switch_off_twin();
         for node in self.settings.node_ids() {
             let is_lost = self.fleet.lost.contains(&node);
             let machine = self.machine(node);
@@ -66,38 +68,64 @@ impl Simulation {
             return self.start(victim);
         }
         let mut bearable = LASTING.to_vec();
+        bearable.extend(self.world_to_hang(victim).map(Fault::HungExecutor));
         bearable.retain(|fault| self.is_set_up() && self.can_do_without(victim, *fault));
         if let Some(&fault) = self.dice.pick_any(&bearable)
             && self.dice.one_in(2)
         {
             probe::reached("sim: a fault never heals");
             self.inflict(fault, victim, NEVER);
+        } else if self.dice.one_in(3) {
+            self.overstep();
         }
         self.start(victim)
     }
 
-    /// Whether every world would still owe progress, if need be once the victim is declared lost.
-    fn can_do_without(&self, victim: NodeId, fault: Fault) -> bool {
+    /// One that the node leads, if there is one.
+    fn world_to_hang(&mut self, node: NodeId) -> Option<WorldId> {
         let ledger = &self.checker.ledger;
-        let mut others = self.sound_machines();
-        others.retain(|it| *it != victim);
+        let worlds = self.played_worlds().into_iter().chain([WorldId::DIRECTORY]);
+        let mut worlds: Vec<_> = worlds.filter(|it| ledger.votes_in(node, *it)).collect();
+        if worlds.iter().any(|it| ledger.primary(*it) == Some(node)) {
+            worlds.retain(|it| ledger.primary(*it) == Some(node));
+        }
+        self.dice.pick_any(&worlds).copied()
+    }
+
+    fn can_do_without(&self, victim: NodeId, fault: Fault) -> bool {
         let is_dead = matches!(fault, Fault::Stop(_) | Fault::DiskStall | Fault::DiskFull);
-        let can_go_on = |(world, _)| {
-            let is_harmed = |it| it != victim && !ledger.has_caught_up(it, world);
-            let is_other_harmed = (ledger.harmed())
-                .is_some_and(|it| ledger.members(world).contains(&it) && is_harmed(it));
-            ledger.is_enough(world, &others)
-                || is_dead && !is_other_harmed && ledger.is_enough_without(world, &others, victim)
-        };
         match fault {
             // A copy that has gone astray is outvoted only by both of the others.
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
             // The one voter with a fixed binary may be the victim.
             _ if self.poison.is_some() => false,
-            // Some world is short of a machine already.
-            _ if self.checker.worlds().any(|(world, _)| self.has_gap(world)) => false,
             _ if fault != Fault::DiskFull && self.is_last_resort(victim, fault) => false,
-            _ => self.checker.worlds().all(can_go_on),
+            _ => (self.checker.worlds()).all(|it| self.would_owe_progress(it.0, victim, is_dead)),
+        }
+    }
+
+    /// Whether a world would without the victim, if need be once one dead machine is declared lost.
+    fn would_owe_progress(&self, world: WorldId, victim: NodeId, is_dead: bool) -> bool {
+        let (ledger, mut others) = (&self.checker.ledger, self.sound_machines());
+        others.retain(|it| *it != victim);
+        let mut nodes = ledger.members(world);
+        nodes.extend(
+            directory::placement(self.directory(), world)
+                .into_iter()
+                .flat_map(|it| it.goal),
+        );
+        let (present, gone): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|it| others.contains(it));
+        let is_harmed = |&it: &NodeId| ledger.is_harmed(it) && !ledger.has_caught_up(it, world);
+        match gone[..] {
+            [] => true,
+            [_] if ledger.is_enough(world, &others) => true,
+            [gone] => {
+                (is_dead || gone != victim)
+                    && !present.iter().any(is_harmed)
+                    && ledger.is_enough_without(world, &others, gone)
+            }
+            _ => false,
         }
     }
 
@@ -105,15 +133,18 @@ impl Simulation {
     /// harmed node has a state, then it lost nothing of that world.
     fn is_last_resort(&self, victim: NodeId, fault: Fault) -> bool {
         let ledger = &self.checker.ledger;
-        let Some(harmed) = ledger.harmed().filter(|it| *it != victim) else {
-            return false;
-        };
-        self.checker.worlds().any(|(world, _)| {
+        let is_at_risk = |harmed: NodeId, world| {
             let voters = self.voters(world);
             let has_all =
                 |it: &NodeId| ![victim, harmed].contains(it) && ledger.holds_all(*it, world);
             let may_lack = fault == Fault::DiskStall || self.copy(harmed, world).is_none();
             ledger.members(world).contains(&harmed) && may_lack && !voters.iter().any(has_all)
+        };
+        let mut harmed = ledger.harmed().iter().filter(|it| **it != victim);
+        harmed.any(|&it| {
+            self.checker
+                .worlds()
+                .any(|(world, _)| is_at_risk(it, world))
         })
     }
 
@@ -138,18 +169,43 @@ impl Simulation {
         (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));
         let worlds: Vec<WorldId> = self.checker.worlds().map(|(world, _)| world).collect();
         for world in worlds {
-            let (ledger, sound) = (&self.checker.ledger, self.sound_machines());
-            if self.storm.stranded.contains(&world) || ledger.is_enough(world, &sound) {
-                continue;
-            }
-            let mut gone = self.fleet.lost.iter().chain(self.ailing_machines());
-            let culprit = gone.find(|&&it| ledger.is_enough_without(world, &sound, it));
-            let mut members = Vec::from_iter(ledger.members(world));
-            members.retain(|it| sound.contains(it));
-            if let (Some(&culprit), Some(&asked)) = (culprit, self.dice.pick_any(&members)) {
-                self.declare_lost(culprit, asked);
+            if !self.storm.stranded.contains(&world) && !self.is_stillborn(world) {
+                self.inspect(world);
             }
         }
+    }
+
+    fn inspect(&mut self, world: WorldId) {
+        let (ledger, sound) = (&self.checker.ledger, self.sound_machines());
+        let (is_stuck, mut members) = match ledger.is_forfeit(world) {
+            true => {
+                let voters = self.listed_voters(world);
+                (
+                    !voters.iter().any(|it| ledger.has_revived(*it, world)),
+                    voters,
+                )
+            }
+            false => (
+                !ledger.is_enough(world, &sound),
+                Vec::from_iter(ledger.members(world)),
+            ),
+        };
+        members.retain(|it| is_stuck && sound.contains(it));
+        let Some(&asked) = self.dice.pick_any(&members) else {
+            return;
+        };
+        match self.culprit(world, &sound) {
+            Some(culprit) => self.declare_lost(culprit, asked),
+            None if self.may_accept_loss(world) => self.accept_loss(world, asked),
+            None => {}
+        }
+    }
+
+    /// The one machine that is gone, and that a world could do without if it were declared lost.
+    pub(super) fn culprit(&self, world: WorldId, sound: &[NodeId]) -> Option<NodeId> {
+        let mut gone = self.fleet.lost.iter().chain(self.ailing_machines());
+        gone.find(|&&it| self.checker.ledger.is_enough_without(world, sound, it))
+            .copied()
     }
 
     /// An ailing machine is switched off first, so that it is gone for good when the operator says so.

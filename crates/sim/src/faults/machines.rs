@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use reprise_node::ReplicatorEvent;
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{Moment, NodeId};
+use reprise_types::{Moment, NodeId, WorldId};
 
 use super::{Blow, Fault, FaultEvent};
-use crate::cluster::{Address, Ending, Machine, Mail};
-use crate::disk::Image;
+use crate::cluster::{Address, Ending, Mail};
 use crate::simulation::{Event, Simulation};
 
 /// How long a process that is asked to hand over is given before it is killed.
@@ -81,6 +80,15 @@ impl Simulation {
         Blow::lasting([node], format!("node {node} has no thread for {address:?}"))
     }
 
+    /// The world's executor never gets a turn again, though its node answers every message.
+    pub(super) fn hang_executor(&mut self, node: NodeId, world: WorldId) -> Option<Blow> {
+        self.machine(node).hung = Some(world);
+        Blow::lasting(
+            [node],
+            format!("the executor of world {world} hangs on node {node}"),
+        )
+    }
+
     /// Overload, as the actors see it: they still get turns, but each is a long time coming.
     pub(super) fn starve(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
         let nodes: Vec<_> = match self.dice.one_in(2) {
@@ -150,52 +158,6 @@ impl Simulation {
             let machine = self.machine(node);
             machine.backups.push(machine.disk.back_up());
         }
-    }
-
-    /// The fault model allows one such disk at a time, until it has caught up.
-    pub(super) fn harm_disk(&mut self, fault: Fault, node: NodeId, until: Moment) -> Option<Blow> {
-        let stray = self.stray.as_ref().map(|stray| stray.node);
-        let node = self.checker.ledger.harmed().or(stray).unwrap_or(node);
-        (!self.is_beside_a_gap(node)).then_some(())?;
-        let backups = &self.machines[node.0 as usize - 1].backups;
-        let backup = self.dice.pick_any(backups).cloned();
-        if fault == Fault::RollBack && backup.is_none() {
-            return None;
-        }
-        let ending = *self.dice.pick(&[Ending::Crash, Ending::PowerCut]);
-        self.take_down(node, ending, until);
-        self.checker.ledger.harm(node);
-        for world in self.played_worlds() {
-            self.may_have_lost_entries(node, world);
-        }
-
-        let Machine { disk, damaged, .. } = self.machine(node);
-        let harm = match (fault, backup) {
-            (Fault::Damage, _) => match disk.damage() {
-                Some((file, harm)) => {
-                    damaged.push(file);
-                    harm
-                }
-                None => "nothing is there to damage".into(),
-            },
-            (Fault::LostLog, _) => {
-                disk.lose_files("log-");
-                "its log vanishes".into()
-            }
-            (Fault::LostSnapshots, _) => {
-                disk.lose_files("snapshot-");
-                "its snapshots vanish".into()
-            }
-            (Fault::RollBack, Some(backup)) => {
-                disk.restore(backup);
-                "its disk is put back from an old image".into()
-            }
-            _ => {
-                disk.restore(Image::default());
-                "its disk is wiped".into()
-            }
-        };
-        Blow::lasting([node], format!("node {node} stops ({ending:?}) and {harm}"))
     }
 
     pub(super) fn jump_clock(&mut self, node: NodeId) -> Option<Blow> {

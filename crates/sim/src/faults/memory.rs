@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use reprise_disk::Entry;
 use reprise_node::ReplicatorEvent;
-use reprise_store::Audit;
+use reprise_store::{Audit, Tables};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
@@ -59,7 +59,7 @@ impl Simulation {
         let (behind, lenders): (Vec<_>, Vec<_>) = (self.voters(world).into_iter())
             .filter(|node| *node != trimmer)
             .partition(|node| ledger.last_entry(*node, world) < through);
-        let is_allowed = self.stray.is_none() && ledger.harmed().is_none() && !self.is_calm();
+        let is_allowed = self.stray.is_none() && ledger.harmed().is_empty() && !self.is_calm();
         if let ([_], &[lender]) = (&behind[..], &lenders[..])
             && is_allowed
             && self.poison.is_none()
@@ -75,8 +75,13 @@ impl Simulation {
     /// The fault model allows one bad copy at a time, so this and a harmed disk go to the same node.
     pub(super) fn lead_astray(&mut self, fault: Fault, node: NodeId) -> Option<Blow> {
         self.poison.is_none().then_some(())?;
-        let node = self.checker.ledger.harmed().unwrap_or(node);
+        let harmed = self.checker.ledger.harmed();
+        (harmed.len() <= 1).then_some(())?;
+        let node = harmed.first().copied().unwrap_or(node);
         let mut worlds = self.played_worlds();
+        if self.is_set_up() && self.dice.one_in(4) {
+            worlds = vec![WorldId::DIRECTORY];
+        }
         worlds.retain(|&world| self.is_in_service(node) && self.is_involved(node, world));
         let world = *self.dice.pick_any(&worlds)?;
         let stray = self.stray.get_or_insert(Stray::new(node, world));
@@ -101,11 +106,36 @@ impl Simulation {
         )
     }
 
+    /// Flips a bit of a node's directory, having tried bits until one has the wanted effect.
+    pub(super) fn flip_until(&mut self, node: NodeId, is_wanted: impl Fn(&Tables) -> bool) {
+        let directory = self.copy(node, WorldId::DIRECTORY).expect("the node is up");
+        let (tables, mut choices) = (directory.tables().clone(), 0..1 << 20);
+        let choice = choices.find(|&choice| {
+            let mut trial = tables.clone();
+            trial.flip_bit(choice).is_some() && is_wanted(&trial)
+        });
+        self.stray = Some(Stray::new(node, WorldId::DIRECTORY));
+        let what = self.flip(
+            node,
+            WorldId::DIRECTORY,
+            choice.expect("some bit has that effect"),
+        );
+        let text = format!(
+            "the directory of node {node} {}",
+            what.expect("it was tried")
+        );
+        self.record(Fault::BitFlip, Blow::sudden([node], text), self.now());
+    }
+
     fn flip_bit(&mut self, node: NodeId, world: WorldId) -> Option<String> {
         (self.settings.tuning.audit_interval <= LONGEST_AUDIT_INTERVAL).then_some(())?;
         // Finding a second bit to flip would mean walking a tree that may be broken.
         (!self.is_tainted(node)).then_some(())?;
         let choice = self.dice.number();
+        self.flip(node, world, choice)
+    }
+
+    fn flip(&mut self, node: NodeId, world: WorldId, choice: u64) -> Option<String> {
         let executor = self.machine(node).process.as_mut()?.executor_mut(world)?;
         let place = executor.world_mut()?.flip_bit(choice)?;
         self.taint(node);
@@ -147,6 +177,9 @@ impl Simulation {
 
     /// Promise 4, after each of an executor's turns.
     pub(crate) fn watch_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
+        if self.checker.ledger.is_forfeit(world) {
+            return Ok(());
+        }
         self.watch_revision(node, world)?;
         let found = self
             .copy(node, world)

@@ -5,15 +5,19 @@
 //! does, except for one that may last for ever.
 
 mod binaries;
+mod harm;
 mod kinds;
 mod lasting;
 mod links;
 mod machines;
 mod memory;
 mod moves;
+mod overstep;
 mod plots;
 mod poison;
 mod remedies;
+mod scenarios;
+mod twins;
 
 use std::time::Duration;
 
@@ -25,6 +29,8 @@ pub(crate) use self::kinds::Fault;
 use self::lasting::NEVER;
 pub(crate) use self::memory::Stray;
 pub(crate) use self::poison::{Crumbs, Poison};
+pub use self::scenarios::{SCENARIOS, Scenario};
+pub(crate) use self::twins::Twin;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
@@ -59,6 +65,8 @@ pub(crate) enum FaultEvent {
     Hush(NodeId),
     /// An operator gives a node another binary.
     Install,
+    /// Connections pass between two machines with one name, or the second is switched off.
+    Reroute,
     /// The storm is over.
     Calm,
     /// An operator looks for worlds that wait for a node which will never answer.
@@ -86,6 +94,8 @@ pub(crate) struct Storm {
     pub(crate) stranded: Vec<WorldId>,
     /// Whether some world could not go on until an operator declared a machine lost.
     pub(crate) has_needed_operator: bool,
+    /// Whether two copies of some world have been harmed at once.
+    has_overstepped: bool,
 }
 
 impl Storm {
@@ -110,6 +120,7 @@ impl Storm {
             has_felled_directory: false,
             stranded: Vec::new(),
             has_needed_operator: false,
+            has_overstepped: false,
         }
     }
 
@@ -135,7 +146,9 @@ impl Storm {
     pub(crate) fn may_spoil_snapshots(&self) -> bool {
         use Fault::{Damage, DiskError, DiskFull, RollBack};
         let may_spoil = |fault| matches!(fault, DiskError | DiskFull | Damage | RollBack);
-        !self.casualties.is_empty() || self.mix.iter().any(|(fault, _)| may_spoil(*fault))
+        !self.casualties.is_empty()
+            || self.has_overstepped
+            || self.mix.iter().any(|(fault, _)| may_spoil(*fault))
     }
 
     /// The storm's start and its end. Some begin before the cluster has formed.
@@ -154,6 +167,7 @@ impl Simulation {
         match event {
             FaultEvent::Calm => return self.calm_down(),
             FaultEvent::Inspect => self.write_off_what_holds_worlds_up(),
+            FaultEvent::Reroute => self.reroute(),
             FaultEvent::Operator => self.treat_poison(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
@@ -228,6 +242,8 @@ impl Simulation {
             Fault::Pause => self.pause(node, until),
             Fault::BusyThread => self.busy_thread(node, until),
             Fault::Starvation => self.starve(node, until),
+            Fault::HungExecutor(world) => self.hang_executor(node, world),
+            Fault::Twin => self.duplicate_machine(node, until),
             Fault::DiskStall => self.stall_disks(vec![node], until),
             Fault::EveryDiskStalls => self.stall_disks(self.settings.node_ids().collect(), until),
             Fault::DiskError => self.arm_disk_error(node),
@@ -255,7 +271,11 @@ impl Simulation {
             Fault::StrandedCalls => self.strand_calls(),
             Fault::Farewell(player) => self.end_client(player, true, until),
         };
-        let Some(Blow { nodes, text, lasts }) = outcome else {
+        self.record(fault, outcome, until);
+    }
+
+    fn record(&mut self, fault: Fault, blow: Option<Blow>, until: Moment) {
+        let Some(Blow { nodes, text, lasts }) = blow else {
             return;
         };
 

@@ -86,10 +86,11 @@ impl Simulation {
         self.hold_up(primary, |it| it == Address::Executor(world), span);
     }
 
-    /// It counts as the one harmed disk, until every world has replaced it.
+    /// It counts as a harmed disk, until every world has replaced it.
     pub(super) fn lose_machine(&mut self, node: NodeId) -> Option<Blow> {
-        let is_allowed = self.settings.is_fleet() && self.is_in_service(node) && self.is_sound();
-        (is_allowed && !self.is_beside_a_gap(node)).then_some(())?;
+        let is_allowed =
+            self.settings.is_fleet() && self.is_in_service(node) && self.has_sound_memory();
+        (is_allowed && !self.checker.ledger.is_harmed(node) && self.may_harm(node)).then_some(())?;
         probe::reached("sim: a machine is lost for good");
         self.fleet.lost.insert(node);
         self.stop(node, Ending::PowerCut);
@@ -144,16 +145,13 @@ impl Simulation {
         (self.checker.ledger.members(world).into_iter()).any(|it| self.is_out(it))
     }
 
-    /// Whether a world was founded on a machine that was gone, and on another that is out too.
+    /// Whether a world was founded on so many machines that were gone that it never owed progress.
     pub(crate) fn is_stillborn(&self, world: WorldId) -> bool {
-        let voters = self.checker.ledger.voters(world).into_iter();
-        let is_felled = |node| self.storm.has_felled_directory && self.storm.is_casualty(node);
-        (voters.clone()).any(|it| !self.is_in_service(it) || is_felled(it))
-            && voters.filter(|&it| self.is_out(it)).count() >= 2
-            && self
-                .checker
-                .history(world)
-                .is_ok_and(|it| it.entries() == 0)
+        let (ledger, sound) = (&self.checker.ledger, self.sound_machines());
+        !ledger.has_committed(world)
+            && self.has_gap(world)
+            && !ledger.is_enough(world, &sound)
+            && self.culprit(world, &sound).is_none()
     }
 
     fn is_out(&self, node: NodeId) -> bool {
@@ -166,9 +164,12 @@ impl Simulation {
         self.is_in_service(node) && worlds.any(|it| is_member(it) && self.has_gap(it))
     }
 
-    /// Whether the fault model has room for the loss of a disk.
-    fn is_sound(&self) -> bool {
-        let has_bad_copy = self.checker.ledger.harmed().is_some() || self.stray.is_some();
-        self.is_set_up() && !has_bad_copy && self.poison.is_none()
+    /// Whether no copy of any world is harmed.
+    pub(super) fn is_sound(&self) -> bool {
+        self.checker.ledger.harmed().is_empty() && self.has_sound_memory()
+    }
+
+    fn has_sound_memory(&self) -> bool {
+        self.is_set_up() && self.stray.is_none() && self.poison.is_none()
     }
 }

@@ -40,7 +40,7 @@ impl Simulation {
     /// A primary has just sent an entry. One replica alone flushes it and says so, and then loses its
     /// disk and returns, all before the primary's own flush. By then the entry is on one disk.
     pub(crate) fn spring_ambush(&mut self, primary: NodeId, world: WorldId) {
-        let is_allowed = self.stray.is_none() && self.checker.ledger.harmed().is_none();
+        let is_allowed = self.stray.is_none() && self.checker.ledger.harmed().is_empty();
         if !self.storm.has_ambush || !is_allowed || self.is_calm() || world == WorldId::DIRECTORY {
             return;
         }

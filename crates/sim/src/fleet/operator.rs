@@ -53,7 +53,7 @@ const FOR_FLEET: &[(Whim, u32)] = &[
 impl Simulation {
     pub(crate) fn operate(&mut self) -> Checked {
         self.start_newcomers()?;
-        if let Some(harmed) = self.checker.ledger.harmed() {
+        for harmed in self.checker.ledger.harmed().clone() {
             self.review_harm(harmed);
         }
         if let Some((order, world)) = self.choose_order() {

@@ -97,7 +97,8 @@ impl Simulation {
                     .members(world)
                     .iter()
                     .all(|it| fit.contains(it));
-            (!is_done && !self.is_stillborn(world)).then(|| {
+            let is_excused = self.is_stillborn(world) || self.checker.ledger.is_forfeit(world);
+            (!is_done && !is_excused).then(|| {
                 let seats = describe_seats(&latest);
 format!("world {world} has {seats}, {fit:?} are fit, and the directory has {placement:?}")
             })

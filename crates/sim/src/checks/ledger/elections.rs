@@ -50,6 +50,9 @@ impl Ledger {
     /// A node speaks or acts as the primary of an epoch.
     pub(crate) fn elected(&mut self, node: NodeId, world: WorldId, epoch: Epoch) -> Checked {
         let life = self.life(node, world);
+        if self.is_forfeit(world) {
+            return Ok(());
+        }
         if let Some(&(machine, first)) = self.group(world)?.primaries.get(&epoch) {
             require!(
                 OnePrimary,
@@ -78,7 +81,8 @@ impl Ledger {
         require!(
             OnePrimary,
             backers.contains(&life)
-                && committed.any(|it| it.names(life.node) && is_quorum(it, &backers, &self.lost)),
+                && committed
+                    .any(|it| it.names(life.node) && is_quorum(it, &backers, &group.write_offs)),
             "{} is primary of world {world} in epoch {epoch}, and only {} have synced a vote for it; \
              its log ends with {:?}",
             describe([life]),
@@ -106,7 +110,7 @@ impl Ledger {
     /// A node has met a peer's present process. If that one's disk has lost an entry, and the node is
     /// still the primary, then it must not count the peer when its own flush of that entry comes.
     pub(crate) fn has_met(&mut self, node: NodeId, peer: NodeId) {
-        if self.harmed != Some(peer) {
+        if !self.is_harmed(peer) {
             return;
         }
         for (&world, group) in &mut self.groups {

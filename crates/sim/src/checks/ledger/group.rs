@@ -28,11 +28,14 @@ pub(super) struct Group {
     pub(super) catching_up: BTreeMap<Life, LogIndex>,
     /// The lives that have.
     pub(super) caught_up: BTreeSet<Life>,
+    pub(super) write_offs: WriteOffs,
     pub(super) is_deleted: bool,
+    /// The last epoch of its true history, if an operator has given up some of that.
+    pub(super) forfeit_after: Option<Epoch>,
 }
 
 impl Group {
-    pub(super) fn new(name: String, founding: Configuration) -> Self {
+    pub(super) fn new(name: String, founding: Configuration, write_offs: WriteOffs) -> Self {
         Self {
             name,
             committed: Vec::new(),
@@ -43,7 +46,9 @@ impl Group {
             votes: BTreeMap::new(),
             catching_up: BTreeMap::new(),
             caught_up: BTreeSet::new(),
+            write_offs,
             is_deleted: false,
+            forfeit_after: None,
         }
     }
 
@@ -103,7 +108,7 @@ impl Group {
     }
 
     /// A node treats an entry as committed: it executes it, or writes down that it may.
-    pub(super) fn commit(&mut self, node: NodeId, entry: EntryId, lost: &WriteOffs) -> Checked {
+    pub(super) fn commit(&mut self, node: NodeId, entry: EntryId) -> Checked {
         let (EntryId { epoch, index }, name) = (entry, &self.name);
         if index.0 != self.last_commit().0 + 1 {
             require!(
@@ -118,7 +123,7 @@ impl Group {
         }
         require!(
             DurableFirst,
-            self.is_durable(entry, lost),
+            self.is_durable(entry),
             "node {node} takes entry {index} of {name} to be committed when it is durable on {}, the \
              primary of its epoch {epoch} is {}, and the voters are {}",
             describe(self.holders_of(entry).iter().copied()),
@@ -136,7 +141,7 @@ impl Group {
 
     /// Promise 1. An entry from an earlier epoch is committed along with a later one, by that one's
     /// primary. A primary may be one configuration behind its log, unless it is proposing the next.
-    fn is_durable(&self, entry: EntryId, lost: &WriteOffs) -> bool {
+    fn is_durable(&self, entry: EntryId) -> bool {
         let is_configuration = self.proposed.contains_key(&(entry.index, entry.epoch));
         let holders = self.holders_of(entry);
         let mut later = self.holders.range((entry.index, entry.epoch)..);
@@ -145,7 +150,7 @@ impl Group {
                 self.primaries.get(&epoch).is_some_and(|(_, primary)| {
                     lives.contains(primary)
                         && lives.iter().any(|it| it.node != primary.node)
-                        && is_quorum(configuration, lives, lost)
+                        && is_quorum(configuration, lives, &self.write_offs)
                 })
             };
             let latest_first = self.configurations.iter().rev();

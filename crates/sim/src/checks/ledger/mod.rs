@@ -35,12 +35,12 @@ pub(crate) struct Ledger {
     /// The copies that the directory has ever taken away, and whether it has given each back.
     removed: BTreeMap<(NodeId, WorldId), bool>,
     lost: WriteOffs,
-    /// The one node whose disk has lost something, until it has caught up.
-    harmed: Option<NodeId>,
+    /// The nodes whose disks have lost something, until they have caught up.
+    harmed: BTreeSet<NodeId>,
 }
 
 /// One world on one machine.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Copy {
     /// With all that the present process has asked to be logged.
     written: Log,
@@ -68,6 +68,10 @@ impl Ledger {
 
         let mut news = Vec::new();
         for &Record { world, ref body } in records {
+            if self.is_forfeit(world) {
+                self.copy_mut(node, world).written.apply(body);
+                continue;
+            }
             self.judge(node, world, body)?;
             self.copy_mut(node, world).written.apply(body);
             if let RecordBody::Entries { first, entries } = body {
@@ -127,14 +131,14 @@ impl Ledger {
     /// Promises 1 and 2, for an entry that a node is about to execute.
     pub(crate) fn commit(&mut self, node: NodeId, world: WorldId, entry: EntryId) -> Checked {
         let group = self.groups.get_mut(&world).ok_or_else(|| unlisted(world))?;
-        group.commit(node, entry, &self.lost)
+        group.commit(node, entry)
     }
 
     fn commit_through(&mut self, node: NodeId, world: WorldId, last: LogIndex) -> Checked {
         let log = &self.copies[&(node, world)].written;
         let group = self.groups.get_mut(&world).ok_or_else(|| unlisted(world))?;
         let mut entries = log.after(log.commit).take_while(|it| it.index <= last);
-        entries.try_for_each(|entry| group.commit(node, entry, &self.lost))
+        entries.try_for_each(|entry| group.commit(node, entry))
     }
 
     /// A node builds on an entry that it does not have.

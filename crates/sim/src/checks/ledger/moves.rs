@@ -15,7 +15,7 @@ use crate::checks::{Checked, require};
 impl Ledger {
     /// The directory has listed a world.
     pub(crate) fn found(&mut self, world: WorldId, founding: Configuration) {
-        let group = Group::new(format!("world {world}"), founding);
+        let group = Group::new(format!("world {world}"), founding, self.lost.clone());
         self.groups.insert(world, group);
     }
 
@@ -94,6 +94,10 @@ impl Ledger {
     }
 
     pub(super) fn may_drop(&self, node: NodeId, world: WorldId) -> Checked {
+        // A copy that missed the decision may hold entries that were given up.
+        if self.group(world)?.write_offs.is_loss_accepted {
+            return Ok(());
+        }
         let name = self.life(node, world).node;
         require!(
             Survival,

@@ -14,7 +14,10 @@ impl Ledger {
             return false;
         };
         let (known, life) = (self.configuration_on(node, world), self.life(node, world));
-        let is_seated = !known.is_joint() && known.voters.of(node) == Some(life);
+        let is_seated = !known.is_joint()
+            && known.voters.of(node) == Some(life)
+            && (self.open(world).flat_map(Configuration::lives))
+                .all(|it| it.node != node || it == life);
         copy.synced.is_held
             && copy.synced.reaches(copy.owes, self.committed(world))
             && (is_seated || !known.names(node) && !self.members(world).contains(&node))
@@ -34,19 +37,58 @@ impl Ledger {
         gone: NodeId,
     ) -> bool {
         let disks = self.disks_of(gone).collect();
-        self.is_enough_given(world, machines, &WriteOffs { disks })
+        self.is_enough_given(
+            world,
+            machines,
+            &WriteOffs {
+                disks,
+                is_loss_accepted: false,
+            },
+        )
     }
 
     /// An operator says that a machine is gone for good.
     pub(crate) fn declare_lost(&mut self, node: NodeId) {
         let disks: Vec<_> = self.disks_of(node).collect();
-        self.lost.disks.extend(disks);
+        let groups = self.groups.values_mut().map(|it| &mut it.write_offs);
+        (groups.chain([&mut self.lost])).for_each(|it| it.disks.extend(&disks));
+    }
+
+    /// An operator tells a world to go on with what these machines have. Returns whether it is forfeit,
+    /// because none of those that have a seat has every committed entry.
+    pub(crate) fn accept_loss(&mut self, world: WorldId, machines: &[NodeId]) -> bool {
+        let is_whole = |it: &NodeId| machines.contains(it) && self.holds_all(*it, world);
+        let is_forfeit =
+            self.has_committed(world) && !self.lasting_voters(world).iter().any(is_whole);
+        let group = self.groups.get_mut(&world).expect("it has been listed");
+        group.write_offs.is_loss_accepted = true;
+        if is_forfeit {
+            group.is_deleted = true;
+            group.forfeit_after = group.primaries.keys().next_back().copied();
+        }
+        is_forfeit
+    }
+
+    /// Nothing is promised of such a world, as of one that has been deleted.
+    pub(crate) fn is_forfeit(&self, world: WorldId) -> bool {
+        (self.groups.get(&world)).is_some_and(|it| it.forfeit_after.is_some())
+    }
+
+    /// Whether a node knows a forfeit world to have committed an entry since.
+    pub(crate) fn has_revived(&self, node: NodeId, world: WorldId) -> bool {
+        let log = self.copies.get(&(node, world)).map(|it| &it.written);
+        let epoch = log.and_then(|log| log.entry(log.commit)).map(|it| it.epoch);
+        epoch > self.groups[&world].forfeit_after
+    }
+
+    pub(crate) fn has_committed(&self, world: WorldId) -> bool {
+        !self.committed(world).is_empty()
     }
 
     /// A change has ended for these machines only once one of them knows that it has.
     fn is_enough_given(&self, world: WorldId, machines: &[NodeId], lost: &WriteOffs) -> bool {
         let Some(group) = self.groups.get(&world).filter(|it| !it.is_deleted) else {
-            return true;
+            return !self.is_forfeit(world);
         };
         let lives: Vec<Life> = machines.iter().map(|&it| self.life(it, world)).collect();
         let logs = || {
@@ -63,7 +105,11 @@ impl Ledger {
     }
 
     fn disks_of(&self, node: NodeId) -> impl Iterator<Item = (NodeId, DiskId)> {
-        let lives = self.lives.get(&node).into_iter().flatten();
+        let lives = self
+            .lives
+            .values()
+            .flatten()
+            .filter(move |it| it.node == node);
         lives.map(|life| (life.node, life.disk))
     }
 }

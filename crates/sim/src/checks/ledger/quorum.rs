@@ -11,6 +11,8 @@ use reprise_types::{DiskId, NodeId};
 pub(super) struct WriteOffs {
     /// Every disk that a machine had, if it has been declared lost.
     pub(super) disks: BTreeSet<(NodeId, DiskId)>,
+    /// Whether the world is to go on however many of its disks are gone.
+    pub(super) is_loss_accepted: bool,
 }
 
 impl WriteOffs {
@@ -41,7 +43,7 @@ fn carries(seats: &Seats, lives: &[Life], lost: &WriteOffs) -> bool {
         accounted_for += u8::from(present.peek().is_some() || lost.covers(seat));
         same_disk += u8::from(present.any(has_its_log));
     }
-    seated >= 2 || accounted_for == 3 && same_disk >= 2
+    seated >= 2 || accounted_for == 3 && (same_disk >= 2 || lost.is_loss_accepted)
 }
 
 /// For a person to read.

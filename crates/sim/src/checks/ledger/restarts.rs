@@ -1,5 +1,6 @@
 //! What a disk must still hold when it is read back, and what a copy owes if it does not.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use reprise_disk::Recovered;
@@ -59,7 +60,7 @@ impl Ledger {
     /// Promise 2, for one disk that nothing has harmed.
     pub(crate) fn disk_keeps_what_it_synced(&self, node: NodeId, found: &Recovered) -> Checked {
         match self.forgotten(node, found) {
-            Some(loss) if self.harmed != Some(node) => {
+            Some(loss) if !self.is_harmed(node) => {
                 Err(Survival.broken(format!("on node {node}, {loss}")))
             }
             _ => Ok(()),
@@ -68,7 +69,11 @@ impl Ledger {
 
     /// A committed entry, an epoch or a vote that was synced and has not been found.
     fn forgotten(&self, node: NodeId, found: &Recovered) -> Option<String> {
-        self.copies.range(on(node)).find_map(|(&(_, world), copy)| {
+        let mut copies = self
+            .copies
+            .range(on(node))
+            .filter(|it| !self.is_forfeit(it.0.1));
+        copies.find_map(|(&(_, world), copy)| {
             let kept = found.worlds.get(&world).map(Log::recovered);
             let (kept, committed) = (kept.unwrap_or_default(), self.committed(world));
             let (before, after) = (copy.synced.hard_state, kept.hard_state);
@@ -123,18 +128,38 @@ impl Ledger {
         (self.copies.get(&(node, world))).is_some_and(|it| it.synced.is_held)
     }
 
-    pub(crate) fn harmed(&self) -> Option<NodeId> {
-        self.harmed
+    pub(crate) fn harmed(&self) -> &BTreeSet<NodeId> {
+        &self.harmed
+    }
+
+    pub(crate) fn is_harmed(&self, node: NodeId) -> bool {
+        self.harmed.contains(&node)
     }
 
     /// The node's disk has lost something, while its process is down.
     pub(crate) fn harm(&mut self, node: NodeId) {
-        self.harmed = Some(node);
+        self.harmed.insert(node);
     }
 
-    /// The harmed node has caught up, so another may be harmed.
-    pub(crate) fn heal(&mut self) {
-        self.harmed = None;
+    /// A harmed node has caught up.
+    pub(crate) fn heal(&mut self, node: NodeId) {
+        self.harmed.remove(&node);
+    }
+
+    /// A machine's number is given to another machine, with an empty disk.
+    pub(crate) fn clear_machine(&mut self, machine: NodeId) {
+        self.copies.retain(|key, _| key.0 != machine);
+    }
+
+    /// It is then given the disk of another, and with it that one's life.
+    pub(crate) fn copy_machine(&mut self, from: NodeId, to: NodeId) {
+        let copies = self.copies.range(on(from));
+        let copies: Vec<_> = copies
+            .map(|(key, copy)| ((to, key.1), copy.clone()))
+            .collect();
+        self.copies.extend(copies);
+        let life = self.incarnation(from, 0);
+        self.lives.entry(to).or_default().push(life);
     }
 }
 

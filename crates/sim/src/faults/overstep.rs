@@ -1,0 +1,101 @@
+//! Beyond the fault model: two copies of one world are harmed at once, both in ways that show.
+//!
+//! The world must then stop, or be right, so every check stays on. It owes progress again once an
+//! operator has accepted the loss. If a surviving copy has every committed entry, nothing may be lost
+//! even then. Otherwise the world's history has forked, and it is *forfeit*: its clients leave, and all
+//! that is asked is that its copies come to agree and to commit.
+
+use reprise_disk::Mark;
+use reprise_node::{RecoveryRequest, RequestKind};
+use reprise_types::{NodeId, WorldId, probe};
+use reprise_world::directory;
+
+use super::Fault;
+use crate::cluster::Ending;
+use crate::simulation::Simulation;
+
+impl Simulation {
+    /// The directory is left with a whole copy, since every other check reads it.
+    pub(super) fn overstep(&mut self) -> Option<()> {
+        (self.is_sound() && self.fleet.lost.is_empty()).then_some(())?;
+        let world = *self.dice.pick_any(&self.played_worlds())?;
+        let mut victims = self.voters(world);
+        victims.retain(|&it| self.is_in_service(it));
+        while victims.len() > 2 {
+            victims.remove(self.dice.within(0..victims.len()));
+        }
+        let ledger = &self.checker.ledger;
+        let is_whole =
+            |it: &NodeId| !victims.contains(it) && ledger.holds_all(*it, WorldId::DIRECTORY);
+        let has_survivor = ledger
+            .lasting_voters(WorldId::DIRECTORY)
+            .iter()
+            .any(is_whole);
+        (victims.len() == 2 && has_survivor).then_some(())?;
+
+        probe::reached("sim: two copies of one world are harmed");
+        for node in victims {
+            let machine = self.machine(node);
+            let would_show = machine.disk.load().is_some() && !machine.backups.is_empty();
+            let harms = [Fault::Wipe, Fault::LostLog, Fault::RollBack];
+            let harm = *self.dice.pick(&harms[..2 + usize::from(would_show)]);
+            self.harm_regardless(harm, node);
+        }
+        self.storm.has_overstepped = true;
+        Some(())
+    }
+
+    /// The process crashes, so the mark is there to show up an old disk. Its last words are lost.
+    pub(super) fn harm_regardless(&mut self, harm: Fault, node: NodeId) {
+        let now = self.now();
+        let blow = self.spoil_disk(harm, node, Ending::Crash, now);
+        self.machine(node).silenced = Some(self.machine(node).life);
+        self.record(harm, blow, now);
+    }
+
+    /// A world may need this within the fault model too, if it was founded on two lives that had ended.
+    pub(super) fn may_accept_loss(&self, world: WorldId) -> bool {
+        self.storm.has_overstepped || !self.checker.ledger.has_committed(world)
+    }
+
+    pub(super) fn accept_loss(&mut self, world: WorldId, asked: NodeId) {
+        probe::reached("sim: an operator accepts a loss");
+        self.storm.has_needed_operator |= !self.storm.has_overstepped;
+        let sound = self.sound_machines();
+        if self.checker.ledger.accept_loss(world, &sound) {
+            probe::reached("sim: a world goes on without committed entries");
+            self.cut_off_deleted_games();
+        }
+        let row = directory::worlds(self.directory()).find(|it| it.id == world);
+        let name = row.map(|it| it.name).unwrap_or_default();
+        let text = format!("an operator tells node {asked} to accept the loss in world {world}");
+        self.trace.note(self.agenda.now(), &[asked], text);
+        let kind = RequestKind::Recover(RecoveryRequest::AcceptLoss);
+        self.ask_as_operator(asked, kind, name);
+    }
+
+    /// The voters of a forfeit world, as the directory has them.
+    pub(super) fn listed_voters(&self, world: WorldId) -> Vec<NodeId> {
+        let placement = directory::placement(self.directory(), world);
+        let mut voters = placement.map_or(Vec::new(), |it| it.seating.voters);
+        voters.retain(|it| self.sound_machines().contains(it));
+        voters
+    }
+
+    pub(crate) fn owed_by_forfeit_worlds(&self) -> Option<String> {
+        let ledger = &self.checker.ledger;
+        let mut worlds = self.checker.worlds().filter(|it| ledger.is_forfeit(it.0));
+        worlds.find_map(|(world, _)| {
+            let state = |&node: &NodeId| {
+                let copy = self
+                    .copy(node, world)
+                    .filter(|_| ledger.has_revived(node, world));
+                copy.map(|it| (it.position(), it.hashes()))
+            };
+            let states: Vec<_> = self.listed_voters(world).iter().map(state).collect();
+            let agree = states.iter().all(|it| it.is_some() && *it == states[0]);
+            (!agree)
+                .then(|| format!("world {world} has not revived: its copies are at {states:x?}"))
+        })
+    }
+}

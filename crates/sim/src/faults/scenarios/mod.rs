@@ -1,0 +1,62 @@
+//! Directed scenarios: faults in a set order, each aimed at a way in which Reprise once failed.
+//!
+//! A scenario waits for conditions and not for times, and fails if one does not come about, so it does
+//! what it says under any seed. It has the tuning that ships, no storm, and every check.
+
+mod moves;
+mod outages;
+mod returns;
+mod script;
+
+use std::time::Duration;
+
+use crate::checks::Checked;
+use crate::dice::Dice;
+use crate::settings::Settings;
+use crate::simulation::Simulation;
+
+/// A story that the simulator can play.
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    /// As `reprise sim --scenario` takes it.
+    pub name: &'static str,
+    nodes: u64,
+    pub(crate) script: fn(&mut Simulation) -> Checked,
+}
+
+macro_rules! scenarios {
+    ($($script:ident on $nodes:literal,)*) => {
+        &[$(Scenario { name: stringify!($script), nodes: $nodes, script: Simulation::$script },)*]
+    };
+}
+
+/// Every one, and how many nodes it has.
+pub const SCENARIOS: &[Scenario] = scenarios![
+    deposed_primary_in_a_move on 4,
+    leaver_is_primary on 4,
+    silent_joiner on 6,
+    silent_leaver on 6,
+    old_voters_boot_first on 6,
+    replaced_machine_runs_on on 3,
+    replaced_machine_returns on 3,
+    rolled_back_witness on 3,
+    old_disk_beside_a_lost_machine on 3,
+    two_wiped_disks on 3,
+    flipped_directory on 3,
+    blackout_and_a_lost_machine on 5,
+    hung_executor on 3,
+    failover_without_the_directory on 6,
+];
+
+impl Scenario {
+    /// The seed decides only how fast things are.
+    pub(crate) fn settings(&self, dice: &mut Dice) -> Settings {
+        let mut settings = Settings::shipped(self.nodes, 1);
+        (settings.zones, settings.players) = (0, 4);
+        settings.thought = Duration::from_millis(60);
+        settings.sync = dice.millis(1..=10);
+        settings.tuning.repair_grace = Duration::from_secs(10);
+        settings.tuning.audit_interval = Duration::from_secs(10);
+        settings
+    }
+}
