@@ -212,7 +212,7 @@ impl Simulation {
                 self.think_better_of(self.name_of(node), world)?;
                 self.cue(Cue::Cleared, node);
             }
-            Report::Cleared { .. } => self.cue(Cue::Cleared, node),
+
             _ => {}
         }
         self.trace.detail(at, || text);
