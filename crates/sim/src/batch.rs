@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Mutex, Once, PoisonError};
 use std::thread;
+use std::time::Duration;
 
 use reprise_sandbox::Runtime;
 use reprise_types::probe::{self, Reached};
@@ -23,6 +24,7 @@ pub struct Simulator {
     runtime: Arc<Runtime>,
     workloads: Vec<Arc<dyn Workload>>,
     scenario: Option<Scenario>,
+    drop_absent_after: Option<Duration>,
 }
 
 /// What came of one seed.
@@ -69,11 +71,11 @@ pub struct Summary {
 impl Simulator {
     /// Each world of each seed plays one of `workloads`, of which there must be some.
     pub fn new(runtime: Arc<Runtime>, workloads: Vec<Arc<dyn Workload>>) -> Self {
-        let scenario = None;
         Self {
             runtime,
             workloads,
-            scenario,
+            scenario: None,
+ drop_absent_after: None,
         }
     }
 
@@ -82,13 +84,19 @@ impl Simulator {
         Self { scenario, ..self }
     }
 
+    /// Has two voters give up the seat of a third that has been away for so long.
+    pub fn dropping_absent_voters(self, drop_absent_after: Option<Duration>) -> Self {
+        Self { drop_absent_after, ..self }
+    }
+
     /// Runs one seed. With `is_verbose` it prints what happens to standard error.
     pub fn run(&self, seed: u64, is_verbose: bool) -> Run {
         let mut dice = Dice::new(seed);
-        let drawn = match &self.scenario {
+        let mut drawn = match &self.scenario {
             Some(scenario) => (scenario.settings(&mut dice), Storm::none()),
             None => (Settings::draw(&mut dice), Storm::draw(&mut dice)),
         };
+        drawn.0.tuning.drop_absent_after = self.drop_absent_after;
         let script = self
             .scenario
             .map_or(Simulation::run as fn(&mut _) -> _, |it| it.script);

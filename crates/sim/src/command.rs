@@ -6,7 +6,7 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -43,6 +43,9 @@ pub struct Command {
     /// Play this directed scenario, instead of a storm
     #[arg(long, value_name = "NAME", value_parser = scenario_names(), hide_possible_values = true)]
     scenario: Option<String>,
+    /// Have two voters give up the seat of a third that has been away for so long
+    #[arg(long, value_name = "MS")]
+    drop_absent_after: Option<u64>,
     /// Write a page that draws the seed's nodes, epochs and faults over time
     #[arg(long, value_name = "FILE", requires = "seed")]
     trace: Option<PathBuf>,
@@ -87,7 +90,7 @@ impl Command {
         let scenario = SCENARIOS
             .iter()
             .find(|it| Some(it.name) == self.scenario.as_deref());
-        let simulator = Simulator::new(runtime, workloads).playing(scenario.copied());
+        let simulator = Simulator::new(runtime, workloads).playing(scenario.copied()).dropping_absent_voters(self.drop_absent_after.map(Duration::from_millis));
         if let [nodes, worlds] = self.fleet[..] {
             return measure_fleet(&simulator, nodes.get() as u64, worlds.get(), in_json);
         }
@@ -145,10 +148,9 @@ impl Command {
             .scenario
             .as_ref()
             .map(|name| format!(" --scenario {name}"));
-        format!(
-            "reprise sim --seed {seed}{game}{}",
-            scenario.unwrap_or_default()
-        )
+        let patience = self.drop_absent_after.map(|ms| format!(" --drop-absent-after {ms}"));
+ let options = String::from_iter(scenario.into_iter().chain(patience));
+ format!("reprise sim --seed {seed}{game}{options}")
     }
 
     /// Each rare path in the code and how many seeds took it, the rarest first.

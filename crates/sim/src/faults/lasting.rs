@@ -168,11 +168,23 @@ impl Simulation {
     pub(super) fn write_off_what_holds_worlds_up(&mut self) {
         (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));
         let worlds: Vec<WorldId> = self.checker.worlds().map(|(world, _)| world).collect();
+        if let Some(ailing) = worlds.iter().find_map(|&it| self.ailing_culprit(it)) {
+            // It is gone for good, and its peers have seen it go, by the time that the operator says so.
+            return self.inflict(Fault::Stop(Ending::PowerCut), ailing, NEVER);
+        }
         for world in worlds {
             if !self.storm.stranded.contains(&world) && !self.is_stillborn(world) {
                 self.inspect(world);
             }
         }
+    }
+
+    /// The machine that a world is stuck on, if it is still running.
+    fn ailing_culprit(&self, world: WorldId) -> Option<NodeId> {
+        let sound = self.sound_machines();
+        let is_stuck = !self.checker.ledger.is_enough(world, &sound);
+        let is_off = matches!(self.storm.lasting, Some(Fault::Stop(_)));
+        (self.culprit(world, &sound)).filter(|&it| is_stuck && !is_off && self.storm.is_casualty(it))
     }
 
     fn inspect(&mut self, world: WorldId) {
@@ -208,12 +220,8 @@ impl Simulation {
             .copied()
     }
 
-    /// An ailing machine is switched off first, so that it is gone for good when the operator says so.
     pub(crate) fn declare_lost(&mut self, node: NodeId, asked: NodeId) {
         probe::reached("sim: an operator declares a machine lost");
-        if self.storm.is_casualty(node) && !matches!(self.storm.lasting, Some(Fault::Stop(_))) {
-            self.inflict(Fault::Stop(Ending::PowerCut), node, NEVER);
-        }
         self.storm.has_needed_operator = true;
         self.checker.ledger.declare_lost(node);
 

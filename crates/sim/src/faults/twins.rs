@@ -56,7 +56,7 @@ impl Simulation {
         let (twin, now, dice) = (self.twin_machine(), self.now(), self.dice.fork());
         let mut machine = Machine::new(
             Disk::new(Image::default(), dice),
-            self.machine(name).clock.clone(),
+            self.machine(name).clock,
         );
         machine.binary = self.machine(name).binary.as_running();
         self.checker.ledger.clear_machine(twin);

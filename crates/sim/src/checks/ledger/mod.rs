@@ -35,6 +35,8 @@ pub(crate) struct Ledger {
     /// The copies that the directory has ever taken away, and whether it has given each back.
     removed: BTreeMap<(NodeId, WorldId), bool>,
     lost: WriteOffs,
+    /// Whether two voters may give up the seat of a third that has only been away for long.
+    pub(crate) may_drop_absent: bool,
     /// The nodes whose disks have lost something, until they have caught up.
     harmed: BTreeSet<NodeId>,
 }
