@@ -75,7 +75,7 @@ impl Simulator {
             runtime,
             workloads,
             scenario: None,
- drop_absent_after: None,
+            drop_absent_after: None,
         }
     }
 
@@ -86,7 +86,10 @@ impl Simulator {
 
     /// Has two voters give up the seat of a third that has been away for so long.
     pub fn dropping_absent_voters(self, drop_absent_after: Option<Duration>) -> Self {
-        Self { drop_absent_after, ..self }
+        Self {
+            drop_absent_after,
+            ..self
+        }
     }
 
     /// Runs one seed. With `is_verbose` it prints what happens to standard error.

@@ -11,7 +11,7 @@ const START: Timestamp = Timestamp(1_893_456_000_000_000);
 const MILLION: i64 = 1_000_000;
 
 /// A steady clock that runs a little fast or slow, and a calendar that may be plain wrong.
-#[derive(Clone, Copy, Debug, Clone)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
     /// Microseconds counted in each true second.
     rate: i64,

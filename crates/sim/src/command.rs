@@ -90,7 +90,9 @@ impl Command {
         let scenario = SCENARIOS
             .iter()
             .find(|it| Some(it.name) == self.scenario.as_deref());
-        let simulator = Simulator::new(runtime, workloads).playing(scenario.copied()).dropping_absent_voters(self.drop_absent_after.map(Duration::from_millis));
+        let simulator = Simulator::new(runtime, workloads)
+            .playing(scenario.copied())
+            .dropping_absent_voters(self.drop_absent_after.map(Duration::from_millis));
         if let [nodes, worlds] = self.fleet[..] {
             return measure_fleet(&simulator, nodes.get() as u64, worlds.get(), in_json);
         }
@@ -148,9 +150,11 @@ impl Command {
             .scenario
             .as_ref()
             .map(|name| format!(" --scenario {name}"));
-        let patience = self.drop_absent_after.map(|ms| format!(" --drop-absent-after {ms}"));
- let options = String::from_iter(scenario.into_iter().chain(patience));
- format!("reprise sim --seed {seed}{game}{options}")
+        let patience = self
+            .drop_absent_after
+            .map(|ms| format!(" --drop-absent-after {ms}"));
+        let options = String::from_iter(scenario.into_iter().chain(patience));
+        format!("reprise sim --seed {seed}{game}{options}")
     }
 
     /// Each rare path in the code and how many seeds took it, the rarest first.

@@ -96,7 +96,7 @@ impl Simulation {
             )
         };
         let mut checker = Checker::new(&runtime, (1..=settings.worlds).map(game).collect());
- checker.ledger.may_drop_absent = settings.tuning.drop_absent_after.is_some();
+        checker.ledger.may_drop_absent = settings.tuning.drop_absent_after.is_some();
         let modules = (checker.histories[1..].iter()).flat_map(|it| it.model().game.modules());
         modules.for_each(|module| settings.make_room_for(module.len()));
         trace.detail(Moment(0), || format!("{settings:?}"));

@@ -184,7 +184,8 @@ impl Simulation {
         let sound = self.sound_machines();
         let is_stuck = !self.checker.ledger.is_enough(world, &sound);
         let is_off = matches!(self.storm.lasting, Some(Fault::Stop(_)));
-        (self.culprit(world, &sound)).filter(|&it| is_stuck && !is_off && self.storm.is_casualty(it))
+        (self.culprit(world, &sound))
+            .filter(|&it| is_stuck && !is_off && self.storm.is_casualty(it))
     }
 
     fn inspect(&mut self, world: WorldId) {

@@ -54,10 +54,7 @@ impl Simulation {
     ) -> Option<Blow> {
         probe::reached("sim: two machines have one name");
         let (twin, now, dice) = (self.twin_machine(), self.now(), self.dice.fork());
-        let mut machine = Machine::new(
-            Disk::new(Image::default(), dice),
-            self.machine(name).clock,
-        );
+        let mut machine = Machine::new(Disk::new(Image::default(), dice), self.machine(name).clock);
         machine.binary = self.machine(name).binary.as_running();
         self.checker.ledger.clear_machine(twin);
         let text = match original {

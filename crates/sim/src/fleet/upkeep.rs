@@ -88,7 +88,8 @@ impl Simulation {
                 self.checker.ledger.configuration(placement.world),
             );
             let is_done = placement.is_settled()
-                && !latest.is_joint() && latest.voters.len() == 3
+                && !latest.is_joint()
+                && latest.voters.len() == 3
                 && placement.seating.order == latest.order
                 && latest.nodes().eq(placement.seating.voters.iter().copied())
                 && self

@@ -171,7 +171,11 @@ impl Ledger {
         );
         let mut leavers = (before.voters.lives()).filter(|it| next.voters.of(it.node).is_none());
         let has_enough = match BTreeSet::from_iter(next.voters.nodes()).len() {
-            2 => before.voters.len() == 2 || self.may_drop_absent || leavers.all(|it| self.lost.covers(it)),
+            2 => {
+                before.voters.len() == 2
+                    || self.may_drop_absent
+                    || leavers.all(|it| self.lost.covers(it))
+            }
             names => names == 3,
         };
         require!(

@@ -101,7 +101,8 @@ impl Ledger {
         let committed = (group.configurations.iter()).filter(|it| Some(it.at.index) >= known);
         let is_held = |it: &&Configuration| logs().any(|log| log.entry(it.at.index) == Some(it.at));
         let mut possible = committed.chain(group.open().filter(is_held));
-        let has_two = |it: &Configuration| lives.iter().filter(|life| it.names(life.node)).count() >= 2;
+        let has_two =
+            |it: &Configuration| lives.iter().filter(|life| it.names(life.node)).count() >= 2;
         possible.all(|it| has_two(it) && is_quorum(it, &lives, lost))
     }
 
