@@ -1,5 +1,6 @@
 //! The end of the storm: everything heals, except perhaps for one node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_node::{RecoveryRequest, RequestKind};
@@ -16,6 +17,9 @@ pub(super) const NEVER: Moment = Moment(1 << 40);
 
 /// How often an operator looks for worlds that are stuck.
 const INSPECTION_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How long after the storm the last fault may wait for its moment.
+const LAST_FAULT_WINDOW: Duration = Duration::from_secs(1);
 
 /// Faults that may strike as the storm ends, so that recovering from them meets the lasting one.
 const PARTING: [Fault; 3] = [Fault::Blackout, Fault::Wipe, Fault::Loss];
@@ -67,18 +71,33 @@ impl Simulation {
         if self.settings.is_fleet() && !self.dice.one_in(4) && self.fell_directory() {
             return self.start(victim);
         }
+        if self.dice.one_in(2) {
+            self.inflict_for_good(victim);
+        } else if self.dice.one_in(4) {
+            self.prepare_overstep();
+        }
+        self.start(victim)
+    }
+
+    /// If the cluster could bear no such fault yet, one strikes as soon as it could.
+    pub(super) fn inflict_for_good(&mut self, victim: NodeId) {
         let mut bearable = LASTING.to_vec();
         bearable.extend(self.world_to_hang(victim).map(Fault::HungExecutor));
         bearable.retain(|fault| self.is_set_up() && self.can_do_without(victim, *fault));
-        if let Some(&fault) = self.dice.pick_any(&bearable)
-            && self.dice.one_in(2)
-        {
-            probe::reached("sim: a fault never heals");
-            self.inflict(fault, victim, NEVER);
-        } else if self.dice.one_in(3) {
-            self.overstep();
+        match self.dice.pick_any(&bearable) {
+            Some(&fault) => {
+                probe::reached("sim: a fault never heals");
+                self.inflict(fault, victim, NEVER);
+            }
+            None => self.try_again(FaultEvent::Last(victim)),
         }
-        self.start(victim)
+    }
+
+    pub(super) fn try_again(&mut self, event: FaultEvent) {
+        if self.now() < self.storm.ends + LAST_FAULT_WINDOW {
+            self.agenda
+                .after(self.dice.millis(5..=100), Event::Fault(event));
+        }
     }
 
     /// One that the node leads, if there is one.
@@ -167,50 +186,31 @@ impl Simulation {
     /// will never answer. That may come about late, in a world that has only just been founded.
     pub(super) fn write_off_what_holds_worlds_up(&mut self) {
         (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));
-        let worlds: Vec<WorldId> = self.checker.worlds().map(|(world, _)| world).collect();
-        if let Some(ailing) = worlds.iter().find_map(|&it| self.ailing_culprit(it)) {
+        let (worlds, sound) = (self.checker.worlds().map(|it| it.0), self.sound_machines());
+        let worlds: Vec<WorldId> = worlds.filter(|&it| self.is_stuck(it)).collect();
+        let is_off = matches!(self.storm.lasting, Some(Fault::Stop(_)));
+        let mut culprits = worlds.iter().filter_map(|&it| self.culprit(it, &sound));
+        if let Some(ailing) = culprits.find(|&it| !is_off && self.storm.is_casualty(it)) {
             // It is gone for good, and its peers have seen it go, by the time that the operator says so.
             return self.inflict(Fault::Stop(Ending::PowerCut), ailing, NEVER);
         }
+        let mut culprits = BTreeSet::new();
         for world in worlds {
-            if !self.storm.stranded.contains(&world) && !self.is_stillborn(world) {
-                self.inspect(world);
+            match self.culprit(world, &sound) {
+                Some(culprit) => _ = culprits.insert(culprit),
+                None if self.may_accept_loss(world) => self.accept_loss(world),
+                None => {}
             }
         }
+        culprits.into_iter().for_each(|it| self.declare_lost(it));
     }
 
-    /// The machine that a world is stuck on, if it is still running.
-    fn ailing_culprit(&self, world: WorldId) -> Option<NodeId> {
-        let sound = self.sound_machines();
-        let is_stuck = !self.checker.ledger.is_enough(world, &sound);
-        let is_off = matches!(self.storm.lasting, Some(Fault::Stop(_)));
-        (self.culprit(world, &sound))
-            .filter(|&it| is_stuck && !is_off && self.storm.is_casualty(it))
-    }
-
-    fn inspect(&mut self, world: WorldId) {
-        let (ledger, sound) = (&self.checker.ledger, self.sound_machines());
-        let (is_stuck, mut members) = match ledger.is_forfeit(world) {
-            true => {
-                let voters = self.listed_voters(world);
-                (
-                    !voters.iter().any(|it| ledger.has_revived(*it, world)),
-                    voters,
-                )
-            }
-            false => (
-                !ledger.is_enough(world, &sound),
-                Vec::from_iter(ledger.members(world)),
-            ),
-        };
-        members.retain(|it| is_stuck && sound.contains(it));
-        let Some(&asked) = self.dice.pick_any(&members) else {
-            return;
-        };
-        match self.culprit(world, &sound) {
-            Some(culprit) => self.declare_lost(culprit, asked),
-            None if self.may_accept_loss(world) => self.accept_loss(world, asked),
-            None => {}
+    fn is_stuck(&self, world: WorldId) -> bool {
+        let ledger = &self.checker.ledger;
+        match ledger.is_forfeit(world) {
+            true => !(self.listed_voters(world).iter()).any(|it| ledger.has_revived(*it, world)),
+            false if self.storm.stranded.contains(&world) || self.is_stillborn(world) => false,
+            false => !ledger.is_enough(world, &self.sound_machines()),
         }
     }
 
@@ -221,15 +221,21 @@ impl Simulation {
             .copied()
     }
 
-    pub(crate) fn declare_lost(&mut self, node: NodeId, asked: NodeId) {
+    pub(crate) fn declare_lost(&mut self, node: NodeId) {
         probe::reached("sim: an operator declares a machine lost");
         self.storm.has_needed_operator = true;
         self.checker.ledger.declare_lost(node);
 
-        let text = format!("an operator tells node {asked} that node {node} is lost");
+        let text = format!("an operator says that node {node} is lost");
         self.trace.note(self.agenda.now(), &[node], text);
         let name = node.to_string();
-        let kind = RequestKind::Recover(RecoveryRequest::Lost { name });
-        self.ask_as_operator(asked, kind, String::new());
+        self.tell_every_node(|| RecoveryRequest::Lost { name: name.clone() }, "");
+    }
+
+    /// As `reprise node lost` and `reprise recover` do.
+    pub(super) fn tell_every_node(&mut self, request: impl Fn() -> RecoveryRequest, world: &str) {
+        for node in self.sound_machines() {
+            self.ask_as_operator(node, RequestKind::Recover(request()), world.into());
+        }
     }
 }

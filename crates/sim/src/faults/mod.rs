@@ -69,6 +69,10 @@ pub(crate) enum FaultEvent {
     Reroute,
     /// The storm is over.
     Calm,
+    /// The fault that never heals may strike this node.
+    Last(NodeId),
+    /// Every copy of a world may be harmed, but for this node's.
+    Overstep(WorldId, NodeId),
     /// An operator looks for worlds that wait for a node which will never answer.
     Inspect,
 }
@@ -167,6 +171,8 @@ impl Simulation {
         match event {
             FaultEvent::Calm => return self.calm_down(),
             FaultEvent::Inspect => self.write_off_what_holds_worlds_up(),
+            FaultEvent::Last(node) => self.inflict_for_good(node),
+            FaultEvent::Overstep(world, survivor) => self.overstep(world, survivor),
             FaultEvent::Reroute => self.reroute(),
             FaultEvent::Operator => self.treat_poison(),
             _ if self.is_calm() => {}

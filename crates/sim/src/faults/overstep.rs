@@ -6,24 +6,34 @@
 //! that is asked is that its copies come to agree and to commit.
 
 use reprise_disk::Mark;
-use reprise_node::{RecoveryRequest, RequestKind};
+use reprise_node::RecoveryRequest;
 use reprise_types::{NodeId, WorldId, probe};
 use reprise_world::directory;
 
-use super::Fault;
+use super::{Fault, FaultEvent};
 use crate::cluster::Ending;
-use crate::simulation::Simulation;
+use crate::network::Cut;
+use crate::simulation::{Event, Simulation};
 
 impl Simulation {
-    /// The directory is left with a whole copy, since every other check reads it.
-    pub(super) fn overstep(&mut self) -> Option<()> {
-        (self.is_sound() && self.fleet.lost.is_empty()).then_some(())?;
-        let world = *self.dice.pick_any(&self.played_worlds())?;
-        let mut victims = self.voters(world);
-        victims.retain(|&it| self.is_in_service(it));
-        while victims.len() > 2 {
-            victims.remove(self.dice.within(0..victims.len()));
+    /// Chooses the copy that is to survive, and as often as not lets it fall behind first.
+    pub(super) fn prepare_overstep(&mut self) {
+        let world = self.dice.pick_any(&self.played_worlds()).copied();
+        let voters = world.map_or(Vec::new(), |it| self.voters(it));
+        if let Some((world, &survivor)) = world.zip(self.dice.pick_any(&voters)) {
+            let lag = self.dice.millis(20..=200) * u32::from(self.dice.one_in(2));
+            for voter in voters {
+                (self.network).cut(voter, survivor, Cut::Drops, self.now()..self.now() + lag);
+            }
+            self.agenda
+                .after(lag, Event::Fault(FaultEvent::Overstep(world, survivor)));
         }
+    }
+
+    /// The directory is left with a whole copy, since every other check reads it.
+    pub(super) fn overstep(&mut self, world: WorldId, survivor: NodeId) {
+        let mut victims = self.voters(world);
+        victims.retain(|&it| it != survivor && self.is_in_service(it));
         let ledger = &self.checker.ledger;
         let is_whole =
             |it: &NodeId| !victims.contains(it) && ledger.holds_all(*it, WorldId::DIRECTORY);
@@ -31,7 +41,9 @@ impl Simulation {
             .lasting_voters(WorldId::DIRECTORY)
             .iter()
             .any(is_whole);
-        (victims.len() == 2 && has_survivor).then_some(())?;
+        if victims.len() != 2 || !has_survivor || !self.is_sound() || !self.fleet.lost.is_empty() {
+            return self.try_again(FaultEvent::Overstep(world, survivor));
+        }
 
         probe::reached("sim: two copies of one world are harmed");
         for node in victims {
@@ -42,7 +54,6 @@ impl Simulation {
             self.harm_regardless(harm, node);
         }
         self.storm.has_overstepped = true;
-        Some(())
     }
 
     /// The process crashes, so the mark is there to show up an old disk. Its last words are lost.
@@ -58,7 +69,7 @@ impl Simulation {
         self.storm.has_overstepped || !self.checker.ledger.has_committed(world)
     }
 
-    pub(super) fn accept_loss(&mut self, world: WorldId, asked: NodeId) {
+    pub(super) fn accept_loss(&mut self, world: WorldId) {
         probe::reached("sim: an operator accepts a loss");
         self.storm.has_needed_operator |= !self.storm.has_overstepped;
         let sound = self.sound_machines();
@@ -68,10 +79,9 @@ impl Simulation {
         }
         let row = directory::worlds(self.directory()).find(|it| it.id == world);
         let name = row.map(|it| it.name).unwrap_or_default();
-        let text = format!("an operator tells node {asked} to accept the loss in world {world}");
-        self.trace.note(self.agenda.now(), &[asked], text);
-        let kind = RequestKind::Recover(RecoveryRequest::AcceptLoss);
-        self.ask_as_operator(asked, kind, name);
+        let text = format!("an operator accepts the loss in world {world}");
+        self.trace.note(self.agenda.now(), &[], text);
+        self.tell_every_node(|| RecoveryRequest::AcceptLoss, &name);
     }
 
     /// The voters of a forfeit world, as the directory has them.

@@ -36,13 +36,13 @@ impl Simulation {
         })?;
         self.until_settled()?;
 
-        let [lost, asked, _] = self.cast(WorldId::DIRECTORY);
+        let [lost, ..] = self.cast(WorldId::DIRECTORY);
         self.doom(Fault::Stop(Ending::PowerCut), lost);
         self.settings
             .node_ids()
             .for_each(|node| self.reboot(node, ms(500)));
         self.run_for(ms(3000))?;
-        self.declare_lost(lost, asked);
+        self.declare_lost(lost);
         self.until_served(world)?;
         self.finish()
     }

@@ -100,7 +100,8 @@ impl Simulation {
         self.harm_regardless(Fault::RollBack, old);
         self.run_for(ms(100))?;
         self.mend(behind, &[old]);
-        self.declare_lost(gone, behind);
+        self.run_for(ms(1000))?;
+        self.declare_lost(gone);
         self.stays_down(world)?;
         self.finish_by_accepting_loss()
     }
