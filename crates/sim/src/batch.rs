@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Mutex, Once, PoisonError};
 use std::thread;
+use std::time::Duration;
 
 use reprise_sandbox::Runtime;
 use reprise_types::probe::{self, Reached};
@@ -11,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::checks::{Checked, Promise, Violation};
 use crate::dice::Dice;
-use crate::faults::Storm;
+use crate::faults::{Scenario, Storm};
 use crate::scale::FleetReport;
 use crate::settings::Settings;
 use crate::simulation::Simulation;
@@ -22,6 +23,8 @@ use crate::workloads::Workload;
 pub struct Simulator {
     runtime: Arc<Runtime>,
     workloads: Vec<Arc<dyn Workload>>,
+    scenario: Option<Scenario>,
+    drop_absent_after: Option<Duration>,
 }
 
 /// What came of one seed.
@@ -68,16 +71,41 @@ pub struct Summary {
 impl Simulator {
     /// Each world of each seed plays one of `workloads`, of which there must be some.
     pub fn new(runtime: Arc<Runtime>, workloads: Vec<Arc<dyn Workload>>) -> Self {
-        Self { runtime, workloads }
+        Self {
+            runtime,
+            workloads,
+            scenario: None,
+            drop_absent_after: None,
+        }
+    }
+
+    /// Has every seed play a scenario, in place of a storm.
+    pub fn playing(self, scenario: Option<Scenario>) -> Self {
+        Self { scenario, ..self }
+    }
+
+    /// Has two voters give up the seat of a third that has been away for so long.
+    pub fn dropping_absent_voters(self, drop_absent_after: Option<Duration>) -> Self {
+        Self {
+            drop_absent_after,
+            ..self
+        }
     }
 
     /// Runs one seed. With `is_verbose` it prints what happens to standard error.
     pub fn run(&self, seed: u64, is_verbose: bool) -> Run {
         let mut dice = Dice::new(seed);
-        let drawn = (Settings::draw(&mut dice), Storm::draw(&mut dice));
+        let mut drawn = match &self.scenario {
+            Some(scenario) => (scenario.settings(&mut dice), Storm::none()),
+            None => (Settings::draw(&mut dice), Storm::draw(&mut dice)),
+        };
+        drawn.0.tuning.drop_absent_after = self.drop_absent_after;
+        let script = self
+            .scenario
+            .map_or(Simulation::run as fn(&mut _) -> _, |it| it.script);
         let mut simulation = self.simulation(drawn, dice, is_verbose);
         let (verdict, reached) =
-            probe::count_reached(|| catch_panic(is_verbose, || simulation.run()));
+            probe::count_reached(|| catch_panic(is_verbose, || script(&mut simulation)));
 
         Run {
             verdict,

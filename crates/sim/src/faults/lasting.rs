@@ -1,9 +1,11 @@
 //! The end of the storm: everything heals, except perhaps for one node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_node::{RecoveryRequest, RequestKind};
 use reprise_types::{Moment, NodeId, WorldId, probe};
+use reprise_world::directory;
 
 use super::{Fault, FaultEvent};
 use crate::checks::Checked;
@@ -15,6 +17,9 @@ pub(super) const NEVER: Moment = Moment(1 << 40);
 
 /// How often an operator looks for worlds that are stuck.
 const INSPECTION_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How long after the storm the last fault may wait for its moment.
+const LAST_FAULT_WINDOW: Duration = Duration::from_secs(1);
 
 /// Faults that may strike as the storm ends, so that recovering from them meets the lasting one.
 const PARTING: [Fault; 3] = [Fault::Blackout, Fault::Wipe, Fault::Loss];
@@ -43,6 +48,7 @@ impl Simulation {
         }
         self.trace.note(now, &[], "the storm is over".into());
         self.network.calm();
+        self.switch_off_twin();
         for node in self.settings.node_ids() {
             let is_lost = self.fleet.lost.contains(&node);
             let machine = self.machine(node);
@@ -65,39 +71,80 @@ impl Simulation {
         if self.settings.is_fleet() && !self.dice.one_in(4) && self.fell_directory() {
             return self.start(victim);
         }
-        let mut bearable = LASTING.to_vec();
-        bearable.retain(|fault| self.is_set_up() && self.can_do_without(victim, *fault));
-        if let Some(&fault) = self.dice.pick_any(&bearable)
-            && self.dice.one_in(2)
-        {
-            probe::reached("sim: a fault never heals");
-            self.inflict(fault, victim, NEVER);
+        if self.dice.one_in(2) {
+            self.inflict_for_good(victim);
+        } else if self.dice.one_in(4) {
+            self.prepare_overstep();
         }
         self.start(victim)
     }
 
-    /// Whether every world would still owe progress, if need be once the victim is declared lost.
-    fn can_do_without(&self, victim: NodeId, fault: Fault) -> bool {
+    /// If the cluster could bear no such fault yet, one strikes as soon as it could.
+    pub(super) fn inflict_for_good(&mut self, victim: NodeId) {
+        let mut bearable = LASTING.to_vec();
+        bearable.extend(self.world_to_hang(victim).map(Fault::HungExecutor));
+        bearable.retain(|fault| self.is_set_up() && self.can_do_without(victim, *fault));
+        match self.dice.pick_any(&bearable) {
+            Some(&fault) => {
+                probe::reached("sim: a fault never heals");
+                self.inflict(fault, victim, NEVER);
+            }
+            None => self.try_again(FaultEvent::Last(victim)),
+        }
+    }
+
+    pub(super) fn try_again(&mut self, event: FaultEvent) {
+        if self.now() < self.storm.ends + LAST_FAULT_WINDOW {
+            self.agenda
+                .after(self.dice.millis(5..=100), Event::Fault(event));
+        }
+    }
+
+    /// One that the node leads, if there is one.
+    fn world_to_hang(&mut self, node: NodeId) -> Option<WorldId> {
         let ledger = &self.checker.ledger;
-        let mut others = self.sound_machines();
-        others.retain(|it| *it != victim);
+        let worlds = self.played_worlds().into_iter().chain([WorldId::DIRECTORY]);
+        let mut worlds: Vec<_> = worlds.filter(|it| ledger.votes_in(node, *it)).collect();
+        if worlds.iter().any(|it| ledger.primary(*it) == Some(node)) {
+            worlds.retain(|it| ledger.primary(*it) == Some(node));
+        }
+        self.dice.pick_any(&worlds).copied()
+    }
+
+    fn can_do_without(&self, victim: NodeId, fault: Fault) -> bool {
         let is_dead = matches!(fault, Fault::Stop(_) | Fault::DiskStall | Fault::DiskFull);
-        let can_go_on = |(world, _)| {
-            let is_harmed = |it| it != victim && !ledger.has_caught_up(it, world);
-            let is_other_harmed = (ledger.harmed())
-                .is_some_and(|it| ledger.members(world).contains(&it) && is_harmed(it));
-            ledger.is_enough(world, &others)
-                || is_dead && !is_other_harmed && ledger.is_enough_without(world, &others, victim)
-        };
         match fault {
             // A copy that has gone astray is outvoted only by both of the others.
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
             // The one voter with a fixed binary may be the victim.
             _ if self.poison.is_some() => false,
-            // Some world is short of a machine already.
-            _ if self.checker.worlds().any(|(world, _)| self.has_gap(world)) => false,
             _ if fault != Fault::DiskFull && self.is_last_resort(victim, fault) => false,
-            _ => self.checker.worlds().all(can_go_on),
+            _ => (self.checker.worlds()).all(|it| self.would_owe_progress(it.0, victim, is_dead)),
+        }
+    }
+
+    /// Whether a world would without the victim, if need be once one dead machine is declared lost.
+    fn would_owe_progress(&self, world: WorldId, victim: NodeId, is_dead: bool) -> bool {
+        let (ledger, mut others) = (&self.checker.ledger, self.sound_machines());
+        others.retain(|it| *it != victim);
+        let mut nodes = ledger.members(world);
+        nodes.extend(
+            directory::placement(self.directory(), world)
+                .into_iter()
+                .flat_map(|it| it.goal),
+        );
+        let (present, gone): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|it| others.contains(it));
+        let is_harmed = |&it: &NodeId| ledger.is_harmed(it) && !ledger.has_caught_up(it, world);
+        match gone[..] {
+            [] => true,
+            [_] if ledger.is_enough(world, &others) => true,
+            [gone] => {
+                (is_dead || gone != victim)
+                    && !present.iter().any(is_harmed)
+                    && ledger.is_enough_without(world, &others, gone)
+            }
+            _ => false,
         }
     }
 
@@ -105,15 +152,18 @@ impl Simulation {
     /// harmed node has a state, then it lost nothing of that world.
     fn is_last_resort(&self, victim: NodeId, fault: Fault) -> bool {
         let ledger = &self.checker.ledger;
-        let Some(harmed) = ledger.harmed().filter(|it| *it != victim) else {
-            return false;
-        };
-        self.checker.worlds().any(|(world, _)| {
+        let is_at_risk = |harmed: NodeId, world| {
             let voters = self.voters(world);
             let has_all =
                 |it: &NodeId| ![victim, harmed].contains(it) && ledger.holds_all(*it, world);
             let may_lack = fault == Fault::DiskStall || self.copy(harmed, world).is_none();
             ledger.members(world).contains(&harmed) && may_lack && !voters.iter().any(has_all)
+        };
+        let mut harmed = ledger.harmed().iter().filter(|it| **it != victim);
+        harmed.any(|&it| {
+            self.checker
+                .worlds()
+                .any(|(world, _)| is_at_risk(it, world))
         })
     }
 
@@ -136,37 +186,56 @@ impl Simulation {
     /// will never answer. That may come about late, in a world that has only just been founded.
     pub(super) fn write_off_what_holds_worlds_up(&mut self) {
         (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));
-        let worlds: Vec<WorldId> = self.checker.worlds().map(|(world, _)| world).collect();
+        let (worlds, sound) = (self.checker.worlds().map(|it| it.0), self.sound_machines());
+        let worlds: Vec<WorldId> = worlds.filter(|&it| self.is_stuck(it)).collect();
+        let is_off = matches!(self.storm.lasting, Some(Fault::Stop(_)));
+        let mut culprits = worlds.iter().filter_map(|&it| self.culprit(it, &sound));
+        if let Some(ailing) = culprits.find(|&it| !is_off && self.storm.is_casualty(it)) {
+            // It is gone for good, and its peers have seen it go, by the time that the operator says so.
+            return self.inflict(Fault::Stop(Ending::PowerCut), ailing, NEVER);
+        }
+        let mut culprits = BTreeSet::new();
         for world in worlds {
-            let (ledger, sound) = (&self.checker.ledger, self.sound_machines());
-            if self.storm.stranded.contains(&world) || ledger.is_enough(world, &sound) {
-                continue;
+            match self.culprit(world, &sound) {
+                Some(culprit) => _ = culprits.insert(culprit),
+                None if self.may_accept_loss(world) => self.accept_loss(world),
+                None => {}
             }
-            let mut gone = self.fleet.lost.iter().chain(self.ailing_machines());
-            let culprit = gone
-                .find(|&&it| ledger.is_enough_without(world, &sound, it))
-                .copied();
-            let mut members = Vec::from_iter(ledger.members(world));
-            members.retain(|it| sound.contains(it));
-            if let (Some(culprit), Some(&asked)) = (culprit, self.dice.pick_any(&members)) {
-                self.declare_lost(culprit, asked);
-            }
+        }
+        culprits.into_iter().for_each(|it| self.declare_lost(it));
+    }
+
+    fn is_stuck(&self, world: WorldId) -> bool {
+        let ledger = &self.checker.ledger;
+        match ledger.is_forfeit(world) {
+            true => !(self.listed_voters(world).iter()).any(|it| ledger.has_revived(*it, world)),
+            false if self.storm.stranded.contains(&world) || self.is_stillborn(world) => false,
+            false => !ledger.is_enough(world, &self.sound_machines()),
         }
     }
 
-    /// An ailing machine is switched off first, so that it is gone for good when the operator says so.
-    pub(crate) fn declare_lost(&mut self, node: NodeId, asked: NodeId) {
+    /// The one machine that is gone, and that a world could do without if it were declared lost.
+    pub(super) fn culprit(&self, world: WorldId, sound: &[NodeId]) -> Option<NodeId> {
+        let mut gone = self.fleet.lost.iter().chain(self.ailing_machines());
+        gone.find(|&&it| self.checker.ledger.is_enough_without(world, sound, it))
+            .copied()
+    }
+
+    pub(crate) fn declare_lost(&mut self, node: NodeId) {
         probe::reached("sim: an operator declares a machine lost");
-        if self.storm.is_casualty(node) && !matches!(self.storm.lasting, Some(Fault::Stop(_))) {
-            self.inflict(Fault::Stop(Ending::PowerCut), node, NEVER);
-        }
         self.storm.has_needed_operator = true;
         self.checker.ledger.declare_lost(node);
 
-        let text = format!("an operator tells node {asked} that node {node} is lost");
+        let text = format!("an operator says that node {node} is lost");
         self.trace.note(self.agenda.now(), &[node], text);
         let name = node.to_string();
-        let kind = RequestKind::Recover(RecoveryRequest::Lost { name });
-        self.ask_as_operator(asked, kind, String::new());
+        self.tell_every_node(|| RecoveryRequest::Lost { name: name.clone() }, "");
+    }
+
+    /// As `reprise node lost` and `reprise recover` do.
+    pub(super) fn tell_every_node(&mut self, request: impl Fn() -> RecoveryRequest, world: &str) {
+        for node in self.sound_machines() {
+            self.ask_as_operator(node, RequestKind::Recover(request()), world.into());
+        }
     }
 }
