@@ -1,5 +1,7 @@
 # Changing a world's voters
 
+*Superseded by [voters are lives](lives.md).*
+
 ## The problem
 
 Three founders voted in every world. A fleet needs each world to have its own three, and to change

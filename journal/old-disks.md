@@ -1,5 +1,7 @@
 # A disk that has forgotten
 
+*Superseded by [voters are lives](lives.md).*
+
 ## The problem
 
 A and B acknowledge an entry while C is down. A comes back from yesterday's image, which passes

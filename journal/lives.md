@@ -1,0 +1,85 @@
+# Voters are lives
+
+**The problem.** Membership and recovery lost acknowledged data. **The choice.** Raft's ids are lives, which cannot
+forget, and recovery is Raft's own election with one more way to count. **The figure.** The protocol went from SIZE_BEFORE
+lines to SIZE_AFTER, and from 38 kinds of message to MESSAGES. [docs/REPLICATION.md](../docs/REPLICATION.md) describes it. This
+entry supersedes [old disks](old-disks.md) and [changing voters](changing-voters.md).
+
+## How we knew
+
+An outside review of d455708 listed 17 failures. Ten lost data, elected two primaries or gave a wrong answer. A machine
+that was replaced under its name, and then came back, cost up to 702 acknowledged calls. Three stale or empty founders
+served last week's world beside this week's, six runs of six.
+
+We had let a Raft id forget, and then patched each consequence. A *suspect* fetched and merged logs by a protocol of its
+own. A *roster* could be taken from six sources, five of them on one node's word. A move took four entries so that a
+suspect would know whom to ask. Tombstones held rosters, and a missing row could forge one. Each patch was right for the
+seed that had prompted it.
+
+## Recovery: three designs
+
+All three make a rebooted copy a new life, which is seated by a joint change. They differ in what happens when no
+majority of seated lives is left.
+
+| | How | Why not, or why |
+|---|---|---|
+| A round that installs new seats | Collect a promise from every node. The best log appends a configuration of the present lives, which takes effect at once, and Raft starts again under it | **Unsafe**, on paper. With two machines under one name, two rounds can each install a configuration, and their majorities need not meet. Making the entry durable on every node first does not help: a copy that has it, and does not know it to be committed, still campaigns under the old seats with a stale twin. It needs a joint step that is committed by the every-node rule, and by then it is the third design with its own messages |
+| Changes that take effect when appended (variant B) | The every-node rule is the quorum rule, and Raft's configuration follows the last entry | The crate applies changes when they are committed, so we would go on editing its state, which is what the old `membership.rs` did. [The model](modelling-replication.md) compares the two |
+| **The crate's own changes, and stand-ins counted beside it** (variant A) | New lives vote and acknowledge by the crate's rules, and the crate ignores them. We count them again, and call `become_leader` or `maybe_commit` | Chosen. There is no recovery message, no recovery state and no second way for entries to reach a log |
+
+We had expected variant A to need a round of its own, with promises and the adoption of the best log. It turned out that
+a vote *is* a durable promise, and that Raft's comparison of logs *is* the adoption.
+
+We had also expected to consult every configuration that a log leaves possible. The applied one is enough, for the same
+reason as in plain Raft: a log is at most one configuration ahead of its commit index, and neighbouring configurations
+share a half. Consulting the later one too would have had three voters wait for a silent joiner, which was one of the 17.
+
+The count is always on, and not a mode. So a primary that outlives both its replicas needs no election at all.
+
+## Remembering why a copy is in doubt
+
+The first sketch stored a reason with each copy (rebooted, empty, old or damaged), to be cleared once it had caught up.
+Clearing it is one more step to get wrong. Instead a life has a disk id, which changes only when harm is noticed, and a
+seat records it. "Harmed" is then a comparison between a life and its seat, and ends by itself when the life is seated.
+It also covers a case that the stored reason missed: a replaced machine that returns has a sound log and a good mark, and
+is harmed only because the world has moved on to another disk.
+
+## Tombstones became a floor
+
+A dropped copy used to answer for ever, with the roster that had left it out. Now a node without a copy says nothing, and
+so completes no quorum. The one danger is a node that is given the world again, and whose empty copy then helps a stale
+node and a rolled-back one. That copy gets a floor from a fresh read of the directory. The price: a node that restarts
+while the directory is down cannot begin a copy that it did not have.
+
+Deletion is now a row, and dropping a copy takes two rows that agree.
+
+## What we got wrong
+
+The model found three flaws in the design as first written down, all inside the fault model, and before the code had run.
+
+1. **We added up stand-ins over time.** "At most one is harmed" is true at each moment. A replaced primary could still
+   keep an acknowledgement from one rolled-back copy, wait until that had been repaired, and get one from the next. Hence
+   the rule that all must be known before the question.
+2. **We made `node lost` durable and spread it by gossip,** so that one command would do for ever. But then the loss is a
+   harm that never ends, and a copy that is rolled back a year later makes two. The fence is still durable. The permission
+   to count the seat is held only by processes that heard the operator, and the seat is given up at once.
+3. **We meant to drop the joiner's offer** as needless. A node whose listing lags would then drop a copy that had just
+   been seated again.
+
+The simulator found a fourth in its first 300 seeds, 24 times. We had deleted the code that forgets what a replaced process
+acknowledged, reasoning that a seated life's word is good for ever. It is, for safety. But a primary whose own flush was
+late then committed an entry on the word of a replica that it knew to have been wiped, and promise 1 says two disks.
+
+The first advice to operators was wrong too. Nodes that start together were each told, for a millisecond, to declare the
+other lost, and an empty copy, judging by the world's founding configuration, could advise accepting a loss during an
+ordinary election. Now only the copy with the best log judges, and it waits two seconds before it names a node.
+
+## A notice that could be lost
+
+A primary that stepped down told its read copies once. If that was lost, an idle view stood still. Repeating the notice
+needs a list of who is owed one. Instead each message names the one before it on its link. A copy that sees a gap from its
+primary says hello until it is answered.
+
+## Should the survivors drop a long-absent voter?
+
+DROP_ABSENT
