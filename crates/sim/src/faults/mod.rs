@@ -286,13 +286,13 @@ impl Simulation {
         };
 
         let now = self.now();
-        if until > self.storm.ends {
+        if until > self.storm.ends.max(now) {
             self.storm.lasting = Some(fault);
             self.storm.casualties.extend(&nodes);
         }
         let (until, span) = match lasts {
             false => (now, String::new()),
-            true if until > self.storm.ends => (until, ", for good".into()),
+            true if until > self.storm.ends.max(now) => (until, ", for good".into()),
             true => (until, format!(", for {} ms", until.since(now).as_millis())),
         };
         self.trace
