@@ -70,6 +70,10 @@ The simulator found a fourth in its first 300 seeds, 24 times. We had deleted th
 acknowledged, reasoning that a seated life's word is good for ever. It is, for safety. But a primary whose own flush was
 late then committed an entry on the word of a replica that it knew to have been wiped, and promise 1 says two disks.
 
+Once it could corrupt a node's directory, it found a fifth. That node ran `create_world` differently, made its copy at once,
+and so founded the world with voters of its own. A fresh listing is not a true one. Copies now come and go by a listing
+only when a majority has attested its hash, which costs a new world one round of comparison.
+
 The first advice to operators was wrong too. Nodes that start together were each told, for a millisecond, to declare the
 other lost, and an empty copy, judging by the world's founding configuration, could advise accepting a loss during an
 ordinary election. Now only the copy with the best log judges, and it waits two seconds before it names a node.

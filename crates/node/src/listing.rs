@@ -19,6 +19,12 @@ pub struct Listing {
     tables: Arc<Tables>,
 }
 
+impl std::fmt::Debug for Listing {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "the listing at {}", self.position)
+    }
+}
+
 impl Listing {
     pub(crate) fn of(directory: &World) -> Self {
         Self {
@@ -32,6 +38,10 @@ impl Listing {
     /// that is being rebuilt and has not yet got back to where it was.
     pub(crate) fn update(&mut self, news: Self) -> Option<Self> {
         (news.position >= self.position).then(|| std::mem::replace(self, news))
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.position
     }
 
     /// The directory's own, which no world goes beyond.

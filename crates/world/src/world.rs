@@ -46,6 +46,11 @@ impl World {
         Self::empty(Game::directory(runtime))
     }
 
+    /// Whether it is that.
+    pub fn is_directory(&self) -> bool {
+        self.game.is_directory()
+    }
+
     fn empty(game: Game) -> Self {
         Self {
             clock: Clock::default(),

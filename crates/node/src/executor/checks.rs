@@ -13,6 +13,7 @@ use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
 use reprise_world::{Footprint, World};
 
 use crate::limits::{MAX_OPEN_ROUNDS, MAX_TRAIL};
+use crate::listing::Listing;
 
 pub(crate) struct Checks {
     jury: Jury,
@@ -20,6 +21,8 @@ pub(crate) struct Checks {
     rounds: VecDeque<Round>,
     /// The last position at which a majority had our hashes.
     agreed: Option<Position>,
+    /// What the directory said there, if this is the directory.
+    agreed_listing: Option<Listing>,
     /// Every write since then.
     trail: VecDeque<Footprint>,
     /// The latest round that each node has attested.
@@ -49,6 +52,7 @@ impl Jury {
 
 struct Round {
     position: Position,
+    listing: Option<Listing>,
     own: Attestation,
     testimony: BTreeMap<NodeId, Attestation>,
 }
@@ -59,6 +63,7 @@ pub(crate) struct CheckProgress {
     /// Where the latest round was.
     pub checked: Option<Position>,
     pub agreed: Option<Position>,
+    pub agreed_listing: Option<Listing>,
     /// Ours for the latest round, until it is in the log.
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.
@@ -82,6 +87,7 @@ impl Checks {
             jury,
             rounds: VecDeque::new(),
             agreed: None,
+            agreed_listing: None,
             trail: VecDeque::new(),
             attested: BTreeMap::new(),
             suspicion,
@@ -141,7 +147,8 @@ impl Checks {
                 })
             }
             Some(_) => {
-                self.agreed = self.agreed.max(Some(round.position));
+                self.agreed = Some(round.position);
+                self.agreed_listing.clone_from(&round.listing);
                 Ok(())
             }
             None => Ok(()),
@@ -171,6 +178,7 @@ impl Checks {
             .drain(..(self.rounds.len() + 1).saturating_sub(MAX_OPEN_ROUNDS));
         self.rounds.push_back(Round {
             position: world.position(),
+            listing: world.is_directory().then(|| Listing::of(world)),
             own,
             testimony: BTreeMap::new(),
         });
@@ -211,6 +219,7 @@ impl Checks {
         CheckProgress {
             checked: latest.map(|round| round.position),
             agreed: self.agreed,
+            agreed_listing: self.agreed_listing.clone(),
             owed: latest.filter(is_owed).map(|round| round.own.clone()),
             is_disputed: unsettled.any(|round| round.has_dissent(&self.jury)),
             held_by_all: held.min().unwrap_or(LogIndex(u64::MAX)),

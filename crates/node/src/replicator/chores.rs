@@ -63,7 +63,12 @@ impl Chores {
         };
         let is_due = is_wanted && turn.has_come(self.next_round_at);
         if is_due {
-            self.next_round_at = turn.wake_after(turn.tuning().check_interval);
+            let interval = match turn.world {
+                // No copy of a new world is made until the directory has had a round.
+                WorldId::DIRECTORY => turn.tuning().peer_retry,
+                _ => turn.tuning().check_interval,
+            };
+            self.next_round_at = turn.wake_after(interval);
         }
         is_due
     }

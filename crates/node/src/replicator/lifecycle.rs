@@ -77,19 +77,17 @@ impl Lifecycle {
         matches!(self.step, Step::Held | Step::Leaving(_))
     }
 
-    /// Whether it has one, or soon will.
-    pub(super) fn takes_requests(&self) -> bool {
-        self.is_following() || self.is_wanted
-    }
-
     pub(super) fn is_vacant(&self) -> bool {
         matches!(self.step, Step::Vacant)
     }
 
     /// Why clients should go elsewhere, if this is the reason.
     pub(super) fn explain(&self) -> Option<&'static str> {
-        let is_held = matches!(self.step, Step::Held);
-        (!is_held).then_some("this node's copy has been removed")
+        match self.step {
+            Step::Held => None,
+            Step::Vacant => Some("this node has no copy"),
+            _ => Some("this node's copy has been removed"),
+        }
     }
 
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Transition> {

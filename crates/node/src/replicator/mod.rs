@@ -181,6 +181,7 @@ impl Replicator {
             dialled: Vec::new(),
             host: Host {
                 listing: process.empty_listing(),
+                agreed_listing: process.empty_listing(),
                 process,
                 peers,
                 writes: Writes::default(),

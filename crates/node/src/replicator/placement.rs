@@ -1,11 +1,12 @@
 //! Making the node's copies match the directory.
 //!
-//! Copies come and go only by a listing that has been up to date since the process started. An older one
-//! could bring back a copy that the node has dropped, with no memory of why.
+//! Copies come and go only by a listing that is both fresh and agreed. One from before the process started
+//! could bring back a copy that the node has dropped, with no memory of why. One that no majority's hashes
+//! have borne out could come from corrupted memory, and found a world with voters of its own.
 
 use reprise_disk::{WorldLog, snapshot};
-use reprise_types::WorldId;
 use reprise_types::probe::{planted, reached};
+use reprise_types::{Position, WorldId};
 use reprise_world::directory;
 
 use super::Replicator;
@@ -17,8 +18,10 @@ use crate::{Effect, Now, Report};
 
 #[derive(Default)]
 pub(super) struct Placement {
-    has_news: bool,
-    has_been_current: bool,
+    /// Where the directory was when this process first served it.
+    fresh_from: Option<Position>,
+    /// Whether the copies have been told of a listing from there on.
+    is_fresh: bool,
     has_retired: bool,
     /// The worlds that had snapshots here when the process started.
     leftovers: Option<Pending<Vec<WorldId>>>,
@@ -30,34 +33,54 @@ impl Replicator {
             self.stir_all();
         }
         if self.host.listing.update(listing).is_some() {
-            (self.placement.has_news, self.host.are_links_stale) = (true, true);
+            self.host.are_links_stale = true;
             self.steward.on_listed(now.steady, &self.host);
+            if self.placement.fresh_from.is_some() {
+                self.add_copies(now, effects);
+            }
         }
-        self.obey_listing(now, effects);
     }
 
     pub(super) fn obey_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        if !self.placement.has_been_current {
-            let is_current = self.directory().is_serving() || planted("trust-old-listing");
-            self.placement.has_been_current = is_current;
-            self.placement.has_news |= is_current;
+        // The listing goes back only when a loss has been accepted.
+        (self.placement.fresh_from).take_if(|from| *from > self.host.listing.position());
+        if self.placement.fresh_from.is_none() && self.directory().is_serving() {
+            self.placement.fresh_from = Some(self.host.listing.position());
         }
-        if std::mem::take(&mut self.placement.has_news) {
+        let known = self.host.agreed_listing.position();
+        let news = self
+            .directory()
+            .agreed_listing()
+            .filter(|it| it.position() > known)
+            .cloned();
+        let position = news.as_ref().map_or(known, Listing::position);
+        let is_fresh = self
+            .placement
+            .fresh_from
+            .is_some_and(|from| from <= position)
+            || planted("trust-old-listing");
+
+        if std::mem::replace(&mut self.placement.is_fresh, is_fresh) != is_fresh || news.is_some() {
+            news.into_iter()
+                .for_each(|news| self.host.agreed_listing = news);
             // A node that restarts while the directory is down must get back all that it has acted on.
             self.with_copy(WorldId::DIRECTORY, now, effects, WorldCopy::save_commit);
-            if self.placement.has_been_current {
+            if is_fresh {
                 self.add_copies(now, effects);
             }
             self.tell_copies();
         }
-        if self.placement.has_been_current {
+        if is_fresh {
             self.adopt_leftovers(now, effects);
         }
     }
 
+    /// They stay vacant until they are told that they are wanted.
     fn add_copies(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        let node = self.host.process.config.node;
-        for copy in directory::copies_on(self.host.listing.tables(), node) {
+        let (host, node) = (&self.host, self.host.process.config.node);
+        let listed =
+            [&host.listing, &host.agreed_listing].map(|it| directory::copies_on(it.tables(), node));
+        for copy in listed.into_iter().flatten() {
             if !self.copies.contains_key(&copy.world) {
                 let (log, lifecycle) = (WorldLog::default(), Lifecycle::vacant());
                 self.add_copy(copy.world, log, lifecycle, now, effects);
@@ -66,12 +89,12 @@ impl Replicator {
     }
 
     fn tell_copies(&mut self) {
-        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let (listing, config) = (&self.host.agreed_listing, &self.host.process.config);
         for (&world, copy) in &mut self.copies {
             let placement = directory::placement(listing.tables(), world);
             // No one missing row is taken to mean that a copy must go.
             let is_wanted = match &placement {
-                _ if !self.placement.has_been_current => None,
+                _ if !self.placement.is_fresh => None,
                 _ if listing.is_here(world, config) => Some(true),
                 placement => placement
                     .as_ref()

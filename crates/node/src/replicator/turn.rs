@@ -26,6 +26,8 @@ use crate::{Config, Effect, ExecutorEvent, Now, Process, Report, Tuning};
 pub(super) struct Host {
     pub process: Arc<Process>,
     pub listing: Listing,
+    /// The latest that a majority's hashes have borne out.
+    pub agreed_listing: Listing,
     pub peers: Peers,
     pub writes: Writes,
     pub random: ChaCha12Rng,

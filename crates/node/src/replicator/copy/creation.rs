@@ -16,7 +16,7 @@ impl WorldCopy {
     /// Begins an empty log, at the world's founding. The last configuration that the directory has heard
     /// of is its floor, since this node may once have helped to commit it.
     pub(super) fn create(&mut self, turn: &mut Turn<'_>) {
-        let placement = directory::placement(turn.host.listing.tables(), turn.world);
+        let placement = directory::placement(turn.host.agreed_listing.tables(), turn.world);
         let floor = placement.map(|it| it.seating.at()).unwrap_or_default();
         let configuration = founding(turn);
         turn.write(RecordBody::Create { floor });
@@ -65,7 +65,7 @@ impl WorldCopy {
 /// A node that joined the cluster later learns the directory's voters from its log.
 fn founding(turn: &Turn<'_>) -> Configuration {
     if turn.world != WorldId::DIRECTORY {
-        let row = directory::world(turn.host.listing.tables(), turn.world);
+        let row = directory::world(turn.host.agreed_listing.tables(), turn.world);
         return row.map(|row| row.founding()).unwrap_or_default();
     }
     let founders = turn.config().founders.iter().map(|it| Life::unknown(it.id));

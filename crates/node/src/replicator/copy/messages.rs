@@ -61,6 +61,7 @@ impl WorldCopy {
                 self.lifecycle.drop_now();
                 if turn.world == WorldId::DIRECTORY {
                     turn.host.listing = turn.host.process.empty_listing();
+                    turn.host.agreed_listing = turn.host.process.empty_listing();
                 }
             }
             None => {}

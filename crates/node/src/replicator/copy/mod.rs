@@ -85,9 +85,10 @@ impl WorldCopy {
 
     pub(super) fn on_local(&mut self, message: ToReplicator, turn: &mut Turn<'_>) {
         match message {
-            _ if !self.lifecycle.takes_requests() => {}
-            ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
+            // A gateway hears of a new copy a moment before it is made.
             ToReplicator::Sync(ticket) => self.reads.add(ticket),
+            _ if !self.is_held() => {}
+            ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Failover => self.group.transfer(None, turn),
             ToReplicator::Executed(progress) => self.delivery.on_executed(*progress),
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {

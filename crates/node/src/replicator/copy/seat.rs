@@ -6,6 +6,7 @@ use reprise_types::{Moment, NodeId, Position};
 use reprise_world::directory::{Placement, Weight};
 
 use super::WorldCopy;
+use crate::listing::Listing;
 use crate::replicator::peers::Peers;
 use crate::replicator::turn::Turn;
 
@@ -30,6 +31,11 @@ impl WorldCopy {
 
     pub(in crate::replicator) fn configuration(&self) -> &Configuration {
         self.group.configuration()
+    }
+
+    /// For the copy of the directory.
+    pub(in crate::replicator) fn agreed_listing(&self) -> Option<&Listing> {
+        self.delivery.progress().checks.agreed_listing.as_ref()
     }
 
     pub(in crate::replicator) fn primary(&self) -> Option<NodeId> {
