@@ -12,6 +12,7 @@ mod past;
 mod project;
 mod publish;
 mod quota;
+mod recover;
 mod requests;
 mod sql;
 mod subscribe;
@@ -72,6 +73,8 @@ enum Command {
     Quota(quota::Quota),
     /// Make another copy of a world its primary
     Failover(requests::Failover),
+    /// Revive worlds that have stopped because two of their copies were harmed
+    Recover(recover::Recover),
     /// Take a world back to just before an input that no copy can run, and pause it for a publish
     Rewind(backup::Rewind),
     /// Replay a stopped node's data folder, and check it against the hashes in its log
@@ -123,6 +126,7 @@ impl Command {
             Self::Status(status) => status.run(output),
             Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),
+            Self::Recover(recover) => recover.run(output),
             Self::Rewind(rewind) => rewind.run(output),
             Self::Verify(verify) => verify.run(output),
             Self::World(command) => command.run(output),

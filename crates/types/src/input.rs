@@ -7,8 +7,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::membership::Configuration;
 use crate::ration::Ration;
-use crate::roster::Roster;
 use crate::whereabouts::Place;
 use crate::{
     BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence, SessionId,
@@ -57,7 +57,7 @@ pub enum Check {
     /// Found only in old archives.
     Ruling(Ruling),
     /// These are the voters from here on.
-    Roster(Roster),
+    Configuration(Box<Configuration>),
 }
 
 /// A step in a vote to fail an input without running it. Nodes no longer hold such votes, but an old

@@ -1,12 +1,12 @@
 //! A copy's part in dealing with an input that trips a fault in our own code. One that has taken the
 //! process down is not tried again by the same binary, and a copy that has stopped says what to do.
 
+use reprise_replication::Group;
 use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::{Place, Stop};
 use reprise_types::{LogIndex, WorldId};
 
 use super::delivery::Delivery;
-use super::entries::Entries;
 use super::keeper::Keeper;
 use super::turn::Turn;
 use crate::breadcrumbs::quarantines;
@@ -44,12 +44,12 @@ impl Poison {
 }
 
 /// The input that the copy has stopped at, if it has, in the terms that `reprise rewind` goes by.
-pub(super) fn stop(keeper: &Keeper, log: &Entries, turn: &Turn<'_>) -> Option<Stop> {
+pub(super) fn stop(keeper: &Keeper, group: &Group, turn: &Turn<'_>) -> Option<Stop> {
     let (Place { entry, position }, world) = (keeper.stopped_at()?, turn.world);
     Some(Stop {
         world,
         entry,
-        epoch: log.at(entry)?.epoch,
+        epoch: group.log().at(entry)?.epoch,
         position: position?,
         may_have_run: turn
             .host

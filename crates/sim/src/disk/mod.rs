@@ -69,6 +69,12 @@ impl Disk {
         self.device().contents = image.0;
     }
 
+    /// Takes on what another disk holds, and its mark.
+    pub(crate) fn copy_from(&self, other: &Self) {
+        let (mut device, other) = (self.device(), other.device());
+        (device.contents, device.mark) = (other.contents.clone(), other.mark.clone());
+    }
+
     pub(crate) fn cut_power(&self) {
         self.restore(self.back_up());
         self.device().mark = None;
@@ -278,11 +284,6 @@ impl Mark for Disk {
 
     fn store(&self, bytes: &[u8]) -> io::Result<()> {
         self.operate()?.mark = Some(bytes.to_vec());
-        Ok(())
-    }
-
-    fn erase(&self) -> io::Result<()> {
-        self.operate()?.mark = None;
         Ok(())
     }
 }

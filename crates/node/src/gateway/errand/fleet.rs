@@ -3,6 +3,7 @@
 //! Each brings this node's directory up to date, has its change logged if it has one, and answers
 //! with the list as it then stands.
 
+use rand::Rng;
 use reprise_types::input::{Action, Invocation};
 use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId};
 use reprise_world::directory::{self, CopyRow, NodeRow, Placement, WorldRow, calls};
@@ -48,7 +49,7 @@ impl Gateway {
 
     /// The directory has said no. If the world or the node has gone since the request was checked, the
     /// answer is the one that it would have had a moment later.
-    pub(super) fn explain_refusal(&self, errand: &Errand, reason: String) -> Error {
+    pub(super) fn explain_refusal(&mut self, errand: &Errand, reason: String) -> Error {
         let checked_again = match &errand.kind {
             RequestKind::Fleet(request) => self.change_for(request, &errand.name).err(),
             _ => None,
@@ -56,14 +57,19 @@ impl Gateway {
         checked_again.unwrap_or_else(|| ErrorCode::Malformed.because(reason))
     }
 
-    fn change_for(&self, request: &FleetRequest, world: &str) -> Result<Option<Invocation>, Error> {
+    fn change_for(
+        &mut self,
+        request: &FleetRequest,
+        world: &str,
+    ) -> Result<Option<Invocation>, Error> {
+        let nonce = self.random.random();
         let id = || self.listed_world(world).map(|row| row.id);
         Ok(Some(match request {
             FleetRequest::Nodes | FleetRequest::Worlds | FleetRequest::Copies => return Ok(None),
             FleetRequest::Join(newcomer) => calls::join(newcomer),
             FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
             FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
-            FleetRequest::CreateWorld => calls::create_world(world, &self.boots),
+            FleetRequest::CreateWorld => calls::create_world(world, nonce),
             FleetRequest::DeleteWorld => calls::delete_world(id()?),
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,
