@@ -65,7 +65,8 @@ impl Simulation {
                 self.carry_out(node, sender, Effect::Respond(request, Ok(rows)))?
             }
             Effect::Redirect(request, _) if self.administrator.has_sent(request) => {}
-            Effect::Respond(request, _) if self.administrator.has_sent(request) && self.is_unreliable(node, 0) => {}
+            Effect::Respond(request, _)
+                if self.administrator.has_sent(request) && self.is_unreliable(node, 0) => {}
             Effect::Respond(request, answer) if self.administrator.has_sent(request) => {
                 self.administered(request, answer)?
             }

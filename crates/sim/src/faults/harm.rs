@@ -73,7 +73,8 @@ impl Simulation {
         Blow::lasting([node], format!("node {node} stops ({ending:?}) and {harm}"))
     }
 
-    /// Whether every world in which the node has a stake has no other harmed copy.
+    /// Whether every world in which the node has a stake has no other harmed copy. A world may be
+    /// born with one, if a founder's disk was replaced just before and the directory had not heard.
     pub(super) fn may_harm(&self, node: NodeId) -> bool {
         let others = || {
             self.checker
@@ -83,8 +84,9 @@ impl Simulation {
                 .filter(|it| **it != node)
         };
         let is_shared = |world| {
-            self.has_stake(node, world)
-                && others().any(|&it| self.has_stake(it, world) && !self.is_mended(it, world))
+            let is_harmed = |&it: &NodeId| self.has_stake(it, world) && !self.is_mended(it, world);
+            let mut stale = self.checker.ledger.stale_founders(world);
+            self.has_stake(node, world) && (others().any(is_harmed) || stale.any(|it| it != node))
         };
         !self.is_beside_a_gap(node) && !self.checker.worlds().any(|(world, _)| is_shared(world))
     }

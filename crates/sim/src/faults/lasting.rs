@@ -191,6 +191,7 @@ impl Simulation {
         let is_off = matches!(self.storm.lasting, Some(Fault::Stop(_)));
         let mut culprits = worlds.iter().filter_map(|&it| self.culprit(it, &sound));
         if let Some(ailing) = culprits.find(|&it| !is_off && self.storm.is_casualty(it)) {
+            probe::reached("sim: an operator switches off a machine that cannot write or be heard");
             // It is gone for good, and its peers have seen it go, by the time that the operator says so.
             return self.inflict(Fault::Stop(Ending::PowerCut), ailing, NEVER);
         }

@@ -23,6 +23,17 @@ impl Ledger {
             && (is_seated || !known.names(node) && !self.members(world).contains(&node))
     }
 
+    /// The founders of a world whose disks had already been replaced, and that have had no seat since.
+    pub(crate) fn stale_founders(&self, world: WorldId) -> impl Iterator<Item = NodeId> {
+        let founders = self.groups[&world].configurations[0].voters.lives();
+        let is_stale = move |seat: &Life| {
+            *seat != Life::unknown(seat.node)
+                && seat.disk != self.life(seat.node, world).disk
+                && self.configuration(world).lives().any(|it| it == *seat)
+        };
+        founders.filter(is_stale).map(|seat| seat.node)
+    }
+
     /// Whether these machines are enough for a world: a majority of its seated lives, or some life of
     /// every seated name.
     pub(crate) fn is_enough(&self, world: WorldId, machines: &[NodeId]) -> bool {

@@ -95,7 +95,9 @@ impl Simulation {
         let [gone, old, behind] = self.cast(world);
         self.machine(old).backups = vec![self.machine(old).disk.back_up()];
         let imaged = self.checker.ledger.last_entry(old, world);
-        self.until("the image to be old", |it| it.checker.ledger.last_entry(old, world).0 > imaged.0 + 10)?;
+        self.until("the image to be old", |it| {
+            it.checker.ledger.last_entry(old, world).0 > imaged.0 + 10
+        })?;
         self.leave_behind(world, behind, &[gone, old])?;
 
         self.doom(Fault::Stop(Ending::PowerCut), gone);
