@@ -291,11 +291,6 @@ impl LocalCluster {
         }
     }
 
-    /// Where an ended node keeps its mark, if it has one.
-    pub fn mark(&self, node: usize) -> Result<Option<&Path>> {
-        Ok(self.ended(node)?.mark.as_deref())
-    }
-
     /// Takes an ended node's files out of the page cache, so that it must read them from the disk.
     pub fn evict(&self, node: usize) -> Result<()> {
         for entry in fs::read_dir(&self.ended(node)?.data)? {
@@ -340,7 +335,8 @@ impl LocalCluster {
         Ok(fs::write(self.mark(node)?, mark)?)
     }
 
-    fn mark(&self, node: usize) -> Result<&Path> {
+    /// Where an ended node keeps its mark.
+    pub fn mark(&self, node: usize) -> Result<&Path> {
         (self.ended(node)?.mark.as_deref()).context("the node keeps no mark")
     }
 

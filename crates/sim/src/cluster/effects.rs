@@ -195,12 +195,7 @@ impl Simulation {
             Report::Saved {
                 world, position, ..
             } => _ = self.checker.history_mut(world)?.proven.insert(position),
-            Report::Link { ref peer, up: true } => {
-                let peer = self.settings.node_ids().find(|it| it.to_string() == *peer);
-                let name = self.name_of(node);
-                let peer = peer.filter(|&it| !self.has_twin(name) && !self.has_twin(it));
-                peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
-            }
+            Report::Link { ref peer, up: true } => self.hear_of_link(node, peer),
             Report::Ordered { .. } => {
                 self.trace.note(at, &[node], text);
                 self.cue(Cue::Ordered, node);
@@ -218,10 +213,16 @@ impl Simulation {
                 self.think_better_of(self.name_of(node), world)?;
                 self.cue(Cue::Cleared, node);
             }
-
             _ => {}
         }
         self.trace.detail(at, || text);
         Ok(())
+    }
+
+    fn hear_of_link(&mut self, node: NodeId, peer: &str) {
+        let peer = self.settings.node_ids().find(|it| it.to_string() == peer);
+        let name = self.name_of(node);
+        let peer = peer.filter(|&it| !self.has_twin(name) && !self.has_twin(it));
+        peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
     }
 }
