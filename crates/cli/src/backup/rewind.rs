@@ -1,8 +1,9 @@
 //! `reprise rewind`: a world that has stopped at a poison input is replaced by a new one of the same
 //! name, which has the state from just before that input.
 //!
-//! The old world must be deleted to free its name. So the new one is first saved in a file, from
-//! which the same command carries on if it is cut short.
+//! The old world must be deleted to free its name. So the state is first restored as a spare world
+//! under a temporary name, which keeps it on as many machines as before. It is also saved in a file,
+//! from which the same command carries on if it is cut short.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -16,10 +17,10 @@ use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::Restoration;
 use reprise_types::{Position, wire};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value as Json, json};
 
 use super::restore::{STEP_BYTES, send};
-use crate::api::{Request, Target};
+use crate::api::{Refusal, Request, Target};
 use crate::output::{Output, list, plain};
 
 const AMPLE_QUOTA_BYTES: u64 = 1 << 50;
@@ -42,6 +43,8 @@ pub(crate) struct Rewind {
 #[derive(Serialize, Deserialize)]
 struct Saved {
     position: Position,
+    /// The name of the world that holds the same state meanwhile.
+    spare: String,
     /// The old world's, if it had one of its own.
     quota_bytes: Option<u64>,
     /// The nodes that had them.
@@ -71,23 +74,27 @@ impl Rewind {
         let saved = match rewind {
             Some(rewind) => {
                 let saved = output.during("replaying", || self.replay(&rewind, read_copies))?;
+                self.make_spare(&saved, output)?;
                 saved
                     .write(&file)
                     .with_context(|| format!("cannot write {}", file.display()))?;
-                self.delete(&rewind)?;
+                self.delete_stopped(&rewind)
+                    .with_context(|| saved.advice(&file))?;
                 saved
             }
             None => self.take_up(&file)?,
         };
 
         let position = saved.position;
-        let opened = self.create(saved, output).with_context(|| {
-            format!(
-                "the world is kept in {}; run this command again",
-                file.display()
-            )
-        })?;
+        let opened = saved.restore(&self.target, &saved.read_copies, output);
+        let opened = opened.with_context(|| saved.advice(&file))?;
         fs::remove_file(&file)?;
+        if let Err(refusal) = delete(&self.spare(&saved)) {
+            eprintln!(
+                "note: delete the world {}, which is no longer needed: {refusal}",
+                saved.spare
+            );
+        }
 
         let json = json!({"world": world, "position": position, "opened_at": opened});
         output.show(&json, || {
@@ -144,23 +151,43 @@ impl Rewind {
         let usual = world.ration().map(|ration| ration.quota_bytes);
         Ok(Saved {
             position: world.position(),
+            spare: format!("rewind-{}-{}", rewind.stop.world.0, world.position().0),
             quota_bytes: world.room().quota_bytes.filter(|&it| Some(it) != usual),
             read_copies,
             steps: steps.collect(),
         })
     }
 
+    fn spare(&self, saved: &Saved) -> Target {
+        Target {
+            world: saved.spare.clone(),
+            cluster: self.target.cluster.clone(),
+        }
+    }
+
+    /// Its name says which state it has, so one that an earlier run opened will do.
+    fn make_spare(&self, saved: &Saved, output: Output) -> Result<()> {
+        let spare = self.spare(saved);
+        if !is_live(&spare)? {
+            let context = || {
+                format!(
+                    "cannot restore as {}; nothing has been deleted",
+                    spare.world
+                )
+            };
+            saved.restore(&spare, &[], output).with_context(context)?;
+        }
+        Ok(())
+    }
+
     /// A replay may be long, and someone may have installed a fixed binary meanwhile.
-    fn delete(&self, rewind: &reprise_past::Rewind) -> Result<()> {
+    fn delete_stopped(&self, rewind: &reprise_past::Rewind) -> Result<()> {
         let place = |it: &reprise_past::Rewind| (it.stop.world, it.position());
         ensure!(
             self.survey()?.rewind.as_ref().map(place) == Some(place(rewind)),
             "the world is no longer stopped where it was, so it has been left alone"
         );
-        match self.target.send(Request::delete("")) {
-            Err(refusal) if !refusal.is_not_found() => Err(refusal.into()),
-            _ => Ok(()),
-        }
+        Ok(delete(&self.target)?)
     }
 
     /// Reads what an earlier run left, unless there is a live world by now.
@@ -168,46 +195,67 @@ impl Rewind {
         let world = &self.target.world;
         let needless = format!("no copy of `{world}` has stopped at an input");
         ensure!(file.exists(), needless);
-        match self.target.send(Request::get("schema")) {
-            Err(refusal) if refusal.is_not_found() => {
-                Saved::read(file).with_context(|| format!("cannot read {}", file.display()))
-            }
-            Err(refusal) => Err(refusal.into()),
-            Ok(_) => anyhow::bail!(
-                "{needless}, and it is live. An earlier rewind left {}; to go on from that, delete the world first",
-                file.display()
-            ),
-        }
+        ensure!(
+            !is_live(&self.target)?,
+            "{needless}, and it is live. An earlier rewind left {}; to go on from that, delete the world first",
+            file.display()
+        );
+        Saved::read(file).with_context(|| format!("cannot read {}", file.display()))
     }
+}
 
+fn is_live(world: &Target) -> Result<bool, Refusal> {
+    match world.send(Request::get("schema")) {
+        Err(refusal) if refusal.is_not_found() => Ok(false),
+        answer => answer.map(|_| true),
+    }
+}
+
+fn delete(world: &Target) -> Result<(), Refusal> {
+    match world.send(Request::delete("")) {
+        Err(refusal) if refusal.is_not_found() => Ok(()),
+        answer => answer.map(drop),
+    }
+}
+
+fn set_quota(world: &Target, bytes: Option<u64>) -> Result<()> {
+    world.send(match bytes {
+        Some(bytes) => Request::put(format!("quota?bytes={bytes}"), ""),
+        None => Request::delete("quota"),
+    })?;
+    Ok(())
+}
+
+impl Saved {
     /// Returns the position that the new world opens at. Every step may be repeated.
-    fn create(&self, mut saved: Saved, output: Output) -> Result<serde_json::Value> {
-        self.target.send(Request::put("", ""))?;
-        for node in &saved.read_copies {
-            if let Err(refusal) = self.target.send(Request::put(format!("copies/{node}"), "")) {
+    fn restore(&self, new: &Target, read_copies: &[String], output: Output) -> Result<Json> {
+        new.send(Request::put("", ""))?;
+        for node in read_copies {
+            if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
                 eprintln!("note: node {node} gets no read copy: {refusal}");
             }
         }
 
         // A world may be over its quota, and all its rows must come back even so.
-        let open = saved.steps.pop().into_iter();
-        self.set_quota(Some(AMPLE_QUOTA_BYTES))?;
-        let count = saved.steps.len() as u64;
-        send(saved.steps.into_iter(), count, &self.target, output)?;
-        self.set_quota(saved.quota_bytes)?;
-        send(open, 1, &self.target, output)
+        let (open, rest) = self
+            .steps
+            .split_last()
+            .context("the saved state is empty")?;
+        set_quota(new, Some(AMPLE_QUOTA_BYTES))?;
+        send(rest.iter().cloned(), rest.len() as u64, new, output)?;
+        set_quota(new, self.quota_bytes)?;
+        send([open.clone()].into_iter(), 1, new, output)
     }
 
-    fn set_quota(&self, bytes: Option<u64>) -> Result<()> {
-        self.target.send(match bytes {
-            Some(bytes) => Request::put(format!("quota?bytes={bytes}"), ""),
-            None => Request::delete("quota"),
-        })?;
-        Ok(())
+    fn advice(&self, file: &Path) -> String {
+        format!(
+            "the state at position {} is kept in {} and in the world {}; run this command again",
+            self.position,
+            file.display(),
+            self.spare
+        )
     }
-}
 
-impl Saved {
     /// The file appears whole or not at all. It needs no checksum, since the new world checks its hash.
     fn write(&self, path: &Path) -> std::io::Result<()> {
         let draft = path.with_extension("draft");

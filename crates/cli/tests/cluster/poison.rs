@@ -1,9 +1,13 @@
 //! Inputs that trip a fault in the server's own code.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, thread};
 
 use reprise_builder::bundled_module;
-use reprise_harness::Response;
+use reprise_harness::{Cluster, Response};
 use serde_json::{Value as Json, json};
 
 use crate::rig::{NODES, Newcomer, Stage, assert_says, find, output, wait_until};
@@ -87,11 +91,29 @@ impl Poisoning {
 
     /// Runs `reprise rewind` on a node's folder, with a binary that has the fault too.
     fn rewind(&self, node: usize, flags: &[&str]) -> Result<String, String> {
+        output(self.rewind_command(node).args(flags))
+    }
+
+    fn rewind_command(&self, node: usize) -> Command {
         let mut command = self.stage.command();
         command
             .args(["rewind", "--world", WORLD, "--data"])
-            .arg(self.stage.data(node));
-        output(command.args(flags).envs(self.stage.variables(node)))
+            .arg(self.stage.data(node))
+            .envs(self.stage.variables(node));
+        command
+    }
+
+    /// Each world's id, by its name.
+    fn worlds(&self) -> BTreeMap<String, Json> {
+        let list = |node| {
+            self.stage
+                .http(node, "GET", "worlds", &self.stage.token, b"")
+        };
+        let listed = self.stage.insist([1], list).body;
+        let worlds = listed["worlds"].as_array().unwrap().iter();
+        worlds
+            .map(|it| (it["name"].as_str().unwrap().to_owned(), it["id"].clone()))
+            .collect()
     }
 
     fn manage(&self, method: &str, path: &str) {
@@ -143,6 +165,7 @@ fn a_panic_stops_one_world_until_it_is_rewound() {
         poisoning.rewind(1, &[]).unwrap(),
         &format!("at position {last},"),
     );
+    assert_eq!(poisoning.worlds().len(), 2);
     poisoning.assert_paused_with(&["before"]);
     poisoning.stage.settle();
     assert_says(
@@ -267,7 +290,7 @@ fn copies_that_once_ran_further_make_a_rewind_need_accept_loss() {
 #[test]
 fn a_reboot_does_not_make_copies_deny_that_they_ran_further() {
     let poisoning = stopped_by_a_new_binary(|stage, node| {
-        let mark = stage.mark(node).unwrap().unwrap();
+        let mark = stage.mark(node).unwrap();
         fs::remove_file(reprise_server::reach_path(mark)).unwrap();
         stage.erase_mark(node).unwrap();
     });
@@ -295,6 +318,77 @@ fn a_rewind_that_is_cut_short_after_deleting_the_world_is_finished_by_the_same_c
     poisoning.rewind(0, &[]).unwrap();
 
     poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn the_state_outlives_the_machine_that_a_rewind_was_running_on() {
+    let mut poisoning = Poisoning::by("panic");
+    let stopped = poisoning.worlds().remove(WORLD);
+    let mut rewind = poisoning.rewind_command(0).spawn().unwrap();
+    wait_until("the stopped world to be deleted", || {
+        poisoning.worlds().remove(WORLD) != stopped
+    });
+    rewind.kill().unwrap();
+    rewind.wait().unwrap();
+    poisoning.stage.kill(0).unwrap();
+
+    // On a busy machine the command may have finished before it was killed.
+    let stage = &poisoning.stage;
+    wait_until("the world to be back", || {
+        let notes = stage.sql(1, WORLD, "SELECT * FROM note");
+        if notes.is_ok_and(|it| it.status == 200) {
+            return true;
+        }
+        let mut names = poisoning.worlds().into_keys();
+        names
+            .find(|it| it.starts_with("rewind-"))
+            .is_some_and(|spare| {
+                let mut restore = stage.command();
+                restore.env("REPRISE_URL", &stage.urls[1]);
+                restore.args(["restore", "--world", &spare, "--as", WORLD, "--data"]);
+                output(restore.arg(stage.data(1))).is_ok()
+            })
+    });
+    assert_eq!(stage.notes(1), ["before"]);
+}
+
+/// Writes notes through one node until its copy has stopped. Returns those that were acknowledged.
+fn write_until_stopped(cluster: &Cluster, writer: usize, count: &AtomicUsize) -> Vec<String> {
+    let (node, mut acknowledged) = (writer % NODES.len(), Vec::new());
+    for text in (0..).map(|number| format!("{writer}-{number}-{:1000}", "")) {
+        let answer = cluster.call(node, WORLD, "write", &json!({"text": text}), None);
+        if answer.is_ok_and(|it| it.status == 200) {
+            acknowledged.push(text);
+            count.fetch_add(1, Ordering::Relaxed);
+        } else if (cluster.status(node, WORLD)).is_ok_and(|it| it["role"] == "stopped") {
+            break;
+        }
+    }
+    acknowledged
+}
+
+#[test]
+fn a_busy_world_is_rewound_with_every_write_that_was_acknowledged() {
+    let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| "panic".to_owned());
+    let count = Arc::new(AtomicUsize::new(0));
+    let writers = Vec::from_iter((0..24).map(|writer| {
+        let (cluster, count) = ((**stage).clone(), count.clone());
+        thread::spawn(move || write_until_stopped(&cluster, writer, &count))
+    }));
+    // These take several steps to restore.
+    wait_until("many writes", || count.load(Ordering::Relaxed) >= 1000);
+    let poisoning = Poisoning::of(stage, "panic");
+    let acknowledged = Vec::from_iter(writers.into_iter().flat_map(|it| it.join().unwrap()));
+
+    poisoning.rewind(2, &[]).unwrap();
+
+    for node in NODES {
+        let notes = poisoning.stage.notes(node);
+        let distinct = BTreeSet::from_iter(&notes);
+        assert_eq!(distinct.len(), notes.len());
+        assert!(acknowledged.iter().all(|it| distinct.contains(it)));
+        assert!(!distinct.contains(&poisoning.text));
+    }
 }
 
 #[test]
