@@ -64,9 +64,13 @@ stopped copy names the entry and its epoch, and Raft's log matching does the res
 
 **Keeping the name.** Shipped clients know the name, so a new one is no cure. Restoring under another name and
 then swapping would keep three copies throughout, but the archive and the tokens go by name, and nothing else
-ever renames a world. Instead the command saves the state in a file, deletes the world and restores it. Until it
-finishes, that file is the only copy outside the archive. This is the weakest part, and a reason to add renaming
-if anything else comes to want it. Our first version set the old quota before the rows, which would have deleted
+ever renames a world. Our first version saved the state in a file, deleted the world and restored it. Until it
+finished, that file was the only copy outside the archive, so one lost disk could lose acknowledged writes. A review
+would not have that. Now the state is first restored as a spare world, which is deleted last. That needs nothing
+new in the nodes, and costs a second restore and, for a while, twice the memory. The file stays, so that the same command
+can carry on with the quota and the read copies.
+
+We also began by setting the old quota before the rows, which would have deleted
 a world that was over its quota and then failed to restore it. The quota is now set last.
 
 **Knowing that nothing is lost.** A copy that is stopped at an input may have run it before, with another
@@ -83,7 +87,8 @@ then been removed is missed, and `docs/RECOVERY.md` says so.
 runs no reducer until a publish. A refusal in the pause keeps no receipt, or the retry would be refused too.
 
 **Old archives.** One that records a failed input replays to the right state only if the replay fails that input
-too. So the world keeps `condemn` for `past` alone, and the log's `Ruling` and the error code keep their numbers.
+too. We kept that code at first. Then the formats broke anyway, so it went: the archive is now version 2, and an
+older one is restored by the release that wrote it. Only the error code stays, to hold its number.
 
 **What the simulator found.** In 6,000 seeds it rewound 146 worlds without `--accept-loss` and 248 with it. One
 seed failed (1143): a request that raced the world's deletion was refused as `malformed`, and not as

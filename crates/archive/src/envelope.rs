@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::{ArchiveError, Result};
 
 const MAGIC: &[u8; 8] = b"RPRSARCH";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 pub(crate) fn seal(path: &str, body: &[u8]) -> Bytes {
     let mut bytes = MAGIC.to_vec();
@@ -22,6 +22,8 @@ pub(crate) fn open(path: &str, sealed: &Bytes) -> Result<Bytes> {
     let file = path.to_owned();
     if version > VERSION {
         Err(ArchiveError::Newer { file, version })
+    } else if version < VERSION {
+        Err(ArchiveError::Older { file, version })
     } else if home != path {
         Err(ArchiveError::Foreign { file, home })
     } else {

@@ -17,6 +17,12 @@ pub enum ArchiveError {
     /// A file was written by a later release.
     #[error("{file} is in format {version}, which is newer than this program")]
     Newer { file: String, version: u32 },
+    /// A file was written by a release whose formats this one does not read.
+    #[error(
+        "{file} is in format {version}, which this program no longer reads; run `reprise restore` \
+         with the release that wrote it"
+    )]
+    Older { file: String, version: u32 },
     /// Something is missing.
     #[error("the archive is incomplete: {0}")]
     Incomplete(String),

@@ -1,7 +1,7 @@
 //! The archived log: segments of committed entries, which may overlap.
 
 use reprise_disk::Entry;
-use reprise_types::{LogIndex, Position, wire};
+use reprise_types::{LogIndex, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::error::at;
@@ -16,9 +16,6 @@ pub struct Stretch {
     pub after: LogIndex,
     /// In order.
     pub entries: Vec<Entry>,
-    /// The inputs that an operator had fail unrun. Only old segments have any, from when that was
-    /// possible.
-    pub condemned: Vec<Position>,
 }
 
 /// How far the archived log leads from some entry.
@@ -39,7 +36,6 @@ impl Stretch {
         Self {
             after,
             entries: Vec::new(),
-            condemned: Vec::new(),
         }
     }
 

@@ -1,14 +1,14 @@
-//! An archive's files: what version 1 wrote must be read for ever, and nothing else may be trusted.
+//! An archive's files: what version 2 wrote must be read for ever, and nothing else may be trusted.
 
 use std::sync::Arc;
 
 use reprise_archive::{Archive, ArchiveError, Bucket, Life, MemoryBucket, Stretch};
 use reprise_disk::Entry;
-use reprise_types::{Bytes, Epoch, LogIndex, Position};
+use reprise_types::{Bytes, Epoch, LogIndex};
 use xxhash_rust::xxh3::xxh3_128;
 
 const PATH: &str = "ember/0000000000000007/log/00000000000000000002_0";
-const VERSION_1: &[u8] = include_bytes!("segment-v1");
+const VERSION_2: &[u8] = include_bytes!("segment-v2");
 
 fn archive(bucket: &Arc<MemoryBucket>) -> Archive {
     Archive::new(bucket.clone(), "ember", Life(7))
@@ -22,7 +22,6 @@ fn stretch(after: u64, last: u64) -> Stretch {
     Stretch {
         after: LogIndex(after),
         entries: (after + 1..=last).map(entry).collect(),
-        condemned: vec![Position(9)],
     }
 }
 
@@ -34,29 +33,36 @@ fn read_alone(file: &[u8]) -> Result<Stretch, ArchiveError> {
 
 /// The file with one byte changed, and a checksum to match.
 fn forged(place: usize, byte: u8) -> Vec<u8> {
-    let mut covered = VERSION_1[..VERSION_1.len() - 16].to_vec();
+    let mut covered = VERSION_2[..VERSION_2.len() - 16].to_vec();
     covered[place] = byte;
     covered.extend(xxh3_128(&covered).to_be_bytes());
     covered
 }
 
 #[test]
-fn a_segment_of_version_1_is_read() {
-    let found = read_alone(VERSION_1).unwrap();
+fn a_segment_of_version_2_is_read() {
+    let found = read_alone(VERSION_2).unwrap();
 
     assert_eq!(found.entries, stretch(0, 2).entries);
-    assert_eq!(found.condemned, [Position(9)]);
+}
+
+#[test]
+fn a_segment_of_version_1_is_refused_with_advice() {
+    let error = read_alone(include_bytes!("segment-v1")).unwrap_err();
+
+    assert!(matches!(error, ArchiveError::Older { version: 1, .. }));
+    assert!(error.to_string().contains("the release that wrote it"));
 }
 
 #[test]
 fn every_flipped_bit_and_every_truncation_is_damage_and_names_the_file() {
     let flip = |bit: usize| {
-        let mut file = VERSION_1.to_vec();
+        let mut file = VERSION_2.to_vec();
         file[bit / 8] ^= 1 << (bit % 8);
         file
     };
-    let cuts = (0..VERSION_1.len()).map(|length| VERSION_1[..length].to_vec());
-    for file in (0..VERSION_1.len() * 8).map(flip).chain(cuts) {
+    let cuts = (0..VERSION_2.len()).map(|length| VERSION_2[..length].to_vec());
+    for file in (0..VERSION_2.len() * 8).map(flip).chain(cuts) {
         let error = read_alone(&file).unwrap_err().to_string();
         assert!(error.starts_with(&format!("{PATH} is damaged")), "{error}");
     }
@@ -64,10 +70,10 @@ fn every_flipped_bit_and_every_truncation_is_damage_and_names_the_file() {
 
 #[test]
 fn a_later_version_is_told_from_damage_and_no_forgery_causes_a_panic() {
-    let later = read_alone(&forged(8, 2));
-    assert!(matches!(later, Err(ArchiveError::Newer { version: 2, .. })));
+    let later = read_alone(&forged(8, 3));
+    assert!(matches!(later, Err(ArchiveError::Newer { version: 3, .. })));
 
-    for place in 0..VERSION_1.len() - 16 {
+    for place in 0..VERSION_2.len() - 16 {
         (0..=u8::MAX).for_each(|byte| drop(read_alone(&forged(place, byte))));
     }
 }

@@ -109,9 +109,6 @@ impl<'a> Playhead<'a> {
             let Some(stretch) = self.stretches.next().transpose()? else {
                 return Ok(false);
             };
-            for position in stretch.condemned {
-                self.world.condemn(position);
-            }
             self.entries = stretch.entries.into();
         };
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Result, ensure};
-use reprise_types::input::{Check, Ruling};
+use reprise_types::input::Check;
 use reprise_types::{LogIndex, NodeId, Position};
 use reprise_world::{Hashes, World};
 
@@ -46,12 +46,6 @@ impl Witness {
                 {
                     round.logged.insert(it.node, Hashes { state, receipts });
                 }
-            }
-            // Copies that ran a condemned input before they heard the verdict may attest these.
-            Check::Ruling(Ruling::Motion { place, .. })
-                if place.position.is_some_and(|it| world.has_condemned(it)) =>
-            {
-                self.rounds.retain(|round| round.index < place.entry);
             }
             _ => {}
         }

@@ -87,7 +87,7 @@ error_codes! {
     Unknown = "unknown", 504;
     /// The HTTP API has no such method and path.
     UnknownPath = "unknown_path", 404;
-    /// No node gives this any more. It keeps its number, which the receipts in old archives use.
+    /// Never sent. It holds its place, since shipped clients know the later codes by number.
     Condemned = "condemned", 422;
     /// No node of that name has joined.
     UnknownNode = "unknown_node", 404;

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Configuration;
 use crate::ration::Ration;
-use crate::whereabouts::Place;
 use crate::{
     BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence, SessionId,
     TableId, Timestamp, wire,
@@ -54,37 +53,8 @@ pub enum Check {
     Round,
     /// One copy says what they were.
     Attest(Attestation),
-    /// Found only in old archives.
-    Ruling(Ruling),
     /// These are the voters from here on.
     Configuration(Box<Configuration>),
-}
-
-/// A step in a vote to fail an input without running it. Nodes no longer hold such votes, but an old
-/// archive that records one must stay readable.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ruling {
-    /// The operator asks for it.
-    Motion {
-        /// Which input.
-        place: Place,
-        /// The voters. All must consent.
-        copies: Vec<NodeId>,
-    },
-    /// A copy is stopped at that input, and has never got past it.
-    Consent {
-        /// The entry that holds the motion.
-        motion: LogIndex,
-        /// Whose copy.
-        node: NodeId,
-    },
-    /// A copy knows that the input has been executed.
-    Objection {
-        /// The entry that holds the motion.
-        motion: LogIndex,
-        /// Whose copy.
-        node: NodeId,
-    },
 }
 
 /// A copy's hashes at a round.

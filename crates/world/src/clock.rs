@@ -16,8 +16,6 @@ pub(crate) struct Clock {
     pub(crate) revision: Revision,
     /// Whether no transaction has run at `position` yet.
     is_vacant: bool,
-    /// Where nothing is to run, by an operator's decision.
-    pub(crate) condemned: Vec<Position>,
     /// Where a replay is to stop, even in the middle of a tick.
     pub(crate) halt: Option<Position>,
 }
@@ -63,10 +61,6 @@ impl Clock {
     pub(crate) fn leap(&mut self) {
         let landing = self.time.0.clamp(0, MAX_LEAP_POSITION);
         self.position = self.position.max(Position(landing.unsigned_abs()));
-    }
-
-    pub(crate) fn is_condemned(&self) -> bool {
-        self.condemned.contains(&self.position)
     }
 
     /// When receipts whose lifetime starts now may be dropped.

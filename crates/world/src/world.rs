@@ -74,17 +74,6 @@ impl World {
         Ok(())
     }
 
-    /// Makes whatever comes to `position` fail without running, as an operator once could. Only the
-    /// replay of an old archive calls this, to arrive at the state that the world really had.
-    pub fn condemn(&mut self, position: Position) {
-        self.clock.condemned.push(position);
-    }
-
-    /// Whether [`World::condemn`] has been called for this position.
-    pub fn has_condemned(&self, position: Position) -> bool {
-        self.clock.condemned.contains(&position)
-    }
-
     /// How far the world has come.
     pub fn position(&self) -> Position {
         self.clock.position

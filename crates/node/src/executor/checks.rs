@@ -113,7 +113,6 @@ impl Checks {
         match check {
             Check::Round => self.open_round(index, world),
             Check::Attest(attestation) => self.hear(attestation, world)?,
-            Check::Ruling(_) => {}
             Check::Configuration(configuration) => self.jury.configuration = *configuration,
         }
         Ok(())

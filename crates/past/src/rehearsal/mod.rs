@@ -8,8 +8,8 @@ mod report;
 
 use anyhow::{Result, anyhow, bail};
 use reprise_sandbox::LoadError;
+use reprise_types::Bytes;
 use reprise_types::input::{Action, Input};
-use reprise_types::{Bytes, Position};
 use reprise_world::World;
 
 use self::pairing::Pairing;
@@ -39,7 +39,7 @@ impl Past {
             .extend(understudy.is_ok().then_some(playhead.world.position()));
         while let Some(step) = playhead.step(span.to)? {
             let has_strayed = match &mut understudy {
-                Ok(it) if !step.published => it.follow(&step, &playhead.world, &mut report)?,
+                Ok(it) if !step.published => it.follow(&step, &mut report)?,
                 _ => false,
             };
             if step.published || has_strayed && isolates {
@@ -79,16 +79,14 @@ impl Past {
 }
 
 impl Understudy {
-    /// `recorded` has just taken the step. Returns whether it went differently here.
-    fn follow(&mut self, step: &Step, recorded: &World, report: &mut Rehearsal) -> Result<bool> {
+    /// The recorded world has just taken the step. Returns whether it went differently here.
+    fn follow(&mut self, step: &Step, report: &mut Rehearsal) -> Result<bool> {
         // It would begin an upgrade away from the candidate.
         if let [Input::Keyed(keyed)] = &step.batch.inputs[..]
             && matches!(keyed.action, Action::Publish { .. })
         {
             return Ok(false);
         }
-        let positions = (step.start.0 + 1..=recorded.position().0).map(Position);
-        (positions.filter(|it| recorded.has_condemned(*it))).for_each(|it| self.world.condemn(it));
         self.world.realign(step.start);
         let (mut rehearsed, _) = deed::perform(&mut self.world, &step.batch)?;
 

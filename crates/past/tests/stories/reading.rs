@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use reprise_past::{Filter, Point, Span};
-use reprise_types::input::{Attestation, Check, Input, Ruling};
-use reprise_types::whereabouts::Place;
+use reprise_types::input::{Attestation, Check, Input};
 use reprise_types::{Digest, Identity, NodeId, Position, json};
 use serde_json::{Value as Json, json};
 
@@ -132,25 +131,4 @@ fn history_is_filtered_by_row_outcome_and_time_and_a_misspelling_is_an_error() {
         complaint,
         "there is no column `di`; try one of: id, balance"
     );
-}
-
-#[test]
-fn an_old_archive_in_which_an_input_was_failed_replays_as_the_world_ran() {
-    let mut studio = Studio::bank(2);
-    let failed = Position(studio.world.position().0 + 1);
-    studio.world.condemn(failed);
-    studio.transfer(0, 1, 10);
-    let place = Place {
-        entry: studio.last,
-        position: Some(failed),
-    };
-    let motion = Ruling::Motion {
-        place,
-        copies: Vec::new(),
-    };
-    studio.log(|it| it.checks.push(Check::Ruling(motion)));
-    studio.transfer(0, 1, 5);
-
-    let accounts = rows(&studio, Point::End, "SELECT balance FROM account");
-    assert_eq!(accounts[0]["balance"], 95);
 }

@@ -68,9 +68,6 @@ impl Studio {
         let stretch = Stretch {
             after: self.last,
             entries: vec![Entry { epoch, data }],
-            condemned: Vec::from_iter(
-                Some(self.world.position()).filter(|it| self.world.has_condemned(*it)),
-            ),
         };
         self.archive().append(&stretch).unwrap();
         self.last = stretch.last();

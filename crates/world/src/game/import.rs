@@ -8,16 +8,13 @@ use reprise_types::{
     Answer, Bytes, Error, ErrorCode, IndexId, Outcome, Table, TableId, TableKind, row,
 };
 
-use super::{Game, Rules, condemned, never_runs, unpublished};
+use super::{Game, Rules, never_runs, unpublished};
 use crate::Output;
 use crate::clock::Clock;
 use crate::limits::MAX_REPLACED_ROWS;
 
 impl Game {
     pub(crate) fn import(&mut self, import: &Import, clock: &Clock, out: &mut Output) -> Answer {
-        if clock.is_condemned() {
-            return condemned();
-        }
         if !matches!(self.rules, Rules::Module(_)) {
             return never_runs(unpublished());
         }

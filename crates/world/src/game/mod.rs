@@ -35,8 +35,6 @@ use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
 use crate::tabs::Tabs;
 use crate::{Cost, Footprint, Output, Run, Transaction, directory};
 
-const CONDEMNED: &str = "it tripped a fault in the server, and an operator had it fail unrun";
-
 pub(crate) struct Game {
     runtime: Arc<Runtime>,
     store: Store,
@@ -178,9 +176,6 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
-        if clock.is_condemned() {
-            return Ok(condemned());
-        }
         let reducer = match self.resolve(invocation, caller) {
             Ok(reducer) => reducer,
             Err(error) => return Ok(never_runs(error)),
@@ -235,10 +230,6 @@ impl Game {
     ) -> Result<Finished, HostFault> {
         clock.begin_transaction();
         let finished = match &mut self.rules {
-            _ if clock.is_condemned() => without_work(Err(Failure {
-                kind: FailureKind::Trap,
-                message: CONDEMNED.to_owned(),
-            })),
             Rules::Module(live) => {
                 #[cfg(debug_assertions)]
                 let altered = sabotage::strike(arguments);
@@ -338,10 +329,6 @@ impl Game {
 
 fn unpublished() -> Error {
     ErrorCode::UnknownWorld.because("nothing has been published to this world")
-}
-
-fn condemned() -> Answer {
-    Answer::NeverRuns(ErrorCode::Condemned.because(CONDEMNED))
 }
 
 /// A refusal that is short enough to keep, though it may quote a type of any size.

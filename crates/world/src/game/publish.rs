@@ -11,7 +11,7 @@ use reprise_types::{
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::restoring::load_closed;
-use super::{Candidate, FrozenRules, Game, Live, Rules, Terms, condemned, never_runs};
+use super::{Candidate, FrozenRules, Game, Live, Rules, Terms, never_runs};
 use crate::clock::Clock;
 use crate::limits::MAX_CEILING_US;
 use crate::{Output, directory};
@@ -26,9 +26,6 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
-        if clock.is_condemned() {
-            return Ok(condemned());
-        }
         let terms = Terms {
             metering,
             ceiling_us: ceiling_us.unwrap_or(self.ceiling_us()),

@@ -7,7 +7,7 @@ use reprise_sandbox::Finished;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Answer, Bytes, Failure, FailureKind, Outcome, ReducerId, Trigger};
 
-use super::{Game, condemned};
+use super::Game;
 use crate::clock::Clock;
 use crate::limits::QUOTA_LEEWAY_DIVISOR;
 
@@ -29,9 +29,6 @@ impl Game {
     }
 
     pub(crate) fn set_quota(&mut self, bytes: Option<u64>, clock: &Clock) -> Answer {
-        if clock.is_condemned() {
-            return condemned();
-        }
         self.tabs.set_quota(bytes);
         let (position, result) = (clock.position, Ok(Bytes::new()));
         Answer::Ran(Outcome { position, result })

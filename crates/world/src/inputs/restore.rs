@@ -41,9 +41,6 @@ impl World {
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
         let refuse = |code: ErrorCode, problem: &str| Ok(Answer::NeverRuns(code.because(problem)));
-        if self.clock.is_condemned() {
-            return refuse(ErrorCode::Condemned, "an operator had it fail unrun");
-        }
         if self.is_published() && !probe::planted("restore-over-live-world") {
             let problem =
                 "that world is live, and a restore never overwrites one; choose a new name";

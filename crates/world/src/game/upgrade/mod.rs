@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::conversion::Conversion;
-use super::{CONDEMNED, Game, Rules, Terms};
+use super::{Game, Rules, Terms};
 use crate::Output;
 use crate::clock::Clock;
 use crate::limits::{MAX_REFUSAL_BYTES, MAX_SLICE_US};
@@ -221,9 +221,6 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Stage, LoadError> {
-        if clock.is_condemned() {
-            return Err(CONDEMNED.to_owned().into());
-        }
         let conversion = match &mut pending.conversion {
             Some(conversion) => conversion,
             none => none.insert(pending.candidate.convert(&self.runtime, self.tables())?),
