@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
 use crate::api::{Cluster, Request, path_step};
@@ -37,7 +37,8 @@ impl Recover {
         let request = Request::post(world.unwrap_or_default() + "accept-loss", "").repeatable();
         let (mut revived, mut news_at) = (BTreeSet::new(), Instant::now());
         while news_at.elapsed() < WATCH {
-            for world in tell_every_node(&self.cluster, &request, "")?.worlds {
+            let first = self.cluster.send(&request)?;
+            for world in tell_the_rest(&first, &self.cluster, &request, "").worlds {
                 if revived.insert(world) {
                     news_at = Instant::now();
                 }
@@ -55,8 +56,14 @@ impl Recover {
 }
 
 pub(crate) fn declare_lost(name: &str, cluster: &Cluster, output: Output) -> Result<()> {
-    let request = Request::put(format!("nodes/{name}/lost"), "");
-    let Told { worlds, silent } = tell_every_node(cluster, &request, name)?;
+    let path = format!("nodes/{name}/lost");
+    let first = cluster.send(&Request::put(&path, ""))?;
+    let lost = list(&first["nodes"]).iter().find(|it| it["name"] == name);
+    let request = Request::put(
+        format!("{path}?id={}", lost.context("it is not listed")?["id"]),
+        "",
+    );
+    let Told { worlds, silent } = tell_the_rest(&first, cluster, &request, name);
     let answer = json!({"lost": name, "worlds": worlds, "not_told": silent});
     output.show(&answer, || {
         let mut text = format!("{name} is lost; it had a seat in {} worlds", worlds.len());
@@ -78,9 +85,9 @@ struct Told {
     silent: BTreeSet<String>,
 }
 
-fn tell_every_node(cluster: &Cluster, request: &Request, except: &str) -> Result<Told> {
+/// `first` is the answer of the first node to be told, which names the others.
+fn tell_the_rest(first: &Value, cluster: &Cluster, request: &Request, except: &str) -> Told {
     let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
-    let first = cluster.send(request)?;
     let nodes = list(&first["nodes"])
         .iter()
         .filter(|node| node["name"] != except);
@@ -99,7 +106,7 @@ fn tell_every_node(cluster: &Cluster, request: &Request, except: &str) -> Result
             Err(_) => told.silent.extend([text(&node["name"])]),
         }
     }
-    Ok(told)
+    told
 }
 
 fn joined(names: &BTreeSet<String>) -> String {

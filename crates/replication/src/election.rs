@@ -101,7 +101,7 @@ impl Group {
         }
         let mut nodes = Vec::from_iter(self.primary());
         if nodes.is_empty() {
-            nodes.extend(self.configuration.nodes().chain(host.likely_voters()));
+            nodes.extend(self.copies().chain(host.likely_voters()));
             nodes.sort_unstable();
             nodes.dedup();
         }
@@ -134,7 +134,7 @@ impl Group {
             self.disbelieve();
         }
         let is_followed = hello.primary == Some(self.life.node);
-        self.learn_from(from, hello);
+        self.learn_from(from, hello, host);
         if self.is_primary() || is_followed {
             self.introduce_to(from.node, host);
         }

@@ -284,6 +284,12 @@ impl Group {
         let holds_all = self.is_primary() && !self.has_flushed_hard_state(host);
         let mut held = Vec::new();
         for message in (ready.take_messages().into_iter()).chain(ready.take_persisted_messages()) {
+            // The disk has never held a vote that was cast in an epoch which has already passed.
+            if message.msg_type == MessageType::MsgRequestVoteResponse
+                && message.term < self.epoch().0
+            {
+                continue;
+            }
             match holds_all || speaks_for_disk(&message) {
                 true => held.push(message),
                 false => self.send_raft(message, host),

@@ -131,7 +131,13 @@ impl Group {
     /// and every newcomer has caught up. Returns whether it has begun.
     pub fn change_voters(&mut self, nodes: &[NodeId], order: u64, host: &impl Host) -> bool {
         let seats = self.next_seats(nodes.iter().copied(), host);
-        let seats = seats.filter(|_| self.settled_configuration().is_some());
+        let seats = seats.filter(|seats| {
+            // The joint entry is committed by the old seats alone, and nothing after it is.
+            let present = seats
+                .lives()
+                .filter(|&it| host.is_up(it.node) && self.life_of(it.node) == Some(it));
+            self.settled_configuration().is_some() && present.count() >= seats.majority()
+        });
         seats.is_some_and(|seats| self.propose_change(seats, self.configuration.voters, order))
     }
 

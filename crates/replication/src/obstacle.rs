@@ -44,21 +44,41 @@ impl Group {
             .lives()
             .filter(is_absent)
             .map(|seat| seat.node);
-        let has_quorum = self.is_quorum(host, |node| self.life_of(node).filter(|_| can_vote(node)));
+        // A node may be up and have no copy, so only those that have spoken are counted.
+        let has_spoken = |node| node == self.life.node || self.hello_from(node).is_some();
+        let voter = |node| {
+            self.life_of(node)
+                .filter(|_| can_vote(node) && has_spoken(node))
+        };
+        let has_quorum = self.is_quorum(host, voter);
+        let may_have_primary = |node| match self.hello_from(node) {
+            _ if node == self.life.node || !can_vote(node) => false,
+            hello => hello.is_none_or(|it| it.primary.is_some()),
+        };
         match absent.next() {
+            _ if has_quorum && self.log().reaches(self.floor()) => None,
+            _ if host.likely_voters().into_iter().any(may_have_primary) => None,
             Some(_) if has_quorum => None,
             Some(node) if absent.all(|it| it == node) => Some(Obstacle::Absent(node)),
             Some(_) => Some(Obstacle::Unreachable),
-            None if has_quorum && self.log().reaches(self.floor()) => None,
-            None => self
-                .are_all_leaderless(host)
-                .then_some(Obstacle::Incomplete),
+            None => self.is_last_hope(host).then_some(Obstacle::Incomplete),
         }
     }
 
-    fn are_all_leaderless(&self, host: &impl Host) -> bool {
-        let mut others =
-            (self.configuration.nodes()).filter(|&it| it != self.life.node && host.is_up(it));
-        others.all(|node| self.hello_from(node).is_some_and(|it| it.primary.is_none()))
+    /// Whether no voter, by this log or by the directory, can have a primary or a better log.
+    fn is_last_hope(&self, host: &impl Host) -> bool {
+        let likely = host.likely_voters();
+        let is_ruled_out = |node| match self.hello_from(node).filter(|_| host.is_up(node)) {
+            Some(hello) => hello.primary.is_none(),
+            None => {
+                node == self.life.node
+                    || !likely.contains(&node)
+                    || host.declared_lost().contains(&node)
+            }
+        };
+        self.configuration
+            .nodes()
+            .chain(likely.iter().copied())
+            .all(is_ruled_out)
     }
 }

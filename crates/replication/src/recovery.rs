@@ -80,13 +80,20 @@ impl Group {
                 (self.hello_from(life.node)).is_some_and(|it| it.declared_lost.contains(&lost))
             }
         };
+        // Nor does a world that has accepted a loss wait for a node that it has since moved from.
+        let voters = self.accepts_loss().then(|| host.likely_voters());
+        let has_left = |seat: &Life| {
+            let is_known = seat.node != self.life.node && *seat != Life::unknown(seat.node);
+            is_known && voters.as_ref().is_some_and(|it| !it.contains(&seat.node))
+        };
         let is_lost = |seat: &Life| {
             let present = |other: Life| self.life_of(other.node).filter(|&it| it != other);
             let others = self.configuration.lives().filter(|it| it.node != seat.node);
-            host.lost_disks().contains(&seat.disk)
-                && others
-                    .filter_map(present)
-                    .all(|it| has_heard(it, seat.node))
+            has_left(seat)
+                || host.lost_disks().contains(&seat.disk)
+                    && others
+                        .filter_map(present)
+                        .all(|it| has_heard(it, seat.node))
         };
         self.configuration
             .lives()
@@ -188,11 +195,11 @@ impl Group {
         }
     }
 
-    pub(crate) fn learn_from(&mut self, from: Life, hello: Hello) {
+    pub(crate) fn learn_from(&mut self, from: Life, hello: Hello, host: &impl Host) {
         if let Some(epoch) = hello.accepts_loss
             && era(epoch) > era(self.epoch())
             && self.primary().is_none()
-            && self.configuration.names(self.life.node)
+            && self.may_be_voter(host)
         {
             self.enter_era(era(epoch));
         }
@@ -219,11 +226,16 @@ impl Group {
     pub fn accept_loss(&mut self, host: &impl Host) -> bool {
         let is_needed = self.obstacle(host) == Some(Obstacle::Incomplete)
             && !self.accepts_loss()
-            && self.configuration.names(self.life.node);
+            && self.may_be_voter(host);
         if is_needed {
             self.enter_era(era(self.epoch()) + 1);
         }
         is_needed
+    }
+
+    /// Any other copy is not asked for its vote, and so may have entries that the next primary lacks.
+    fn may_be_voter(&self, host: &impl Host) -> bool {
+        self.configuration.names(self.life.node) || host.likely_voters().contains(&self.life.node)
     }
 
     fn enter_era(&mut self, era: u64) {

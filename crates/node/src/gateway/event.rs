@@ -8,7 +8,8 @@ use reprise_types::input::Restoration;
 use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::upgrade::Standing;
 use reprise_types::{
-    Bytes, Error, Identity, LogLine, Moment, Position, RequestId, SessionId, Timestamp, WorldId,
+    Bytes, Error, Identity, LogLine, Moment, NodeId, Position, RequestId, SessionId, Timestamp,
+    WorldId,
 };
 use reprise_world::directory::{Grant, Newcomer};
 use reprise_world::{Bar, Hashes, Notice, Room};
@@ -123,12 +124,12 @@ pub enum RequestKind {
 }
 
 /// What the owner can tell one node about a loss, even while the directory is down. The answer is
-/// `{"worlds", "nodes": [{"name", "url"}]}`: the worlds that it concerns there, and whom else to tell.
+/// `{"worlds", "nodes": [{"id", "name", "url"}]}`: the worlds that it concerns there, and whom else to tell.
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
 pub enum RecoveryRequest {
-    /// The machine with this name is gone for good.
-    Lost { name: String },
+    /// The machine with this name is gone for good. Its id is for a node that has not heard of it.
+    Lost { name: String, id: Option<NodeId> },
     /// The request's world, or every one if it names none, is to go on without the writes that it may lack.
     AcceptLoss,
 }

@@ -72,6 +72,13 @@ impl Lifecycle {
         }
     }
 
+    /// Removes whatever files a copy that is not held may have left.
+    pub(super) fn sweep(&mut self, now: Moment) {
+        if self.is_vacant() && !self.is_wanted {
+            self.step = Step::Settling(now);
+        }
+    }
+
     /// Whether the copy has a part in its world.
     pub(super) fn is_following(&self) -> bool {
         matches!(self.step, Step::Held | Step::Leaving(_))

@@ -135,9 +135,15 @@ impl Replicator {
         for world in worlds {
             if !self.copies.contains_key(&world) {
                 reached("node: snapshots have outlived their log");
-                let lifecycle = Lifecycle::new(false, now.steady);
-                self.add_copy(world, WorldLog::default(), lifecycle, now, effects);
+                self.add_copy(
+                    world,
+                    WorldLog::default(),
+                    Lifecycle::vacant(),
+                    now,
+                    effects,
+                );
             }
+            self.with_copy(world, now, effects, WorldCopy::sweep);
         }
     }
 

@@ -19,6 +19,8 @@ const LONG_ENOUGH: u32 = 3000;
 pub(crate) struct Cluster {
     machines: BTreeMap<char, Machine>,
     founding: Configuration,
+    /// The voters, as the directory has them.
+    listed: String,
     /// Those in one string can talk. Any other machine is off.
     sides: Vec<String>,
     /// Pairs whose messages are lost, from the first to the second, though their link is up.
@@ -42,7 +44,10 @@ pub(crate) fn node(name: char) -> NodeId {
 impl Cluster {
     /// With `a` as the primary.
     pub(crate) fn founded_by(names: &str) -> Self {
-        let mut cluster = Self::default();
+        let mut cluster = Self {
+            listed: names.to_owned(),
+            ..Self::default()
+        };
         let lives: Vec<_> = names.chars().map(|name| cluster.new_life(name)).collect();
         cluster.founding = Configuration::founding(lives.clone());
         for (name, life) in names.chars().zip(lives) {
@@ -178,6 +183,7 @@ impl Cluster {
         let stalled = peers.iter().filter(|&&it| self[it].node.is_stalled);
         self[name].node.stalled_peers = stalled.map(|&it| node(it)).collect();
         self[name].node.peers = peers.into_iter().map(node).collect();
+        self[name].node.likely_voters = self.listed.chars().map(node).collect();
         self[name].node.now = self.now;
     }
 
@@ -266,6 +272,7 @@ impl Cluster {
         assert!(self.begin_change(names));
         self.run();
         self.assert_seated(names);
+        self.listed = names.to_owned();
     }
 
     /// Checks that the present lives of these machines are the voters, and know it.

@@ -84,3 +84,27 @@ fn two_empty_disks_stop_the_world_until_the_loss_is_accepted() {
     cluster.connect("abc");
     assert_eq!(cluster.primary(), None);
 }
+
+#[test]
+fn a_survivor_from_before_a_move_does_not_wait_for_the_leaver() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abd");
+    cluster.connect("abcd");
+    cluster.commit("ore");
+    cluster.connect("abd");
+    cluster.change("adc");
+    "ad".chars().for_each(|name| cluster.wipe(name));
+
+    // Node b is up, and has dropped its copy.
+    cluster.restart('b');
+    cluster
+        .lossy
+        .extend("acd".chars().flat_map(|it| [('b', it), (it, 'b')]));
+    cluster.connect("abcd");
+    assert_eq!(cluster.obstacle('c'), Some(Obstacle::Incomplete));
+    cluster.give_up_history_beyond('c');
+    assert!(accept_loss(&mut cluster, 'c'));
+    cluster.run();
+    assert!(cluster['c'].group.is_primary() && cluster.has_committed('a', "ore"));
+}

@@ -31,6 +31,7 @@ pub(crate) struct Node {
     pub disk: WorldLog,
     pub is_stalled: bool,
     pub peers: Vec<NodeId>,
+    pub likely_voters: Vec<NodeId>,
     pub stalled_peers: Vec<NodeId>,
     pub outbox: Vec<(NodeId, Message)>,
     pub lost_disks: Vec<DiskId>,
@@ -135,7 +136,7 @@ impl Host for Node {
     }
 
     fn likely_voters(&self) -> Vec<NodeId> {
-        self.peers.clone()
+        self.likely_voters.clone()
     }
 
     fn lost_disks(&self) -> &[DiskId] {

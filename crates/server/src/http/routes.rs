@@ -9,7 +9,7 @@ use reprise_node::{
 };
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, Position, wire};
+use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, wire};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -62,6 +62,7 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
         }
         ("PUT", &["nodes", node, "lost"]) => RequestKind::Recover(RecoveryRequest::Lost {
             name: node.to_owned(),
+            id: parameter(http, "id")?.map(NodeId),
         }),
         ("POST", ["accept-loss"]) => RequestKind::Recover(RecoveryRequest::AcceptLoss),
         ("GET", ["worlds"]) => RequestKind::Fleet(FleetRequest::Worlds),

@@ -230,7 +230,13 @@ impl Simulation {
         let text = format!("an operator says that node {node} is lost");
         self.trace.note(self.agenda.now(), &[node], text);
         let name = node.to_string();
-        self.tell_every_node(|| RecoveryRequest::Lost { name: name.clone() }, "");
+        self.tell_every_node(
+            || RecoveryRequest::Lost {
+                name: name.clone(),
+                id: Some(node),
+            },
+            "",
+        );
     }
 
     /// As `reprise node lost` and `reprise recover` do.

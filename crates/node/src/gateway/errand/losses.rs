@@ -21,14 +21,11 @@ impl Gateway {
         request: &RecoveryRequest,
     ) -> Stepped {
         let loss = match request {
-            RecoveryRequest::Lost { name } => {
+            RecoveryRequest::Lost { name, id } => {
                 let unknown = || format!("no node named `{name:.64}` has joined");
                 let member = self.members().find(|member| member.name == *name);
-                Loss::Node(
-                    member
-                        .ok_or_else(|| ErrorCode::UnknownNode.because(unknown()))?
-                        .id,
-                )
+                let node = member.map(|member| member.id).or(*id);
+                Loss::Node(node.ok_or_else(|| ErrorCode::UnknownNode.because(unknown()))?)
             }
             RecoveryRequest::AcceptLoss if errand.name.is_empty() => Loss::Accepted(None),
             RecoveryRequest::AcceptLoss => {
@@ -49,7 +46,7 @@ impl Gateway {
         };
         let nodes = self
             .members()
-            .map(|it| json!({"name": it.name, "url": it.url}));
+            .map(|it| json!({"id": it.id, "name": it.name, "url": it.url}));
         json!({"worlds": worlds.iter().map(name).collect::<Json>(), "nodes": nodes.collect::<Json>()})
     }
 

@@ -29,6 +29,10 @@ impl WorldCopy {
         self.lifecycle.want(false) || was_held
     }
 
+    pub(in crate::replicator) fn sweep(&mut self, turn: &mut Turn<'_>) {
+        self.lifecycle.sweep(turn.now());
+    }
+
     pub(in crate::replicator) fn configuration(&self) -> &Configuration {
         self.group.configuration()
     }
