@@ -208,6 +208,10 @@ impl Group {
         let is_news = !is_lacking(self.floor()) || hello.commit > self.floor();
         if is_lacking(hello.commit) && is_news && era(hello.commit.epoch) == era(self.epoch()) {
             self.recovery.floor = hello.commit;
+            // The same hello may complete a quorum for a log that it has just shown to be stale.
+            if self.raft.raft.state != StateRole::Follower {
+                self.disbelieve();
+            }
         }
         self.recovery.hellos.insert(from.node, (from, hello));
     }
