@@ -1,0 +1,105 @@
+//! Standing, voting and winning.
+
+use reprise_replication::rules;
+
+use crate::flaw::Flaw;
+use crate::log::Log;
+use crate::names::Host;
+use crate::network::Message;
+use crate::quorum::Prefer;
+use crate::state::{Role, State, Variant};
+
+impl State {
+    fn may_stand(&self, host: Host) -> bool {
+        let (life, copy) = (self[host].life.life(), self.copy(host));
+        let (configuration, committed) = (self.configuration(host), copy.committed().configuration());
+        let (has_seat, has_applied) = match self.setup.variant {
+            Variant::A => (configuration.names(life.node), committed.at == configuration.at),
+            // A leaver may have the only log that can win.
+            Variant::B => (configuration.names(life.node) || committed.at != configuration.at, true),
+        };
+        has_seat
+            && (has_applied || self.has(Flaw::StandBeforeApplying))
+            && (copy.log.starts_with(copy.floor) || self.has(Flaw::StandBelowFloor))
+            && (!self.has(Flaw::OnlySeatedStand) || configuration.lives().any(|it| it == life))
+    }
+
+    /// It first notes which lives there are, and will count no later one.
+    pub(crate) fn stand(&mut self, host: Host) -> Option<()> {
+        if self.copy(host).role == Role::Primary || !self.may_stand(host) {
+            return None;
+        }
+        self.flush(host);
+        let life = self[host].life;
+        let copy = self.copy_mut(host);
+        copy.follow(copy.epoch + 1);
+        (copy.role, copy.vote) = (Role::Candidate, Some(life));
+        let configuration = self.configuration(host);
+        for other in self.copies().iter().filter(|&other| other != host) {
+            if configuration.names(self[other].life.name.node()) {
+                self.meet(host, other);
+            }
+        }
+        Some(())
+    }
+
+    pub(crate) fn consider_vote(&mut self, request: Message) {
+        let (last, copy) = (request.log.last(), *self.copy(request.to));
+        let is_granted = copy.vote.is_none_or(|vote| vote == request.sender)
+            && last >= copy.log.last()
+            && (rules::may_vote_for(last, copy.floor.last()) || self.has(Flaw::VoteBelowFloor));
+        if is_granted {
+            self.copy_mut(request.to).vote = Some(request.sender);
+            self.flush(request.to);
+            return self.answer(&request, 1);
+        }
+        self.learn_commit(request.to, request.log.prefix(request.commit));
+        if self.is_waiting(&request) {
+            self.learn_commit(request.from, copy.committed());
+        }
+    }
+
+    /// The `raft` crate's `maybe_commit_by_vote`, which a rejected pre-vote sets off as well.
+    pub(crate) fn learn_commit(&mut self, host: Host, committed: Log) {
+        if self.has(Flaw::NoCommitFromVotes) || self.setup.variant == Variant::B {
+            return;
+        }
+        let copy = self.copy_mut(host);
+        let is_news = committed.len() > copy.commit && copy.log.starts_with(committed);
+        if is_news && copy.role != Role::Primary {
+            if committed.configuration().at != copy.committed().configuration().at {
+                copy.follow(copy.epoch);
+            }
+            copy.commit = committed.len();
+        }
+    }
+
+    /// A copy hears that the entries `committed` are.
+    pub(crate) fn raise_floor(&mut self, host: Host, committed: Log) {
+        let copy = self.copy_mut(host);
+        if committed.last() > copy.floor.last() && !copy.log.starts_with(committed) {
+            copy.floor = committed;
+            copy.follow(copy.epoch);
+        }
+    }
+
+    pub(crate) fn win(&mut self, host: Host, prefer: Prefer) -> Option<()> {
+        if self.copy(host).role != Role::Candidate || !self.has_votes(host, prefer) {
+            return None;
+        }
+        let copy = self.copy_mut(host);
+        let (epoch, log) = (copy.epoch, copy.log);
+        (copy.role, copy.changed_at) = (Role::Primary, log.len());
+        for peer in copy.peers.iter_mut().flatten() {
+            (peer.agreed, peer.met_at, peer.is_informed) = (0, log.len(), false);
+        }
+        self.append(host, None);
+
+        let history = &mut self.history;
+        let bit = 1 << (epoch % 128);
+        history.has_two_primaries |= history.epochs_led & bit != 0;
+        history.epochs_led |= bit;
+        history.has_lost_entry |= epoch > history.committed_in && !log.starts_with(history.committed);
+        Some(())
+    }
+}

@@ -1,0 +1,90 @@
+//! An entry's way from appended to flushed, committed, applied and trimmed.
+
+use reprise_types::membership::Configuration;
+
+use crate::flaw::Flaw;
+use crate::names::Host;
+use crate::network::{Kind, Message};
+use crate::quorum::Prefer;
+use crate::state::{Role, State};
+
+impl State {
+    pub(crate) fn append(&mut self, host: Host, change: Option<Configuration>) {
+        let copy = self.copy_mut(host);
+        copy.log = copy.log.appended(copy.epoch, change);
+    }
+
+    /// A follower flushes before it answers, unless all that it has learned is a commit index.
+    pub(crate) fn accept_entries(&mut self, message: Message) {
+        let copy = self.copy_mut(message.to);
+        if !copy.log.starts_with(message.log) {
+            if !message.log.starts_with(copy.committed()) {
+                self.history.has_lost_entry = true;
+                return;
+            }
+            (copy.log, copy.flushed) = (message.log, 0);
+        }
+        copy.commit = copy.commit.max(message.commit);
+        if message.kind == Kind::Snapshot {
+            let len = message.log.len();
+            (copy.trimmed, copy.applied) = (copy.trimmed.max(len), copy.applied.max(len));
+        }
+        if copy.flushed < copy.log.len() {
+            self.flush(message.to);
+        }
+        self.answer(&message, message.log.len());
+    }
+
+    pub(crate) fn flush(&mut self, host: Host) {
+        let writes_commit = !self.has(Flaw::CommitNotWritten);
+        let copy = self.copy_mut(host);
+        copy.flushed = copy.log.len();
+        copy.flushed_commit = if writes_commit { copy.commit } else { copy.trimmed };
+    }
+
+    pub(crate) fn commit(&mut self, host: Host, prefer: Prefer) -> Option<()> {
+        let copy = self.copy(host);
+        if copy.role != Role::Primary || copy.commit == copy.log.len() {
+            return None;
+        }
+        let (committed, epoch) = (copy.log.prefix(self.commit_index(host, prefer)), copy.epoch);
+        let is_own = committed.epoch() == epoch || self.has(Flaw::CommitEarlierEpoch);
+        if committed.len() <= copy.commit || !is_own {
+            return None;
+        }
+        self.copy_mut(host).commit = committed.len();
+
+        let history = &mut self.history;
+        if !history.committed.starts_with(committed) {
+            history.has_lost_entry |= !committed.starts_with(history.committed);
+            (history.committed, history.committed_in) = (committed, epoch);
+        }
+        Some(())
+    }
+
+    pub(crate) fn apply(&mut self, host: Host) {
+        let (node, leads_on) = (self[host].life.name.node(), self.has(Flaw::LeaverLeadsOn));
+        let copy = self.copy_mut(host);
+        let (before, after) = (copy.applied, copy.commit.min(copy.flushed));
+        if after <= before {
+            return;
+        }
+        copy.applied = after;
+        let configuration = copy.log.prefix(after).configuration();
+        if copy.role == Role::Primary && configuration.at.index.0 > u64::from(before) {
+            copy.changed_at = copy.log.len();
+            if !configuration.names(node) && !leads_on {
+                copy.follow(copy.epoch);
+            }
+        }
+    }
+
+    /// A snapshot takes the place of all that is applied.
+    pub(crate) fn trim(&mut self, host: Host) -> Option<()> {
+        let copy = self.copy_mut(host);
+        (copy.trimmed < copy.applied).then(|| {
+            copy.trimmed = copy.applied;
+            copy.flushed_commit = copy.flushed_commit.max(copy.trimmed);
+        })
+    }
+}

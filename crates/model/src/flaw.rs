@@ -1,0 +1,100 @@
+//! Broken variants of the protocol, each without one rule. They show that the model can fail, and which
+//! rules are needed.
+
+/// The rule that is missing, or the wrong one that takes its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Flaw {
+    /// A joint configuration needs no quorum of its outgoing half.
+    OutgoingHalfIgnored,
+    /// A joint configuration needs no quorum of its incoming half.
+    IncomingHalfIgnored,
+    /// Any life of a node counts towards a majority.
+    MajorityOfNames,
+    /// A majority of seated lives is not enough.
+    NoMajorityRule,
+    /// Some life of every node is not enough.
+    NoEveryNodeRule,
+    /// Any number of stand-ins may be harmed.
+    NoBoundOnHarmed,
+    /// A lost disk does not agree.
+    LostDiskIgnored,
+    /// A lost disk is not counted as harmed.
+    LostDiskUnharmed,
+    /// `--accept-loss` does not waive the bound on harmed stand-ins.
+    AcceptanceIgnored,
+    /// A life continues another although its disk is new.
+    NewDiskUnharmed,
+    /// A life continues another although the copy was dropped between them.
+    NewIncarnationUnharmed,
+    /// No life continues an unknown founder.
+    UnknownFounderHarmed,
+    /// The primary may commit what it has not flushed itself.
+    CommitBeforeOwnFlush,
+    /// A lost disk counts as holding an entry.
+    LostDiskHolds,
+    /// A copy votes for a log that ends below its floor.
+    VoteBelowFloor,
+    /// A life is seated before it has the log.
+    SeatBeforeCatchingUp,
+    /// There is no change until every node has caught up.
+    AbsentNodeBlocksChange,
+
+    /// A disk that was rolled back keeps its life.
+    LifeSurvivesRollback,
+    /// A reboot forgets the vote.
+    RebootForgetsVote,
+    /// A reboot forgets the epoch.
+    RebootForgetsEpoch,
+    /// A reboot empties the log.
+    RebootForgetsLog,
+    /// A new life inherits what the primary had heard from the last.
+    AcknowledgementsByName,
+    /// Only a seated life may stand.
+    OnlySeatedStand,
+    /// A copy stands although its log lacks its floor.
+    StandBelowFloor,
+    /// A copy stands although it has a committed configuration to apply.
+    StandBeforeApplying,
+    /// A new copy starts in epoch 0.
+    EpochBelowFloor,
+    /// An entry of an earlier epoch is committed by counting.
+    CommitEarlierEpoch,
+    /// The commit index is not written with entries.
+    CommitNotWritten,
+    /// Vote requests and rejections carry no commit index.
+    NoCommitFromVotes,
+    /// A change is proposed before the last has taken effect.
+    OverlappingChanges,
+    /// A change is proposed before the primary has committed in its epoch.
+    ChangeBeforeOwnCommit,
+    /// Seats change in one step.
+    NoJointConfiguration,
+    /// A primary whose node has no seat leads on.
+    LeaverLeadsOn,
+    /// The directory is told of a change with no further entry.
+    NoEntryBeforeReport,
+    /// A new process acts on an old listing.
+    StaleListing,
+    /// The target of an order that was replaced stops being involved at once.
+    ReplacedOrderForgotten,
+    /// A read is confirmed by any lives of a majority of nodes.
+    ReadByNames,
+    /// A primary reads before it has committed in its epoch.
+    ReadBeforeOwnCommit,
+
+    /// A candidate counts lives that it met after it stood.
+    VotesFromLaterLives,
+    /// A stand-in's acknowledgement counts for entries from before the primary met it.
+    AcknowledgementsFromLaterLives,
+    /// Any stand-in counts beside a lost disk, however little it has been told since it started.
+    LossOutlivesReboots,
+    /// A node is given a seat before it has seen the order for it.
+    SeatBeforeListing,
+}
+
+impl Flaw {
+    /// Whether it is in the product's deciding functions, which [`crate::mutants`] must then stand in for.
+    pub(crate) fn is_in_rules(self) -> bool {
+        self as u8 <= Self::LostDiskHolds as u8
+    }
+}

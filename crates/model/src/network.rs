@@ -1,0 +1,128 @@
+//! Requests. One is delivered as it is sent, or delayed for any time, or lost by never being sent. Answers
+//! are [recorded](crate::state::Peer) by the asker and counted later, or never.
+
+use crate::flaw::Flaw;
+use crate::log::Log;
+use crate::names::{Host, LifeId};
+use crate::state::{Peer, Role, State};
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub(crate) struct Message {
+    pub(crate) from: Host,
+    pub(crate) sender: LifeId,
+    pub(crate) to: Host,
+    pub(crate) addressee: LifeId,
+    pub(crate) epoch: u8,
+    /// A candidate's log, or as much of a primary's as the addressee is to have. The search for the last
+    /// entry that two logs share is left to Raft.
+    pub(crate) log: Log,
+    pub(crate) commit: u8,
+    pub(crate) kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub(crate) enum Kind {
+    RequestVote,
+    Append,
+    Snapshot,
+}
+
+impl State {
+    /// What a candidate or a primary has to say to `to`, keeping back the last `withheld` entries.
+    pub(crate) fn request(&mut self, from: Host, to: Host, withheld: u8) -> Option<Message> {
+        let (copy, addressee) = (*self.copy(from), self[to].life);
+        if addressee.name == self[from].life.name {
+            return None;
+        }
+        let lacks_trimmed = !self.copy(to).log.starts_with(copy.log.prefix(copy.trimmed));
+        let (kind, len) = match copy.role {
+            Role::Follower => return None,
+            Role::Candidate if !self.configuration(from).names(addressee.name.node()) => return None,
+            Role::Candidate => (Kind::RequestVote, copy.log.len()),
+            Role::Primary if lacks_trimmed => (Kind::Snapshot, copy.trimmed),
+            Role::Primary => (Kind::Append, copy.log.len().checked_sub(withheld)?),
+        };
+        if copy.role == Role::Primary {
+            self.meet(from, to);
+        }
+        Some(Message {
+            from,
+            sender: self[from].life,
+            to,
+            addressee,
+            epoch: copy.epoch,
+            log: copy.log.prefix(len),
+            commit: copy.commit.min(len),
+            kind,
+        })
+    }
+
+    /// `host` hears which life is running on `other`.
+    pub(crate) fn meet(&mut self, host: Host, other: Host) {
+        let (life, inherits) = (self[other].life, self.has(Flaw::AcknowledgementsByName));
+        let copy = self.copy_mut(host);
+        let met_at = if copy.role == Role::Primary { copy.log.len() } else { 0 };
+        match &mut copy.peers[other as usize] {
+            Some(peer) if peer.life == life || inherits => peer.life = life,
+            slot => {
+                *slot = Some(Peer {
+                    life,
+                    met_at,
+                    ..Peer::default()
+                });
+            }
+        }
+    }
+
+    pub(crate) fn send(&mut self, from: Host, to: Host, withheld: u8) -> Option<()> {
+        let message = self.request(from, to, withheld)?;
+        self.deliver(message)
+    }
+
+    pub(crate) fn deliver(&mut self, message: Message) -> Option<()> {
+        let is_for_any_life = message.kind == Kind::RequestVote;
+        let machine = &mut self[message.to];
+        let is_addressed = machine.life == message.addressee || is_for_any_life;
+        let copy = machine.copy.as_mut().filter(|_| is_addressed)?;
+        let epoch = copy.epoch;
+        if message.epoch < epoch {
+            return self.is_waiting(&message).then(|| self.copy_mut(message.from).follow(epoch));
+        }
+        if message.epoch > epoch || message.kind != Kind::RequestVote {
+            copy.follow(message.epoch);
+        }
+        match message.kind {
+            Kind::RequestVote => self.consider_vote(message),
+            Kind::Append | Kind::Snapshot => self.accept_entries(message),
+        }
+        Some(())
+    }
+
+    /// Whether the sender of a request still wants its answer.
+    pub(crate) fn is_waiting(&self, message: &Message) -> bool {
+        let role = match message.kind {
+            Kind::RequestVote => Role::Candidate,
+            Kind::Append | Kind::Snapshot => Role::Primary,
+        };
+        let machine = &self[message.from];
+        machine.life == message.sender
+            && machine.copy.is_some_and(|it| (it.role, it.epoch) == (role, message.epoch))
+    }
+
+    /// Records an answer, if it is from a life that the asker has met.
+    pub(crate) fn answer(&mut self, message: &Message, agreed: u8) {
+        if !self.is_waiting(message) {
+            return;
+        }
+        if self.has(Flaw::VotesFromLaterLives) {
+            self.meet(message.from, message.to);
+        }
+        let machine = self[message.to];
+        if let Some(peer) = &mut self.copy_mut(message.from).peers[message.to as usize]
+            && peer.life == machine.life
+        {
+            peer.agreed = peer.agreed.max(agreed);
+            (peer.is_informed, peer.order_seen) = (machine.is_informed, machine.order_seen);
+        }
+    }
+}

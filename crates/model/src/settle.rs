@@ -1,0 +1,90 @@
+//! A fair schedule: some machines talk to each other, and nothing goes wrong. It shows that a commit can be
+//! reached, and as one step of a search it carries a world through a whole recovery or move.
+
+use crate::changes::Aim;
+use crate::names::{Host, Hosts};
+use crate::quorum::Prefer;
+use crate::state::{Role, State};
+
+/// How often each copy may stand.
+const ROUNDS: usize = 4;
+/// More than the entries that a primary needs to finish a change and make two more.
+const MAX_ENTRIES: usize = 16;
+
+impl State {
+    /// Runs until `talking` have a primary that has made every change that it can, and has then committed
+    /// a write.
+    pub(crate) fn settle(&mut self, talking: Hosts) -> Option<()> {
+        let prefer = if talking.has(Host::Twin) { Prefer::Twin } else { Prefer::Original };
+        self.finish_writes(talking);
+        let primaries: Hosts = talking.iter().filter(|&it| self.copy(it).role == Role::Primary).collect();
+        let mut turns = primaries.iter().chain((0..ROUNDS).flat_map(|_| talking.iter()));
+        turns.find_map(|host| {
+            if self.stand(host).is_some() {
+                self.broadcast(host, talking);
+                self.win(host, prefer);
+            }
+            let outcome = self.lead(host, talking, prefer);
+            if outcome.is_none() {
+                self.copy_mut(host).follow(0);
+            }
+            outcome
+        })
+    }
+
+    fn lead(&mut self, host: Host, talking: Hosts, prefer: Prefer) -> Option<()> {
+        let mut has_written = false;
+        for _ in 0..MAX_ENTRIES {
+            // The first exchange meets every life, and the second gets past a snapshot.
+            self.broadcast(host, talking);
+            self.broadcast(host, talking);
+            self.commit(host, prefer);
+            self.broadcast(host, talking);
+            let copy = self.copy(host);
+            let is_stuck = copy.commit < copy.log.len();
+            if copy.role != Role::Primary || is_stuck && has_written {
+                return None;
+            }
+            if self.leave_joint(host).or_else(|| self.improve(host, talking, prefer)).is_some() {
+                has_written = false;
+            } else if has_written {
+                self.report(host);
+                return Some(());
+            } else {
+                self.append(host, None);
+                has_written = true;
+            }
+        }
+        None
+    }
+
+    /// A primary starts no change that those who answer it could not finish.
+    fn improve(&mut self, host: Host, talking: Hosts, prefer: Prefer) -> Option<()> {
+        let target = self.directory.target;
+        let answering = talking.iter().filter(|&it| target.has(self[it].life.name));
+        let can_finish = answering.count() * 2 > target.len();
+        let ordered = can_finish.then(|| self.enter_joint(host, Aim::Order, prefer));
+        ordered.flatten().or_else(|| self.enter_joint(host, Aim::SameNodes, prefer))
+    }
+
+    fn broadcast(&mut self, host: Host, talking: Hosts) {
+        for other in talking.iter() {
+            self.send(host, other, 0);
+        }
+        self.finish_writes(talking);
+    }
+
+    fn finish_writes(&mut self, talking: Hosts) {
+        for host in talking.iter() {
+            self.flush(host);
+            self.apply(host);
+        }
+    }
+
+    /// Every set of copies, at most one of each name, that might talk to each other.
+    pub(crate) fn groups(&self) -> impl Iterator<Item = Hosts> + use<> {
+        let twinned = self[Host::Twin].life.name;
+        let is_group = move |it: &Hosts| it.len() >= 2 && !(it.has(Host::Twin) && it.has(twinned));
+        self.copies().subsets().filter(is_group)
+    }
+}

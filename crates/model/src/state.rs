@@ -1,0 +1,297 @@
+//! One state of one world: its machines, its row in the directory, the network, and what has been promised.
+
+use std::fmt;
+use std::ops::{Index, IndexMut};
+
+use reprise_types::membership::{Configuration, Life, Seats};
+
+use crate::action::Budget;
+use crate::directory::Listing;
+use crate::flaw::Flaw;
+use crate::log::Log;
+use crate::names::{Host, Hosts, LifeId, MACHINES, hosts, show};
+use crate::network::Message;
+
+/// When a change of configuration takes effect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, clap::ValueEnum)]
+pub enum Variant {
+    /// Once it is applied, as in the `raft` crate and the product.
+    #[default]
+    A,
+    /// Once it is appended, as in the Raft paper.
+    B,
+}
+
+/// What stays the same throughout one search.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Setup {
+    pub(crate) variant: Variant,
+    pub(crate) flaw: Option<Flaw>,
+    /// Whether flushing is a step of its own. Otherwise every write is flushed at once.
+    pub(crate) slow_disks: bool,
+    /// Whether applying what is committed is a step of its own.
+    pub(crate) slow_apply: bool,
+    /// Whether time passes between a node's reading the directory and its acting on it.
+    pub(crate) slow_listings: bool,
+    /// Whether `node lost` is in play.
+    pub(crate) has_losses: bool,
+    /// Whether the world is the directory, whose founders are unknown and have no listing to go by.
+    pub(crate) is_directory: bool,
+}
+
+impl std::hash::Hash for Setup {
+    fn hash<H: std::hash::Hasher>(&self, _: &mut H) {}
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub(crate) enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    Primary,
+}
+
+/// What a candidate or a primary knows of another machine. An answer is recorded here when it is sent
+/// and counted by a later step, so every answer may be late or lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub(crate) struct Peer {
+    pub(crate) life: LifeId,
+    /// The length of the primary's log when it met this life.
+    pub(crate) met_at: u8,
+    /// How much it has flushed of the primary's log. To a candidate, 1 is a vote.
+    pub(crate) agreed: u8,
+    pub(crate) is_informed: bool,
+    pub(crate) order_seen: u8,
+}
+
+/// A machine's copy of the world.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub(crate) struct Replica {
+    pub(crate) epoch: u8,
+    pub(crate) vote: Option<LifeId>,
+    pub(crate) log: Log,
+    pub(crate) flushed: u8,
+    pub(crate) commit: u8,
+    pub(crate) flushed_commit: u8,
+    pub(crate) applied: u8,
+    pub(crate) trimmed: u8,
+    pub(crate) floor: Log,
+    pub(crate) flushed_floor: Log,
+    pub(crate) role: Role,
+    pub(crate) peers: [Option<Peer>; MACHINES],
+    /// The length of a primary's log when it was elected, or last applied a configuration.
+    pub(crate) changed_at: u8,
+}
+
+impl Replica {
+    pub(crate) fn new(floor: Log) -> Self {
+        Self {
+            epoch: floor.epoch(),
+            vote: None,
+            log: floor.prefix(0),
+            flushed: 0,
+            commit: 0,
+            flushed_commit: 0,
+            applied: 0,
+            trimmed: 0,
+            floor,
+            flushed_floor: floor,
+            role: Role::Follower,
+            peers: [None; MACHINES],
+            changed_at: 0,
+        }
+    }
+
+    pub(crate) fn follow(&mut self, epoch: u8) {
+        if epoch > self.epoch {
+            (self.epoch, self.vote) = (epoch, None);
+        }
+        (self.role, self.peers, self.changed_at) = (Role::Follower, [None; MACHINES], 0);
+    }
+
+    pub(crate) fn committed(&self) -> Log {
+        self.log.prefix(self.commit)
+    }
+
+    pub(crate) fn has_committed_in_epoch(&self) -> bool {
+        self.committed().epoch() == self.epoch
+    }
+
+    /// What a new process finds on the disk.
+    pub(crate) fn restarted(mut self) -> Self {
+        self.follow(self.epoch);
+        self.log = self.log.prefix(self.flushed);
+        (self.commit, self.applied) = (self.flushed_commit, self.flushed_commit);
+        self.floor = self.flushed_floor;
+        self
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub(crate) struct Machine {
+    pub(crate) life: LifeId,
+    pub(crate) copy: Option<Replica>,
+    pub(crate) is_running: bool,
+    /// Whether it has lost data and not yet caught up. Only the fault model knows this.
+    pub(crate) is_harmed: bool,
+    /// Whether this process has had `node lost` from the operator, or a fresh listing.
+    pub(crate) is_informed: bool,
+    /// The last order in a listing that this process has acted on.
+    pub(crate) order_seen: u8,
+    /// A listing that it has read and not yet acted on.
+    pub(crate) listing: Option<Listing>,
+    /// What its disk may be rolled back to.
+    pub(crate) image: Image,
+}
+
+/// A disk as it once was.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub(crate) struct Image {
+    pub(crate) life: LifeId,
+    pub(crate) copy: Option<Stored>,
+}
+
+/// The durable part of a [`Replica`].
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub(crate) struct Stored {
+    pub(crate) epoch: u8,
+    pub(crate) vote: Option<LifeId>,
+    pub(crate) log: Log,
+    pub(crate) commit: u8,
+    pub(crate) trimmed: u8,
+    pub(crate) floor: Log,
+}
+
+/// What the checks need to remember. The protocol reads none of it.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub(crate) struct History {
+    pub(crate) committed: Log,
+    /// The epoch in which the last of it was committed.
+    pub(crate) committed_in: u8,
+    /// A bit for each epoch that has had a primary.
+    pub(crate) epochs_led: u128,
+    pub(crate) has_two_primaries: bool,
+    pub(crate) has_lost_entry: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Hash)]
+pub(crate) struct State {
+    pub(crate) setup: Setup,
+    pub(crate) machines: [Machine; MACHINES],
+    /// How many nonces each node has drawn.
+    pub(crate) nonces: [u8; MACHINES],
+    pub(crate) directory: Listing,
+    /// Lives whose disks an operator has declared lost.
+    pub(crate) lost: [Option<LifeId>; 2],
+    pub(crate) is_loss_accepted: bool,
+    pub(crate) delayed: [Option<Message>; 2],
+    pub(crate) history: History,
+    pub(crate) budget: Budget,
+}
+
+impl State {
+    /// A world that has just been placed on a, b and c, none of which has its copy yet.
+    pub(crate) fn new(setup: Setup) -> Self {
+        let machines = Host::ALL.map(|name| {
+            let life = LifeId {
+                name,
+                ..LifeId::default()
+            };
+            Machine {
+                life,
+                is_running: name != Host::Twin,
+                image: Image { life, copy: None },
+                ..Machine::default()
+            }
+        });
+        let seat = |host: Host| match setup.is_directory {
+            true => Life::unknown(host.node()),
+            false => machines[host as usize].life.life(),
+        };
+        let log = Log::founded(Configuration::founding(FOUNDERS.iter().map(seat)));
+        Self {
+            setup,
+            machines,
+            nonces: [0; MACHINES],
+            directory: Listing::first(log),
+            lost: [None; 2],
+            is_loss_accepted: false,
+            delayed: [None; 2],
+            history: History {
+                committed: log,
+                committed_in: 0,
+                epochs_led: 0,
+                has_two_primaries: false,
+                has_lost_entry: false,
+            },
+            budget: Budget::default(),
+        }
+    }
+
+    pub(crate) fn has(&self, flaw: Flaw) -> bool {
+        self.setup.flaw == Some(flaw)
+    }
+
+    /// The machines that have a copy.
+    pub(crate) fn copies(&self) -> Hosts {
+        let has_copy = |&host: &Host| self[host].copy.is_some();
+        Host::ALL.into_iter().filter(has_copy).collect()
+    }
+
+    pub(crate) fn copy(&self, host: Host) -> &Replica {
+        self[host].copy.as_ref().expect("the machine has a copy")
+    }
+
+    pub(crate) fn copy_mut(&mut self, host: Host) -> &mut Replica {
+        self[host].copy.as_mut().expect("the machine has a copy")
+    }
+
+    /// The configuration that a copy goes by.
+    pub(crate) fn configuration(&self, host: Host) -> &'static Configuration {
+        let copy = self.copy(host);
+        match self.setup.variant {
+            Variant::A => copy.log.prefix(copy.applied).configuration(),
+            Variant::B => copy.log.configuration(),
+        }
+    }
+}
+
+pub(crate) const FOUNDERS: Hosts = hosts("abc");
+
+impl Index<Host> for State {
+    type Output = Machine;
+
+    fn index(&self, host: Host) -> &Machine {
+        &self.machines[host as usize]
+    }
+}
+
+impl IndexMut<Host> for State {
+    fn index_mut(&mut self, host: Host) -> &mut Machine {
+        &mut self.machines[host as usize]
+    }
+}
+
+/// One line for each copy.
+impl fmt::Debug for State {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seats = |seats: &Seats| seats.lives().map(show).collect::<Vec<_>>().join(" ");
+        for host in self.copies().iter() {
+            let (copy, configuration) = (self.copy(host), self.configuration(host));
+            writeln!(
+                formatter,
+                "      {}{} {:?} in {}, {:?}, commit {}, floor {}, seats [{}] [{}]",
+                show(self[host].life.life()),
+                if self[host].is_harmed { " harmed" } else { "" },
+                copy.role,
+                copy.epoch,
+                copy.log,
+                copy.commit,
+                copy.floor.len(),
+                seats(&configuration.voters),
+                seats(&configuration.outgoing),
+            )?;
+        }
+        Ok(())
+    }
+}
