@@ -120,7 +120,9 @@ impl State {
             Action::LeaveJoint(host) => self.leave_joint(host)?,
             Action::Report(host) => self.report(host)?,
             Action::Order(target) => self.order(target)?,
-            Action::List(host) if self.setup.slow_listings => self[host].listing = Some(self.directory),
+            Action::List(host) if self.setup.slow_listings => {
+                self[host].listing = Some(self.directory)
+            }
             Action::List(host) => self.obey(host, self.directory),
             Action::Obey(host) => self.obey(host, self[host].listing?),
             Action::ObeyStale(host) => {

@@ -48,7 +48,9 @@ impl State {
             Aim::PreviousOrder => (directory.order.checked_sub(1)?, directory.previous_target),
         };
         let caught_up = |node: NodeId| {
-            let peer = self.heard(host, prefer).find(|it| it.life.name.node() == node)?;
+            let peer = self
+                .heard(host, prefer)
+                .find(|it| it.life.name.node() == node)?;
             let has_log = peer.agreed >= peer.met_at.max(1) || self.has(Flaw::SeatBeforeCatchingUp);
             // A node whose listing is older than the order may yet drop its copy.
             let keeps_copy = present.names(node)

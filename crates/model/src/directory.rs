@@ -57,12 +57,17 @@ impl State {
             || self.has(Flaw::NoEntryBeforeReport);
         let is_ready = copy.role == Role::Primary && is_known_to_quorum;
         let row = &mut self.directory;
-        if !is_ready || applied.configuration().is_joint() || applied.last() <= row.reported.last() {
+        if !is_ready || applied.configuration().is_joint() || applied.last() <= row.reported.last()
+        {
             return None;
         }
         row.reported = applied;
         let seated = Hosts::of_nodes(applied.configuration().nodes());
-        row.involved = if row.is_carried_out() { seated } else { row.involved.union(seated) };
+        row.involved = if row.is_carried_out() {
+            seated
+        } else {
+            row.involved.union(seated)
+        };
         self.is_loss_accepted = false;
         Some(())
     }

@@ -12,11 +12,18 @@ use crate::state::{Role, State, Variant};
 impl State {
     fn may_stand(&self, host: Host) -> bool {
         let (life, copy) = (self[host].life.life(), self.copy(host));
-        let (configuration, committed) = (self.configuration(host), copy.committed().configuration());
+        let (configuration, committed) =
+            (self.configuration(host), copy.committed().configuration());
         let (has_seat, has_applied) = match self.setup.variant {
-            Variant::A => (configuration.names(life.node), committed.at == configuration.at),
+            Variant::A => (
+                configuration.names(life.node),
+                committed.at == configuration.at,
+            ),
             // A leaver may have the only log that can win.
-            Variant::B => (configuration.names(life.node) || committed.at != configuration.at, true),
+            Variant::B => (
+                configuration.names(life.node) || committed.at != configuration.at,
+                true,
+            ),
         };
         has_seat
             && (has_applied || self.has(Flaw::StandBeforeApplying))
@@ -99,7 +106,8 @@ impl State {
         let bit = 1 << (epoch % 128);
         history.has_two_primaries |= history.epochs_led & bit != 0;
         history.epochs_led |= bit;
-        history.has_lost_entry |= epoch > history.committed_in && !log.starts_with(history.committed);
+        history.has_lost_entry |=
+            epoch > history.committed_in && !log.starts_with(history.committed);
         Some(())
     }
 }

@@ -39,7 +39,11 @@ impl State {
         let writes_commit = !self.has(Flaw::CommitNotWritten);
         let copy = self.copy_mut(host);
         copy.flushed = copy.log.len();
-        copy.flushed_commit = if writes_commit { copy.commit } else { copy.trimmed };
+        copy.flushed_commit = if writes_commit {
+            copy.commit
+        } else {
+            copy.trimmed
+        };
     }
 
     pub(crate) fn commit(&mut self, host: Host, prefer: Prefer) -> Option<()> {

@@ -38,7 +38,9 @@ impl State {
         self.restart(host);
         self.draw_life(host, false);
         let flaw = self.setup.flaw;
-        let Some(copy) = &mut self[host].copy else { return };
+        let Some(copy) = &mut self[host].copy else {
+            return;
+        };
         match flaw {
             Some(Flaw::RebootForgetsVote) => copy.vote = None,
             Some(Flaw::RebootForgetsEpoch) if copy.epoch > copy.log.epoch() => {
@@ -46,7 +48,11 @@ impl State {
             }
             Some(Flaw::RebootForgetsLog) => {
                 let (epoch, vote) = (copy.epoch, copy.vote);
-                *copy = Replica { epoch, vote, ..Replica::new(copy.floor) };
+                *copy = Replica {
+                    epoch,
+                    vote,
+                    ..Replica::new(copy.floor)
+                };
             }
             _ => {}
         }
@@ -73,7 +79,10 @@ impl State {
             trimmed: copy.trimmed,
             floor: copy.floor,
         });
-        machine.image = Image { life: machine.life, copy };
+        machine.image = Image {
+            life: machine.life,
+            copy,
+        };
     }
 
     fn boot_from(&mut self, host: Host, image: Image, is_new_disk: bool) {
@@ -99,14 +108,27 @@ impl State {
 
     pub(crate) fn harm(&mut self, host: Host, harm: Harm) -> Option<()> {
         let (life, image) = (self[host].life, self[host].image);
-        let empty = Image { life: LifeId { incarnation: 0, ..life }, copy: None };
+        let empty = Image {
+            life: LifeId {
+                incarnation: 0,
+                ..life
+            },
+            copy: None,
+        };
         let has_twin = self[Host::Twin].is_running;
         match harm {
             Harm::Wipe => self.boot_from(host, empty, true),
             _ if !self[host].is_running => return None,
             Harm::NoticedRollback => self.boot_from(host, image, true),
             // Peers would refuse a disk that has been declared lost.
-            _ if self.lost.iter().flatten().any(|it| it.life().disk == image.life.life().disk) => return None,
+            _ if self
+                .lost
+                .iter()
+                .flatten()
+                .any(|it| it.life().disk == image.life.life().disk) =>
+            {
+                return None;
+            }
             Harm::Rollback => self.boot_from(host, image, false),
             Harm::EmptyTwin | Harm::ClonedTwin if has_twin => return None,
             Harm::EmptyTwin => self.boot_from(Host::Twin, empty, true),
@@ -156,7 +178,10 @@ impl State {
         };
         let lost = self.lost.iter().flatten().filter(|it| !is_replaced(it));
         let harmed = self.machines.iter().filter(|it| it.is_harmed);
-        lost.copied().chain(harmed.map(|it| it.life)).map(|it| it.name).collect()
+        lost.copied()
+            .chain(harmed.map(|it| it.life))
+            .map(|it| it.name)
+            .collect()
     }
 
     /// A harmed copy has caught up once it has durably applied a configuration, not joint, that seats its
@@ -169,7 +194,10 @@ impl State {
             }
             let has_caught_up = match &machine.copy {
                 Some(copy) => {
-                    let known = copy.log.prefix(copy.applied.min(copy.flushed_commit)).configuration();
+                    let known = copy
+                        .log
+                        .prefix(copy.applied.min(copy.flushed_commit))
+                        .configuration();
                     let is_seated = known.voters.of(host.node()) == Some(machine.life.life());
                     is_seated && !known.is_joint() && !self.has(Flaw::LifeSurvivesRollback)
                 }

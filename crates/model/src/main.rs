@@ -22,10 +22,19 @@ struct Options {
 
 fn main() -> ExitCode {
     let options = Options::parse();
-    for scenario in scenarios::all().iter().filter(|it| options.scenarios.iter().any(|name| name == it.name)) {
+    for scenario in scenarios::all()
+        .iter()
+        .filter(|it| options.scenarios.iter().any(|name| name == it.name))
+    {
         let start = Instant::now();
         let outcome = search(scenario, options.variant, options.flaw, options.threads);
-        println!("{} {:?} {} {:.1?}", scenario.name, options.flaw, outcome.states, start.elapsed());
+        println!(
+            "{} {:?} {} {:.1?}",
+            scenario.name,
+            options.flaw,
+            outcome.states,
+            start.elapsed()
+        );
         if let Some(failure) = outcome.failure {
             println!("{}FAILS: {}", failure.trace, failure.property);
         }

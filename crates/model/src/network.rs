@@ -37,7 +37,9 @@ impl State {
         let lacks_trimmed = !self.copy(to).log.starts_with(copy.log.prefix(copy.trimmed));
         let (kind, len) = match copy.role {
             Role::Follower => return None,
-            Role::Candidate if !self.configuration(from).names(addressee.name.node()) => return None,
+            Role::Candidate if !self.configuration(from).names(addressee.name.node()) => {
+                return None;
+            }
             Role::Candidate => (Kind::RequestVote, copy.log.len()),
             Role::Primary if lacks_trimmed => (Kind::Snapshot, copy.trimmed),
             Role::Primary => (Kind::Append, copy.log.len().checked_sub(withheld)?),
@@ -61,7 +63,11 @@ impl State {
     pub(crate) fn meet(&mut self, host: Host, other: Host) {
         let (life, inherits) = (self[other].life, self.has(Flaw::AcknowledgementsByName));
         let copy = self.copy_mut(host);
-        let met_at = if copy.role == Role::Primary { copy.log.len() } else { 0 };
+        let met_at = if copy.role == Role::Primary {
+            copy.log.len()
+        } else {
+            0
+        };
         match &mut copy.peers[other as usize] {
             Some(peer) if peer.life == life || inherits => peer.life = life,
             slot => {
@@ -86,7 +92,9 @@ impl State {
         let copy = machine.copy.as_mut().filter(|_| is_addressed)?;
         let epoch = copy.epoch;
         if message.epoch < epoch {
-            return self.is_waiting(&message).then(|| self.copy_mut(message.from).follow(epoch));
+            return self
+                .is_waiting(&message)
+                .then(|| self.copy_mut(message.from).follow(epoch));
         }
         if message.epoch > epoch || message.kind != Kind::RequestVote {
             copy.follow(message.epoch);
@@ -106,7 +114,9 @@ impl State {
         };
         let machine = &self[message.from];
         machine.life == message.sender
-            && machine.copy.is_some_and(|it| (it.role, it.epoch) == (role, message.epoch))
+            && machine
+                .copy
+                .is_some_and(|it| (it.role, it.epoch) == (role, message.epoch))
     }
 
     /// Records an answer, if it is from a life that the asker has met.

@@ -12,7 +12,12 @@ impl State {
     /// Whether all that is committed is on two disks, counting those that have been harmed since.
     pub(crate) fn is_on_two_disks(&self) -> bool {
         let committed = self.history.committed;
-        let holds = |&host: &Host| self.copy(host).log.prefix(self.copy(host).flushed).starts_with(committed);
+        let holds = |&host: &Host| {
+            self.copy(host)
+                .log
+                .prefix(self.copy(host).flushed)
+                .starts_with(committed)
+        };
         let holders: Hosts = self.copies().iter().filter(holds).collect();
         committed.len() == 0 || holders.union(self.harmed()).len() >= 2
     }
@@ -24,13 +29,18 @@ impl State {
             let copy = self.copy(host);
             let may_read = copy.role == Role::Primary
                 && (copy.has_committed_in_epoch() || self.has(Flaw::ReadBeforeOwnCommit));
-            !may_read || copy.commit >= self.history.committed.len() || !self.could_confirm_read(host)
+            !may_read
+                || copy.commit >= self.history.committed.len()
+                || !self.could_confirm_read(host)
         })
     }
 
     fn could_confirm_read(&self, host: Host) -> bool {
         let (configuration, epoch) = (self.configuration(host), self.copy(host).epoch);
-        let followers = self.copies().iter().filter(|&it| self.copy(it).epoch <= epoch);
+        let followers = self
+            .copies()
+            .iter()
+            .filter(|&it| self.copy(it).epoch <= epoch);
         let lives = followers.map(|it| self[it].life.life());
         if self.setup.variant == Variant::B {
             let agrees = |node| lives.clone().find(|life| life.node == node);
@@ -38,7 +48,9 @@ impl State {
         }
         let has_majority = |seats: &Seats| {
             let confirms = |seat: &_| {
-                lives.clone().any(|it| it == *seat || it.node == seat.node && self.has(Flaw::ReadByNames))
+                lives
+                    .clone()
+                    .any(|it| it == *seat || it.node == seat.node && self.has(Flaw::ReadByNames))
             };
             seats.is_empty() || seats.lives().filter(confirms).count() >= seats.majority()
         };
@@ -52,7 +64,10 @@ impl State {
 
     pub(crate) fn stuck_group(&self) -> Option<Hosts> {
         let is_stuck = |state: &State, group| { *state }.settle(group).is_none();
-        if let Some(group) = self.groups().find(|&it| self.is_owed(it) && is_stuck(self, it)) {
+        if let Some(group) = self
+            .groups()
+            .find(|&it| self.is_owed(it) && is_stuck(self, it))
+        {
             return Some(group);
         }
         // Inside the fault model, progress is always owed once everything is up and has read the directory.
@@ -61,7 +76,11 @@ impl State {
             whole.obey(host, self.directory);
         }
         let is_allowed = self.harmed().len() <= 1 || self.is_loss_accepted;
-        let everyone = whole.copies().iter().filter(|&it| it != Host::Twin).collect();
+        let everyone = whole
+            .copies()
+            .iter()
+            .filter(|&it| it != Host::Twin)
+            .collect();
         (is_allowed && self.lost[0].is_none() && is_stuck(&whole, everyone)).then_some(everyone)
     }
 
@@ -71,13 +90,19 @@ impl State {
         let is_informed = group.iter().all(|it| self[it].is_informed);
         let lost = self.lost.iter().flatten().filter(|_| is_informed);
         let disks: Vec<_> = lost.map(|it| it.life().disk).collect();
-        let losses = Losses { disks: &disks, is_accepted: false };
+        let losses = Losses {
+            disks: &disks,
+            is_accepted: false,
+        };
         let lives = group.iter().map(|it| self[it].life.life());
         let agrees = |node: NodeId| lives.clone().find(|life| life.node == node);
 
         let since = self.directory.reported.last();
         let is_current = |it: &&Configuration| it.at >= since;
-        let logs = group.iter().map(|it| self.copy(it).log).chain([self.history.committed]);
+        let logs = group
+            .iter()
+            .map(|it| self.copy(it).log)
+            .chain([self.history.committed]);
         let mut possible = logs.flat_map(|log| log.configurations().take_while(is_current));
         possible.all(|configuration| rules::is_quorum(configuration, losses, agrees))
     }

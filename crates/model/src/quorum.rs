@@ -23,7 +23,11 @@ impl State {
         let own = Peer {
             life: machine.life,
             met_at: 0,
-            agreed: if copy.role == Role::Primary { copy.flushed } else { 1 },
+            agreed: if copy.role == Role::Primary {
+                copy.flushed
+            } else {
+                1
+            },
             is_informed: machine.is_informed,
             order_seen: machine.order_seen,
         };
@@ -59,7 +63,12 @@ impl State {
         if self.lost[0].is_none() || !self.heard(host, prefer).take(1).all(|it| may_count(&it)) {
             return without;
         }
-        let disks: Vec<_> = self.lost.iter().flatten().map(|it| it.life().disk).collect();
+        let disks: Vec<_> = self
+            .lost
+            .iter()
+            .flatten()
+            .map(|it| it.life().disk)
+            .collect();
         losses.disks = &disks;
         without.max(count(losses, &may_count))
     }
@@ -76,7 +85,10 @@ impl State {
         let configuration = self.configuration(host);
         self.best(host, prefer, |losses, may_count| {
             let mut votes = [None; MACHINES];
-            for peer in self.heard(host, prefer).filter(|it| it.agreed > 0 && may_count(it)) {
+            for peer in self
+                .heard(host, prefer)
+                .filter(|it| it.agreed > 0 && may_count(it))
+            {
                 votes[peer.life.name as usize] = Some(peer.life.life());
             }
             let agrees = |node: NodeId| votes[node.0 as usize - 1];
@@ -99,8 +111,12 @@ impl State {
         let peers = self.heard(host, prefer);
         self.best(host, prefer, |losses, may_count| {
             let counting_from = |start: u8| {
-                let counted = peers.clone().filter(|it| may_count(it) && met_at(it) <= start);
-                let held: Vec<_> = counted.map(|it| (it.life.life(), LogIndex(it.agreed.into()))).collect();
+                let counted = peers
+                    .clone()
+                    .filter(|it| may_count(it) && met_at(it) <= start);
+                let held: Vec<_> = counted
+                    .map(|it| (it.life.life(), LogIndex(it.agreed.into())))
+                    .collect();
                 let index = match self.flaw_in_rules() {
                     Some(flaw) => mutants::commit_index(flaw, configuration, losses, &held),
                     None => rules::commit_index(configuration, losses, &held),
@@ -108,7 +124,11 @@ impl State {
                 Some(index.0 as u8).filter(|&index| index > start)
             };
             let later = peers.clone().map(|it| met_at(&it)).filter(|&it| it > 0);
-            later.chain([0]).filter_map(counting_from).max().unwrap_or(0)
+            later
+                .chain([0])
+                .filter_map(counting_from)
+                .max()
+                .unwrap_or(0)
         })
     }
 }

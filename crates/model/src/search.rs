@@ -17,6 +17,9 @@ use crate::state::{Role, Setup, State, Variant};
 /// The most steps in a random walk.
 const WALK_STEPS: usize = 250;
 
+/// How many steps a walk draws before it takes the first that is possible.
+const MAX_DRAWS: usize = 2_000;
+
 /// How a search ended.
 #[derive(Debug)]
 pub struct Outcome {
@@ -36,20 +39,40 @@ pub struct Failure {
 }
 
 /// Searches `scenario` until it is exhausted or a property fails.
-pub fn search(scenario: &Scenario, variant: Variant, flaw: Option<Flaw>, threads: usize) -> Outcome {
-    let mut start = State::new(Setup { variant, flaw, ..scenario.setup });
+pub fn search(
+    scenario: &Scenario,
+    variant: Variant,
+    flaw: Option<Flaw>,
+    threads: usize,
+) -> Outcome {
+    let mut start = State::new(Setup {
+        variant,
+        flaw,
+        ..scenario.setup
+    });
     for &action in &scenario.opening {
         // A broken variant may be unable to get this far, which the check of progress will then show.
         let is_taken = start.step(action).is_some();
-        assert!(is_taken || flaw.is_some(), "{action:?} is impossible in\n{start:?}");
+        assert!(
+            is_taken || flaw.is_some(),
+            "{action:?} is impossible in\n{start:?}"
+        );
     }
     start.budget = scenario.budget;
-    let model = Search { scenario: scenario.clone(), start };
-    let builder = model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    let model = Search {
+        scenario: scenario.clone(),
+        start,
+    };
+    let builder = model
+        .checker()
+        .threads(threads)
+        .finish_when(HasDiscoveries::AnyFailures);
     match scenario.walk_steps {
         None => outcome(&builder.spawn_bfs().join()),
         Some(steps) => {
-            let builder = builder.target_state_count(steps).target_max_depth(WALK_STEPS);
+            let builder = builder
+                .target_state_count(steps)
+                .target_max_depth(WALK_STEPS);
             outcome(&builder.spawn_simulation(0, KindFirst).join())
         }
     }
@@ -58,12 +81,18 @@ pub fn search(scenario: &Scenario, variant: Variant, flaw: Option<Flaw>, threads
 fn outcome(checker: &impl Checker<Search>) -> Outcome {
     let first = checker.discoveries().into_iter().min_by_key(|it| it.0);
     let failure = first.map(|(property, path)| {
-        let stuck = path.last_state().stuck_group().filter(|_| property == PROGRESS);
+        let stuck = path
+            .last_state()
+            .stuck_group()
+            .filter(|_| property == PROGRESS);
         let mut trace = describe(path);
         trace.extend(stuck.map(|group| format!("    {group:?} cannot commit\n")));
         Failure { property, trace }
     });
-    Outcome { states: checker.unique_state_count(), failure }
+    Outcome {
+        states: checker.unique_state_count(),
+        failure,
+    }
 }
 
 /// Each step, and the copies that it changed.
@@ -71,7 +100,9 @@ fn describe(path: Path<State, Action>) -> String {
     let (mut trace, mut before) = (String::new(), String::new());
     for (state, action) in path.into_vec() {
         let after = format!("{state:?}");
-        let changed = after.lines().filter(|line| !before.lines().any(|it| it == *line));
+        let changed = after
+            .lines()
+            .filter(|line| !before.lines().any(|it| it == *line));
         trace.extend(changed.map(|line| format!("{line}\n")));
         trace.extend(action.map(|it| format!("    {it:?}\n")));
         before = after;
@@ -108,20 +139,36 @@ impl Search {
             return;
         }
         let is_primary = copy.role == Role::Primary;
-        let most_withheld = if is_primary { self.scenario.most_withheld } else { 0 };
+        let most_withheld = if is_primary {
+            self.scenario.most_withheld
+        } else {
+            0
+        };
         for other in others {
             (0..=most_withheld).for_each(|withheld| offer(Action::Send(host, other, withheld)));
             offer(Action::Delay(host, other));
         }
         let has_met_twin = copy.peers[Host::Twin as usize].is_some();
-        for prefer in [Prefer::Original].into_iter().chain(has_met_twin.then_some(Prefer::Twin)) {
-            offer(if is_primary { Action::Commit(host, prefer) } else { Action::Win(host, prefer) });
-            for aim in [Aim::SameNodes, Aim::Order, Aim::PreviousOrder].into_iter().filter(|_| is_primary) {
+        for prefer in [Prefer::Original]
+            .into_iter()
+            .chain(has_met_twin.then_some(Prefer::Twin))
+        {
+            offer(if is_primary {
+                Action::Commit(host, prefer)
+            } else {
+                Action::Win(host, prefer)
+            });
+            for aim in [Aim::SameNodes, Aim::Order, Aim::PreviousOrder]
+                .into_iter()
+                .filter(|_| is_primary)
+            {
                 offer(Action::EnterJoint(host, aim, prefer));
             }
         }
         if is_primary {
-            [Action::Write, Action::LeaveJoint, Action::Report].into_iter().for_each(|it| offer(it(host)));
+            [Action::Write, Action::LeaveJoint, Action::Report]
+                .into_iter()
+                .for_each(|it| offer(it(host)));
         }
     }
 
@@ -144,10 +191,33 @@ impl Search {
         if scenario.victims.has(host) && state.budget.harms > 0 && !state.is_loss_accepted {
             offer(Action::TakeImage(host));
             if state.harmed().iter().filter(|&it| it != host).count() < scenario.most_harmed {
-                scenario.harms.iter().for_each(|&harm| offer(Action::Harm(host, harm)));
+                scenario
+                    .harms
+                    .iter()
+                    .for_each(|&harm| offer(Action::Harm(host, harm)));
             }
         }
     }
+}
+
+/// The state after `action`, if that is possible and changes anything.
+fn successor(state: &State, action: Action) -> Option<State> {
+    let mut next = *state;
+    next.step(action)?;
+    if next == *state {
+        return None;
+    }
+    if let Some(left) = next.budget.left_for(action) {
+        *left -= 1;
+    }
+    if next.budget.harms == 0 {
+        // No image will be used, and states that differ in nothing else are the same.
+        next.budget.images = 0;
+        next.machines
+            .iter_mut()
+            .for_each(|it| it.image = Default::default());
+    }
+    Some(next)
 }
 
 impl Model for Search {
@@ -177,36 +247,33 @@ impl Model for Search {
         let slots = (0..state.delayed.len()).filter(|&it| state.delayed[it].is_some());
         slots.for_each(|slot| offer(Action::Deliver(slot)));
         if state.directory.is_carried_out() || self.scenario.replaces_orders {
-            self.scenario.targets.iter().for_each(|&it| offer(Action::Order(it)));
+            self.scenario
+                .targets
+                .iter()
+                .for_each(|&it| offer(Action::Order(it)));
         }
         offer(Action::AcceptLoss);
-        state.groups().for_each(|group| offer(Action::Settle(group)));
+        state
+            .groups()
+            .for_each(|group| offer(Action::Settle(group)));
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
-        let mut next = *state;
-        next.step(action)?;
-        if next == *state {
-            return None;
-        }
-        if let Some(left) = next.budget.left_for(action) {
-            *left -= 1;
-        }
-        if next.budget.harms == 0 {
-            // No image will be used, and states that differ in nothing else are the same.
-            next.budget.images = 0;
-            next.machines.iter_mut().for_each(|it| it.image = Default::default());
-        }
-        Some(next)
+        successor(state, action)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("one primary an epoch", |_, it: &State| !it.history.has_two_primaries),
-            Property::always("committed entries stay", |_, it: &State| !it.history.has_lost_entry),
-            Property::always("committed entries are on two disks", |search: &Self, it: &State| {
-                !search.scenario.checks_disks || it.is_on_two_disks()
+            Property::always("one primary an epoch", |_, it: &State| {
+                !it.history.has_two_primaries
             }),
+            Property::always("committed entries stay", |_, it: &State| {
+                !it.history.has_lost_entry
+            }),
+            Property::always(
+                "committed entries are on two disks",
+                |search: &Self, it: &State| !search.scenario.checks_disks || it.is_on_two_disks(),
+            ),
             Property::always("reads are fresh", |_, it: &State| it.are_reads_fresh()),
             Property::always(PROGRESS, |search: &Self, it: &State| {
                 !search.scenario.checks_progress || it.can_progress()
@@ -233,20 +300,31 @@ impl Chooser<Search> for KindFirst {
         0
     }
 
-    fn choose_action(&self, (random, haste): &mut Self::State, state: &State, actions: &[Action]) -> usize {
+    fn choose_action(
+        &self,
+        (random, haste): &mut Self::State,
+        state: &State,
+        actions: &[Action],
+    ) -> usize {
         let mut budget = state.budget;
-        loop {
+        for _ in 0..MAX_DRAWS {
             let index = random.random_range(0..actions.len());
             let kind = discriminant(&actions[index]);
-            let alike = actions.iter().filter(|it| discriminant(*it) == kind).count();
+            let alike = actions
+                .iter()
+                .filter(|it| discriminant(*it) == kind)
+                .count();
             let weight = match actions[index] {
                 Action::Send(..) => 1.0,
                 action if budget.left_for(action).is_some() => *haste / alike as f64,
                 _ => 1.0 / alike as f64,
             };
-            if random.random_bool(weight) {
+            // The checker's traces go wrong once it has had to pass over a step that is impossible.
+            if random.random_bool(weight) && successor(state, actions[index]).is_some() {
                 return index;
             }
         }
+        let is_possible = |&action| successor(state, action).is_some();
+        actions.iter().position(is_possible).unwrap_or(0)
     }
 }

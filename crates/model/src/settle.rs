@@ -6,7 +6,7 @@ use crate::names::{Host, Hosts};
 use crate::quorum::Prefer;
 use crate::state::{Role, State};
 
-/// How often each copy may stand.
+/// How many turns each copy gets.
 const ROUNDS: usize = 4;
 /// More than the entries that a primary needs to finish a change and make two more.
 const MAX_ENTRIES: usize = 16;
@@ -15,10 +15,19 @@ impl State {
     /// Runs until `talking` have a primary that has made every change that it can, and has then committed
     /// a write.
     pub(crate) fn settle(&mut self, talking: Hosts) -> Option<()> {
-        let prefer = if talking.has(Host::Twin) { Prefer::Twin } else { Prefer::Original };
+        let prefer = if talking.has(Host::Twin) {
+            Prefer::Twin
+        } else {
+            Prefer::Original
+        };
         self.finish_writes(talking);
-        let primaries: Hosts = talking.iter().filter(|&it| self.copy(it).role == Role::Primary).collect();
-        let mut turns = primaries.iter().chain((0..ROUNDS).flat_map(|_| talking.iter()));
+        let primaries: Hosts = talking
+            .iter()
+            .filter(|&it| self.copy(it).role == Role::Primary)
+            .collect();
+        // Each stands twice running, since the first time may only tell it the others' epochs.
+        let round = || talking.iter().flat_map(|host| [host, host]);
+        let mut turns = primaries.iter().chain((0..ROUNDS).flat_map(|_| round()));
         turns.find_map(|host| {
             if self.stand(host).is_some() {
                 self.broadcast(host, talking);
@@ -33,6 +42,10 @@ impl State {
     }
 
     fn lead(&mut self, host: Host, talking: Hosts, prefer: Prefer) -> Option<()> {
+        // A primary gives no seat to a life that has fallen silent.
+        for silent in Host::ALL.into_iter().filter(|&it| !talking.has(it)) {
+            self.copy_mut(host).peers[silent as usize] = None;
+        }
         let mut has_written = false;
         for _ in 0..MAX_ENTRIES {
             // The first exchange meets every life, and the second gets past a snapshot.
@@ -45,7 +58,11 @@ impl State {
             if copy.role != Role::Primary || is_stuck && has_written {
                 return None;
             }
-            if self.leave_joint(host).or_else(|| self.improve(host, talking, prefer)).is_some() {
+            if self
+                .leave_joint(host)
+                .or_else(|| self.improve(host, talking, prefer))
+                .is_some()
+            {
                 has_written = false;
             } else if has_written {
                 self.report(host);
@@ -64,7 +81,9 @@ impl State {
         let answering = talking.iter().filter(|&it| target.has(self[it].life.name));
         let can_finish = answering.count() * 2 > target.len();
         let ordered = can_finish.then(|| self.enter_joint(host, Aim::Order, prefer));
-        ordered.flatten().or_else(|| self.enter_joint(host, Aim::SameNodes, prefer))
+        ordered
+            .flatten()
+            .or_else(|| self.enter_joint(host, Aim::SameNodes, prefer))
     }
 
     fn broadcast(&mut self, host: Host, talking: Hosts) {
