@@ -21,12 +21,13 @@ pub(crate) enum Action {
     Flush(Host),
     Apply(Host),
     Trim(Host),
+    /// The second fetches the first's snapshot.
+    Install(Host, Host),
     /// The second learns the first's commit index from a pre-vote.
     PreVote(Host, Host),
     /// The second raises its floor to the first's commit index.
     Hello(Host, Host),
     EnterJoint(Host, Aim, Prefer),
-    LeaveJoint(Host),
     Report(Host),
     Order(Hosts),
     /// A node reads the directory, and acts on it at once unless listings are slow.
@@ -38,6 +39,7 @@ pub(crate) enum Action {
     Reboot(Host),
     TakeImage(Host),
     Harm(Host, Harm),
+    RepeatLoss,
     AcceptLoss,
     Settle(Hosts),
 }
@@ -60,6 +62,8 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
+    pub(crate) const NONE: Self = Self { elections: 0, writes: 0, changes: 0, delays: 0, trims: 0, orders: 0, restarts: 0, reboots: 0, images: 0, harms: 0, acceptances: 0, settles: 0 };
+
     pub(crate) fn left_for(&mut self, action: Action) -> Option<&mut u8> {
         Some(match action {
             Action::Stand(_) => &mut self.elections,
@@ -90,6 +94,10 @@ impl State {
             if !self.setup.slow_apply {
                 self.apply(host);
             }
+            self.follow_through(host);
+ if !self.setup.slow_disks {
+ self.flush(host);
+}
         }
         self.note_catching_up();
         Some(())
@@ -114,10 +122,10 @@ impl State {
             Action::Flush(host) => self.flush(host),
             Action::Apply(host) => self.apply(host),
             Action::Trim(host) => self.trim(host)?,
+            Action::Install(from, to) => self.install_snapshot(from, to)?,
             Action::PreVote(from, to) => self.learn_commit(to, self.copy(from).committed()),
             Action::Hello(from, to) => self.raise_floor(to, self.copy(from).committed()),
             Action::EnterJoint(host, aim, prefer) => self.enter_joint(host, aim, prefer)?,
-            Action::LeaveJoint(host) => self.leave_joint(host)?,
             Action::Report(host) => self.report(host)?,
             Action::Order(target) => self.order(target)?,
             Action::List(host) if self.setup.slow_listings => {
@@ -133,6 +141,7 @@ impl State {
             Action::Reboot(host) => self.reboot(host),
             Action::TakeImage(host) => self.take_image(host),
             Action::Harm(host, harm) => self.harm(host, harm)?,
+            Action::RepeatLoss => self.repeat_loss()?,
             Action::AcceptLoss => self.accept_loss()?,
             Action::Settle(group) => self.settle(group)?,
         }

@@ -1,5 +1,7 @@
 //! Changes of configuration: seating a new life, moving, and going down to two seats and back.
 
+use std::cmp::Ordering;
+
 use reprise_replication::rules;
 use reprise_types::NodeId;
 use reprise_types::membership::{Configuration, Seats};
@@ -18,6 +20,8 @@ pub(crate) enum Aim {
     Order,
     /// Those of the order before, because it has not heard of the last.
     PreviousOrder,
+    /// The two others, because this one has been absent for long or is lost.
+    Without(Host),
 }
 
 impl State {
@@ -32,7 +36,14 @@ impl State {
         may_change.then_some(last)
     }
 
-    pub(crate) fn leave_joint(&mut self, host: Host) -> Option<()> {
+    /// What a primary does as soon as it can: it ends a joint configuration, or appends its barrier.
+    pub(crate) fn follow_through(&mut self, host: Host) {
+        if self.leave_joint(host).is_none() && self.copy(host).log.len() < self.copy(host).barrier {
+            self.append(host, None);
+        }
+    }
+
+    fn leave_joint(&mut self, host: Host) -> Option<()> {
         let joint = self.changeable(host).filter(|it| it.is_joint())?;
         let outgoing = Seats::default();
         self.append(host, Some(Configuration { outgoing, ..*joint }));
@@ -41,9 +52,11 @@ impl State {
 
     pub(crate) fn enter_joint(&mut self, host: Host, aim: Aim, prefer: Prefer) -> Option<()> {
         let present = self.changeable(host).filter(|it| !it.is_joint())?;
-        let directory = &self.directory;
+        let (directory, seated) = (&self.directory, Hosts::of_nodes(present.voters.nodes()));
         let (order, nodes) = match aim {
-            Aim::SameNodes => (present.order as u8, Hosts::of_nodes(present.voters.nodes())),
+            Aim::SameNodes => (present.order as u8, seated),
+            Aim::Without(absent) if seated.len() < 3 || absent == self[host].life.name => return None,
+            Aim::Without(absent) => (present.order as u8, seated.iter().filter(|&it| it != absent).collect()),
             Aim::Order => (directory.order, directory.target),
             Aim::PreviousOrder => (directory.order.checked_sub(1)?, directory.previous_target),
         };
@@ -64,10 +77,11 @@ impl State {
             false => present.voters,
         };
         let voters = rules::next_seats(&kept, nodes.iter().map(Host::node), caught_up)?;
-        let is_change = match aim {
-            Aim::SameNodes => voters != present.voters,
-            Aim::Order | Aim::PreviousOrder => u64::from(order) > present.order,
-        };
+        let is_change = match u64::from(order).cmp(&present.order) {
+ Ordering::Less => false,
+ Ordering::Equal => voters != present.voters,
+ Ordering::Greater => true,
+};
         let outgoing = match self.has(Flaw::NoJointConfiguration) {
             true => Seats::default(),
             false => present.voters,

@@ -52,7 +52,7 @@ impl State {
     pub(crate) fn report(&mut self, host: Host) -> Option<()> {
         let copy = self.copy(host);
         let applied = copy.log.prefix(copy.applied).to_configuration();
-        let is_known_to_quorum = copy.commit > copy.changed_at
+        let is_known_to_quorum = copy.commit >= copy.barrier
             || self.setup.variant == Variant::B
             || self.has(Flaw::NoEntryBeforeReport);
         let is_ready = copy.role == Role::Primary && is_known_to_quorum;
@@ -63,11 +63,7 @@ impl State {
         }
         row.reported = applied;
         let seated = Hosts::of_nodes(applied.configuration().nodes());
-        row.involved = if row.is_carried_out() {
-            seated
-        } else {
-            row.involved.union(seated)
-        };
+        row.involved = seated.union(if row.is_carried_out() { row.target } else { row.involved });
         self.is_loss_accepted = false;
         Some(())
     }
@@ -84,19 +80,12 @@ impl State {
             machine.life.incarnation += u8::from(machine.copy.take().is_some());
             return;
         }
-        let copy = machine.copy.get_or_insert_with(|| {
+        machine.copy.get_or_insert_with(|| {
             let mut copy = Replica::new(listing.reported);
             if flaw == Some(Flaw::EpochBelowFloor) {
                 copy.epoch = 0;
             }
             copy
         });
-        if setup.has_losses && !setup.is_directory {
-            if copy.epoch < listing.reported.epoch() {
-                copy.follow(listing.reported.epoch());
-            }
-            machine.is_informed = true;
-            self.raise_floor(host, listing.reported);
-        }
     }
 }

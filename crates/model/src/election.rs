@@ -1,7 +1,5 @@
 //! Standing, voting and winning.
 
-use reprise_replication::rules;
-
 use crate::flaw::Flaw;
 use crate::log::Log;
 use crate::names::Host;
@@ -53,8 +51,7 @@ impl State {
     pub(crate) fn consider_vote(&mut self, request: Message) {
         let (last, copy) = (request.log.last(), *self.copy(request.to));
         let is_granted = copy.vote.is_none_or(|vote| vote == request.sender)
-            && last >= copy.log.last()
-            && (rules::may_vote_for(last, copy.floor.last()) || self.has(Flaw::VoteBelowFloor));
+            && last >= copy.log.last();
         if is_granted {
             self.copy_mut(request.to).vote = Some(request.sender);
             self.flush(request.to);
@@ -96,7 +93,7 @@ impl State {
         }
         let copy = self.copy_mut(host);
         let (epoch, log) = (copy.epoch, copy.log);
-        (copy.role, copy.changed_at) = (Role::Primary, log.len());
+        (copy.role, copy.barrier) = (Role::Primary, log.len() + 1);
         for peer in copy.peers.iter_mut().flatten() {
             (peer.agreed, peer.met_at, peer.is_informed) = (0, log.len(), false);
         }

@@ -4,7 +4,7 @@ use reprise_types::membership::Configuration;
 
 use crate::flaw::Flaw;
 use crate::names::Host;
-use crate::network::{Kind, Message};
+use crate::network::Message;
 use crate::quorum::Prefer;
 use crate::state::{Role, State};
 
@@ -25,10 +25,6 @@ impl State {
             (copy.log, copy.flushed) = (message.log, 0);
         }
         copy.commit = copy.commit.max(message.commit);
-        if message.kind == Kind::Snapshot {
-            let len = message.log.len();
-            (copy.trimmed, copy.applied) = (copy.trimmed.max(len), copy.applied.max(len));
-        }
         if copy.flushed < copy.log.len() {
             self.flush(message.to);
         }
@@ -76,11 +72,27 @@ impl State {
         copy.applied = after;
         let configuration = copy.log.prefix(after).configuration();
         if copy.role == Role::Primary && configuration.at.index.0 > u64::from(before) {
-            copy.changed_at = copy.log.len();
+            copy.barrier = copy.log.len() + 1;
             if !configuration.names(node) && !leads_on {
                 copy.follow(copy.epoch);
             }
         }
+    }
+
+    /// A copy fetches any peer's snapshot, if its own log does not reach that far.
+    pub(crate) fn install_snapshot(&mut self, from: Host, to: Host) -> Option<()> {
+        let base = self.copy(from).log.prefix(self.copy(from).trimmed);
+        let copy = self.copy_mut(to);
+        if copy.log.starts_with(base) {
+            return None;
+        }
+        let is_consistent = base.starts_with(copy.committed());
+        copy.follow(base.epoch());
+        let len = base.len();
+        (copy.log, copy.trimmed, copy.flushed) = (base, len, len);
+        (copy.commit, copy.flushed_commit, copy.applied) = (len, len, len);
+        self.history.has_lost_entry |= !is_consistent;
+        Some(())
     }
 
     /// A snapshot takes the place of all that is applied.

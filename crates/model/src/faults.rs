@@ -9,6 +9,8 @@ use crate::state::{FOUNDERS, Image, Replica, State, Stored};
 pub(crate) enum Harm {
     /// The disk is empty.
     Wipe,
+    /// The log is damaged, and none of its entries can be read.
+    Damage,
     /// The disk is as in its image, and the node finds that out.
     NoticedRollback,
     /// The disk is as in its image, and the node takes that for a reboot.
@@ -106,6 +108,22 @@ impl State {
         }
     }
 
+    /// The epoch, the vote and the snapshot are left, and the configuration serves as a floor.
+    fn damaged(&self, host: Host) -> Option<Image> {
+        let copy = self[host].copy?.restarted();
+        let configuration = copy.committed().to_configuration();
+        let is_later = configuration.last() > copy.floor.last();
+        let stored = Stored {
+            epoch: copy.epoch,
+            vote: copy.vote,
+            log: copy.log.prefix(copy.trimmed),
+            commit: copy.trimmed,
+            trimmed: copy.trimmed,
+            floor: if is_later { configuration } else { copy.floor },
+        };
+        Some(Image { life: self[host].life, copy: Some(stored) })
+    }
+
     pub(crate) fn harm(&mut self, host: Host, harm: Harm) -> Option<()> {
         let (life, image) = (self[host].life, self[host].image);
         let empty = Image {
@@ -119,6 +137,7 @@ impl State {
         match harm {
             Harm::Wipe => self.boot_from(host, empty, true),
             _ if !self[host].is_running => return None,
+            Harm::Damage => self.boot_from(host, self.damaged(host)?, true),
             Harm::NoticedRollback => self.boot_from(host, image, true),
             // Peers would refuse a disk that has been declared lost.
             _ if self
@@ -135,15 +154,21 @@ impl State {
             Harm::ClonedTwin => self.boot_from(Host::Twin, image, false),
             Harm::Loss | Harm::FalseLoss => {
                 *self.lost.iter_mut().find(|it| it.is_none())? = Some(life);
-                let machine = &mut self[host];
-                machine.is_harmed = true;
                 if harm == Harm::Loss {
-                    (machine.copy, machine.is_running) = (None, false);
-                }
+ let machine = &mut self[host];
+ (machine.copy, machine.is_running) = (None, false);
+}
                 self.inform_all();
             }
         }
         Some(())
+    }
+
+    /// The operator says `node lost` again, for those who have restarted. That uses up the one harmed copy
+    /// again, so no other may be harmed.
+    pub(crate) fn repeat_loss(&mut self) -> Option<()> {
+        let lost = self.lost.iter().flatten().last()?.name;
+        self.harmed().iter().all(|it| it == lost).then(|| self.inform_all())
     }
 
     /// The operator's `node lost` reaches every process.
@@ -174,7 +199,8 @@ impl State {
         let is_replaced = |lost: &&LifeId| {
             let disk = lost.life().disk;
             let runs_on = self[lost.name].is_running && self[lost.name].life.disk == lost.disk;
-            !runs_on && reported.lives().all(|seat| seat.disk != disk)
+            let mut seats = reported.lives().chain(self.history.committed.configuration().lives());
+ !runs_on && self.directory.is_carried_out() && seats.all(|seat| seat.disk != disk)
         };
         let lost = self.lost.iter().flatten().filter(|it| !is_replaced(it));
         let harmed = self.machines.iter().filter(|it| it.is_harmed);

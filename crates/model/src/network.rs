@@ -1,6 +1,8 @@
 //! Requests. One is delivered as it is sent, or delayed for any time, or lost by never being sent. Answers
 //! are [recorded](crate::state::Peer) by the asker and counted later, or never.
 
+use reprise_replication::rules;
+
 use crate::flaw::Flaw;
 use crate::log::Log;
 use crate::names::{Host, LifeId};
@@ -24,29 +26,29 @@ pub(crate) struct Message {
 pub(crate) enum Kind {
     RequestVote,
     Append,
-    Snapshot,
 }
 
 impl State {
     /// What a candidate or a primary has to say to `to`, keeping back the last `withheld` entries.
     pub(crate) fn request(&mut self, from: Host, to: Host, withheld: u8) -> Option<Message> {
-        let (copy, addressee) = (*self.copy(from), self[to].life);
-        if addressee.name == self[from].life.name {
-            return None;
-        }
-        let lacks_trimmed = !self.copy(to).log.starts_with(copy.log.prefix(copy.trimmed));
-        let (kind, len) = match copy.role {
-            Role::Follower => return None,
-            Role::Candidate if !self.configuration(from).names(addressee.name.node()) => {
-                return None;
-            }
-            Role::Candidate => (Kind::RequestVote, copy.log.len()),
-            Role::Primary if lacks_trimmed => (Kind::Snapshot, copy.trimmed),
-            Role::Primary => (Kind::Append, copy.log.len().checked_sub(withheld)?),
+        let addressee = self[to].life;
+        let is_voter = self.configuration(from).names(addressee.name.node());
+        let kind = match self.copy(from).role {
+            _ if addressee.name == self[from].life.name => return None,
+            Role::Candidate if is_voter => Kind::RequestVote,
+            Role::Candidate | Role::Follower => return None,
+            Role::Primary => Kind::Append,
         };
-        if copy.role == Role::Primary {
+        if kind == Kind::Append || self.has(Flaw::VotesFromLaterLives) {
             self.meet(from, to);
         }
+        let copy = self.copy(from);
+        copy.peers[to as usize].filter(|it| it.life == addressee)?;
+        let has_base = self.copy(to).log.starts_with(copy.log.prefix(copy.trimmed));
+        let len = match kind {
+            Kind::Append if !has_base => 0,
+            _ => copy.log.len().checked_sub(withheld).filter(|&it| it >= copy.trimmed)?,
+        };
         Some(Message {
             from,
             sender: self[from].life,
@@ -62,21 +64,16 @@ impl State {
     /// `host` hears which life is running on `other`.
     pub(crate) fn meet(&mut self, host: Host, other: Host) {
         let (life, inherits) = (self[other].life, self.has(Flaw::AcknowledgementsByName));
+        let is_stand_in = self.is_stand_in(host, life);
         let copy = self.copy_mut(host);
-        let met_at = if copy.role == Role::Primary {
-            copy.log.len()
-        } else {
-            0
-        };
+        let met_at = if copy.role == Role::Primary { copy.log.len() } else { 0 };
         match &mut copy.peers[other as usize] {
-            Some(peer) if peer.life == life || inherits => peer.life = life,
-            slot => {
-                *slot = Some(Peer {
-                    life,
-                    met_at,
-                    ..Peer::default()
-                });
-            }
+            Some(peer) if peer.life == life || inherits => return peer.life = life,
+            slot => *slot = Some(Peer { life, met_at, ..Peer::default() }),
+        }
+        if is_stand_in && copy.role == Role::Primary {
+            copy.barrier = met_at + 1;
+            self.append(host, None);
         }
     }
 
@@ -86,10 +83,12 @@ impl State {
     }
 
     pub(crate) fn deliver(&mut self, message: Message) -> Option<()> {
-        let is_for_any_life = message.kind == Kind::RequestVote;
+        let heeds_floor = message.kind == Kind::RequestVote && !self.has(Flaw::VoteBelowFloor);
         let machine = &mut self[message.to];
-        let is_addressed = machine.life == message.addressee || is_for_any_life;
-        let copy = machine.copy.as_mut().filter(|_| is_addressed)?;
+        let copy = machine.copy.as_mut().filter(|_| machine.life == message.addressee)?;
+        if heeds_floor && !rules::may_vote_for(message.log.last(), copy.floor.last()) {
+            return None;
+        }
         let epoch = copy.epoch;
         if message.epoch < epoch {
             return self
@@ -101,7 +100,7 @@ impl State {
         }
         match message.kind {
             Kind::RequestVote => self.consider_vote(message),
-            Kind::Append | Kind::Snapshot => self.accept_entries(message),
+            Kind::Append => self.accept_entries(message),
         }
         Some(())
     }
@@ -110,7 +109,7 @@ impl State {
     pub(crate) fn is_waiting(&self, message: &Message) -> bool {
         let role = match message.kind {
             Kind::RequestVote => Role::Candidate,
-            Kind::Append | Kind::Snapshot => Role::Primary,
+            Kind::Append => Role::Primary,
         };
         let machine = &self[message.from];
         machine.life == message.sender
@@ -123,9 +122,6 @@ impl State {
     pub(crate) fn answer(&mut self, message: &Message, agreed: u8) {
         if !self.is_waiting(message) {
             return;
-        }
-        if self.has(Flaw::VotesFromLaterLives) {
-            self.meet(message.from, message.to);
         }
         let machine = self[message.to];
         if let Some(peer) = &mut self.copy_mut(message.from).peers[message.to as usize]

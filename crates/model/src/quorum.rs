@@ -1,12 +1,12 @@
 //! Counting votes and acknowledgements, with the product's own rules.
 
 use reprise_replication::rules::{self, Losses};
-use reprise_types::membership::Life;
+use reprise_types::membership::{Life, Seats};
 use reprise_types::{LogIndex, NodeId};
 
 use crate::flaw::Flaw;
 use crate::mutants;
-use crate::names::{Host, MACHINES};
+use crate::names::{Host, LifeId, MACHINES};
 use crate::state::{Peer, Role, State};
 
 /// Which of two machines with one name a candidate or a primary listens to.
@@ -54,11 +54,8 @@ impl State {
             is_accepted: self.is_loss_accepted,
         };
         let without = count(losses, &|_| true);
-        let configuration = self.configuration(host);
         let may_count = |peer: &Peer| {
-            let life = peer.life.life();
-            let is_stand_in = configuration.names(life.node) && !self.is_seated(host, life);
-            !is_stand_in || peer.is_informed || self.has(Flaw::LossOutlivesReboots)
+            peer.is_informed || !self.is_stand_in(host, peer.life) || self.has(Flaw::LossOutlivesReboots)
         };
         if self.lost[0].is_none() || !self.heard(host, prefer).take(1).all(|it| may_count(&it)) {
             return without;
@@ -73,8 +70,10 @@ impl State {
         without.max(count(losses, &may_count))
     }
 
-    fn is_seated(&self, host: Host, life: Life) -> bool {
-        self.configuration(host).lives().any(|seat| seat == life)
+    /// Whether `life` stands in for its node's seat, in the configuration that `host` goes by.
+    pub(crate) fn is_stand_in(&self, host: Host, life: LifeId) -> bool {
+        let (configuration, life) = (self.configuration(host), life.life());
+        configuration.names(life.node) && configuration.lives().all(|seat| seat != life)
     }
 
     fn flaw_in_rules(&self) -> Option<Flaw> {
@@ -85,10 +84,7 @@ impl State {
         let configuration = self.configuration(host);
         self.best(host, prefer, |losses, may_count| {
             let mut votes = [None; MACHINES];
-            for peer in self
-                .heard(host, prefer)
-                .filter(|it| it.agreed > 0 && may_count(it))
-            {
+            for peer in self.heard(host, prefer).filter(|it| it.agreed > 0 && may_count(it)) {
                 votes[peer.life.name as usize] = Some(peer.life.life());
             }
             let agrees = |node: NodeId| votes[node.0 as usize - 1];
@@ -99,36 +95,36 @@ impl State {
         })
     }
 
-    /// The last entry that is on enough disks. A life with no seat counts only for entries that were
-    /// appended after the primary met it, so that all who are counted were alive at one moment.
+    /// The last entry that is on enough disks. Stand-ins count only from the barrier on, so that all who
+    /// are counted were alive at one moment.
     pub(crate) fn commit_index(&self, host: Host, prefer: Prefer) -> u8 {
         let configuration = self.configuration(host);
-        let met_at = |peer: &Peer| {
-            let is_exempt = self.has(Flaw::AcknowledgementsFromLaterLives)
-                || self.is_seated(host, peer.life.life());
-            if is_exempt { 0 } else { peer.met_at }
+        let index = self.best(host, prefer, |losses, may_count| {
+            let counted = self.heard(host, prefer).filter(may_count);
+            let held: Vec<_> = counted.map(|it| (it.life.life(), LogIndex(it.agreed.into()))).collect();
+            match self.flaw_in_rules() {
+                Some(flaw) => mutants::commit_index(flaw, configuration, losses, &held).0 as u8,
+                None => rules::commit_index(configuration, losses, &held).0 as u8,
+            }
+        });
+        let may_count = index >= self.copy(host).barrier || self.has(Flaw::AcknowledgementsFromLaterLives);
+        self.seated_commit_index(host).max(if may_count { index } else { 0 })
+    }
+
+    /// What the `raft` crate commits by itself, once acknowledgements are lowered to the primary's flush.
+    fn seated_commit_index(&self, host: Host) -> u8 {
+        let (copy, configuration) = (self.copy(host), self.configuration(host));
+        let flushed_by = |seat: Life| {
+            let peer = copy.peers.iter().flatten().find(|it| it.life.life() == seat);
+            let own = (self[host].life.life() == seat).then_some(copy.flushed);
+            own.or(peer.map(|it| it.agreed)).unwrap_or(0)
         };
-        let peers = self.heard(host, prefer);
-        self.best(host, prefer, |losses, may_count| {
-            let counting_from = |start: u8| {
-                let counted = peers
-                    .clone()
-                    .filter(|it| may_count(it) && met_at(it) <= start);
-                let held: Vec<_> = counted
-                    .map(|it| (it.life.life(), LogIndex(it.agreed.into())))
-                    .collect();
-                let index = match self.flaw_in_rules() {
-                    Some(flaw) => mutants::commit_index(flaw, configuration, losses, &held),
-                    None => rules::commit_index(configuration, losses, &held),
-                };
-                Some(index.0 as u8).filter(|&index| index > start)
-            };
-            let later = peers.clone().map(|it| met_at(&it)).filter(|&it| it > 0);
-            later
-                .chain([0])
-                .filter_map(counting_from)
-                .max()
-                .unwrap_or(0)
-        })
+        let on_majority = |seats: Seats| {
+            let holders = |index| seats.lives().filter(|&it| flushed_by(it) >= index).count();
+            let indexes = seats.lives().map(flushed_by);
+            indexes.filter(|&it| holders(it) >= seats.majority()).max()
+        };
+        let halves = [configuration.voters, configuration.outgoing];
+        halves.into_iter().filter_map(on_majority).fold(copy.flushed, u8::min)
     }
 }

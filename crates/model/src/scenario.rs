@@ -27,11 +27,12 @@ pub struct Scenario {
     pub(crate) targets: Vec<Hosts>,
     /// Whether it may give an order before the last has been carried out.
     pub(crate) replaces_orders: bool,
+    /// The nodes whose seats a primary may take away by itself, which leaves two.
+    pub(crate) droppable: Hosts,
     /// How many of its last entries a primary may leave out of an append.
     pub(crate) most_withheld: u8,
     /// Whether pre-votes and greetings carry commit indexes about.
     pub(crate) has_gossip: bool,
-    pub(crate) checks_disks: bool,
     /// Checking progress costs a hundred times what the other properties do.
     pub(crate) checks_progress: bool,
     /// How many steps of random walks to take. With none, the search is exhaustive.
@@ -52,9 +53,9 @@ impl Scenario {
             most_harmed: 1,
             targets: Vec::new(),
             replaces_orders: false,
+            droppable: Hosts::default(),
             most_withheld: 0,
             has_gossip: false,
-            checks_disks: true,
             checks_progress: false,
             walk_steps: None,
         }

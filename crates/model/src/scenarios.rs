@@ -1,207 +1,278 @@
-//! The searches that are run.
+//! The searches that are run. Each is exhaustive within its budget, except for the walks.
 
 use crate::action::Action::{self, *};
 use crate::action::Budget;
 use crate::faults::Harm::{self as Harms, *};
 use crate::names::Host::*;
 use crate::names::hosts;
+use crate::quorum::Prefer::Original;
 use crate::scenario::Scenario;
 use crate::state::Setup;
 
+const NONE: Budget = Budget::NONE;
+const PLAIN: Setup = Setup::PLAIN;
+const SLOW: Setup = Setup { slow_disks: true, slow_apply: true, ..PLAIN };
+
+/// The founders have their copies.
 const CREATED: &[Action] = &[List(A), List(B), List(C)];
-/// a is the primary, and a, b and c have an image of that moment.
-const RUNNING: &[Action] = &[
-    List(A),
-    List(B),
-    List(C),
-    Settle(hosts("abc")),
-    TakeImage(A),
-    TakeImage(B),
-    TakeImage(C),
-];
-/// c has been replaced by d, and does not know. It still takes itself for the primary.
-const C_LEFT_BEHIND: &[Action] = &[
-    List(A),
-    List(B),
-    List(C),
-    Stand(C),
-    Send(C, A, 0),
-    Win(C, crate::quorum::Prefer::Original),
-    Settle(hosts("abc")),
-    TakeImage(A),
-    TakeImage(B),
-    Order(hosts("abd")),
-    List(D),
-    Settle(hosts("abd")),
-];
-const TWO_SEATS: &[Action] = &[
-    Order(hosts("ab")),
-    Settle(hosts("ab")),
-    TakeImage(A),
-    TakeImage(B),
-];
-const EVERY_HARM: &[Harms] = &[
-    Wipe,
-    NoticedRollback,
-    Rollback,
-    EmptyTwin,
-    ClonedTwin,
-    Loss,
-    FalseLoss,
-];
+/// A primary, a unless another has been elected, has committed a write. Each disk has an image.
+const RUNNING: &[Action] = &[Settle(hosts("abc")), TakeImage(A), TakeImage(B), TakeImage(C)];
+const C_ELECTED: &[Action] = &[Stand(C), Send(C, A, 0), Win(C, Original)];
+/// c has been replaced by d, and does not know.
+const C_LEFT_BEHIND: &[Action] = &[Order(hosts("abd")), List(D), Settle(hosts("abd"))];
+const TWO_SEATS: &[Action] = &[Order(hosts("ab")), Settle(hosts("ab")), TakeImage(A), TakeImage(B)];
 
 /// Every scenario.
 pub fn all() -> Vec<Scenario> {
-    let none = Budget::default();
-    let plain = Setup::default();
+    [fixed_nodes(), harm(), founding(), moves(), stale_copies(), losses(), walks()].concat()
+}
+
+/// The scenario of that name.
+pub fn named(name: &str) -> Option<Scenario> {
+    all().into_iter().find(|it| it.name == name)
+}
+
+/// Three nodes that lose nothing that they have flushed.
+fn fixed_nodes() -> Vec<Scenario> {
+    let new = |name, opening| Scenario { hosts: hosts("abc"), ..Scenario::new(name, opening) };
     vec![
         Scenario {
-            budget: Budget {
-                elections: 2,
-                reboots: 1,
-                harms: 1,
-                changes: 1,
-                ..none
-            },
-            harms: &[Wipe, Rollback],
-            ..Scenario::new("core", &[RUNNING])
+            budget: Budget { elections: 4, ..NONE },
+            most_withheld: 1,
+            ..new("elections", &[CREATED])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                harms: 1,
-                changes: 1,
-                ..none
-            },
-            harms: &[EmptyTwin, ClonedTwin],
+            budget: Budget { elections: 2, reboots: 3, ..NONE },
+            ..new("power-cut", &[CREATED])
+        },
+        Scenario {
+            budget: Budget { elections: 1, reboots: 2, changes: 1, ..NONE },
             checks_progress: true,
-            ..Scenario::new("twins", &[RUNNING])
+            ..new("reboots", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget {
-                writes: 1,
-                harms: 2,
-                settles: 1,
-                ..none
-            },
-            harms: &[Rollback],
-            victims: hosts("ab"),
-            ..Scenario::new("old-primary", &[C_LEFT_BEHIND])
+            setup: SLOW,
+            budget: Budget { elections: 1, writes: 1, restarts: 1, reboots: 1, ..NONE },
+            ..new("slow-disks", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                harms: 2,
-                settles: 1,
-                ..none
-            },
-            harms: &[Rollback],
-            victims: hosts("ab"),
-            candidates: hosts("c"),
-            ..Scenario::new("old-candidate", &[C_LEFT_BEHIND, &[Restart(C)]])
+            budget: Budget { elections: 2, delays: 2, reboots: 1, ..NONE },
+            ..new("late-messages", &[CREATED, RUNNING])
         },
-        Scenario {
-            setup: Setup {
-                has_losses: true,
-                ..plain
-            },
-            budget: Budget {
-                elections: 1,
-                writes: 1,
-                harms: 2,
-                settles: 1,
-                orders: 1,
-                ..none
-            },
-            targets: vec![hosts("bde")],
-            harms: &[Rollback, Loss],
-            victims: hosts("ab"),
-            ..Scenario::new("old-loss", &[C_LEFT_BEHIND])
-        },
-        Scenario {
-            setup: Setup {
-                has_losses: true,
-                ..plain
-            },
-            budget: Budget {
-                elections: 1,
-                harms: 2,
-                settles: 1,
-                orders: 1,
-                ..none
-            },
-            targets: vec![hosts("ac")],
-            hosts: hosts("abc"),
-            harms: &[Rollback, Loss],
-            victims: hosts("ab"),
-            ..Scenario::new("two-seats-loss", &[RUNNING, TWO_SEATS])
-        },
-        Scenario {
-            setup: Setup {
-                slow_listings: true,
-                ..plain
-            },
-            budget: Budget {
-                orders: 2,
-                settles: 3,
-                harms: 1,
-                ..none
-            },
-            harms: &[Wipe],
-            hosts: hosts("c"),
-            victims: hosts("b"),
-            targets: vec![hosts("ab"), hosts("abc")],
-            checks_progress: true,
-            ..Scenario::new(
-                "move-back",
-                &[&[
-                    List(A),
-                    Obey(A),
-                    List(B),
-                    Obey(B),
-                    List(C),
-                    Obey(C),
-                    Settle(hosts("abc")),
-                ]],
-            )
-        },
-        walks("walks", false, 20_000_000),
-        walks("walks-progress", true, 1_000_000),
     ]
 }
 
-fn walks(name: &'static str, checks_progress: bool, steps: usize) -> Scenario {
-    Scenario {
-        setup: Setup {
-            slow_disks: true,
-            slow_apply: true,
-            slow_listings: true,
-            has_losses: true,
-            ..Setup::default()
+/// Three nodes, some of which lose data.
+fn harm() -> Vec<Scenario> {
+    let new = |name, opening| Scenario { hosts: hosts("abc"), victims: hosts("abc"), ..Scenario::new(name, opening) };
+    vec![
+        Scenario {
+            budget: Budget { elections: 2, writes: 1, harms: 1, ..NONE },
+            harms: &[Wipe, Rollback],
+            checks_progress: true,
+            ..new("one-harm", &[CREATED, RUNNING])
         },
-        budget: Budget {
-            elections: 10,
-            writes: 6,
-            changes: 6,
-            delays: 6,
-            trims: 3,
-            orders: 4,
-            restarts: 3,
-            reboots: 4,
-            images: 4,
-            harms: 4,
-            acceptances: 0,
-            settles: 6,
+        Scenario {
+            budget: Budget { elections: 2, reboots: 1, images: 1, harms: 1, ..NONE },
+            harms: &[Rollback],
+            ..new("any-rollback", &[CREATED])
         },
-        harms: EVERY_HARM,
-        targets: ["abc", "abd", "bcd", "cde", "ade", "ab", "cd"]
-            .map(hosts)
-            .to_vec(),
+        Scenario {
+            budget: Budget { elections: 1, changes: 1, harms: 2, ..NONE },
+            harms: &[Wipe, Rollback],
+            ..new("harm-after-harm", &[CREATED, RUNNING])
+        },
+        Scenario {
+            budget: Budget { elections: 2, changes: 1, harms: 1, ..NONE },
+            harms: &[EmptyTwin, ClonedTwin],
+            victims: hosts("a"),
+            candidates: hosts("ab"),
+            ..new("twins", &[CREATED, RUNNING])
+        },
+        Scenario {
+            budget: Budget { elections: 1, writes: 1, harms: 2, acceptances: 1, ..NONE },
+            harms: &[Wipe, Damage, NoticedRollback],
+            most_harmed: 2,
+            checks_progress: true,
+            ..new("two-harms", &[CREATED, RUNNING])
+        },
+        Scenario {
+            budget: Budget { elections: 1, changes: 1, trims: 1, harms: 1, ..NONE },
+            harms: &[Wipe, Rollback],
+            ..new("trimming", &[CREATED, RUNNING])
+        },
+    ]
+}
+
+fn founding() -> Vec<Scenario> {
+    let new = |name, opening| Scenario {
+        hosts: hosts("abc"),
+        victims: hosts("abc"),
+        harms: &[Wipe],
+        checks_progress: true,
+        ..Scenario::new(name, opening)
+    };
+    vec![
+        Scenario {
+            budget: Budget { elections: 2, reboots: 1, harms: 1, ..NONE },
+            ..new("founding", &[])
+        },
+        Scenario {
+            setup: Setup { is_directory: true, ..PLAIN },
+            budget: Budget { elections: 2, changes: 1, harms: 2, ..NONE },
+            most_harmed: 2,
+            candidates: hosts("ab"),
+            checks_progress: false,
+            ..new("founding-a-cluster", &[CREATED])
+        },
+        Scenario {
+            setup: Setup { is_directory: true, ..PLAIN },
+            budget: Budget { elections: 1, changes: 1, harms: 1, ..NONE },
+            ..new("founders-wiped", &[CREATED])
+        },
+    ]
+}
+
+fn moves() -> Vec<Scenario> {
+    const ORDERED: &[Action] = &[Order(hosts("bcd")), List(D)];
+    const ORDERED_AWAY: &[Action] = &[Order(hosts("cde")), List(D), List(E), Send(A, D, 0), Send(A, E, 0)];
+    vec![
+        Scenario {
+            budget: Budget { elections: 1, changes: 1, ..NONE },
+            checks_progress: true,
+            ..Scenario::new("move", &[CREATED, RUNNING, ORDERED])
+        },
+        Scenario {
+            budget: Budget { elections: 1, changes: 1, harms: 1, ..NONE },
+            harms: &[Wipe, Rollback],
+            ..Scenario::new("move-with-harm", &[CREATED, RUNNING, ORDERED])
+        },
+        Scenario {
+            budget: Budget { elections: 2, changes: 1, ..NONE },
+            candidates: hosts("bd"),
+            hosts: hosts(""),
+            ..Scenario::new("move-two", &[CREATED, RUNNING, ORDERED_AWAY])
+        },
+        Scenario {
+            setup: SLOW,
+            budget: Budget { elections: 1, changes: 1, restarts: 1, ..NONE },
+            candidates: hosts("b"),
+            hosts: hosts("b"),
+            ..Scenario::new("slow-move", &[CREATED, RUNNING, ORDERED])
+        },
+        Scenario {
+            budget: Budget { elections: 1, changes: 2, orders: 1, ..NONE },
+            targets: vec![hosts("abc")],
+            replaces_orders: true,
+            ..Scenario::new("replaced-order", &[CREATED, RUNNING, ORDERED])
+        },
+        Scenario {
+            setup: Setup { slow_listings: true, ..PLAIN },
+            budget: Budget { orders: 2, restarts: 1, settles: 3, ..NONE },
+            hosts: hosts("c"),
+            targets: vec![hosts("ab"), hosts("abc")],
+            checks_progress: true,
+            ..Scenario::new("move-back", &[&[List(A), Obey(A), List(B), Obey(B), List(C), Obey(C)], RUNNING])
+        },
+        Scenario {
+            budget: Budget { elections: 1, changes: 2, reboots: 1, harms: 1, ..NONE },
+            harms: &[Rollback],
+            hosts: hosts("abc"),
+            victims: hosts("abc"),
+            droppable: hosts("c"),
+            ..Scenario::new("two-seats", &[CREATED, RUNNING])
+        },
+    ]
+}
+
+/// c still believes in a configuration that the world has left.
+fn stale_copies() -> Vec<Scenario> {
+    let new = |name, more| Scenario {
+        harms: &[Rollback],
+        victims: hosts("ab"),
+        candidates: hosts("abc"),
+        ..Scenario::new(name, &[CREATED, C_ELECTED, RUNNING, C_LEFT_BEHIND, more])
+    };
+    // a has left as well, dropped its copy, and been ordered back.
+    const A_RETURNS: &[Action] = &[Order(hosts("bde")), List(E), Settle(hosts("bde")), List(A), Order(hosts("abd"))];
+    vec![
+        Scenario {
+            budget: Budget { elections: 1, writes: 1, harms: 2, settles: 1, ..NONE },
+            candidates: hosts("c"),
+            ..new("old-primary", &[])
+        },
+        Scenario {
+            budget: Budget { elections: 1, harms: 2, settles: 1, ..NONE },
+            candidates: hosts("c"),
+            ..new("old-candidate", &[Restart(C)])
+        },
+        Scenario {
+            budget: Budget { elections: 1, writes: 1, restarts: 1, harms: 1, ..NONE },
+            hosts: hosts("ab"),
+            ..new("dropped-copy", A_RETURNS)
+        },
+    ]
+}
+
+fn losses() -> Vec<Scenario> {
+    const A_LOST: &[Action] = &[Action::Harm(A, Loss), Order(hosts("bde")), List(E)];
+    vec![
+        Scenario {
+            budget: Budget { elections: 1, changes: 1, reboots: 1, harms: 1, ..NONE },
+            harms: &[Loss, FalseLoss],
+            hosts: hosts("abc"),
+            victims: hosts("a"),
+            droppable: hosts("a"),
+            checks_progress: true,
+            ..Scenario::new("node-lost", &[CREATED, RUNNING])
+        },
+        Scenario {
+            budget: Budget { elections: 1, writes: 1, harms: 2, ..NONE },
+            harms: &[Wipe, Loss],
+            hosts: hosts("abc"),
+            victims: hosts("abc"),
+            most_harmed: 2,
+            ..Scenario::new("lost-and-wiped", &[CREATED, RUNNING])
+        },
+        Scenario {
+            budget: Budget { elections: 1, writes: 1, harms: 1, settles: 1, ..NONE },
+            harms: &[Rollback],
+            victims: hosts("b"),
+            ..Scenario::new("old-loss", &[CREATED, C_ELECTED, RUNNING, C_LEFT_BEHIND, A_LOST])
+        },
+        Scenario {
+            budget: Budget { elections: 1, writes: 1, orders: 1, harms: 2, settles: 1, ..NONE },
+            harms: &[Rollback, Loss],
+            targets: vec![hosts("ac")],
+            hosts: hosts("abc"),
+            victims: hosts("ab"),
+            checks_progress: true,
+            ..Scenario::new("two-seats-lost", &[CREATED, RUNNING, TWO_SEATS])
+        },
+    ]
+}
+
+/// Everything together, at random.
+fn walks() -> Vec<Scenario> {
+    const NOTICED: &[Harms] = &[Wipe, Damage, NoticedRollback, EmptyTwin, Loss];
+    let new = |name, steps| Scenario {
+        setup: Setup { slow_listings: true, ..SLOW },
+        budget: Budget { elections: 10, writes: 6, changes: 6, delays: 6, trims: 3, orders: 4, restarts: 3, reboots: 4, images: 4, harms: 4, acceptances: 0, settles: 6 },
+        harms: &[Wipe, Damage, NoticedRollback, Rollback, EmptyTwin, ClonedTwin, Loss, FalseLoss],
+        targets: ["abc", "abd", "bcd", "cde", "ade", "ab", "cd"].map(hosts).to_vec(),
         replaces_orders: true,
+        droppable: hosts("abcde"),
         most_withheld: 2,
         has_gossip: true,
-        checks_progress,
         walk_steps: Some(steps),
-        ..Scenario::new(name, &[CREATED])
-    }
+        ..Scenario::new(name, &[&[List(A), Obey(A), List(B), Obey(B), List(C), Obey(C)]])
+    };
+    let walks = new("walks", 10_000_000);
+    vec![
+        Scenario { name: "quick-walks", setup: Setup { slow_listings: true, ..PLAIN }, harms: &[Wipe, Rollback], ..walks.clone() },
+        Scenario { name: "directory-walks", setup: Setup { is_directory: true, ..walks.setup }, ..walks.clone() },
+        Scenario { name: "two-harm-walks", harms: NOTICED, most_harmed: 2, ..walks.clone() },
+        Scenario { checks_progress: true, ..new("progress-walks", 2_000_000) },
+        walks,
+    ]
 }

@@ -68,7 +68,9 @@ pub fn search(
         .threads(threads)
         .finish_when(HasDiscoveries::AnyFailures);
     match scenario.walk_steps {
-        None => outcome(&builder.spawn_bfs().join()),
+        // Breadth first gives a short trace, and depth first needs far less memory.
+        None if flaw.is_some() => outcome(&builder.spawn_bfs().join()),
+        None => outcome(&builder.spawn_dfs().join()),
         Some(steps) => {
             let builder = builder
                 .target_state_count(steps)
@@ -128,6 +130,9 @@ impl Search {
             offer(Action::Apply(host));
         }
         offer(Action::Trim(host));
+ for other in others.clone().filter(|_| copy.trimmed > 0) {
+ offer(Action::Install(host, other));
+}
         if self.scenario.candidates.has(state[host].life.name) {
             offer(Action::Stand(host));
         }
@@ -158,15 +163,16 @@ impl Search {
             } else {
                 Action::Win(host, prefer)
             });
-            for aim in [Aim::SameNodes, Aim::Order, Aim::PreviousOrder]
-                .into_iter()
+            let droppable = self.scenario.droppable.iter().map(Aim::Without);
+ for aim in [Aim::SameNodes, Aim::Order, Aim::PreviousOrder]
+                .into_iter().chain(droppable)
                 .filter(|_| is_primary)
             {
                 offer(Action::EnterJoint(host, aim, prefer));
             }
         }
         if is_primary {
-            [Action::Write, Action::LeaveJoint, Action::Report]
+            [Action::Write, Action::Report]
                 .into_iter()
                 .for_each(|it| offer(it(host)));
         }
@@ -252,6 +258,7 @@ impl Model for Search {
                 .iter()
                 .for_each(|&it| offer(Action::Order(it)));
         }
+        offer(Action::RepeatLoss);
         offer(Action::AcceptLoss);
         state
             .groups()
@@ -272,7 +279,7 @@ impl Model for Search {
             }),
             Property::always(
                 "committed entries are on two disks",
-                |search: &Self, it: &State| !search.scenario.checks_disks || it.is_on_two_disks(),
+                |_, it: &State| it.is_on_two_disks(),
             ),
             Property::always("reads are fresh", |_, it: &State| it.are_reads_fresh()),
             Property::always(PROGRESS, |search: &Self, it: &State| {

@@ -4,7 +4,7 @@
 use crate::changes::Aim;
 use crate::names::{Host, Hosts};
 use crate::quorum::Prefer;
-use crate::state::{Role, State};
+use crate::state::{Machine, Peer, Role, State};
 
 /// How many turns each copy gets.
 const ROUNDS: usize = 4;
@@ -29,7 +29,7 @@ impl State {
         let round = || talking.iter().flat_map(|host| [host, host]);
         let mut turns = primaries.iter().chain((0..ROUNDS).flat_map(|_| round()));
         turns.find_map(|host| {
-            if self.stand(host).is_some() {
+            if self.reaches_quorum(host, talking) && self.stand(host).is_some() {
                 self.broadcast(host, talking);
                 self.win(host, prefer);
             }
@@ -48,21 +48,21 @@ impl State {
         }
         let mut has_written = false;
         for _ in 0..MAX_ENTRIES {
-            // The first exchange meets every life, and the second gets past a snapshot.
+            // The first exchange may meet a stand-in, which adds an entry for the second.
             self.broadcast(host, talking);
             self.broadcast(host, talking);
+            let before = self.copy(host).commit;
             self.commit(host, prefer);
             self.broadcast(host, talking);
             let copy = self.copy(host);
-            let is_stuck = copy.commit < copy.log.len();
-            if copy.role != Role::Primary || is_stuck && has_written {
+            if copy.role != Role::Primary {
                 return None;
             }
-            if self
-                .leave_joint(host)
-                .or_else(|| self.improve(host, talking, prefer))
-                .is_some()
-            {
+            if copy.commit < copy.log.len() {
+                (copy.commit > before).then_some(())?;
+                continue;
+            }
+            if self.improve(host, talking, prefer).is_some() {
                 has_written = false;
             } else if has_written {
                 self.report(host);
@@ -86,9 +86,24 @@ impl State {
             .or_else(|| self.enter_joint(host, Aim::SameNodes, prefer))
     }
 
+    /// A copy does not campaign unless it could win with those whom it can reach.
+    fn reaches_quorum(&self, host: Host, talking: Hosts) -> bool {
+        let mut trial = *self;
+        trial.copy_mut(host).follow(0);
+        for other in talking.iter() {
+            let Machine { life, is_informed, .. } = self[other];
+            let vote = Peer { life, is_informed, agreed: 1, ..Peer::default() };
+            trial.copy_mut(host).peers[other as usize] = Some(vote);
+        }
+        trial.has_votes(host, Prefer::Twin)
+    }
+
     fn broadcast(&mut self, host: Host, talking: Hosts) {
         for other in talking.iter() {
-            self.send(host, other, 0);
+            if self.copy(host).role == Role::Primary {
+ self.install_snapshot(host, other);
+}
+ self.send(host, other, 0);
         }
         self.finish_writes(talking);
     }
@@ -97,6 +112,8 @@ impl State {
         for host in talking.iter() {
             self.flush(host);
             self.apply(host);
+ self.follow_through(host);
+ self.flush(host);
         }
     }
 

@@ -33,10 +33,12 @@ pub(crate) struct Setup {
     pub(crate) slow_apply: bool,
     /// Whether time passes between a node's reading the directory and its acting on it.
     pub(crate) slow_listings: bool,
-    /// Whether `node lost` is in play.
-    pub(crate) has_losses: bool,
     /// Whether the world is the directory, whose founders are unknown and have no listing to go by.
     pub(crate) is_directory: bool,
+}
+
+impl Setup {
+ pub(crate) const PLAIN: Self = Self { variant: Variant::A, flaw: None, slow_disks: false, slow_apply: false, slow_listings: false, is_directory: false };
 }
 
 impl std::hash::Hash for Setup {
@@ -79,8 +81,9 @@ pub(crate) struct Replica {
     pub(crate) flushed_floor: Log,
     pub(crate) role: Role,
     pub(crate) peers: [Option<Peer>; MACHINES],
-    /// The length of a primary's log when it was elected, or last applied a configuration.
-    pub(crate) changed_at: u8,
+    /// A primary's first entry since it was elected, applied a configuration or met a stand-in. Whoever
+    /// acknowledges that entry does so after the event.
+    pub(crate) barrier: u8,
 }
 
 impl Replica {
@@ -98,7 +101,7 @@ impl Replica {
             flushed_floor: floor,
             role: Role::Follower,
             peers: [None; MACHINES],
-            changed_at: 0,
+            barrier: 0,
         }
     }
 
@@ -106,7 +109,7 @@ impl Replica {
         if epoch > self.epoch {
             (self.epoch, self.vote) = (epoch, None);
         }
-        (self.role, self.peers, self.changed_at) = (Role::Follower, [None; MACHINES], 0);
+        (self.role, self.peers, self.barrier) = (Role::Follower, [None; MACHINES], 0);
     }
 
     pub(crate) fn committed(&self) -> Log {
@@ -134,7 +137,7 @@ pub(crate) struct Machine {
     pub(crate) is_running: bool,
     /// Whether it has lost data and not yet caught up. Only the fault model knows this.
     pub(crate) is_harmed: bool,
-    /// Whether this process has had `node lost` from the operator, or a fresh listing.
+    /// Whether this very process has had `node lost` from the operator.
     pub(crate) is_informed: bool,
     /// The last order in a listing that this process has acted on.
     pub(crate) order_seen: u8,
