@@ -11,6 +11,7 @@ Usage: ./x COMMAND
   build         Build the one binary, target/release/reprise
   test          Check formatting and lints, and run every test
   planted       Switch on each planted bug in turn, and see the simulator catch it
+  model         Check the model of replication, and see each broken variant fail
   chaos         Fail real nodes under load, and check every promise (--seconds N --seed S)
   fuzz [T] [S]  Run the fuzz target T, or `all`, for S seconds each (60)
   demo          Run Lanternfall on three nodes, and play it in a browser (--seconds N ends it)
@@ -190,6 +191,10 @@ chaos() {
     exec "$target/release/reprise-chaos" "$@"
 }
 
+model() {
+    exec cargo run --locked -p reprise-model -- "$@"
+}
+
 prepare_fuzzing() {
     prepare_fuzz_targets
     if ! cargo +nightly --version &>/dev/null; then
@@ -219,6 +224,7 @@ case $command in
     build) prepare; build "$@" ;;
     test) prepare; check "$@" ;;
     planted) prepare; planted "$@" ;;
+    model) prepare; model "$@" ;;
     chaos) prepare; chaos "$@" ;;
     fuzz) prepare; fuzz "$@" ;;
     demo) prepare; bench demo "$@" ;;

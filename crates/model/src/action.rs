@@ -62,7 +62,20 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    pub(crate) const NONE: Self = Self { elections: 0, writes: 0, changes: 0, delays: 0, trims: 0, orders: 0, restarts: 0, reboots: 0, images: 0, harms: 0, acceptances: 0, settles: 0 };
+    pub(crate) const NONE: Self = Self {
+        elections: 0,
+        writes: 0,
+        changes: 0,
+        delays: 0,
+        trims: 0,
+        orders: 0,
+        restarts: 0,
+        reboots: 0,
+        images: 0,
+        harms: 0,
+        acceptances: 0,
+        settles: 0,
+    };
 
     pub(crate) fn left_for(&mut self, action: Action) -> Option<&mut u8> {
         Some(match action {
@@ -95,9 +108,9 @@ impl State {
                 self.apply(host);
             }
             self.follow_through(host);
- if !self.setup.slow_disks {
- self.flush(host);
-}
+            if !self.setup.slow_disks {
+                self.flush(host);
+            }
         }
         self.note_catching_up();
         Some(())

@@ -55,8 +55,13 @@ impl State {
         let (directory, seated) = (&self.directory, Hosts::of_nodes(present.voters.nodes()));
         let (order, nodes) = match aim {
             Aim::SameNodes => (present.order as u8, seated),
-            Aim::Without(absent) if seated.len() < 3 || absent == self[host].life.name => return None,
-            Aim::Without(absent) => (present.order as u8, seated.iter().filter(|&it| it != absent).collect()),
+            Aim::Without(absent) if seated.len() < 3 || absent == self[host].life.name => {
+                return None;
+            }
+            Aim::Without(absent) => (
+                present.order as u8,
+                seated.iter().filter(|&it| it != absent).collect(),
+            ),
             Aim::Order => (directory.order, directory.target),
             Aim::PreviousOrder => (directory.order.checked_sub(1)?, directory.previous_target),
         };
@@ -78,10 +83,10 @@ impl State {
         };
         let voters = rules::next_seats(&kept, nodes.iter().map(Host::node), caught_up)?;
         let is_change = match u64::from(order).cmp(&present.order) {
- Ordering::Less => false,
- Ordering::Equal => voters != present.voters,
- Ordering::Greater => true,
-};
+            Ordering::Less => false,
+            Ordering::Equal => voters != present.voters,
+            Ordering::Greater => true,
+        };
         let outgoing = match self.has(Flaw::NoJointConfiguration) {
             true => Seats::default(),
             false => present.voters,

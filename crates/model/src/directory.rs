@@ -63,7 +63,11 @@ impl State {
         }
         row.reported = applied;
         let seated = Hosts::of_nodes(applied.configuration().nodes());
-        row.involved = seated.union(if row.is_carried_out() { row.target } else { row.involved });
+        row.involved = seated.union(if row.is_carried_out() {
+            row.target
+        } else {
+            row.involved
+        });
         self.is_loss_accepted = false;
         Some(())
     }

@@ -50,8 +50,8 @@ impl State {
 
     pub(crate) fn consider_vote(&mut self, request: Message) {
         let (last, copy) = (request.log.last(), *self.copy(request.to));
-        let is_granted = copy.vote.is_none_or(|vote| vote == request.sender)
-            && last >= copy.log.last();
+        let is_granted =
+            copy.vote.is_none_or(|vote| vote == request.sender) && last >= copy.log.last();
         if is_granted {
             self.copy_mut(request.to).vote = Some(request.sender);
             self.flush(request.to);

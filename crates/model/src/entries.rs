@@ -52,6 +52,10 @@ impl State {
         if committed.len() <= copy.commit || !is_own {
             return None;
         }
+        let mut replicas = copy.peers.iter().flatten();
+        let is_durable =
+            copy.flushed >= committed.len() && replicas.any(|it| it.agreed >= committed.len());
+        self.history.has_hasty_commit |= !is_durable;
         self.copy_mut(host).commit = committed.len();
 
         let history = &mut self.history;

@@ -9,6 +9,8 @@ use crate::state::{FOUNDERS, Image, Replica, State, Stored};
 pub(crate) enum Harm {
     /// The disk is empty.
     Wipe,
+    /// The copy of this one world is gone, and the rest of the disk is sound.
+    LostCopy,
     /// The log is damaged, and none of its entries can be read.
     Damage,
     /// The disk is as in its image, and the node finds that out.
@@ -121,7 +123,10 @@ impl State {
             trimmed: copy.trimmed,
             floor: if is_later { configuration } else { copy.floor },
         };
-        Some(Image { life: self[host].life, copy: Some(stored) })
+        Some(Image {
+            life: self[host].life,
+            copy: Some(stored),
+        })
     }
 
     pub(crate) fn harm(&mut self, host: Host, harm: Harm) -> Option<()> {
@@ -137,6 +142,12 @@ impl State {
         match harm {
             Harm::Wipe => self.boot_from(host, empty, true),
             _ if !self[host].is_running => return None,
+            Harm::LostCopy => {
+                let machine = &mut self[host];
+                machine.copy.take()?;
+                machine.life.incarnation += 1;
+                machine.is_harmed = true;
+            }
             Harm::Damage => self.boot_from(host, self.damaged(host)?, true),
             Harm::NoticedRollback => self.boot_from(host, image, true),
             // Peers would refuse a disk that has been declared lost.
@@ -155,9 +166,9 @@ impl State {
             Harm::Loss | Harm::FalseLoss => {
                 *self.lost.iter_mut().find(|it| it.is_none())? = Some(life);
                 if harm == Harm::Loss {
- let machine = &mut self[host];
- (machine.copy, machine.is_running) = (None, false);
-}
+                    let machine = &mut self[host];
+                    (machine.copy, machine.is_running) = (None, false);
+                }
                 self.inform_all();
             }
         }
@@ -168,7 +179,10 @@ impl State {
     /// again, so no other may be harmed.
     pub(crate) fn repeat_loss(&mut self) -> Option<()> {
         let lost = self.lost.iter().flatten().last()?.name;
-        self.harmed().iter().all(|it| it == lost).then(|| self.inform_all())
+        self.harmed()
+            .iter()
+            .all(|it| it == lost)
+            .then(|| self.inform_all())
     }
 
     /// The operator's `node lost` reaches every process.
@@ -199,8 +213,10 @@ impl State {
         let is_replaced = |lost: &&LifeId| {
             let disk = lost.life().disk;
             let runs_on = self[lost.name].is_running && self[lost.name].life.disk == lost.disk;
-            let mut seats = reported.lives().chain(self.history.committed.configuration().lives());
- !runs_on && self.directory.is_carried_out() && seats.all(|seat| seat.disk != disk)
+            let mut seats = reported
+                .lives()
+                .chain(self.history.committed.configuration().lives());
+            !runs_on && self.directory.is_carried_out() && seats.all(|seat| seat.disk != disk)
         };
         let lost = self.lost.iter().flatten().filter(|it| !is_replaced(it));
         let harmed = self.machines.iter().filter(|it| it.is_harmed);

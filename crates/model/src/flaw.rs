@@ -47,8 +47,7 @@ pub enum Flaw {
     RebootForgetsEpoch,
     /// A reboot empties the log.
     RebootForgetsLog,
-    /// A new life inherits what the primary had heard from the last.
-    AcknowledgementsByName,
+
     /// Only a seated life may stand.
     OnlySeatedStand,
     /// A copy stands although its log lacks its floor.

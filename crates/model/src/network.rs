@@ -47,7 +47,11 @@ impl State {
         let has_base = self.copy(to).log.starts_with(copy.log.prefix(copy.trimmed));
         let len = match kind {
             Kind::Append if !has_base => 0,
-            _ => copy.log.len().checked_sub(withheld).filter(|&it| it >= copy.trimmed)?,
+            _ => copy
+                .log
+                .len()
+                .checked_sub(withheld)
+                .filter(|&it| it >= copy.trimmed)?,
         };
         Some(Message {
             from,
@@ -63,13 +67,23 @@ impl State {
 
     /// `host` hears which life is running on `other`.
     pub(crate) fn meet(&mut self, host: Host, other: Host) {
-        let (life, inherits) = (self[other].life, self.has(Flaw::AcknowledgementsByName));
+        let life = self[other].life;
         let is_stand_in = self.is_stand_in(host, life);
         let copy = self.copy_mut(host);
-        let met_at = if copy.role == Role::Primary { copy.log.len() } else { 0 };
+        let met_at = if copy.role == Role::Primary {
+            copy.log.len()
+        } else {
+            0
+        };
         match &mut copy.peers[other as usize] {
-            Some(peer) if peer.life == life || inherits => return peer.life = life,
-            slot => *slot = Some(Peer { life, met_at, ..Peer::default() }),
+            Some(peer) if peer.life == life => return,
+            slot => {
+                *slot = Some(Peer {
+                    life,
+                    met_at,
+                    ..Peer::default()
+                })
+            }
         }
         if is_stand_in && copy.role == Role::Primary {
             copy.barrier = met_at + 1;
@@ -85,7 +99,10 @@ impl State {
     pub(crate) fn deliver(&mut self, message: Message) -> Option<()> {
         let heeds_floor = message.kind == Kind::RequestVote && !self.has(Flaw::VoteBelowFloor);
         let machine = &mut self[message.to];
-        let copy = machine.copy.as_mut().filter(|_| machine.life == message.addressee)?;
+        let copy = machine
+            .copy
+            .as_mut()
+            .filter(|_| machine.life == message.addressee)?;
         if heeds_floor && !rules::may_vote_for(message.log.last(), copy.floor.last()) {
             return None;
         }

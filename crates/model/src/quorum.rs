@@ -55,7 +55,9 @@ impl State {
         };
         let without = count(losses, &|_| true);
         let may_count = |peer: &Peer| {
-            peer.is_informed || !self.is_stand_in(host, peer.life) || self.has(Flaw::LossOutlivesReboots)
+            peer.is_informed
+                || !self.is_stand_in(host, peer.life)
+                || self.has(Flaw::LossOutlivesReboots)
         };
         if self.lost[0].is_none() || !self.heard(host, prefer).take(1).all(|it| may_count(&it)) {
             return without;
@@ -84,7 +86,10 @@ impl State {
         let configuration = self.configuration(host);
         self.best(host, prefer, |losses, may_count| {
             let mut votes = [None; MACHINES];
-            for peer in self.heard(host, prefer).filter(|it| it.agreed > 0 && may_count(it)) {
+            for peer in self
+                .heard(host, prefer)
+                .filter(|it| it.agreed > 0 && may_count(it))
+            {
                 votes[peer.life.name as usize] = Some(peer.life.life());
             }
             let agrees = |node: NodeId| votes[node.0 as usize - 1];
@@ -101,21 +106,29 @@ impl State {
         let configuration = self.configuration(host);
         let index = self.best(host, prefer, |losses, may_count| {
             let counted = self.heard(host, prefer).filter(may_count);
-            let held: Vec<_> = counted.map(|it| (it.life.life(), LogIndex(it.agreed.into()))).collect();
+            let held: Vec<_> = counted
+                .map(|it| (it.life.life(), LogIndex(it.agreed.into())))
+                .collect();
             match self.flaw_in_rules() {
                 Some(flaw) => mutants::commit_index(flaw, configuration, losses, &held).0 as u8,
                 None => rules::commit_index(configuration, losses, &held).0 as u8,
             }
         });
-        let may_count = index >= self.copy(host).barrier || self.has(Flaw::AcknowledgementsFromLaterLives);
-        self.seated_commit_index(host).max(if may_count { index } else { 0 })
+        let may_count =
+            index >= self.copy(host).barrier || self.has(Flaw::AcknowledgementsFromLaterLives);
+        self.seated_commit_index(host)
+            .max(if may_count { index } else { 0 })
     }
 
     /// What the `raft` crate commits by itself, once acknowledgements are lowered to the primary's flush.
     fn seated_commit_index(&self, host: Host) -> u8 {
         let (copy, configuration) = (self.copy(host), self.configuration(host));
         let flushed_by = |seat: Life| {
-            let peer = copy.peers.iter().flatten().find(|it| it.life.life() == seat);
+            let peer = copy
+                .peers
+                .iter()
+                .flatten()
+                .find(|it| it.life.life() == seat);
             let own = (self[host].life.life() == seat).then_some(copy.flushed);
             own.or(peer.map(|it| it.agreed)).unwrap_or(0)
         };
@@ -125,6 +138,9 @@ impl State {
             indexes.filter(|&it| holders(it) >= seats.majority()).max()
         };
         let halves = [configuration.voters, configuration.outgoing];
-        halves.into_iter().filter_map(on_majority).fold(copy.flushed, u8::min)
+        halves
+            .into_iter()
+            .filter_map(on_majority)
+            .fold(copy.flushed, u8::min)
     }
 }

@@ -31,8 +31,10 @@ pub struct Scenario {
     pub(crate) droppable: Hosts,
     /// How many of its last entries a primary may leave out of an append.
     pub(crate) most_withheld: u8,
-    /// Whether pre-votes and greetings carry commit indexes about.
-    pub(crate) has_gossip: bool,
+    /// Whether pre-votes carry commit indexes about.
+    pub(crate) has_pre_votes: bool,
+    /// Whether hellos raise floors.
+    pub(crate) has_hellos: bool,
     /// Checking progress costs a hundred times what the other properties do.
     pub(crate) checks_progress: bool,
     /// How many steps of random walks to take. With none, the search is exhaustive.
@@ -55,7 +57,8 @@ impl Scenario {
             replaces_orders: false,
             droppable: Hosts::default(),
             most_withheld: 0,
-            has_gossip: false,
+            has_pre_votes: false,
+            has_hellos: false,
             checks_progress: false,
             walk_steps: None,
         }

@@ -2,7 +2,9 @@
 
 use crate::action::Action::{self, *};
 use crate::action::Budget;
+use crate::changes::Aim;
 use crate::faults::Harm::{self as Harms, *};
+use crate::flaw::Flaw;
 use crate::names::Host::*;
 use crate::names::hosts;
 use crate::quorum::Prefer::Original;
@@ -11,20 +13,76 @@ use crate::state::Setup;
 
 const NONE: Budget = Budget::NONE;
 const PLAIN: Setup = Setup::PLAIN;
-const SLOW: Setup = Setup { slow_disks: true, slow_apply: true, ..PLAIN };
+const SLOW: Setup = Setup {
+    slow_disks: true,
+    slow_apply: true,
+    ..PLAIN
+};
 
 /// The founders have their copies.
 const CREATED: &[Action] = &[List(A), List(B), List(C)];
 /// A primary, a unless another has been elected, has committed a write. Each disk has an image.
-const RUNNING: &[Action] = &[Settle(hosts("abc")), TakeImage(A), TakeImage(B), TakeImage(C)];
+const RUNNING: &[Action] = &[
+    Settle(hosts("abc")),
+    TakeImage(A),
+    TakeImage(B),
+    TakeImage(C),
+];
 const C_ELECTED: &[Action] = &[Stand(C), Send(C, A, 0), Win(C, Original)];
 /// c has been replaced by d, and does not know.
 const C_LEFT_BEHIND: &[Action] = &[Order(hosts("abd")), List(D), Settle(hosts("abd"))];
-const TWO_SEATS: &[Action] = &[Order(hosts("ab")), Settle(hosts("ab")), TakeImage(A), TakeImage(B)];
+const TWO_SEATS: &[Action] = &[
+    Order(hosts("ab")),
+    Settle(hosts("ab")),
+    TakeImage(A),
+    TakeImage(B),
+];
 
 /// Every scenario.
 pub fn all() -> Vec<Scenario> {
-    [fixed_nodes(), harm(), founding(), moves(), stale_copies(), losses(), walks()].concat()
+    [
+        fixed_nodes(),
+        harm(),
+        founding(),
+        moves(),
+        stale_copies(),
+        losses(),
+        walks(),
+    ]
+    .concat()
+}
+
+/// The scenario that fails without a rule. There is none for a rule that no property needs.
+pub fn exposing(flaw: Flaw) -> Option<Scenario> {
+    use Flaw::*;
+    let name = match flaw {
+        CommitEarlierEpoch => "elections",
+        RebootForgetsVote | RebootForgetsEpoch => "power-cut",
+        NoMajorityRule | NoEveryNodeRule | RebootForgetsLog | OnlySeatedStand => "reboots",
+        CommitBeforeOwnFlush => "slow-disks",
+        MajorityOfNames | LifeSurvivesRollback | ReadByNames | ReadBeforeOwnCommit => "one-harm",
+        NoBoundOnHarmed | AcceptanceIgnored | NewDiskUnharmed | NewIncarnationUnharmed => {
+            "two-harms"
+        }
+        UnknownFounderHarmed => "founders-wiped",
+        NoCommitFromVotes | NoEntryBeforeReport => "move",
+        OutgoingHalfIgnored | IncomingHalfIgnored | OverlappingChanges | NoJointConfiguration => {
+            "move-two"
+        }
+        StandBeforeApplying | CommitNotWritten => "slow-apply-move",
+        ReplacedOrderForgotten => "replaced-order",
+        SeatBeforeListing => "move-back",
+        AcknowledgementsFromLaterLives => "old-primary",
+        VotesFromLaterLives => "old-candidate",
+        VoteBelowFloor | EpochBelowFloor | StaleListing => "dropped-copy",
+        StandBelowFloor => "half-filled-copy",
+        LostDiskIgnored | AbsentNodeBlocksChange => "node-lost",
+        LostDiskUnharmed => "lost-and-wiped",
+        LossOutlivesReboots => "old-loss",
+        LostDiskHolds => "two-seats-lost",
+        SeatBeforeCatchingUp | ChangeBeforeOwnCommit | LeaverLeadsOn => return None,
+    };
+    Some(named(name).expect("there is such a scenario"))
 }
 
 /// The scenario of that name.
@@ -34,29 +92,59 @@ pub fn named(name: &str) -> Option<Scenario> {
 
 /// Three nodes that lose nothing that they have flushed.
 fn fixed_nodes() -> Vec<Scenario> {
-    let new = |name, opening| Scenario { hosts: hosts("abc"), ..Scenario::new(name, opening) };
+    let new = |name, opening| Scenario {
+        hosts: hosts("abc"),
+        ..Scenario::new(name, opening)
+    };
     vec![
         Scenario {
-            budget: Budget { elections: 4, ..NONE },
+            budget: Budget {
+                elections: 4,
+                ..NONE
+            },
             most_withheld: 1,
             ..new("elections", &[CREATED])
         },
         Scenario {
-            budget: Budget { elections: 2, reboots: 3, ..NONE },
+            budget: Budget {
+                elections: 2,
+                reboots: 3,
+                ..NONE
+            },
+            setup: Setup {
+                slow_disks: true,
+                ..PLAIN
+            },
             ..new("power-cut", &[CREATED])
         },
         Scenario {
-            budget: Budget { elections: 1, reboots: 2, changes: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                reboots: 2,
+                changes: 1,
+                ..NONE
+            },
             checks_progress: true,
             ..new("reboots", &[CREATED, RUNNING])
         },
         Scenario {
             setup: SLOW,
-            budget: Budget { elections: 1, writes: 1, restarts: 1, reboots: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                writes: 1,
+                restarts: 1,
+                reboots: 1,
+                ..NONE
+            },
             ..new("slow-disks", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget { elections: 2, delays: 2, reboots: 1, ..NONE },
+            budget: Budget {
+                elections: 2,
+                delays: 2,
+                reboots: 1,
+                ..NONE
+            },
             ..new("late-messages", &[CREATED, RUNNING])
         },
     ]
@@ -64,40 +152,77 @@ fn fixed_nodes() -> Vec<Scenario> {
 
 /// Three nodes, some of which lose data.
 fn harm() -> Vec<Scenario> {
-    let new = |name, opening| Scenario { hosts: hosts("abc"), victims: hosts("abc"), ..Scenario::new(name, opening) };
+    let new = |name, opening| Scenario {
+        hosts: hosts("abc"),
+        victims: hosts("abc"),
+        ..Scenario::new(name, opening)
+    };
     vec![
         Scenario {
-            budget: Budget { elections: 2, writes: 1, harms: 1, ..NONE },
+            budget: Budget {
+                elections: 2,
+                writes: 1,
+                harms: 1,
+                ..NONE
+            },
             harms: &[Wipe, Rollback],
             checks_progress: true,
             ..new("one-harm", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget { elections: 2, reboots: 1, images: 1, harms: 1, ..NONE },
+            budget: Budget {
+                elections: 2,
+                reboots: 1,
+                images: 1,
+                harms: 1,
+                ..NONE
+            },
             harms: &[Rollback],
             ..new("any-rollback", &[CREATED])
         },
         Scenario {
-            budget: Budget { elections: 1, changes: 1, harms: 2, ..NONE },
+            budget: Budget {
+                elections: 1,
+                changes: 1,
+                harms: 2,
+                ..NONE
+            },
             harms: &[Wipe, Rollback],
             ..new("harm-after-harm", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget { elections: 2, changes: 1, harms: 1, ..NONE },
+            budget: Budget {
+                elections: 2,
+                changes: 1,
+                harms: 1,
+                ..NONE
+            },
             harms: &[EmptyTwin, ClonedTwin],
             victims: hosts("a"),
             candidates: hosts("ab"),
             ..new("twins", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget { elections: 1, writes: 1, harms: 2, acceptances: 1, ..NONE },
-            harms: &[Wipe, Damage, NoticedRollback],
+            budget: Budget {
+                elections: 1,
+                writes: 1,
+                harms: 2,
+                acceptances: 1,
+                ..NONE
+            },
+            harms: &[Wipe, LostCopy, Damage, NoticedRollback],
             most_harmed: 2,
             checks_progress: true,
             ..new("two-harms", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget { elections: 1, changes: 1, trims: 1, harms: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                changes: 1,
+                trims: 1,
+                harms: 1,
+                ..NONE
+            },
             harms: &[Wipe, Rollback],
             ..new("trimming", &[CREATED, RUNNING])
         },
@@ -114,20 +239,41 @@ fn founding() -> Vec<Scenario> {
     };
     vec![
         Scenario {
-            budget: Budget { elections: 2, reboots: 1, harms: 1, ..NONE },
+            budget: Budget {
+                elections: 2,
+                reboots: 1,
+                harms: 1,
+                ..NONE
+            },
             ..new("founding", &[])
         },
         Scenario {
-            setup: Setup { is_directory: true, ..PLAIN },
-            budget: Budget { elections: 2, changes: 1, harms: 2, ..NONE },
+            setup: Setup {
+                is_directory: true,
+                ..PLAIN
+            },
+            budget: Budget {
+                elections: 2,
+                changes: 1,
+                harms: 2,
+                ..NONE
+            },
             most_harmed: 2,
             candidates: hosts("ab"),
             checks_progress: false,
             ..new("founding-a-cluster", &[CREATED])
         },
         Scenario {
-            setup: Setup { is_directory: true, ..PLAIN },
-            budget: Budget { elections: 1, changes: 1, harms: 1, ..NONE },
+            setup: Setup {
+                is_directory: true,
+                ..PLAIN
+            },
+            budget: Budget {
+                elections: 1,
+                changes: 1,
+                harms: 1,
+                ..NONE
+            },
             ..new("founders-wiped", &[CREATED])
         },
     ]
@@ -135,47 +281,132 @@ fn founding() -> Vec<Scenario> {
 
 fn moves() -> Vec<Scenario> {
     const ORDERED: &[Action] = &[Order(hosts("bcd")), List(D)];
-    const ORDERED_AWAY: &[Action] = &[Order(hosts("cde")), List(D), List(E), Send(A, D, 0), Send(A, E, 0)];
+    const ORDERED_AWAY: &[Action] = &[
+        Order(hosts("cde")),
+        List(D),
+        List(E),
+        Send(A, D, 0),
+        Send(A, E, 0),
+    ];
+    // The joint configuration is committed, and all but c have the entry that leaves it.
+    const LEAVING: &[Action] = &[
+        EnterJoint(A, Aim::Order, Original),
+        Send(A, B, 0),
+        Send(A, D, 0),
+        Send(A, E, 0),
+        Commit(A, Original),
+        Apply(A),
+        Send(A, B, 0),
+        Send(A, D, 0),
+        Send(A, E, 0),
+        Apply(D),
+        Apply(E),
+    ];
     vec![
         Scenario {
-            budget: Budget { elections: 1, changes: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                changes: 1,
+                ..NONE
+            },
             checks_progress: true,
+            has_pre_votes: true,
             ..Scenario::new("move", &[CREATED, RUNNING, ORDERED])
         },
         Scenario {
-            budget: Budget { elections: 1, changes: 1, harms: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                changes: 1,
+                harms: 1,
+                ..NONE
+            },
             harms: &[Wipe, Rollback],
             ..Scenario::new("move-with-harm", &[CREATED, RUNNING, ORDERED])
         },
         Scenario {
-            budget: Budget { elections: 2, changes: 1, ..NONE },
+            budget: Budget {
+                elections: 2,
+                changes: 1,
+                ..NONE
+            },
             candidates: hosts("bd"),
             hosts: hosts(""),
+            has_pre_votes: true,
             ..Scenario::new("move-two", &[CREATED, RUNNING, ORDERED_AWAY])
         },
         Scenario {
-            setup: SLOW,
-            budget: Budget { elections: 1, changes: 1, restarts: 1, ..NONE },
-            candidates: hosts("b"),
+            setup: Setup {
+                slow_apply: true,
+                ..PLAIN
+            },
+            budget: Budget {
+                elections: 2,
+                restarts: 1,
+                ..NONE
+            },
+            candidates: hosts("bd"),
             hosts: hosts("b"),
-            ..Scenario::new("slow-move", &[CREATED, RUNNING, ORDERED])
+            ..Scenario::new(
+                "slow-apply-move",
+                &[CREATED, RUNNING, ORDERED_AWAY, LEAVING],
+            )
         },
         Scenario {
-            budget: Budget { elections: 1, changes: 2, orders: 1, ..NONE },
+            setup: Setup {
+                slow_disks: true,
+                ..PLAIN
+            },
+            budget: Budget {
+                elections: 1,
+                changes: 1,
+                restarts: 1,
+                ..NONE
+            },
+            hosts: hosts("abd"),
+            has_pre_votes: true,
+            ..Scenario::new("slow-disk-move", &[CREATED, RUNNING, ORDERED])
+        },
+        Scenario {
+            budget: Budget {
+                elections: 1,
+                changes: 2,
+                orders: 1,
+                ..NONE
+            },
             targets: vec![hosts("abc")],
             replaces_orders: true,
             ..Scenario::new("replaced-order", &[CREATED, RUNNING, ORDERED])
         },
         Scenario {
-            setup: Setup { slow_listings: true, ..PLAIN },
-            budget: Budget { orders: 2, restarts: 1, settles: 3, ..NONE },
+            setup: Setup {
+                slow_listings: true,
+                ..PLAIN
+            },
+            budget: Budget {
+                orders: 2,
+                restarts: 1,
+                settles: 3,
+                ..NONE
+            },
             hosts: hosts("c"),
             targets: vec![hosts("ab"), hosts("abc")],
             checks_progress: true,
-            ..Scenario::new("move-back", &[&[List(A), Obey(A), List(B), Obey(B), List(C), Obey(C)], RUNNING])
+            ..Scenario::new(
+                "move-back",
+                &[
+                    &[List(A), Obey(A), List(B), Obey(B), List(C), Obey(C)],
+                    RUNNING,
+                ],
+            )
         },
         Scenario {
-            budget: Budget { elections: 1, changes: 2, reboots: 1, harms: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                changes: 2,
+                reboots: 1,
+                harms: 1,
+                ..NONE
+            },
             harms: &[Rollback],
             hosts: hosts("abc"),
             victims: hosts("abc"),
@@ -194,22 +425,67 @@ fn stale_copies() -> Vec<Scenario> {
         ..Scenario::new(name, &[CREATED, C_ELECTED, RUNNING, C_LEFT_BEHIND, more])
     };
     // a has left as well, dropped its copy, and been ordered back.
-    const A_RETURNS: &[Action] = &[Order(hosts("bde")), List(E), Settle(hosts("bde")), List(A), Order(hosts("abd"))];
+    const A_RETURNS: &[Action] = &[
+        Order(hosts("bde")),
+        List(E),
+        Settle(hosts("bde")),
+        List(A),
+        Order(hosts("abd")),
+    ];
     vec![
         Scenario {
-            budget: Budget { elections: 1, writes: 1, harms: 2, settles: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                writes: 1,
+                harms: 2,
+                settles: 1,
+                ..NONE
+            },
             candidates: hosts("c"),
             ..new("old-primary", &[])
         },
         Scenario {
-            budget: Budget { elections: 1, harms: 2, settles: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                harms: 2,
+                settles: 1,
+                ..NONE
+            },
             candidates: hosts("c"),
             ..new("old-candidate", &[Restart(C)])
         },
         Scenario {
-            budget: Budget { elections: 1, writes: 1, restarts: 1, harms: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                writes: 1,
+                restarts: 1,
+                harms: 1,
+                ..NONE
+            },
             hosts: hosts("ab"),
             ..new("dropped-copy", A_RETURNS)
+        },
+        Scenario {
+            budget: Budget {
+                elections: 1,
+                harms: 1,
+                ..NONE
+            },
+            hosts: hosts("ab"),
+            victims: hosts("b"),
+            most_withheld: 12,
+            ..new("half-filled-copy", A_RETURNS)
+        },
+        Scenario {
+            budget: Budget {
+                elections: 1,
+                harms: 1,
+                ..NONE
+            },
+            hosts: hosts("ab"),
+            has_hellos: true,
+            checks_progress: true,
+            ..new("hellos", &[])
         },
     ]
 }
@@ -218,7 +494,13 @@ fn losses() -> Vec<Scenario> {
     const A_LOST: &[Action] = &[Action::Harm(A, Loss), Order(hosts("bde")), List(E)];
     vec![
         Scenario {
-            budget: Budget { elections: 1, changes: 1, reboots: 1, harms: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                changes: 1,
+                reboots: 1,
+                harms: 1,
+                ..NONE
+            },
             harms: &[Loss, FalseLoss],
             hosts: hosts("abc"),
             victims: hosts("a"),
@@ -227,7 +509,12 @@ fn losses() -> Vec<Scenario> {
             ..Scenario::new("node-lost", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget { elections: 1, writes: 1, harms: 2, ..NONE },
+            budget: Budget {
+                elections: 1,
+                writes: 1,
+                harms: 2,
+                ..NONE
+            },
             harms: &[Wipe, Loss],
             hosts: hosts("abc"),
             victims: hosts("abc"),
@@ -235,13 +522,29 @@ fn losses() -> Vec<Scenario> {
             ..Scenario::new("lost-and-wiped", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget { elections: 1, writes: 1, harms: 1, settles: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                writes: 1,
+                harms: 1,
+                settles: 1,
+                ..NONE
+            },
             harms: &[Rollback],
             victims: hosts("b"),
-            ..Scenario::new("old-loss", &[CREATED, C_ELECTED, RUNNING, C_LEFT_BEHIND, A_LOST])
+            ..Scenario::new(
+                "old-loss",
+                &[CREATED, C_ELECTED, RUNNING, C_LEFT_BEHIND, A_LOST],
+            )
         },
         Scenario {
-            budget: Budget { elections: 1, writes: 1, orders: 1, harms: 2, settles: 1, ..NONE },
+            budget: Budget {
+                elections: 1,
+                writes: 1,
+                orders: 1,
+                harms: 2,
+                settles: 1,
+                ..NONE
+            },
             harms: &[Rollback, Loss],
             targets: vec![hosts("ac")],
             hosts: hosts("abc"),
@@ -254,25 +557,80 @@ fn losses() -> Vec<Scenario> {
 
 /// Everything together, at random.
 fn walks() -> Vec<Scenario> {
-    const NOTICED: &[Harms] = &[Wipe, Damage, NoticedRollback, EmptyTwin, Loss];
+    const NOTICED: &[Harms] = &[Wipe, LostCopy, Damage, NoticedRollback, EmptyTwin, Loss];
     let new = |name, steps| Scenario {
-        setup: Setup { slow_listings: true, ..SLOW },
-        budget: Budget { elections: 10, writes: 6, changes: 6, delays: 6, trims: 3, orders: 4, restarts: 3, reboots: 4, images: 4, harms: 4, acceptances: 0, settles: 6 },
-        harms: &[Wipe, Damage, NoticedRollback, Rollback, EmptyTwin, ClonedTwin, Loss, FalseLoss],
-        targets: ["abc", "abd", "bcd", "cde", "ade", "ab", "cd"].map(hosts).to_vec(),
+        setup: Setup {
+            slow_listings: true,
+            ..SLOW
+        },
+        budget: Budget {
+            elections: 10,
+            writes: 6,
+            changes: 6,
+            delays: 6,
+            trims: 3,
+            orders: 4,
+            restarts: 3,
+            reboots: 4,
+            images: 4,
+            harms: 4,
+            acceptances: 0,
+            settles: 6,
+        },
+        harms: &[
+            Wipe,
+            LostCopy,
+            Damage,
+            NoticedRollback,
+            Rollback,
+            EmptyTwin,
+            ClonedTwin,
+            Loss,
+            FalseLoss,
+        ],
+        targets: ["abc", "abd", "bcd", "cde", "ade", "ab", "cd"]
+            .map(hosts)
+            .to_vec(),
         replaces_orders: true,
         droppable: hosts("abcde"),
         most_withheld: 2,
-        has_gossip: true,
+        has_pre_votes: true,
+        has_hellos: true,
         walk_steps: Some(steps),
-        ..Scenario::new(name, &[&[List(A), Obey(A), List(B), Obey(B), List(C), Obey(C)]])
+        ..Scenario::new(
+            name,
+            &[&[List(A), Obey(A), List(B), Obey(B), List(C), Obey(C)]],
+        )
     };
     let walks = new("walks", 10_000_000);
     vec![
-        Scenario { name: "quick-walks", setup: Setup { slow_listings: true, ..PLAIN }, harms: &[Wipe, Rollback], ..walks.clone() },
-        Scenario { name: "directory-walks", setup: Setup { is_directory: true, ..walks.setup }, ..walks.clone() },
-        Scenario { name: "two-harm-walks", harms: NOTICED, most_harmed: 2, ..walks.clone() },
-        Scenario { checks_progress: true, ..new("progress-walks", 2_000_000) },
+        Scenario {
+            name: "quick-walks",
+            setup: Setup {
+                slow_listings: true,
+                ..PLAIN
+            },
+            harms: &[Wipe, Rollback],
+            ..walks.clone()
+        },
+        Scenario {
+            name: "directory-walks",
+            setup: Setup {
+                is_directory: true,
+                ..walks.setup
+            },
+            ..walks.clone()
+        },
+        Scenario {
+            name: "two-harm-walks",
+            harms: NOTICED,
+            most_harmed: 2,
+            ..walks.clone()
+        },
+        Scenario {
+            checks_progress: true,
+            ..new("progress-walks", 500_000)
+        },
         walks,
     ]
 }

@@ -130,15 +130,19 @@ impl Search {
             offer(Action::Apply(host));
         }
         offer(Action::Trim(host));
- for other in others.clone().filter(|_| copy.trimmed > 0) {
- offer(Action::Install(host, other));
-}
+        for other in others.clone().filter(|_| copy.trimmed > 0) {
+            offer(Action::Install(host, other));
+        }
         if self.scenario.candidates.has(state[host].life.name) {
             offer(Action::Stand(host));
         }
-        for other in others.clone().filter(|_| self.scenario.has_gossip) {
-            offer(Action::PreVote(host, other));
-            offer(Action::Hello(host, other));
+        for other in others.clone() {
+            if self.scenario.has_pre_votes {
+                offer(Action::PreVote(host, other));
+            }
+            if self.scenario.has_hellos {
+                offer(Action::Hello(host, other));
+            }
         }
         if copy.role == Role::Follower {
             return;
@@ -164,8 +168,9 @@ impl Search {
                 Action::Win(host, prefer)
             });
             let droppable = self.scenario.droppable.iter().map(Aim::Without);
- for aim in [Aim::SameNodes, Aim::Order, Aim::PreviousOrder]
-                .into_iter().chain(droppable)
+            for aim in [Aim::SameNodes, Aim::Order, Aim::PreviousOrder]
+                .into_iter()
+                .chain(droppable)
                 .filter(|_| is_primary)
             {
                 offer(Action::EnterJoint(host, aim, prefer));
@@ -277,9 +282,12 @@ impl Model for Search {
             Property::always("committed entries stay", |_, it: &State| {
                 !it.history.has_lost_entry
             }),
+            Property::always("committed entries are on two disks", |_, it: &State| {
+                it.is_on_two_disks()
+            }),
             Property::always(
-                "committed entries are on two disks",
-                |_, it: &State| it.is_on_two_disks(),
+                "a commit is on the primary and a replica",
+                |_, it: &State| !it.history.has_hasty_commit,
             ),
             Property::always("reads are fresh", |_, it: &State| it.are_reads_fresh()),
             Property::always(PROGRESS, |search: &Self, it: &State| {

@@ -12,8 +12,8 @@ const ROUNDS: usize = 4;
 const MAX_ENTRIES: usize = 16;
 
 impl State {
-    /// Runs until `talking` have a primary that has made every change that it can, and has then committed
-    /// a write.
+    /// Runs until `talking` have a primary that has seated them all, made every other change that it
+    /// can, and then committed a write.
     pub(crate) fn settle(&mut self, talking: Hosts) -> Option<()> {
         let prefer = if talking.has(Host::Twin) {
             Prefer::Twin
@@ -66,7 +66,10 @@ impl State {
                 has_written = false;
             } else if has_written {
                 self.report(host);
-                return Some(());
+                let are_seated = talking
+                    .iter()
+                    .all(|it| !self.is_stand_in(host, self[it].life));
+                return are_seated.then_some(());
             } else {
                 self.append(host, None);
                 has_written = true;
@@ -91,8 +94,15 @@ impl State {
         let mut trial = *self;
         trial.copy_mut(host).follow(0);
         for other in talking.iter() {
-            let Machine { life, is_informed, .. } = self[other];
-            let vote = Peer { life, is_informed, agreed: 1, ..Peer::default() };
+            let Machine {
+                life, is_informed, ..
+            } = self[other];
+            let vote = Peer {
+                life,
+                is_informed,
+                agreed: 1,
+                ..Peer::default()
+            };
             trial.copy_mut(host).peers[other as usize] = Some(vote);
         }
         trial.has_votes(host, Prefer::Twin)
@@ -101,9 +111,9 @@ impl State {
     fn broadcast(&mut self, host: Host, talking: Hosts) {
         for other in talking.iter() {
             if self.copy(host).role == Role::Primary {
- self.install_snapshot(host, other);
-}
- self.send(host, other, 0);
+                self.install_snapshot(host, other);
+            }
+            self.send(host, other, 0);
         }
         self.finish_writes(talking);
     }
@@ -112,8 +122,8 @@ impl State {
         for host in talking.iter() {
             self.flush(host);
             self.apply(host);
- self.follow_through(host);
- self.flush(host);
+            self.follow_through(host);
+            self.flush(host);
         }
     }
 

@@ -38,7 +38,14 @@ pub(crate) struct Setup {
 }
 
 impl Setup {
- pub(crate) const PLAIN: Self = Self { variant: Variant::A, flaw: None, slow_disks: false, slow_apply: false, slow_listings: false, is_directory: false };
+    pub(crate) const PLAIN: Self = Self {
+        variant: Variant::A,
+        flaw: None,
+        slow_disks: false,
+        slow_apply: false,
+        slow_listings: false,
+        is_directory: false,
+    };
 }
 
 impl std::hash::Hash for Setup {
@@ -175,6 +182,8 @@ pub(crate) struct History {
     pub(crate) epochs_led: u128,
     pub(crate) has_two_primaries: bool,
     pub(crate) has_lost_entry: bool,
+    /// Whether a primary has committed an entry that it had not flushed, or that no other life had.
+    pub(crate) has_hasty_commit: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Hash)]
@@ -226,6 +235,7 @@ impl State {
                 epochs_led: 0,
                 has_two_primaries: false,
                 has_lost_entry: false,
+                has_hasty_commit: false,
             },
             budget: Budget::default(),
         }

@@ -1,0 +1,68 @@
+//! The smaller searches. `./x model` runs them all.
+
+use clap::ValueEnum;
+use reprise_model::{Flaw, Variant, scenarios, search};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn assert_hold(variant: Variant, names: &[&str]) {
+    for name in names {
+        let scenario = scenarios::named(name).expect("there is such a scenario");
+        if let Some(failure) = search(&scenario, variant, None, 1).failure {
+            panic!("{name} fails \"{}\"\n{}", failure.property, failure.trace);
+        }
+    }
+}
+
+#[test]
+fn a_world_survives_reboots_and_harm() {
+    assert_hold(
+        Variant::A,
+        &[
+            "reboots",
+            "harm-after-harm",
+            "twins",
+            "trimming",
+            "founders-wiped",
+        ],
+    );
+}
+
+#[test]
+fn a_world_moves_and_is_not_misled_by_what_it_leaves_behind() {
+    assert_hold(
+        Variant::A,
+        &[
+            "move",
+            "move-back",
+            "old-candidate",
+            "dropped-copy",
+            "half-filled-copy",
+        ],
+    );
+}
+
+#[test]
+fn a_world_goes_on_without_a_lost_node_unless_another_is_harmed() {
+    assert_hold(Variant::A, &["node-lost", "old-loss", "lost-and-wiped"]);
+}
+
+#[test]
+fn changes_may_take_effect_when_they_are_appended() {
+    assert_hold(Variant::B, &["move", "old-candidate"]);
+}
+
+#[test]
+fn every_broken_variant_fails() {
+    for &flaw in Flaw::value_variants() {
+        if let Some(scenario) = scenarios::exposing(flaw) {
+            let outcome = search(&scenario, Variant::A, Some(flaw), 1);
+            assert!(
+                outcome.failure.is_some(),
+                "{} holds with {flaw:?}",
+                scenario.name
+            );
+        }
+    }
+}
