@@ -1,5 +1,7 @@
 //! What happens to machines, what operators do about it, and the fault model's count of harmed copies.
 
+use reprise_types::membership::Life;
+
 use crate::flaw::Flaw;
 use crate::names::{Host, Hosts, LifeId};
 use crate::state::{FOUNDERS, Image, Replica, State, Stored};
@@ -216,7 +218,9 @@ impl State {
             let mut seats = reported
                 .lives()
                 .chain(self.history.committed.configuration().lives());
-            !runs_on && self.directory.is_carried_out() && seats.all(|seat| seat.disk != disk)
+            !runs_on
+                && self.directory.is_carried_out()
+                && seats.all(|seat| seat.disk != disk && seat != Life::unknown(lost.name.node()))
         };
         let lost = self.lost.iter().flatten().filter(|it| !is_replaced(it));
         let harmed = self.machines.iter().filter(|it| it.is_harmed);

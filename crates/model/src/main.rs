@@ -51,7 +51,7 @@ impl Options {
             Some(failure) => format!("FAILS \"{}\"\n{}", failure.property, failure.trace),
         };
         println!(
-            "{:<19}{:<34}{:>10} states {:>6.1} s  {verdict}",
+            "{:<21}{:<34}{:>10} states {:>6.1} s  {verdict}",
             scenario.name,
             flaw.as_ref().map_or("", |it| it.get_name()),
             outcome.states,
@@ -74,6 +74,9 @@ fn main() -> ExitCode {
     }
 
     if options.scenarios.is_empty() && options.flaw.is_none() && options.variant == Variant::A {
+        for scenario in scenarios::limits() {
+            is_sound &= options.check(&scenario, None, true);
+        }
         for &flaw in Flaw::value_variants() {
             if let Some(scenario) = scenarios::exposing(flaw) {
                 is_sound &= options.check(&scenario, Some(flaw), true);

@@ -33,7 +33,7 @@ impl Host {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Hosts(u8);
 
-/// The set that is spelled `letters`, such as `"abd"`.
+/// The set that is spelled `letters`, such as `"abd"`. The twin is `f`.
 pub(crate) const fn hosts(letters: &str) -> Hosts {
     let (mut bits, mut at) = (0, 0);
     while at < letters.len() {

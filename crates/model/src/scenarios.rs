@@ -52,6 +52,40 @@ pub fn all() -> Vec<Scenario> {
     .concat()
 }
 
+/// Two harms at once, which no copy can tell from one. These lose entries, and mark where the promises end.
+pub fn limits() -> Vec<Scenario> {
+    let new = |name, opening, harms| Scenario {
+        budget: Budget {
+            elections: 2,
+            writes: 1,
+            harms: 2,
+            ..NONE
+        },
+        harms,
+        most_harmed: 2,
+        hosts: hosts("abc"),
+        victims: hosts("ab"),
+        ..Scenario::new(name, opening)
+    };
+    const TWINNED: &[Action] = &[Action::Harm(A, EmptyTwin), List(Twin), Settle(hosts("bf"))];
+    vec![
+        new("two-rollbacks", &[CREATED, RUNNING], &[Rollback]),
+        Scenario {
+            budget: Budget {
+                elections: 2,
+                harms: 1,
+                ..NONE
+            },
+            victims: hosts("b"),
+            ..new(
+                "two-seats-and-twin",
+                &[CREATED, RUNNING, TWO_SEATS, TWINNED],
+                &[Wipe],
+            )
+        },
+    ]
+}
+
 /// The scenario that fails without a rule. There is none for a rule that no property needs.
 pub fn exposing(flaw: Flaw) -> Option<Scenario> {
     use Flaw::*;
@@ -87,7 +121,7 @@ pub fn exposing(flaw: Flaw) -> Option<Scenario> {
 
 /// The scenario of that name.
 pub fn named(name: &str) -> Option<Scenario> {
-    all().into_iter().find(|it| it.name == name)
+    all().into_iter().chain(limits()).find(|it| it.name == name)
 }
 
 /// Three nodes that lose nothing that they have flushed.
@@ -557,7 +591,7 @@ fn losses() -> Vec<Scenario> {
 
 /// Everything together, at random.
 fn walks() -> Vec<Scenario> {
-    const NOTICED: &[Harms] = &[Wipe, LostCopy, Damage, NoticedRollback, EmptyTwin, Loss];
+    const NOTICED: &[Harms] = &[Wipe, LostCopy, Damage, NoticedRollback, Loss];
     let new = |name, steps| Scenario {
         setup: Setup {
             slow_listings: true,
@@ -625,6 +659,15 @@ fn walks() -> Vec<Scenario> {
             name: "two-harm-walks",
             harms: NOTICED,
             most_harmed: 2,
+            ..walks.clone()
+        },
+        // With two seats this would fail: see `limits`.
+        Scenario {
+            name: "twin-and-harm-walks",
+            harms: &[Wipe, LostCopy, Damage, NoticedRollback, Loss, EmptyTwin],
+            most_harmed: 2,
+            targets: ["abc", "abd", "bcd", "cde", "ade"].map(hosts).to_vec(),
+            droppable: hosts(""),
             ..walks.clone()
         },
         Scenario {

@@ -66,3 +66,11 @@ fn every_broken_variant_fails() {
         }
     }
 }
+
+#[test]
+fn two_harms_that_look_like_one_lose_entries() {
+    for scenario in scenarios::limits() {
+        let outcome = search(&scenario, Variant::A, None, 1);
+        assert!(outcome.failure.is_some(), "{} holds", scenario.name);
+    }
+}
