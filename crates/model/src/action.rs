@@ -25,7 +25,7 @@ pub(crate) enum Action {
     Install(Host, Host),
     /// The second learns the first's commit index from a pre-vote.
     PreVote(Host, Host),
-    /// The second raises its floor to the first's commit index.
+    /// The first says hello to the second.
     Hello(Host, Host),
     EnterJoint(Host, Aim, Prefer),
     Report(Host),
@@ -61,7 +61,18 @@ pub(crate) struct Budget {
     pub(crate) settles: u8,
 }
 
+macro_rules! allow {
+    ($($kind:ident),*) => {$(
+        pub(crate) const fn $kind(self, $kind: u8) -> Self {
+            Self { $kind, ..self }
+        }
+    )*};
+}
+
 impl Budget {
+    allow!(elections, writes, changes, delays, trims, orders);
+    allow!(restarts, reboots, images, harms, acceptances, settles);
+
     pub(crate) const NONE: Self = Self {
         elections: 0,
         writes: 0,
@@ -137,7 +148,7 @@ impl State {
             Action::Trim(host) => self.trim(host)?,
             Action::Install(from, to) => self.install_snapshot(from, to)?,
             Action::PreVote(from, to) => self.learn_commit(to, self.copy(from).committed()),
-            Action::Hello(from, to) => self.raise_floor(to, self.copy(from).committed()),
+            Action::Hello(from, to) => self.hear_hello(from, to),
             Action::EnterJoint(host, aim, prefer) => self.enter_joint(host, aim, prefer)?,
             Action::Report(host) => self.report(host)?,
             Action::Order(target) => self.order(target)?,

@@ -17,11 +17,8 @@ impl State {
                 configuration.names(life.node),
                 committed.at == configuration.at,
             ),
-            // A leaver may have the only log that can win.
-            Variant::B => (
-                configuration.names(life.node) || committed.at != configuration.at,
-                true,
-            ),
+            // A learner may have the only log that can win, and no way to learn that it has a seat.
+            Variant::B => (true, true),
         };
         has_seat
             && (has_applied || self.has(Flaw::StandBeforeApplying))
@@ -78,10 +75,18 @@ impl State {
         }
     }
 
-    /// A copy hears that the entries `committed` are.
-    pub(crate) fn raise_floor(&mut self, host: Host, committed: Log) {
-        let copy = self.copy_mut(host);
-        if committed.last() > copy.floor.last() && !copy.log.starts_with(committed) {
+    /// A hello says what its sender knows to be committed, and whether it has had `node lost`. The second
+    /// may give weight to an old answer, which is safe only because of the first.
+    pub(crate) fn hear_hello(&mut self, from: Host, to: Host) {
+        let (sender, committed) = (self[from], self.copy(from).committed());
+        let raises_floor = !self.has(Flaw::HelloRaisesNoFloor);
+        let copy = self.copy_mut(to);
+        let peer = copy.peers[from as usize].as_mut();
+        if let Some(peer) = peer.filter(|it| it.life == sender.life) {
+            peer.is_informed = sender.is_informed;
+        }
+        if raises_floor && committed.last() > copy.floor.last() && !copy.log.starts_with(committed)
+        {
             copy.floor = committed;
             copy.follow(copy.epoch);
         }

@@ -87,6 +87,8 @@ pub enum Flaw {
     AcknowledgementsFromLaterLives,
     /// Any stand-in counts beside a lost disk, however little it has been told since it started.
     LossOutlivesReboots,
+    /// A candidate or a primary carries on when a hello names a committed entry that it lacks.
+    HelloRaisesNoFloor,
     /// A node is given a seat before it has seen the order for it.
     SeatBeforeListing,
 }

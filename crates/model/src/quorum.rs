@@ -59,7 +59,12 @@ impl State {
                 || !self.is_stand_in(host, peer.life)
                 || self.has(Flaw::LossOutlivesReboots)
         };
-        if self.lost[0].is_none() || !self.heard(host, prefer).take(1).all(|it| may_count(&it)) {
+        // Only in variant B can a node that has no seat be counting.
+        let has_seat = self.configuration(host).names(self[host].life.name.node());
+        if self.lost[0].is_none()
+            || !has_seat
+            || !self.heard(host, prefer).take(1).all(|it| may_count(&it))
+        {
             return without;
         }
         let disks: Vec<_> = self

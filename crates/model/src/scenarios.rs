@@ -29,6 +29,7 @@ const RUNNING: &[Action] = &[
     TakeImage(C),
 ];
 const C_ELECTED: &[Action] = &[Stand(C), Send(C, A, 0), Win(C, Original)];
+const ORDERED: &[Action] = &[Order(hosts("bcd")), List(D)];
 /// c has been replaced by d, and does not know.
 const C_LEFT_BEHIND: &[Action] = &[Order(hosts("abd")), List(D), Settle(hosts("abd"))];
 const TWO_SEATS: &[Action] = &[
@@ -45,6 +46,7 @@ pub fn all() -> Vec<Scenario> {
         harm(),
         founding(),
         moves(),
+        second_thoughts(),
         stale_copies(),
         losses(),
         walks(),
@@ -55,12 +57,7 @@ pub fn all() -> Vec<Scenario> {
 /// Two harms at once, which no copy can tell from one. These lose entries, and mark where the promises end.
 pub fn limits() -> Vec<Scenario> {
     let new = |name, opening, harms| Scenario {
-        budget: Budget {
-            elections: 2,
-            writes: 1,
-            harms: 2,
-            ..NONE
-        },
+        budget: NONE.elections(2).writes(1).harms(2),
         harms,
         most_harmed: 2,
         hosts: hosts("abc"),
@@ -71,11 +68,7 @@ pub fn limits() -> Vec<Scenario> {
     vec![
         new("two-rollbacks", &[CREATED, RUNNING], &[Rollback]),
         Scenario {
-            budget: Budget {
-                elections: 2,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(2).harms(1),
             victims: hosts("b"),
             ..new(
                 "two-seats-and-twin",
@@ -113,6 +106,7 @@ pub fn exposing(flaw: Flaw) -> Option<Scenario> {
         LostDiskIgnored | AbsentNodeBlocksChange => "node-lost",
         LostDiskUnharmed => "lost-and-wiped",
         LossOutlivesReboots => "old-loss",
+        HelloRaisesNoFloor => "late-loss",
         LostDiskHolds => "two-seats-lost",
         SeatBeforeCatchingUp | ChangeBeforeOwnCommit | LeaverLeadsOn => return None,
     };
@@ -132,19 +126,12 @@ fn fixed_nodes() -> Vec<Scenario> {
     };
     vec![
         Scenario {
-            budget: Budget {
-                elections: 4,
-                ..NONE
-            },
+            budget: NONE.elections(4),
             most_withheld: 1,
             ..new("elections", &[CREATED])
         },
         Scenario {
-            budget: Budget {
-                elections: 2,
-                reboots: 3,
-                ..NONE
-            },
+            budget: NONE.elections(2).reboots(3),
             setup: Setup {
                 slow_disks: true,
                 ..PLAIN
@@ -152,33 +139,17 @@ fn fixed_nodes() -> Vec<Scenario> {
             ..new("power-cut", &[CREATED])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                reboots: 2,
-                changes: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).reboots(2).changes(1),
             checks_progress: true,
             ..new("reboots", &[CREATED, RUNNING])
         },
         Scenario {
             setup: SLOW,
-            budget: Budget {
-                elections: 1,
-                writes: 1,
-                restarts: 1,
-                reboots: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).writes(1).restarts(1).reboots(1),
             ..new("slow-disks", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget {
-                elections: 2,
-                delays: 2,
-                reboots: 1,
-                ..NONE
-            },
+            budget: NONE.elections(2).delays(2).reboots(1),
             ..new("late-messages", &[CREATED, RUNNING])
         },
     ]
@@ -193,70 +164,37 @@ fn harm() -> Vec<Scenario> {
     };
     vec![
         Scenario {
-            budget: Budget {
-                elections: 2,
-                writes: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(2).writes(1).harms(1),
             harms: &[Wipe, Rollback],
             checks_progress: true,
             ..new("one-harm", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget {
-                elections: 2,
-                reboots: 1,
-                images: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(2).reboots(1).images(1).harms(1),
             harms: &[Rollback],
             ..new("any-rollback", &[CREATED])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                changes: 1,
-                harms: 2,
-                ..NONE
-            },
+            budget: NONE.elections(1).changes(1).harms(2),
             harms: &[Wipe, Rollback],
             ..new("harm-after-harm", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget {
-                elections: 2,
-                changes: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(2).changes(1).harms(1),
             harms: &[EmptyTwin, ClonedTwin],
             victims: hosts("a"),
             candidates: hosts("ab"),
             ..new("twins", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                writes: 1,
-                harms: 2,
-                acceptances: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).writes(1).harms(2).acceptances(1),
             harms: &[Wipe, LostCopy, Damage, NoticedRollback],
             most_harmed: 2,
             checks_progress: true,
             ..new("two-harms", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                changes: 1,
-                trims: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).changes(1).trims(1).harms(1),
             harms: &[Wipe, Rollback],
             ..new("trimming", &[CREATED, RUNNING])
         },
@@ -273,12 +211,7 @@ fn founding() -> Vec<Scenario> {
     };
     vec![
         Scenario {
-            budget: Budget {
-                elections: 2,
-                reboots: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(2).reboots(1).harms(1),
             ..new("founding", &[])
         },
         Scenario {
@@ -286,12 +219,7 @@ fn founding() -> Vec<Scenario> {
                 is_directory: true,
                 ..PLAIN
             },
-            budget: Budget {
-                elections: 2,
-                changes: 1,
-                harms: 2,
-                ..NONE
-            },
+            budget: NONE.elections(2).changes(1).harms(2),
             most_harmed: 2,
             candidates: hosts("ab"),
             checks_progress: false,
@@ -302,19 +230,13 @@ fn founding() -> Vec<Scenario> {
                 is_directory: true,
                 ..PLAIN
             },
-            budget: Budget {
-                elections: 1,
-                changes: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).changes(1).harms(1),
             ..new("founders-wiped", &[CREATED])
         },
     ]
 }
 
 fn moves() -> Vec<Scenario> {
-    const ORDERED: &[Action] = &[Order(hosts("bcd")), List(D)];
     const ORDERED_AWAY: &[Action] = &[
         Order(hosts("cde")),
         List(D),
@@ -338,31 +260,18 @@ fn moves() -> Vec<Scenario> {
     ];
     vec![
         Scenario {
-            budget: Budget {
-                elections: 1,
-                changes: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).changes(1),
             checks_progress: true,
             has_pre_votes: true,
             ..Scenario::new("move", &[CREATED, RUNNING, ORDERED])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                changes: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).changes(1).harms(1),
             harms: &[Wipe, Rollback],
             ..Scenario::new("move-with-harm", &[CREATED, RUNNING, ORDERED])
         },
         Scenario {
-            budget: Budget {
-                elections: 2,
-                changes: 1,
-                ..NONE
-            },
+            budget: NONE.elections(2).changes(1),
             candidates: hosts("bd"),
             hosts: hosts(""),
             has_pre_votes: true,
@@ -373,11 +282,7 @@ fn moves() -> Vec<Scenario> {
                 slow_apply: true,
                 ..PLAIN
             },
-            budget: Budget {
-                elections: 2,
-                restarts: 1,
-                ..NONE
-            },
+            budget: NONE.elections(2).restarts(1),
             candidates: hosts("bd"),
             hosts: hosts("b"),
             ..Scenario::new(
@@ -390,23 +295,19 @@ fn moves() -> Vec<Scenario> {
                 slow_disks: true,
                 ..PLAIN
             },
-            budget: Budget {
-                elections: 1,
-                changes: 1,
-                restarts: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).changes(1).restarts(1),
             hosts: hosts("abd"),
             has_pre_votes: true,
             ..Scenario::new("slow-disk-move", &[CREATED, RUNNING, ORDERED])
         },
+    ]
+}
+
+/// The directory, or the primary, changes its mind.
+fn second_thoughts() -> Vec<Scenario> {
+    vec![
         Scenario {
-            budget: Budget {
-                elections: 1,
-                changes: 2,
-                orders: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).changes(2).orders(1),
             targets: vec![hosts("abc")],
             replaces_orders: true,
             ..Scenario::new("replaced-order", &[CREATED, RUNNING, ORDERED])
@@ -416,12 +317,7 @@ fn moves() -> Vec<Scenario> {
                 slow_listings: true,
                 ..PLAIN
             },
-            budget: Budget {
-                orders: 2,
-                restarts: 1,
-                settles: 3,
-                ..NONE
-            },
+            budget: NONE.orders(2).restarts(1).settles(3),
             hosts: hosts("c"),
             targets: vec![hosts("ab"), hosts("abc")],
             checks_progress: true,
@@ -434,13 +330,7 @@ fn moves() -> Vec<Scenario> {
             )
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                changes: 2,
-                reboots: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).changes(2).reboots(1).harms(1),
             harms: &[Rollback],
             hosts: hosts("abc"),
             victims: hosts("abc"),
@@ -468,54 +358,44 @@ fn stale_copies() -> Vec<Scenario> {
     ];
     vec![
         Scenario {
-            budget: Budget {
-                elections: 1,
-                writes: 1,
-                harms: 2,
-                settles: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).writes(1).harms(2).settles(1),
             candidates: hosts("c"),
             ..new("old-primary", &[])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                harms: 2,
-                settles: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).harms(2).settles(1),
             candidates: hosts("c"),
             ..new("old-candidate", &[Restart(C)])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                writes: 1,
-                restarts: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).harms(2).settles(1),
+            harms: &[Rollback, Loss],
+            candidates: hosts("c"),
+            has_hellos: true,
+            hosts: hosts("ab"),
+            ..new("late-loss", &[Restart(C)])
+        },
+        Scenario {
+            budget: NONE.writes(1).harms(2).settles(1),
+            harms: &[Rollback, Loss],
+            has_hellos: true,
+            hosts: hosts("ab"),
+            ..new("late-loss-to-primary", &[])
+        },
+        Scenario {
+            budget: NONE.elections(1).writes(1).restarts(1).harms(1),
             hosts: hosts("ab"),
             ..new("dropped-copy", A_RETURNS)
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).harms(1),
             hosts: hosts("ab"),
             victims: hosts("b"),
             most_withheld: 12,
             ..new("half-filled-copy", A_RETURNS)
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).harms(1),
             hosts: hosts("ab"),
             has_hellos: true,
             checks_progress: true,
@@ -528,13 +408,7 @@ fn losses() -> Vec<Scenario> {
     const A_LOST: &[Action] = &[Action::Harm(A, Loss), Order(hosts("bde")), List(E)];
     vec![
         Scenario {
-            budget: Budget {
-                elections: 1,
-                changes: 1,
-                reboots: 1,
-                harms: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).changes(1).reboots(1).harms(1),
             harms: &[Loss, FalseLoss],
             hosts: hosts("abc"),
             victims: hosts("a"),
@@ -543,12 +417,7 @@ fn losses() -> Vec<Scenario> {
             ..Scenario::new("node-lost", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                writes: 1,
-                harms: 2,
-                ..NONE
-            },
+            budget: NONE.elections(1).writes(1).harms(2),
             harms: &[Wipe, Loss],
             hosts: hosts("abc"),
             victims: hosts("abc"),
@@ -556,13 +425,7 @@ fn losses() -> Vec<Scenario> {
             ..Scenario::new("lost-and-wiped", &[CREATED, RUNNING])
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                writes: 1,
-                harms: 1,
-                settles: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).writes(1).harms(1).settles(1),
             harms: &[Rollback],
             victims: hosts("b"),
             ..Scenario::new(
@@ -571,14 +434,7 @@ fn losses() -> Vec<Scenario> {
             )
         },
         Scenario {
-            budget: Budget {
-                elections: 1,
-                writes: 1,
-                orders: 1,
-                harms: 2,
-                settles: 1,
-                ..NONE
-            },
+            budget: NONE.elections(1).writes(1).orders(1).harms(2).settles(1),
             harms: &[Rollback, Loss],
             targets: vec![hosts("ac")],
             hosts: hosts("abc"),
@@ -590,27 +446,24 @@ fn losses() -> Vec<Scenario> {
 }
 
 /// Everything together, at random.
-fn walks() -> Vec<Scenario> {
-    const NOTICED: &[Harms] = &[Wipe, LostCopy, Damage, NoticedRollback, Loss];
-    let new = |name, steps| Scenario {
+fn walk(name: &'static str, steps: usize) -> Scenario {
+    Scenario {
         setup: Setup {
             slow_listings: true,
             ..SLOW
         },
-        budget: Budget {
-            elections: 10,
-            writes: 6,
-            changes: 6,
-            delays: 6,
-            trims: 3,
-            orders: 4,
-            restarts: 3,
-            reboots: 4,
-            images: 4,
-            harms: 4,
-            acceptances: 0,
-            settles: 6,
-        },
+        budget: NONE
+            .elections(10)
+            .writes(6)
+            .changes(6)
+            .delays(6)
+            .trims(3)
+            .orders(4)
+            .restarts(3)
+            .reboots(4)
+            .images(4)
+            .harms(4)
+            .settles(6),
         harms: &[
             Wipe,
             LostCopy,
@@ -635,8 +488,12 @@ fn walks() -> Vec<Scenario> {
             name,
             &[&[List(A), Obey(A), List(B), Obey(B), List(C), Obey(C)]],
         )
-    };
-    let walks = new("walks", 10_000_000);
+    }
+}
+
+fn walks() -> Vec<Scenario> {
+    const NOTICED: &[Harms] = &[Wipe, LostCopy, Damage, NoticedRollback, Loss];
+    let walks = walk("walks", 10_000_000);
     vec![
         Scenario {
             name: "quick-walks",
@@ -672,7 +529,7 @@ fn walks() -> Vec<Scenario> {
         },
         Scenario {
             checks_progress: true,
-            ..new("progress-walks", 500_000)
+            ..walk("progress-walks", 500_000)
         },
         walks,
     ]

@@ -48,6 +48,8 @@ pub fn search(
     let mut start = State::new(Setup {
         variant,
         flaw,
+        // In B no configuration waits to be applied.
+        slow_apply: scenario.setup.slow_apply && variant == Variant::A,
         ..scenario.setup
     });
     for &action in &scenario.opening {
