@@ -6,16 +6,17 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
+use clap::builder::PossibleValuesParser;
 use reprise_sandbox::{Compilation, Runtime};
 use serde_json::json;
 
 use crate::workloads::{self, Studio, Workload};
-use crate::{Failure, Simulator, Summary, sources};
+use crate::{Failure, SCENARIOS, Simulator, Summary, sources};
 
 /// Failures that are told in full. Of the rest, only the seeds are.
 const FAILURES_IN_FULL: usize = 3;
@@ -39,6 +40,12 @@ pub struct Command {
     /// Play your own module (a folder or a .wasm), with made-up calls and its invariant reducers
     #[arg(long, value_name = "PATH", conflicts_with = "workload")]
     module: Option<PathBuf>,
+    /// Play this directed scenario, instead of a storm
+    #[arg(long, value_name = "NAME", value_parser = scenario_names(), hide_possible_values = true)]
+    scenario: Option<String>,
+    /// Have two voters give up the seat of a third that has been away for so long
+    #[arg(long, value_name = "MS")]
+    drop_absent_after: Option<u64>,
     /// Write a page that draws the seed's nodes, epochs and faults over time
     #[arg(long, value_name = "FILE", requires = "seed")]
     trace: Option<PathBuf>,
@@ -64,6 +71,10 @@ pub struct Command {
 #[error("some seeds failed")]
 pub struct SeedsFailed;
 
+fn scenario_names() -> PossibleValuesParser {
+    PossibleValuesParser::new(SCENARIOS.iter().map(|it| it.name))
+}
+
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
     let ends = text.split_once("..");
     let range = ends.and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
@@ -76,7 +87,12 @@ impl Command {
     pub fn run(&self, in_json: bool) -> Result<()> {
         let runtime = Runtime::new(Compilation::Serial)?;
         let workloads = self.workloads(&runtime)?;
-        let simulator = Simulator::new(runtime, workloads);
+        let scenario = SCENARIOS
+            .iter()
+            .find(|it| Some(it.name) == self.scenario.as_deref());
+        let simulator = Simulator::new(runtime, workloads)
+            .playing(scenario.copied())
+            .dropping_absent_voters(self.drop_absent_after.map(Duration::from_millis));
         if let [nodes, worlds] = self.fleet[..] {
             return measure_fleet(&simulator, nodes.get() as u64, worlds.get(), in_json);
         }
@@ -130,7 +146,15 @@ impl Command {
             (None, Some(name)) => format!(" --workload {name}"),
             (None, None) => String::new(),
         };
-        format!("reprise sim --seed {seed}{game}")
+        let scenario = self
+            .scenario
+            .as_ref()
+            .map(|name| format!(" --scenario {name}"));
+        let patience = self
+            .drop_absent_after
+            .map(|ms| format!(" --drop-absent-after {ms}"));
+        let options = String::from_iter(scenario.into_iter().chain(patience));
+        format!("reprise sim --seed {seed}{game}{options}")
     }
 
     /// Each rare path in the code and how many seeds took it, the rarest first.
@@ -165,6 +189,7 @@ impl Command {
         let mut report = json!({
             "seeds": summary.seeds,
             "failures": summary.failures.len(),
+            "needed_operator": summary.needed_operator,
             "simulated_s": summary.simulated_s,
             "wall_s": wall_s,
             "trace_hash": format!("{:016x}", summary.trace_hash),
@@ -217,6 +242,7 @@ impl Command {
 
         let Summary {
             seeds,
+            needed_operator,
             simulated_s,
             trace_hash,
             ..
@@ -224,8 +250,8 @@ impl Command {
         let failures = summary.failures.len();
         write!(
             text,
-            "{failures} of {seeds} seeds failed. {simulated_s:.0} simulated seconds in {wall_s:.1} s. \
-             Trace hash {trace_hash:016x}."
+            "{failures} of {seeds} seeds failed, and {needed_operator} needed an operator. \
+             {simulated_s:.0} simulated seconds in {wall_s:.1} s. Trace hash {trace_hash:016x}."
         )?;
         Ok(text)
     }

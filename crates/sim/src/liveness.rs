@@ -84,6 +84,7 @@ impl Simulation {
             let finish_line = self.finish_line.get_or_insert(positions.collect()).clone();
             (self.owed_by_copies(&finish_line))
                 .or_else(|| self.owed_to_views(&finish_line))
+                .or_else(|| self.owed_by_forfeit_worlds())
                 .or_else(|| self.owed_to_timers())
                 .or_else(|| self.owed_to_archive(&finish_line))
         })
@@ -137,7 +138,7 @@ impl Simulation {
 
     fn has_caught_up(&self, node: NodeId, world: WorldId, finish: Position) -> bool {
         let reached = self.copy(node, world).map(|copy| copy.position());
-        reached >= Some(finish) && !self.checker.ledger.is_suspect(node, world)
+        reached >= Some(finish) && self.checker.ledger.has_caught_up(node, world)
     }
 
     fn owed_to_views(&self, finish_line: &[Position]) -> Option<String> {

@@ -1,17 +1,14 @@
 //! Which snapshots will do for a copy that needs a state.
 
 use reprise_disk::snapshot::{Proof, Snapshot};
+use reprise_replication::Log;
 use reprise_types::probe::planted;
 use reprise_types::{LogIndex, Position};
-
-use crate::replicator::entries::Entries;
 
 #[derive(Clone, Copy)]
 pub(super) struct Need {
     pub goal: Goal,
-    /// Of our own that are not proven, any from this entry on may be wrong...
-    doubtful_from: LogIndex,
-    /// ...and so may any after this position.
+    /// Of our own that are not proven, any after this position may be wrong.
     doubtful_after: Position,
 }
 
@@ -29,7 +26,6 @@ pub(super) enum Goal {
 impl Need {
     pub(super) const ANY: Self = Self {
         goal: Goal::Resume,
-        doubtful_from: LogIndex(u64::MAX),
         doubtful_after: Position(u64::MAX),
     };
 
@@ -47,13 +43,6 @@ impl Need {
         }
     }
 
-    pub(super) fn avoiding(condemned: LogIndex) -> Self {
-        Self {
-            doubtful_from: condemned,
-            ..Self::ANY
-        }
-    }
-
     pub(super) fn stopped_at(self, entry: LogIndex) -> Self {
         Self {
             goal: Goal::Pass(entry),
@@ -62,7 +51,7 @@ impl Need {
     }
 
     /// The earliest entry that a snapshot may be of.
-    pub(super) fn first(&self, log: &Entries) -> LogIndex {
+    pub(super) fn first(&self, log: &Log) -> LogIndex {
         match self.goal {
             Goal::Resume => log.base().index,
             Goal::CatchUp(first) | Goal::Pass(first) => first.max(log.base().index),
@@ -79,10 +68,9 @@ impl Need {
     }
 
     /// Whether one of this node's own will do. Only a proven one may take the log's place.
-    pub(super) fn is_met_by(&self, snapshot: &Snapshot, log: &Entries) -> bool {
+    pub(super) fn is_met_by(&self, snapshot: &Snapshot, log: &Log) -> bool {
         let label = snapshot.label();
-        let is_beyond_doubt =
-            label.index < self.doubtful_from && snapshot.position() <= self.doubtful_after;
+        let is_beyond_doubt = snapshot.position() <= self.doubtful_after;
         label.index >= self.first(log)
             && (snapshot.proof() == Proof::Proven || is_beyond_doubt && log.contains(label.into()))
     }

@@ -1,0 +1,128 @@
+//! When a world owes progress, and when a copy has caught up.
+
+use reprise_types::membership::{Configuration, Life};
+use reprise_types::{DiskId, NodeId, WorldId};
+
+use super::Ledger;
+use super::quorum::{WriteOffs, is_quorum};
+
+impl Ledger {
+    /// Whether a voter's disk knows that its present life is seated, with no change under way. Any
+    /// other copy has only to hold what it once did.
+    pub(crate) fn has_caught_up(&self, node: NodeId, world: WorldId) -> bool {
+        let Some(copy) = self.copies.get(&(node, world)) else {
+            return false;
+        };
+        let (known, life) = (self.configuration_on(node, world), self.life(node, world));
+        let is_seated = !known.is_joint()
+            && known.voters.of(node) == Some(life)
+            && (self.open(world).flat_map(Configuration::lives))
+                .all(|it| it.node != node || it == life);
+        copy.synced.is_held
+            && copy.synced.reaches(copy.owes, self.committed(world))
+            && (is_seated || !known.names(node) && !self.members(world).contains(&node))
+    }
+
+    /// The founders of a world whose disks had already been replaced, and that have had no seat since.
+    pub(crate) fn stale_founders(&self, world: WorldId) -> impl Iterator<Item = NodeId> {
+        let founders = self.groups[&world].configurations[0].voters.lives();
+        let is_stale = move |seat: &Life| {
+            *seat != Life::unknown(seat.node)
+                && seat.disk != self.life(seat.node, world).disk
+                && self.configuration(world).lives().any(|it| it == *seat)
+        };
+        founders.filter(is_stale).map(|seat| seat.node)
+    }
+
+    /// Whether these machines are enough for a world: a majority of its seated lives, or some life of
+    /// every seated name.
+    pub(crate) fn is_enough(&self, world: WorldId, machines: &[NodeId]) -> bool {
+        self.is_enough_given(world, machines, &WriteOffs::default())
+    }
+
+    /// Whether they are once another has been declared lost.
+    pub(crate) fn is_enough_without(
+        &self,
+        world: WorldId,
+        machines: &[NodeId],
+        gone: NodeId,
+    ) -> bool {
+        let disks = self.disks_of(gone).collect();
+        self.is_enough_given(
+            world,
+            machines,
+            &WriteOffs {
+                disks,
+                is_loss_accepted: false,
+            },
+        )
+    }
+
+    /// An operator says that a machine is gone for good.
+    pub(crate) fn declare_lost(&mut self, node: NodeId) {
+        let disks: Vec<_> = self.disks_of(node).collect();
+        let groups = self.groups.values_mut().map(|it| &mut it.write_offs);
+        (groups.chain([&mut self.lost])).for_each(|it| it.disks.extend(&disks));
+    }
+
+    /// An operator tells a world to go on with what these machines have. Returns whether it is forfeit,
+    /// because none of those that have a seat has every committed entry.
+    pub(crate) fn accept_loss(&mut self, world: WorldId, machines: &[NodeId]) -> bool {
+        let is_whole = |it: &NodeId| machines.contains(it) && self.holds_all(*it, world);
+        let is_forfeit =
+            self.has_committed(world) && !self.lasting_voters(world).iter().any(is_whole);
+        let group = self.groups.get_mut(&world).expect("it has been listed");
+        group.write_offs.is_loss_accepted = true;
+        if is_forfeit {
+            group.is_deleted = true;
+            group.forfeit_after = group.primaries.keys().next_back().copied();
+        }
+        is_forfeit
+    }
+
+    /// Nothing is promised of such a world, as of one that has been deleted.
+    pub(crate) fn is_forfeit(&self, world: WorldId) -> bool {
+        (self.groups.get(&world)).is_some_and(|it| it.forfeit_after.is_some())
+    }
+
+    /// Whether a node knows a forfeit world to have committed an entry since.
+    pub(crate) fn has_revived(&self, node: NodeId, world: WorldId) -> bool {
+        let log = self.copies.get(&(node, world)).map(|it| &it.written);
+        let epoch = log.and_then(|log| log.entry(log.commit)).map(|it| it.epoch);
+        epoch > self.groups[&world].forfeit_after
+    }
+
+    pub(crate) fn has_committed(&self, world: WorldId) -> bool {
+        !self.committed(world).is_empty()
+    }
+
+    /// A change has ended for these machines only once one of them knows that it has.
+    fn is_enough_given(&self, world: WorldId, machines: &[NodeId], lost: &WriteOffs) -> bool {
+        let Some(group) = self.groups.get(&world).filter(|it| !it.is_deleted) else {
+            return !self.is_forfeit(world);
+        };
+        let lives: Vec<Life> = machines.iter().map(|&it| self.life(it, world)).collect();
+        let logs = || {
+            let copies = machines
+                .iter()
+                .filter_map(|&it| self.copies.get(&(it, world)));
+            copies.map(|copy| &copy.written)
+        };
+        let known = logs().map(|log| group.known_to(log).at.index).max();
+        let committed = (group.configurations.iter()).filter(|it| Some(it.at.index) >= known);
+        let is_held = |it: &&Configuration| logs().any(|log| log.entry(it.at.index) == Some(it.at));
+        let mut possible = committed.chain(group.open().filter(is_held));
+        let has_two =
+            |it: &Configuration| lives.iter().filter(|life| it.names(life.node)).count() >= 2;
+        possible.all(|it| has_two(it) && is_quorum(it, &lives, lost))
+    }
+
+    fn disks_of(&self, node: NodeId) -> impl Iterator<Item = (NodeId, DiskId)> {
+        let lives = self
+            .lives
+            .values()
+            .flatten()
+            .filter(move |it| it.node == node);
+        lives.map(|life| (life.node, life.disk))
+    }
+}
