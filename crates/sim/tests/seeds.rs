@@ -43,6 +43,9 @@ fn the_fixed_seeds_keep_every_promise() {
         "node: a seat has changed hands",
         "sim: an operator declares a machine lost",
         "sim: a fault never heals",
+        "sim: two machines have one name",
+        "sim: two nodes are harmed, in different worlds",
+        "sim: two copies of one world are harmed",
         "sim: a fault strikes in the middle of a move",
         "sim: a power cut loses part of a write",
     ] {
