@@ -9,7 +9,7 @@ use crate::recorder;
 use crate::stage::*;
 
 fn create(name: &str, nonce: u64) -> Action {
-    Action::Invoke(calls::create_world(name, nonce))
+    Action::Invoke(calls::create_world(name, nonce, Identity::OWNER))
 }
 
 #[test]

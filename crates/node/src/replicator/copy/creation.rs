@@ -17,7 +17,7 @@ impl WorldCopy {
     /// of is its floor, since this node may once have helped to commit it.
     pub(super) fn create(&mut self, turn: &mut Turn<'_>) {
         let placement = directory::placement(turn.host.agreed_listing.tables(), turn.world);
-        let floor = placement.map(|it| it.seating.at()).unwrap_or_default();
+        let floor = placement.filter(|it| it.world == turn.world).map(|it| it.seating.at()).unwrap_or_default();
         let configuration = founding(turn);
         turn.write(RecordBody::Create { floor });
         turn.write(RecordBody::Configuration(Box::new(configuration)));
@@ -66,6 +66,8 @@ impl WorldCopy {
 fn founding(turn: &Turn<'_>) -> Configuration {
     if turn.world != WorldId::DIRECTORY {
         let row = directory::world(turn.host.agreed_listing.tables(), turn.world);
+        // A flipped bit in an index escapes the hashes, and leads to another world's row.
+        let row = row.filter(|row| row.id == turn.world);
         return row.map(|row| row.founding()).unwrap_or_default();
     }
     let founders = turn.config().founders.iter().map(|it| Life::unknown(it.id));
