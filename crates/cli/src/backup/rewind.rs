@@ -89,12 +89,7 @@ impl Rewind {
         let opened = saved.restore(&self.target, &saved.read_copies, output);
         let opened = opened.with_context(|| saved.advice(&file))?;
         fs::remove_file(&file)?;
-        if let Err(refusal) = delete(&self.spare(&saved)) {
-            eprintln!(
-                "note: delete the world {}, which is no longer needed: {refusal}",
-                saved.spare
-            );
-        }
+        self.discard_spare(&saved);
 
         let json = json!({"world": world, "position": position, "opened_at": opened});
         output.show(&json, || {
@@ -178,6 +173,17 @@ impl Rewind {
             saved.restore(&spare, &[], output).with_context(context)?;
         }
         Ok(())
+    }
+
+    /// The rewind has succeeded whether or not this does.
+    fn discard_spare(&self, saved: &Saved) {
+        let spare = self.spare(saved);
+        // A quota goes by name, and would outlive the world.
+        drop(set_quota(&spare, None));
+        if let Err(refusal) = delete(&spare) {
+            let name = spare.world;
+            eprintln!("note: delete the world {name}, which is no longer needed: {refusal}");
+        }
     }
 
     /// A replay may be long, and someone may have installed a fixed binary meanwhile.

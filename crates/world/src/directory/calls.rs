@@ -34,8 +34,8 @@ pub fn retire(node: NodeId) -> Invocation {
 
 /// Adds and places a world, unless one has that name. Either way its value is the world's id.
 pub fn create_world(name: &str, nonce: u64, creator: Identity) -> Invocation {
-let token = creator.administrator_number();
-Rule::CreateWorld.call(&(name.to_owned(), nonce, token))
+    let token = creator.administrator_number();
+    Rule::CreateWorld.call(&(name.to_owned(), nonce, token))
 }
 
 /// Removes a world, and so has every node drop its copy.

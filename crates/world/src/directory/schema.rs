@@ -90,9 +90,9 @@ impl Rule {
             Self::Drain => ("drain", vec![node, field::<bool>("is_draining")]),
             Self::Retire => ("retire", vec![node]),
             Self::CreateWorld => {
-let nonce = field::<u64>("nonce");
-let token = field::<Option<u64>>("token");
-("create_world", vec![field::<String>("name"), nonce, token])
+                let nonce = field::<u64>("nonce");
+                let token = field::<Option<u64>>("token");
+                ("create_world", vec![field::<String>("name"), nonce, token])
             }
             Self::DeleteWorld => ("delete_world", vec![world]),
             Self::Order => {

@@ -36,7 +36,11 @@ impl Fleet {
         };
         (1..=nodes).for_each(|node| fleet.add_node(node));
         for world in 1..=worlds {
-            fleet.call(calls::create_world(&format!("w{world}"), 0, Identity::OWNER));
+            fleet.call(calls::create_world(
+                &format!("w{world}"),
+                0,
+                Identity::OWNER,
+            ));
         }
         for Placement {
             world,

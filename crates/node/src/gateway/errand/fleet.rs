@@ -58,15 +58,18 @@ impl Gateway {
     }
 
     fn change_for(
-&mut self, request: &FleetRequest, errand: &Errand,) -> Result<Option<Invocation>, Error> {
-let (world, nonce) = (&errand.name, self.random.random());
+        &mut self,
+        request: &FleetRequest,
+        errand: &Errand,
+    ) -> Result<Option<Invocation>, Error> {
+        let (world, nonce) = (&errand.name, self.random.random());
         let id = || self.listed_world(world).map(|row| row.id);
         Ok(Some(match request {
             FleetRequest::Nodes | FleetRequest::Worlds | FleetRequest::Copies => return Ok(None),
             FleetRequest::Join(newcomer) => calls::join(newcomer),
             FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
             FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
-FleetRequest::CreateWorld => calls::create_world(world, nonce, errand.caller),
+            FleetRequest::CreateWorld => calls::create_world(world, nonce, errand.caller),
             FleetRequest::DeleteWorld => calls::delete_world(id()?),
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,

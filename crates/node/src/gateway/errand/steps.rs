@@ -78,7 +78,8 @@ impl Gateway {
             (None, RequestKind::Publish(_) | RequestKind::Restore { .. }) => {
                 let create = Action::Invoke(directory::calls::create_world(
                     &errand.name,
-self.random.random(), errand.caller,
+                    self.random.random(),
+                    errand.caller,
                 ));
                 self.propose(WorldId::DIRECTORY, ticket, errand, create, Type::U64)
             }

@@ -17,7 +17,10 @@ impl WorldCopy {
     /// of is its floor, since this node may once have helped to commit it.
     pub(super) fn create(&mut self, turn: &mut Turn<'_>) {
         let placement = directory::placement(turn.host.agreed_listing.tables(), turn.world);
-        let floor = placement.filter(|it| it.world == turn.world).map(|it| it.seating.at()).unwrap_or_default();
+        let floor = placement
+            .filter(|it| it.world == turn.world)
+            .map(|it| it.seating.at())
+            .unwrap_or_default();
         let configuration = founding(turn);
         turn.write(RecordBody::Create { floor });
         turn.write(RecordBody::Configuration(Box::new(configuration)));

@@ -10,7 +10,8 @@ use super::{Refusal, Ruled, check_name, copies};
 use crate::directory::chart::Chart;
 use crate::directory::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, WORLDS};
 use crate::directory::{
-self, Burden, CopyRow, Deletion, Duty, Placement, Seating, Weight, WorldRow, copy_key, key, tokens,
+    self, Burden, CopyRow, Deletion, Duty, Placement, Seating, Weight, WorldRow, copy_key, key,
+    tokens,
 };
 
 /// Every world has as many voters as the cluster had founders.
@@ -20,7 +21,10 @@ pub(super) fn seats(tables: &Tables) -> Ruled<usize> {
     seats.ok_or_else(|| Refusal("the cluster is still being founded".into()))
 }
 
-pub(super) fn create(store: &mut Store, (name, nonce, token): (String, u64, Option<u64>)) -> Ruled<WorldId> {
+pub(super) fn create(
+    store: &mut Store,
+    (name, nonce, token): (String, u64, Option<u64>),
+) -> Ruled<WorldId> {
     check_name("world", &name)?;
     let tables = store.tables();
     if let Some(world) = directory::find(tables, &name) {
