@@ -51,7 +51,7 @@ impl Gateway {
     /// answer is the one that it would have had a moment later.
     pub(super) fn explain_refusal(&mut self, errand: &Errand, reason: String) -> Error {
         let checked_again = match &errand.kind {
-            RequestKind::Fleet(request) => self.change_for(request, &errand.name).err(),
+            RequestKind::Fleet(request) => self.change_for(request, errand).err(),
             _ => None,
         };
         checked_again.unwrap_or_else(|| ErrorCode::Malformed.because(reason))
