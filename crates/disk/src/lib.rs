@@ -8,6 +8,7 @@ mod record;
 mod seam;
 pub mod snapshot;
 
-pub use log::{Log, LogError, LogOptions, OpenError};
-pub use record::{Doubt, Entry, HardState, Owner, Record, RecordBody, Recovered, WorldLog};
+pub use log::{Flaw, Log, LogError, LogOptions, OpenError, Scrub};
+pub use record::{Damage, Doubt, Entry, HardState, Owner, Record, RecordBody};
+pub use record::{Recovered, Run, WorldLog};
 pub use seam::{File, Folder, Mark};

@@ -92,6 +92,16 @@ pub enum RecordBody {
     Lost(DiskId),
 }
 
+impl RecordBody {
+    /// Whether it may put other entries, or none, where a log that ends at `last` has had some.
+    pub(crate) fn rewrites(&self, last: LogIndex) -> bool {
+        match self {
+            Self::Entries { first, .. } => *first <= last,
+            body => matches!(body, Self::Reset { .. } | Self::Earlier { .. } | Self::Drop),
+        }
+    }
+}
+
 /// What the log held when it was opened. All of it is durable.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Recovered {
@@ -99,6 +109,8 @@ pub struct Recovered {
     pub worlds: BTreeMap<WorldId, WorldLog>,
     /// Why something that was synced may be missing. Any doubt begins a new life.
     pub doubt: Option<Doubt>,
+    /// What could not be read. This alone is no reason for doubt.
+    pub damage: Option<Damage>,
     /// The life of every copy here, but for each one's own incarnation.
     pub life: Life,
     /// The disks that have been declared gone for good.
@@ -116,6 +128,8 @@ pub struct WorldLog {
     pub floor: EntryId,
     /// Its epoch and vote.
     pub hard_state: HardState,
+    /// What damage has left of the committed entries up to the base, in order.
+    pub earlier: Vec<Run>,
     /// The entry before the first of `entries`.
     pub base: (LogIndex, Epoch),
     /// In order.
@@ -124,6 +138,47 @@ pub struct WorldLog {
     pub commit: LogIndex,
     /// No earlier than the one in force at the base. The entries may hold later ones.
     pub configuration: Configuration,
+}
+
+/// Consecutive entries.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// The entry before them.
+    pub base: (LogIndex, Epoch),
+    /// In order.
+    pub entries: Vec<Entry>,
+}
+
+/// Parts of the log that could not be read, and whose entries they held.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Damage {
+    /// The files that are damaged or missing.
+    pub files: Vec<String>,
+    /// The worlds that have lost committed entries. Their logs begin after those.
+    pub holed: Vec<WorldId>,
+    /// The worlds whose logs have been cut short. Their copies are new incarnations.
+    pub harmed: Vec<WorldId>,
+}
+
+impl fmt::Display for Damage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the log is damaged ({})", self.files.join(", "))?;
+        let costs = [
+            (
+                &self.holed,
+                "lost committed entries, which peers can supply",
+            ),
+            (
+                &self.harmed,
+                "lost the end of their logs, and must catch up",
+            ),
+        ];
+        for (worlds, cost) in costs.into_iter().filter(|it| !it.0.is_empty()) {
+            let worlds: Vec<_> = worlds.iter().map(WorldId::to_string).collect();
+            write!(formatter, "; worlds {} {cost}", worlds.join(", "))?;
+        }
+        Ok(())
+    }
 }
 
 /// Why a log cannot prove that it has forgotten nothing.
@@ -135,7 +190,7 @@ pub enum Doubt {
     NoMark,
     /// The log is not the one that the mark describes.
     Old,
-    /// Part of the log is unreadable or missing, and it is not a torn tail.
+    /// The end of the log is unreadable, and it is not a torn tail.
     Damaged {
         /// The file at fault.
         file: String,

@@ -35,6 +35,8 @@ pub trait File: Send + Sync {
     fn len(&self) -> io::Result<u64>;
     /// Fills `buffer`, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Drops what the system has cached of these bytes, so that the next read comes from the disk.
+    fn evict(&self, _offset: u64, _length: u64) {}
     /// Writes all of `bytes`, or fails.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes every write so far durable.

@@ -10,6 +10,14 @@ pub(crate) const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const EXIT_GRACE: Duration = Duration::from_millis(50);
 /// How often a full disk is tried again.
 pub(crate) const DISK_FULL_RETRY: Duration = Duration::from_millis(100);
+/// A log that has had nothing to write for this long does its upkeep.
+pub(crate) const LOG_IDLE: Duration = Duration::from_secs(1);
+/// The same, while it is rewriting a damaged segment. Each time it writes 256 KiB.
+pub(crate) const LOG_REWRITE_PAUSE: Duration = Duration::from_millis(20);
+/// Between the steps of a scrub of the log, which so reads about 1 MiB a second.
+pub(crate) const SCRUB_PAUSE: Duration = Duration::from_millis(250);
+/// Between one scrub and the next.
+pub(crate) const SCRUB_REST: Duration = Duration::from_secs(10);
 /// How much of a removed file is freed at once, and the pause after that.
 pub(crate) const SHRED_BYTES: u64 = 2 << 20;
 pub(crate) const SHRED_PAUSE: Duration = Duration::from_millis(10);

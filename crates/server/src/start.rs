@@ -80,8 +80,12 @@ fn open_log(settings: &Settings, folder: Arc<DataFolder>) -> Result<(Log, Recove
     });
     let nonce = u64::from_le_bytes(random()?);
     let (owner, options) = (Owner { cluster, node }, LogOptions::new(nonce));
-    Log::open(folder, mark.transpose()?, owner, options)
-        .with_context(|| format!("cannot open the log in {}", settings.data.display()))
+    let (log, recovered) = Log::open(folder, mark.transpose()?, owner, options)
+        .with_context(|| format!("cannot open the log in {}", settings.data.display()))?;
+    if let Some(damage) = &recovered.damage {
+        tracing::error!("{damage}. This disk may be failing");
+    }
+    Ok((log, recovered))
 }
 
 fn open_breadcrumbs(settings: &Settings) -> Result<CrumbFiles> {
@@ -121,8 +125,9 @@ fn start_threads(
     }
 
     let ((writer, writes), mailbox) = (mpsc::channel(), reactor.mailbox());
+    let scrubber = disk::Scrubber::start(&supervisor)?;
     supervisor.spawn("log", move || {
-        disk::write_log(log, &writes, &mailbox, &gauges.log)
+        disk::write_log(log, &writes, &mailbox, &scrubber, &gauges.log)
     })?;
 
     let credentials = Credentials {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use reprise_disk::{Doubt, Log, Recovered, WorldLog};
+use reprise_disk::{Log, Recovered, WorldLog};
 use reprise_node::{Verified, Verifier};
 use reprise_past::KeptLog;
 use reprise_sandbox::{Compilation, Runtime};
@@ -60,8 +60,7 @@ pub fn verify(data: &Path, only: Option<&str>) -> Result<Verification> {
     if let Some(only) = only {
         anyhow::ensure!(worlds.len() > 1, "this folder has no world `{only}`");
     }
-    let damage = (recovered.doubt).filter(|doubt| matches!(doubt, Doubt::Damaged { .. }));
-    let damage = damage.map(|doubt| doubt.to_string());
+    let damage = recovered.damage.map(|damage| damage.to_string());
     Ok(Verification { damage, worlds })
 }
 
@@ -69,7 +68,7 @@ pub fn verify(data: &Path, only: Option<&str>) -> Result<Verification> {
 /// a log is a true beginning of it, though a busy node may remove a snapshot before it is loaded.
 pub fn read_kept_log(data: &Path, name: &str) -> Result<KeptLog> {
     let (verifier, mut recovered, listing) = inspect(data, DataFolder::unlocked)?;
-    if let Some(damage @ Doubt::Damaged { .. }) = recovered.doubt
+    if let Some(damage) = &recovered.damage
         && holder(data)?.is_none()
     {
         anyhow::bail!("{damage}");

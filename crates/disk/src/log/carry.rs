@@ -29,11 +29,16 @@ impl Carry {
                 (best_gain, best) = (gain, Some(segment));
             }
         }
-        best.map_or_else(Self::default, |through| Self {
+        best.map_or_else(Self::default, Self::through)
+    }
+
+    /// Empties every segment up to this one.
+    pub(super) fn through(through: u64) -> Self {
+        Self {
             through,
             next: Some(Default::default()),
             found: VecDeque::new(),
-        })
+        }
     }
 
     /// Looks a little further, if all that was found has been taken.
@@ -60,7 +65,7 @@ impl Carry {
 mod tests {
     use reprise_types::Epoch;
 
-    use super::super::format::Item;
+    use super::super::format::{Item, Place};
     use super::*;
     use crate::{Entry, Record, RecordBody};
 
@@ -71,7 +76,11 @@ mod tests {
             let (epoch, data) = (Epoch(1), Default::default());
             let (first, entries) = (LogIndex(1), vec![Entry { epoch, data }; count]);
             let (world, body) = (WorldId(world), RecordBody::Entries { first, entries });
-            contents.apply(Item::Record(Record { world, body }), segment);
+            let place = Place {
+                segment,
+                sequence: 1,
+            };
+            contents.apply(Item::Record(Record { world, body }), place);
         }
 
         let mut carry = Carry::plan(&[(1, 1000), (2, 1000), (3, 1000)].into(), &contents);

@@ -13,7 +13,14 @@ pub enum OpenError {
     Foreign(Owner),
     /// A later release wrote it.
     #[error("the log is in format {0}, and this build reads only format {VERSION}")]
-    OtherFormat(u64),
+    LaterFormat(u64),
+    /// A release from before voters were lives wrote it. Nothing in it has been changed.
+    #[error(
+        "the log is in format {0}, and this build reads only format {VERSION}. Keep this folder, \
+         start a new cluster with empty ones, and restore each world into it from its archive with \
+         `reprise restore`: see \"Data folders from before format 4\" in docs/BACKUPS.md"
+    )]
+    EarlierFormat(u64),
     /// A file passes its checksums and still makes no sense.
     #[error("{0} holds records that this build does not understand")]
     Unreadable(String),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use reprise_types::membership::{Configuration, EntryId, Life};
-use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId};
+use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -19,6 +19,8 @@ pub(super) const CONDEMNED: [u8; 8] = *b"OutDated";
 pub(super) const FRAME_HEADER_BYTES: usize = 56;
 /// No segment or frame is really numbered so high, and counting on from one might overflow.
 pub(super) const MAX_NUMBER: u64 = u64::MAX / 2;
+/// What a frame says in place of how many frames it recaps, if it gives the state of every world.
+pub(super) const EVERYTHING: u64 = 0;
 const MAGIC: u64 = u64::from_le_bytes(*b"RepriLog");
 
 pub(super) fn segment_name(number: u64) -> String {
@@ -34,26 +36,45 @@ pub(super) fn segment_number(name: &str) -> Option<u64> {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Item {
     Record(Record),
-    /// Each segment starts with one for every world, so that only entries pin older segments.
+    /// Part of a recap. Each segment starts with one for every world, so that only entries pin older ones.
     Summary(WorldId, Box<Summary>),
     /// A second copy of an entry, which frees the segment that held the first.
     Carried(WorldId, LogIndex, Entry),
     /// Follows the summaries. Since a new life is random, a wiped log never begins with the frames that
     /// it began with before, and its mark cannot be taken for that of an image of the old one.
     Life(Life),
+    /// Part of a recap. It follows the world's summary, if there is one.
+    Progress(WorldId, Progress),
 }
 
-/// All of a world's log except its entries.
+/// The parts of a world's log that seldom change.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Summary {
     pub(super) is_held: bool,
     pub(super) incarnation: u32,
     pub(super) floor: EntryId,
     pub(super) hard_state: HardState,
+    /// The entries up to here have been dropped. It is the base, unless damage has left a hole.
+    pub(super) trimmed: (LogIndex, Epoch),
+    /// The log is whole from here on.
     pub(super) base: (LogIndex, Epoch),
-    pub(super) commit: LogIndex,
-    pub(super) last: LogIndex,
     pub(super) configuration: Configuration,
+    /// The sequence of the last frame that replaced entries.
+    pub(super) rewritten: u64,
+}
+
+/// The parts of a world's log that change with every commit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Progress {
+    pub(super) last: EntryId,
+    pub(super) uncommitted: u64,
+}
+
+/// Where a frame is.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Place {
+    pub(super) segment: u64,
+    pub(super) sequence: u64,
 }
 
 /// The same in every version of the format, so that any build can tell whose folder it has.
@@ -150,6 +171,9 @@ impl FrameHeader {
 pub(super) struct Frame {
     pub(super) header: FrameHeader,
     pub(super) link: Link,
+    pub(super) start: usize,
+    /// The first of the frames that it recaps, or [`EVERYTHING`].
+    pub(super) recaps_from: u64,
     pub(super) items: Range<usize>,
 }
 
@@ -158,20 +182,33 @@ impl Frame {
         let (words, checksum) = read_words(segment.get(at..)?, seed)?;
         let [sequence, previous, synced, floor, length, items_sum] = words;
         let start = at + FRAME_HEADER_BYTES;
-        let items = start..start.checked_add(usize::try_from(length).ok()?)?;
+        let end = start.checked_add(usize::try_from(length).ok()?)?;
+        let mut body = (segment.get(start..end)).filter(|body| xxh3_64(body) == items_sum)?;
+        let recaps_from = match wire::take(&mut body).ok()? {
+            EVERYTHING => EVERYTHING,
+            frames => sequence.checked_sub(frames)?,
+        };
         let previous = Link {
             sequence: sequence.checked_sub(1)?,
             checksum: previous,
         };
-        (xxh3_64(segment.get(items.clone())?) == items_sum).then_some(Self {
+        Some(Self {
             header: FrameHeader {
                 previous,
                 synced,
                 floor,
             },
             link: Link { sequence, checksum },
-            items,
+            start: at,
+            recaps_from,
+            items: end - body.len()..end,
         })
+    }
+
+    /// How long the frame is that begins with this header.
+    pub(super) fn length(header: &[u8], seed: u64) -> Option<u64> {
+        let ([.., length, _], _) = read_words(header, seed)?;
+        length.checked_add(FRAME_HEADER_BYTES as u64)
     }
 }
 

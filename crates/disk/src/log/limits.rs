@@ -12,3 +12,9 @@ pub(super) const CARRY_PIECES: u64 = 256;
 pub(super) const CARRY_SEARCH_ENTRIES: usize = 4096;
 /// Copies of damaged segments that are kept.
 pub(super) const EVIDENCE_FILES: usize = 4;
+/// One frame in so many has a long recap.
+pub(super) const LONG_RECAP_EVERY: u64 = 32;
+/// The frames that a long recap covers. It sees past 96 lost frames, and a 4 KiB sector holds fewer.
+pub(super) const LONG_RECAP_FRAMES: u64 = 128;
+/// One step of a scrub reads this much, or one frame if that is more.
+pub(super) const SCRUB_STEP_BYTES: u64 = 256 << 10;

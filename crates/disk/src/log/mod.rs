@@ -1,16 +1,22 @@
 //! The log that all of a node's worlds share.
 //!
 //! It is a chain of frames in numbered segment files. A frame holds whatever was appended since the
-//! last one, and is read back wholly or not at all. `journal/log.md` gives the reasons.
+//! last one, and is read back wholly or not at all. `journal/log.md` and `journal/damage.md` give the
+//! reasons.
 
 mod carry;
 mod contents;
 mod error;
 mod format;
+mod holes;
 mod limits;
+mod recap;
 mod recover;
+mod replay;
 mod scan;
+mod scrub;
 mod segments;
+mod world;
 
 use std::sync::Arc;
 use std::{io, mem};
@@ -21,9 +27,11 @@ use reprise_types::{DiskId, probe, wire};
 use self::carry::Carry;
 use self::contents::Contents;
 pub use self::error::{LogError, OpenError};
-use self::format::{FRAME_HEADER_BYTES, FrameHeader, Item, Link};
+use self::format::{FRAME_HEADER_BYTES, FrameHeader, Item, Link, Place};
 use self::format::{SEGMENT_HEADER_BYTES, SegmentHeader};
+use self::recap::Recaps;
 use self::recover::Found;
+pub use self::scrub::{Flaw, Scrub};
 use self::segments::Segments;
 use crate::{Doubt, Folder, Mark, Owner, Record, RecordBody, Recovered};
 
@@ -59,6 +67,11 @@ pub struct Log {
     pending: Vec<Record>,
     /// Old entries that the next frames are to carry forward.
     to_carry: Carry,
+    recaps: Recaps,
+    /// Whether the last frame holds anything that no frame has recapped.
+    needs_recap: bool,
+    /// The newest segment that is known to be damaged, or 0. It is emptied and removed, with all before it.
+    damaged: u64,
     /// The last frame's bytes, until the disk has taken them.
     unwritten: Vec<u8>,
     last: Link,
@@ -80,7 +93,7 @@ impl Log {
         options: LogOptions,
     ) -> Result<(Self, Recovered), OpenError> {
         let mut found = Found::in_folder(&*folder, owner)?;
-        let mut contents = found.replay()?;
+        let (mut contents, damage) = found.replay()?;
         let marked = mark.as_ref().and_then(|it| Link::from_bytes(&it.load()?));
         let doubt = found.doubt(marked);
         let doubt = doubt.filter(|_| !probe::planted("trust-any-disk"));
@@ -91,28 +104,31 @@ impl Log {
                 found.condemn(&*folder)?;
             }
             contents.life = next_life(contents.life, doubt, owner, options.nonce);
-            found.keep_evidence(&*folder)?;
         }
+        found.keep_evidence(&*folder)?;
         found.make_durable(&*folder, marked)?;
         if let (None, Some(mark)) = (&doubt, &mark) {
             mark.store(&found.last().to_bytes())?;
         }
 
-        let recovered = contents.recovered(doubt);
+        let recovered = contents.recovered(doubt, damage);
         let mut log = Self {
             owner,
             options,
             mark,
             contents,
             pending: Vec::new(),
-            to_carry: Carry::default(),
+            to_carry: Carry::through(found.damaged_through()),
+            recaps: Recaps::default(),
+            needs_recap: false,
+            damaged: found.damaged_through(),
             unwritten: Vec::new(),
             last: found.last(),
             head: found.head(),
             floor: 0,
             synced: found.last().sequence,
             has_failed: false,
-            segments: Segments::new(folder, found.sizes),
+            segments: Segments::new(folder, found.sizes()),
         };
         match log.sync() {
             Err(LogError::Failed(error)) => return Err(error.into()),
@@ -127,9 +143,9 @@ impl Log {
         let Some(owner) = recover::find_owner(folder)? else {
             return Ok(None);
         };
-        let mut found = Found::in_folder(folder, owner)?;
-        let contents = found.replay()?;
-        Ok(Some((owner, contents.recovered(found.doubt(None)))))
+        let found = Found::in_folder(folder, owner)?;
+        let (contents, damage) = found.replay()?;
+        Ok(Some((owner, contents.recovered(found.doubt(None), damage))))
     }
 
     /// Adds records, in memory only.
@@ -153,6 +169,49 @@ impl Log {
     pub fn sync(&mut self) -> Result<(), LogError> {
         self.write()?;
         self.unless_failed(|log| log.flush().map_err(LogError::Failed))
+    }
+
+    /// Whether the log would gain from a frame, even with no records in it.
+    pub fn needs_upkeep(&self) -> bool {
+        self.needs_recap || self.is_rewriting()
+    }
+
+    /// Whether a damaged segment is still in use.
+    pub fn is_rewriting(&self) -> bool {
+        let oldest = self.segments.sizes().keys().next();
+        oldest.is_some_and(|&oldest| oldest <= self.damaged)
+    }
+
+    /// For when the log is idle. Does what the next commit would have done: recaps the last frame, and
+    /// goes on with any rewriting.
+    pub fn upkeep(&mut self) -> Result<(), LogError> {
+        self.sync()?;
+        if self.needs_upkeep() {
+            self.unless_failed(Self::seal_frame)?;
+        }
+        self.sync()
+    }
+
+    /// Begins a pass over the segments that are not known to be damaged.
+    pub fn scrub(&self) -> Scrub {
+        let sizes = self.segments.sizes().range(self.damaged + 1..);
+        let used = sizes.filter(|&(_, &size)| size > 0);
+        Scrub {
+            folder: self.segments.folder(),
+            owner: self.owner,
+            ends: used.map(|(&segment, &size)| (segment, size)).collect(),
+            at: 0,
+        }
+    }
+
+    /// Has the next frames write a damaged segment's live entries again, from memory, and then remove it.
+    /// Returns the file's name, unless it was on its way out already.
+    pub fn rewrite(&mut self, Flaw(segment): Flaw) -> Option<String> {
+        (segment >= self.floor && segment > self.damaged).then(|| {
+            probe::reached("disk: a scrub finds damage");
+            (self.damaged, self.to_carry) = (segment, Carry::through(segment));
+            format::segment_name(segment)
+        })
     }
 
     fn unless_failed(
@@ -201,19 +260,19 @@ impl Log {
         }
         let start = self.unwritten.len();
         self.unwritten.resize(start + FRAME_HEADER_BYTES, 0);
-        if rolls {
-            for summary in self.contents.summaries() {
-                wire::write(&mut self.unwritten, &summary);
-            }
-        }
+        let (sequence, is_idle) = (self.last.sequence + 1, self.pending.is_empty());
+        (self.recaps).write(sequence, is_idle, &self.contents, &mut self.unwritten);
+        let recap_end = self.unwritten.len();
         for record in mem::take(&mut self.pending) {
             if let RecordBody::Entries { first, .. } = record.body {
                 let last = self.contents.last_index(record.world);
                 assert!((1..=last.0 + 1).contains(&first.0), "entries leave a gap");
             }
+            self.recaps.note(&record, sequence, &self.contents);
             self.add(Item::Record(record));
         }
         self.carry();
+        self.needs_recap = rolls || self.unwritten.len() > recap_end;
 
         self.floor = self.contents.oldest_segment().unwrap_or(self.head);
         let header = FrameHeader {
@@ -226,10 +285,13 @@ impl Log {
         Ok(())
     }
 
-    /// A full segment is left only once it is durable, so that a sync has one file to flush.
+    /// A segment is left only once it is durable, so that a sync has one file to flush. A mere recap
+    /// begins none, since a segment's first frame needs a recap in turn.
     fn must_roll(&self) -> bool {
+        let has_more = !self.pending.is_empty() || self.is_rewriting();
         self.segments.appended_bytes().is_none_or(|bytes| {
-            bytes >= self.options.segment_bytes && self.synced == self.last.sequence
+            let is_done = bytes >= self.options.segment_bytes || self.head <= self.damaged;
+            is_done && has_more && self.synced == self.last.sequence
         })
     }
 
@@ -248,11 +310,17 @@ impl Log {
         self.head = header.number;
         self.unwritten.resize(SEGMENT_HEADER_BYTES, 0);
         header.write(&mut self.unwritten);
-        self.to_carry = Carry::plan(self.segments.sizes(), &self.contents);
+        self.recaps = Recaps::from(self.last.sequence + 1);
+        if !self.is_rewriting() {
+            self.to_carry = Carry::plan(self.segments.sizes(), &self.contents);
+        }
         Ok(())
     }
 
     fn carry(&mut self) {
+        if self.head <= self.damaged {
+            return;
+        }
         self.to_carry.search(&self.contents);
         let piece = self.options.segment_bytes / limits::CARRY_PIECES;
         let size = self.unwritten.len() as u64;
@@ -268,7 +336,8 @@ impl Log {
 
     fn add(&mut self, item: Item) {
         wire::write(&mut self.unwritten, &item);
-        self.contents.apply(item, self.head);
+        let (segment, sequence) = (self.head, self.last.sequence + 1);
+        self.contents.apply(item, Place { segment, sequence });
     }
 }
 

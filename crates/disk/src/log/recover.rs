@@ -2,81 +2,99 @@
 //!
 //! The newest segment that can be read is the head. Each segment names the one before it and the
 //! frame at which that one ends, so the log is followed backwards from the head, to the floor that
-//! the last frame gives. Anything else in the folder is dead.
+//! the last frame gives. Anything else in the folder is dead. Damage behind the head's last frame
+//! costs only entries, since that frame or an earlier one has recapped the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use reprise_types::{probe, wire};
+use reprise_types::probe;
 
 use super::OpenError;
 use super::contents::Contents;
 use super::format::{CONDEMNED, VERDICT};
-use super::format::{Frame, Item, Link, SegmentHeader, segment_name, segment_number};
+use super::format::{Frame, Link, SegmentHeader, segment_name, segment_number};
 use super::limits::EVIDENCE_FILES;
+use super::replay::Replay;
 use super::scan::{Scanned, read_file};
-use crate::{Doubt, Folder, Owner};
+use crate::{Damage, Doubt, Folder, Owner};
 
 /// What a folder holds.
 pub(super) struct Found {
-    /// The size of every segment file up to the last that has been written to.
-    pub(super) sizes: BTreeMap<u64, u64>,
+    /// Every segment file up to the last that has been written to.
+    files: BTreeSet<u64>,
     /// The readable segments that lead to the head, newest first. Each has a frame.
     chain: Vec<Scanned>,
-    damaged: Option<u64>,
+    /// The segments that are damaged or missing.
+    damaged: BTreeSet<u64>,
+    /// The one whose damage has cut off the log's end, so that no one knows what it took.
+    cut: Option<u64>,
 }
 
 impl Found {
     pub(super) fn in_folder(folder: &dyn Folder, owner: Owner) -> Result<Self, OpenError> {
         let mut found = Self {
-            sizes: list_segments(folder)?,
+            files: list_segments(folder)?,
             chain: Vec::new(),
-            damaged: None,
+            damaged: BTreeSet::new(),
+            cut: None,
         };
         found.find_head(folder, owner)?;
         found.follow_back(folder, owner)?;
+        let broken = found.chain.iter().filter(|it| it.is_broken());
+        (found.damaged).extend(broken.map(|it| it.number).chain(found.cut));
         Ok(found)
     }
 
+    /// What lies beyond the last frame is a torn tail, unless a frame there says that more was durable.
     fn find_head(&mut self, folder: &dyn Folder, owner: Owner) -> Result<(), OpenError> {
-        let mut headless = Vec::new();
-        for &number in self.sizes.keys().rev() {
-            let segment = Scanned::read(folder, owner, number)?;
+        let mut witnesses = Vec::new();
+        for &number in self.files.iter().rev() {
+            let mut segment = Scanned::read(folder, owner, number)?;
+            witnesses.push((segment.end_as_head(), number));
+            if segment.end() < segment.bytes.len() {
+                probe::reached("disk: torn tail");
+            }
             if !segment.frames.is_empty() {
                 self.chain.push(segment);
                 break;
             }
-            headless.push(segment);
         }
-
         let last = self.last().sequence;
-        for segment in self.chain.iter().chain(&headless) {
-            if segment.has_witness_past(last) {
-                self.damaged = Some(segment.number);
-            } else if segment.end() < segment.bytes.len() {
-                probe::reached("disk: torn tail");
-            }
-        }
+        self.cut = witnesses.iter().rfind(|it| it.0 > last).map(|it| it.1);
         Ok(())
     }
 
     fn follow_back(&mut self, folder: &dyn Folder, owner: Owner) -> Result<(), OpenError> {
         let floor = self.last_frame().map_or(0, |frame| frame.header.floor);
-        while let Some(oldest) = self.chain.last()
-            && oldest.number > floor
-        {
-            let (number, link) = (oldest.previous, oldest.frames[0].header.previous);
-            if self.sizes.contains_key(&number)
-                && let mut segment = Scanned::read(folder, owner, number)?
-                && segment.end_at(link)
-            {
+        for &number in self.files.range(floor.min(self.head())..self.head()).rev() {
+            let next = self.chain.last().expect("there is a head");
+            if next.previous.is_some_and(|previous| number > previous) {
+                continue;
+            }
+            let mut segment = Scanned::read(folder, owner, number)?;
+            if !segment.end_at(next.frames[0].header.previous) && next.has_its_start() {
+                self.damaged.extend(next.previous);
+            }
+            if !segment.frames.is_empty() {
                 self.chain.push(segment);
-            } else {
-                self.damaged.get_or_insert(number);
-                break;
             }
         }
+        if self.chain.last().is_some_and(|it| it.number > floor) {
+            self.damaged.insert(floor);
+        }
         Ok(())
+    }
+
+    /// Where the frames that belong to the log end, in each file.
+    pub(super) fn sizes(&self) -> BTreeMap<u64, u64> {
+        let ends = self.chain.iter().map(|it| (it.number, it.end() as u64));
+        self.files.iter().map(|&it| (it, 0)).chain(ends).collect()
+    }
+
+    /// The newest segment that is damaged, or 0.
+    pub(super) fn damaged_through(&self) -> u64 {
+        self.damaged.last().copied().unwrap_or(0)
     }
 
     fn last_frame(&self) -> Option<&Frame> {
@@ -93,7 +111,7 @@ impl Found {
     }
 
     pub(super) fn doubt(&self, mark: Option<Link>) -> Option<Doubt> {
-        if let Some(number) = self.damaged {
+        if let Some(number) = self.cut {
             let file = segment_name(number);
             return Some(Doubt::Damaged { file });
         }
@@ -147,9 +165,9 @@ impl Found {
         file.sync()
     }
 
-    /// Copies the damaged segment aside, and drops the oldest such copies.
+    /// Copies the newest damaged segment aside, and drops the oldest such copies.
     pub(super) fn keep_evidence(&self, folder: &dyn Folder) -> io::Result<()> {
-        let Some(number) = self.damaged.filter(|at| self.sizes.contains_key(at)) else {
+        let Some(number) = self.damaged.intersection(&self.files).copied().max() else {
             return Ok(());
         };
         let mut kept = folder.list()?;
@@ -175,24 +193,24 @@ impl Found {
         }
     }
 
-    pub(super) fn replay(&mut self) -> Result<Contents, OpenError> {
-        let mut contents = Contents::default();
+    pub(super) fn replay(&self) -> Result<(Contents, Option<Damage>), OpenError> {
+        let mut replay = Replay::default();
         for segment in self.chain.iter().rev() {
-            let replayed = replay_segment(segment, &mut contents);
+            let replayed = replay.segment(segment);
             replayed.ok_or_else(|| OpenError::Unreadable(segment_name(segment.number)))?;
         }
-        if contents.cut_at_holes() {
-            probe::reached("disk: lost entries to damage");
-            let head = self.head();
-            self.damaged.get_or_insert(head);
-        }
-        Ok(contents)
+        let damage = Damage {
+            files: self.damaged.iter().map(|&it| segment_name(it)).collect(),
+            ..(replay.contents).close_holes(self.last().sequence.saturating_add(1))
+        };
+        let is_damaged = damage != Damage::default();
+        Ok((replay.contents, is_damaged.then_some(damage)))
     }
 }
 
 /// Whoever the newest segment with a sound header belongs to.
 pub(super) fn find_owner(folder: &dyn Folder) -> io::Result<Option<Owner>> {
-    for &number in list_segments(folder)?.keys().rev() {
+    for &number in list_segments(folder)?.iter().rev() {
         if let Some(header) = SegmentHeader::read(&read_file(folder, &segment_name(number))?) {
             return Ok(Some(header.owner));
         }
@@ -200,36 +218,13 @@ pub(super) fn find_owner(folder: &dyn Folder) -> io::Result<Option<Owner>> {
     Ok(None)
 }
 
-/// It must start with a summary of every world, or it would mean something else once the segments
-/// before it were gone.
-fn replay_segment(segment: &Scanned, contents: &mut Contents) -> Option<()> {
-    let mut unsummarized: BTreeSet<_> = contents.worlds().collect();
-    for frame in &segment.frames {
-        let mut items = &segment.bytes[frame.items.clone()];
-        while !items.is_empty() {
-            let item = wire::take(&mut items).ok()?;
-            match item {
-                Item::Summary(world, _) => _ = unsummarized.remove(&world),
-                _ if !unsummarized.is_empty() => return None,
-                _ => {}
-            }
-            contents.apply(item, segment.number);
-        }
-    }
-    unsummarized.is_empty().then_some(())
-}
-
-fn list_segments(folder: &dyn Folder) -> io::Result<BTreeMap<u64, u64>> {
-    let mut sizes = BTreeMap::new();
-    for name in folder.list()? {
-        if let Some(number) = segment_number(&name) {
-            sizes.insert(number, folder.open(&name)?.len()?);
-        }
-    }
-    while let Some(spare) = sizes.last_entry()
-        && *spare.get() == 0
+fn list_segments(folder: &dyn Folder) -> io::Result<BTreeSet<u64>> {
+    let names = folder.list()?;
+    let mut numbers: BTreeSet<_> = names.iter().filter_map(|it| segment_number(it)).collect();
+    while let Some(&spare) = numbers.last()
+        && folder.open(&segment_name(spare))?.len()? == 0
     {
-        spare.remove();
+        numbers.pop_last();
     }
-    Ok(sizes)
+    Ok(numbers)
 }

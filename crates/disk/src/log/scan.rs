@@ -1,4 +1,6 @@
-//! Reads one segment file, as far as its frames follow one another.
+//! Reads the frames of one segment file, and judges which of them belong to the log.
+//!
+//! A *gap* is one or more frames that cannot be read, with a readable one after them.
 
 use std::io;
 
@@ -8,45 +10,29 @@ use crate::{Folder, Owner};
 
 pub(super) struct Scanned {
     pub(super) number: u64,
-    /// The segment that it continues.
-    pub(super) previous: u64,
+    /// The segment that it continues, unless its header is unreadable.
+    pub(super) previous: Option<u64>,
     pub(super) bytes: Vec<u8>,
-    /// Empty if the file's header or first frame is unreadable.
+    /// In order, with any gaps.
     pub(super) frames: Vec<Frame>,
-    seed: u64,
 }
 
 impl Scanned {
     pub(super) fn read(folder: &dyn Folder, owner: Owner, number: u64) -> Result<Self, OpenError> {
-        let mut scanned = Self {
+        let bytes = read_file(folder, &format::segment_name(number))?;
+        let previous = match SegmentHeader::read(&bytes) {
+            Some(it) if it.version < VERSION => return Err(OpenError::EarlierFormat(it.version)),
+            Some(it) if it.version > VERSION => return Err(OpenError::LaterFormat(it.version)),
+            Some(it) if it.owner != owner => return Err(OpenError::Foreign(it.owner)),
+            Some(it) if it.number == number && it.previous < number => Some(it.previous),
+            _ => None,
+        };
+        Ok(Self {
             number,
-            previous: 0,
-            bytes: read_file(folder, &format::segment_name(number))?,
-            frames: Vec::new(),
-            seed: format::seed(owner, number),
-        };
-        let Some(header) = SegmentHeader::read(&scanned.bytes) else {
-            return Ok(scanned);
-        };
-        if header.version != VERSION {
-            return Err(OpenError::OtherFormat(header.version));
-        }
-        if header.owner != owner {
-            return Err(OpenError::Foreign(header.owner));
-        }
-        if header.number == number && header.previous < number {
-            scanned.previous = header.previous;
-            scanned.read_frames();
-        }
-        Ok(scanned)
-    }
-
-    fn read_frames(&mut self) {
-        while let Some(frame) = Frame::read(&self.bytes, self.end(), self.seed)
-            && (self.frames.last()).is_none_or(|last| last.link == frame.header.previous)
-        {
-            self.frames.push(frame);
-        }
+            previous,
+            frames: find_frames(&bytes, format::seed(owner, number)),
+            bytes,
+        })
     }
 
     /// Where the frames end.
@@ -55,19 +41,76 @@ impl Scanned {
         last.map_or(SEGMENT_HEADER_BYTES, |frame| frame.items.end)
     }
 
-    /// Drops the frames after `link`. Returns whether there is such a frame.
-    pub(super) fn end_at(&mut self, link: Link) -> bool {
-        let place = self.frames.iter().position(|frame| frame.link == link);
-        place.inspect(|at| self.frames.truncate(at + 1)).is_some()
+    /// Whether the header or a gap lies unread before the last frame.
+    pub(super) fn is_broken(&self) -> bool {
+        self.unbroken() < self.frames.len() || self.previous.is_none()
     }
 
-    /// Whether a frame beyond the readable ones says that more than `sequence` was durable. A torn
-    /// tail cannot hold one, since nothing that was synced is torn.
-    pub(super) fn has_witness_past(&self, sequence: u64) -> bool {
-        (self.end()..self.bytes.len())
-            .filter_map(|at| Frame::read(&self.bytes, at, self.seed))
-            .any(|frame| frame.header.synced > sequence)
+    pub(super) fn has_its_start(&self) -> bool {
+        self.unbroken() > 0
     }
+
+    /// How many frames come before the first gap.
+    fn unbroken(&self) -> usize {
+        let places = 0..self.frames.len();
+        places.take_while(|&at| !self.has_gap_before(at)).count()
+    }
+
+    fn has_gap_before(&self, place: usize) -> bool {
+        let frame = &self.frames[place];
+        match place.checked_sub(1) {
+            Some(before) => self.frames[before].link != frame.header.previous,
+            None => frame.start != SEGMENT_HEADER_BYTES,
+        }
+    }
+
+    /// Takes this for the log's last segment. The log goes on past a gap only if later frames show that
+    /// the gap was once durable, and recap it. Returns the highest *synced* of the frames left out.
+    pub(super) fn end_as_head(&mut self) -> u64 {
+        let (mut count, mut must_be_synced, mut must_recap) = (0, 0, Some(0));
+        for (place, frame) in self.frames.iter().enumerate() {
+            if place == 0 && self.previous.is_none() {
+                must_be_synced = frame.link.sequence;
+            } else if self.has_gap_before(place) {
+                must_be_synced = frame.header.previous.sequence;
+                must_recap = must_recap.or_else(|| Some(self.frames[place - 1].link.sequence + 1));
+            }
+            must_recap.take_if(|from| frame.recaps_from <= *from);
+            if must_recap.is_none() && frame.header.synced >= must_be_synced {
+                count = place + 1;
+            }
+        }
+        let left_out = self.frames.drain(count..);
+        left_out.map(|it| it.header.synced).max().unwrap_or(0)
+    }
+
+    /// Takes this for the segment before one that goes on from `link`. Returns whether it has that
+    /// frame. If not, what follows a gap may be a tail that an earlier recovery left out.
+    pub(super) fn end_at(&mut self, link: Link) -> bool {
+        let place = self.frames.iter().position(|frame| frame.link == link);
+        (self.frames).truncate(place.map_or_else(|| self.unbroken(), |at| at + 1));
+        let is_past = |frame: &Frame| frame.link.sequence >= link.sequence;
+        if place.is_none() && self.frames.last().is_some_and(is_past) {
+            self.frames.clear();
+        }
+        place.is_some()
+    }
+}
+
+/// An entry cannot pass for a frame, since whoever wrote it does not know the seed.
+fn find_frames(bytes: &[u8], seed: u64) -> Vec<Frame> {
+    let (mut frames, mut at) = (Vec::<Frame>::new(), SEGMENT_HEADER_BYTES);
+    while at < bytes.len() {
+        let last = frames.last().map_or(0, |last| last.link.sequence);
+        match Frame::read(bytes, at, seed) {
+            Some(frame) if frame.link.sequence > last => {
+                at = frame.items.end;
+                frames.push(frame);
+            }
+            _ => at += 1,
+        }
+    }
+    frames
 }
 
 pub(super) fn read_file(folder: &dyn Folder, name: &str) -> io::Result<Vec<u8>> {

@@ -12,7 +12,7 @@ use crate::{File, Folder};
 
 pub(super) struct Segments {
     folder: Arc<dyn Folder>,
-    /// The size of every file that has been written to, by number.
+    /// Where the frames end in every file that has been written to, by number.
     sizes: BTreeMap<u64, u64>,
     /// Files after the newest and up to this one are empty, and durably in the folder.
     ready_through: u64,
@@ -29,6 +29,10 @@ impl Segments {
             ready_through: 0,
             file: None,
         }
+    }
+
+    pub(super) fn folder(&self) -> Arc<dyn Folder> {
+        self.folder.clone()
     }
 
     pub(super) fn sizes(&self) -> &BTreeMap<u64, u64> {

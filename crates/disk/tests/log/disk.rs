@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use reprise_disk::{File, Folder, Mark};
@@ -89,6 +90,28 @@ impl Disk {
             .iter()
             .map(|(name, &at)| (name.clone(), size(at)));
         (files.filter(|(name, size)| name.starts_with(prefix) && *size > 0)).collect()
+    }
+
+    /// Where the entry whose bytes are all `fill` is: its file, and an offset in the middle of it.
+    pub(crate) fn find(&self, fill: u8) -> (String, usize) {
+        let state = self.state();
+        let mut places = state.names.iter().filter_map(|(name, &inode)| {
+            let mut windows = state.inodes[inode].cached.windows(50);
+            Some((name.clone(), windows.position(|it| it == [fill; 50])? + 25))
+        });
+        places.find(|it| it.0.starts_with("log-")).unwrap()
+    }
+
+    pub(crate) fn zero(&self, name: &str, range: Range<usize>) {
+        let state = &mut *self.state();
+        let inode = &mut state.inodes[state.names[name]];
+        for bytes in [&mut inode.cached, &mut inode.durable] {
+            bytes
+                .iter_mut()
+                .take(range.end)
+                .skip(range.start)
+                .for_each(|it| *it = 0);
+        }
     }
 
     pub(crate) fn flip(&self, name: &str, bit: usize) {

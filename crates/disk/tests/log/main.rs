@@ -1,6 +1,8 @@
 //! The log, on a disk that misbehaves.
 
+mod damage;
 mod disk;
+mod fixture;
 mod model;
 mod stories;
 

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::collection::vec;
+use proptest::option;
 use proptest::prelude::*;
+use proptest::sample::Index;
 use reprise_disk::{Doubt, Entry, HardState, Log, LogError, Record, RecordBody};
 use reprise_disk::{Recovered, WorldLog};
 use reprise_types::membership::{Configuration, EntryId, Life};
@@ -23,6 +25,7 @@ enum Step {
     Append { world: u64, kind: u8, amount: u8 },
     Write,
     Sync,
+    Upkeep,
     Room(Option<usize>),
     DieAfter(u32),
     Restart(Restart),
@@ -46,7 +49,8 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
         24 => append.prop_map(|(world, kind, amount)| Step::Append { world, kind, amount }),
         4 => Just(Step::Write),
         12 => Just(Step::Sync),
-        2 => proptest::option::weighted(0.3, 0..300_usize).prop_map(Step::Room),
+        1 => Just(Step::Upkeep),
+        2 => option::weighted(0.3, 0..300_usize).prop_map(Step::Room),
         1 => (0..8_u32).prop_map(Step::DieAfter),
         2 => restart,
     ];
@@ -162,6 +166,7 @@ impl Run {
                 self.history.push(state);
             }
             Step::Write => drop(self.log.write()),
+            Step::Upkeep => drop(self.log.upkeep()),
             Step::Sync => match self.log.sync() {
                 Ok(()) => self.durable = self.history.len() - 1,
                 Err(LogError::Full) => assert!(self.disk.state().room.is_some()),
@@ -192,12 +197,13 @@ impl Run {
         let Recovered {
             worlds,
             doubt,
+            damage,
             life,
             lost,
-            ..
         } = self.reopen();
 
         assert!(!matches!(doubt, Some(Doubt::Damaged { .. } | Doubt::Old)));
+        assert_eq!(damage, None);
         assert!(!had_mark || doubt.is_none(), "needless doubt: {doubt:?}");
         assert!(restart.power_cut.is_none() || doubt.is_some());
         assert!(life.continues(self.life));
@@ -211,12 +217,73 @@ impl Run {
     }
 }
 
-/// Whether `log` is `whole` with, perhaps, its last entries missing.
-fn is_start_of(log: &WorldLog, whole: &WorldLog) -> bool {
-    let last = LogIndex(log.base.0.0 + log.entries.len() as u64);
-    (log.base, log.hard_state) == (whole.base, whole.hard_state)
-        && whole.entries.starts_with(&log.entries)
-        && log.commit == whole.commit.min(last)
+/// Every entry that a log has, by index.
+fn entries_of(log: &WorldLog) -> BTreeMap<u64, &Entry> {
+    let runs = log.earlier.iter().map(|run| (run.base, &run.entries));
+    let runs = runs.chain([(log.base, &log.entries)]);
+    (runs.flat_map(|(base, entries)| (base.0.0 + 1..).zip(entries))).collect()
+}
+
+/// Whether `log` is `whole` but for missing entries, and owns up to any that it had to keep.
+fn is_left_of(log: &WorldLog, whole: &WorldLog) -> bool {
+    let last = |log: &WorldLog| log.base.0.0 + log.entries.len() as u64;
+    let all = entries_of(whole);
+    let is_true = |(index, epoch): (LogIndex, Epoch)| {
+        (index, epoch) == whole.base || all.get(&index.0).is_some_and(|it| it.epoch == epoch)
+    };
+    let rest = WorldLog {
+        incarnation: whole.incarnation + u32::from(last(log) < last(whole)),
+        commit: whole.commit.min(LogIndex(last(log))),
+        earlier: log.earlier.clone(),
+        base: log.base,
+        entries: log.entries.clone(),
+        ..whole.clone()
+    };
+    *log == rest
+        && log.base.0 <= whole.commit
+        && is_true(log.base)
+        && log.earlier.iter().all(|run| is_true(run.base))
+        && (entries_of(log).iter()).all(|(index, entry)| all.get(index) == Some(entry))
+}
+
+/// A flipped bit, or a stretch of zeros, at some place in some file.
+#[derive(Clone, Copy, Debug)]
+struct Flaw {
+    file: Index,
+    bit: Index,
+    zeros: Option<usize>,
+}
+
+fn flaws() -> impl Strategy<Value = Vec<Flaw>> {
+    let flaw = (any::<Index>(), any::<Index>(), option::of(1..600_usize));
+    let flaw = flaw.prop_map(|(file, bit, zeros)| Flaw { file, bit, zeros });
+    vec(flaw, 1..4)
+}
+
+impl Flaw {
+    fn strike(self, disk: &Disk) {
+        let files = disk.files("log-");
+        let (name, size) = self.file.get(&files);
+        let bit = self.bit.index(size * 8);
+        match self.zeros {
+            Some(length) => disk.zero(name, bit / 8..bit / 8 + length),
+            None => disk.flip(name, bit),
+        }
+    }
+}
+
+impl Run {
+    /// Leaves everything durable, with a log that works.
+    fn come_to_rest(&mut self) {
+        self.take(Step::Room(None));
+        if self.disk.state().steps_left.is_some() {
+            self.restart(Restart {
+                power_cut: None,
+                dies_opening_after: u32::MAX,
+            });
+        }
+        self.log.upkeep().unwrap();
+    }
 }
 
 proptest! {
@@ -226,28 +293,56 @@ proptest! {
     }
 
     #[test]
-    fn a_flipped_bit_is_harmless_or_brings_doubt(
+    fn damage_brings_doubt_or_costs_only_entries(
         steps in steps(),
-        segment_bytes in 1..1500_u64,
-        file in any::<prop::sample::Index>(),
-        bit in any::<prop::sample::Index>(),
+        segment_bytes in prop_oneof![1..1500_u64, Just(u64::MAX)],
+        flaws in flaws(),
     ) {
         let mut run = Run::through(steps, segment_bytes);
-        run.take(Step::Room(None));
-        run.restart(Restart { power_cut: None, dies_opening_after: u32::MAX });
-        let files = run.disk.files("log-");
-        let (name, size) = file.get(&files);
-        run.disk.flip(name, bit.index(size * 8));
+        run.come_to_rest();
+        flaws.iter().for_each(|flaw| flaw.strike(&run.disk));
 
         let found = run.reopen();
         prop_assert_eq!(found.life.continues(run.life), found.doubt.is_none());
+        let latest = run.history.last().unwrap();
         if found.doubt.is_none() {
-            prop_assert_eq!(&found.worlds, &run.history.last().unwrap().worlds);
+            prop_assert!(found.worlds.keys().eq(latest.worlds.keys()));
+            prop_assert_eq!(&found.lost, &latest.lost);
+            prop_assert!(found.damage.is_some() || found.worlds == latest.worlds);
         }
+        let first = if found.doubt.is_none() { run.history.len() - 1 } else { 0 };
         for (id, log) in &found.worlds {
-            let mut states = run.history.iter().filter_map(|state| state.worlds.get(id));
-            prop_assert!(states.any(|whole| is_start_of(log, whole)));
+            let mut states = run.history[first..].iter().filter_map(|state| state.worlds.get(id));
+            prop_assert!(states.any(|whole| is_left_of(log, whole)), "{id}: {log:?}");
         }
-        prop_assert_eq!(run.reopen(), Recovered { doubt: None, ..found });
+
+        let again = run.reopen();
+        prop_assert_eq!((again.life, &again.worlds), (found.life, &found.worlds));
+        while run.log.needs_upkeep() {
+            run.log.upkeep().unwrap();
+        }
+        prop_assert_eq!(run.reopen(), Recovered { doubt: None, damage: None, ..found });
+    }
+
+    #[test]
+    fn damage_that_a_scrub_finds_costs_nothing(
+        steps in steps(),
+        segment_bytes in prop_oneof![1..1500_u64, Just(u64::MAX)],
+        flaws in flaws(),
+    ) {
+        let mut run = Run::through(steps, segment_bytes);
+        run.come_to_rest();
+        prop_assert_eq!(run.log.scrub().flatten().count(), 0);
+        flaws.iter().for_each(|flaw| flaw.strike(&run.disk));
+
+        for flaw in run.log.scrub().flatten() {
+            run.log.rewrite(flaw);
+        }
+        while run.log.needs_upkeep() {
+            run.log.upkeep().unwrap();
+        }
+        let found = run.reopen();
+        prop_assert_eq!((found.doubt, found.damage), (None, None));
+        prop_assert_eq!(&found.worlds, &run.history.last().unwrap().worlds);
     }
 }

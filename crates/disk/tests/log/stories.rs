@@ -8,14 +8,14 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::disk::Disk;
 use crate::{OWNER, open_as};
 
-const BUSY: WorldId = WorldId(1);
-const IDLE: WorldId = WorldId(2);
+pub(crate) const BUSY: WorldId = WorldId(1);
+pub(crate) const IDLE: WorldId = WorldId(2);
 
 fn open(disk: &Disk) -> (Log, Recovered) {
     open_as(disk, OWNER, 1000).unwrap()
 }
 
-fn append(log: &mut Log, world: WorldId, index: u64, fill: u8) {
+pub(crate) fn append(log: &mut Log, world: WorldId, index: u64, fill: u8) {
     let (first, epoch, data) = (LogIndex(index), Epoch(1), vec![fill; 100].into());
     let entries = vec![Entry { epoch, data }];
     let body = RecordBody::Entries { first, entries };
@@ -145,25 +145,25 @@ fn any_missing_segment_is_noticed() {
     for (name, _) in disk_with(20).files("log-") {
         let disk = disk_with(20);
         disk.remove(&name).unwrap();
-        assert!(open(&disk).1.doubt.is_some(), "{name}");
+        let (_, found) = open(&disk);
+        let is_named = found.damage.is_some_and(|it| it.files == [name.as_str()]);
+        assert!(is_named || found.doubt.is_some(), "{name}");
     }
 }
 
 #[test]
 fn damage_is_told_from_a_torn_tail_without_a_mark() {
-    let flipped_in_frame_from_end = |frames: usize| {
-        let disk = disk_with(3);
-        let (name, size) = disk.files("log-").remove(0);
-        disk.flip(&name, (size - frames * 170 - 20) * 8);
+    let flipped_in = |entry: u8| {
+        let disk = Disk::default();
+        let (mut log, _) = open(&disk);
+        (1..=3).for_each(|index| commit(&mut log, [index], index as u8));
+        let (name, at) = disk.find(entry);
+        disk.flip(&name, at * 8);
         disk.cut_power(0);
-        (open(&disk).1.doubt, disk.files("damaged-").len())
+        (open(&disk).1.damage.is_some(), disk.files("damaged-").len())
     };
-    let file = "log-0000000001".to_owned();
-    assert_eq!(flipped_in_frame_from_end(0), (Some(Doubt::NoMark), 0));
-    assert_eq!(
-        flipped_in_frame_from_end(1),
-        (Some(Doubt::Damaged { file }), 1)
-    );
+    assert_eq!(flipped_in(3), (false, 0));
+    assert_eq!(flipped_in(2), (true, 1));
 }
 
 #[test]
@@ -221,18 +221,19 @@ fn another_owners_folder_is_refused_and_left_alone() {
 }
 
 #[test]
-fn a_newer_format_is_refused() {
-    let disk = disk_with(1);
-    let file = disk.open("log-0000000001").unwrap();
-    let mut header = [0; 48];
-    file.read_at(0, &mut header).unwrap();
-    header[8] = 99;
-    let checksum = xxh3_64(&header).to_le_bytes();
-    file.write_at(0, &[&header[..], &checksum].concat())
-        .unwrap();
-
-    let opened = open_as(&disk, OWNER, 1000);
-    assert!(matches!(opened, Err(OpenError::OtherFormat(99))));
+fn another_format_is_refused() {
+    let open_as_version = |version| {
+        let disk = disk_with(1);
+        let file = disk.open("log-0000000001").unwrap();
+        let mut header = [0; 48];
+        file.read_at(0, &mut header).unwrap();
+        header[8] = version;
+        let checksum = xxh3_64(&header).to_le_bytes();
+        (file.write_at(0, &[&header[..], &checksum].concat())).unwrap();
+        open_as(&disk, OWNER, 1000).err().unwrap()
+    };
+    assert!(matches!(open_as_version(99), OpenError::LaterFormat(99)));
+    assert!(matches!(open_as_version(3), OpenError::EarlierFormat(3)));
 }
 
 /// Changes a segment's only frame, and puts its checksums right.
@@ -267,7 +268,7 @@ fn a_log_that_has_run_out_of_numbers_takes_nothing_that_it_could_not_read_back()
 fn a_segment_that_leaves_a_world_out_of_its_summaries_is_refused() {
     let disk = disk_with(1);
     open(&disk);
-    forge(&disk, "log-0000000002", |frame| frame[57] = IDLE.0 as u8);
+    forge(&disk, "log-0000000002", |frame| frame[58] = IDLE.0 as u8);
 
     let opened = open_as(&disk, OWNER, 1000);
     assert!(matches!(opened, Err(OpenError::Unreadable(_))));

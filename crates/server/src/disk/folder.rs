@@ -142,6 +142,19 @@ impl File for DataFile {
         self.0.read_exact_at(buffer, offset)
     }
 
+    /// The page that the bytes end in is spared: the log may be about to append to it.
+    #[cfg(target_os = "linux")]
+    fn evict(&self, offset: u64, length: u64) {
+        use rustix::fs::{Advice, fadvise};
+
+        const PAGE_BYTES: u64 = 4096;
+        let [start, end] = [offset, offset + length].map(|at| at - at % PAGE_BYTES);
+        if let Some(length) = std::num::NonZero::new(end - start) {
+            // It is only advice.
+            _ = fadvise(&self.0, start, Some(length), Advice::DontNeed);
+        }
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
     }

@@ -1,0 +1,98 @@
+//! Each frame begins with a *recap*: the state of every world that the frames just before it changed.
+//!
+//! So damage to a frame loses only the bodies of its entries, and recovery knows whose they were. Most
+//! recaps reach back one frame, and cost a few bytes. Some reach further, for damage to a whole sector.
+
+use std::collections::BTreeMap;
+
+use reprise_types::{WorldId, wire};
+
+use super::contents::Contents;
+use super::format::{EVERYTHING, Item};
+use super::limits::{LONG_RECAP_EVERY, LONG_RECAP_FRAMES};
+use crate::{Record, RecordBody};
+
+/// What the latest frames of one segment have changed.
+#[derive(Default)]
+pub(super) struct Recaps {
+    /// The sequence of the segment's first frame.
+    first: u64,
+    worlds: BTreeMap<WorldId, Changed>,
+    /// The last frame that declared a disk lost.
+    losses: u64,
+}
+
+/// The last frames that changed each part of a world's state.
+#[derive(Default)]
+struct Changed {
+    summary: u64,
+    anything: u64,
+}
+
+impl Recaps {
+    pub(super) fn from(first: u64) -> Self {
+        Self {
+            first,
+            ..Self::default()
+        }
+    }
+
+    /// Notes a record that frame `sequence` is about to apply to `contents`.
+    pub(super) fn note(&mut self, record: &Record, sequence: u64, contents: &Contents) {
+        let is_progress = match record.body {
+            RecordBody::Lost(_) => return self.losses = sequence,
+            RecordBody::Entries { .. } | RecordBody::Commit(_) => {
+                !record.body.rewrites(contents.last_index(record.world))
+            }
+            _ => false,
+        };
+        let changed = self.worlds.entry(record.world).or_default();
+        changed.anything = sequence;
+        if !is_progress {
+            changed.summary = sequence;
+        }
+    }
+
+    /// Writes the recap of frame `sequence`. One that may be the last for a while is long.
+    pub(super) fn write(
+        &mut self,
+        sequence: u64,
+        is_idle: bool,
+        contents: &Contents,
+        out: &mut Vec<u8>,
+    ) {
+        let is_long = is_idle || sequence.is_multiple_of(LONG_RECAP_EVERY);
+        let frames = if is_long { LONG_RECAP_FRAMES } else { 1 };
+        let since = sequence.saturating_sub(frames);
+        if since <= self.first {
+            return write_everything(contents, out);
+        }
+
+        wire::write(out, &frames);
+        for (&world, changed) in &self.worlds {
+            if changed.summary >= since {
+                wire::write(out, &contents.summary(world));
+            }
+            if changed.anything >= since {
+                wire::write(out, &contents.progress(world));
+            }
+        }
+        if self.losses >= since {
+            contents.losses().for_each(|loss| wire::write(out, &loss));
+        }
+        if is_long {
+            self.worlds.retain(|_, changed| changed.anything >= since);
+        }
+    }
+}
+
+/// A recap that reaches a segment's first frame stands in for that frame's, which is of everything.
+fn write_everything(contents: &Contents, out: &mut Vec<u8>) {
+    wire::write(out, &EVERYTHING);
+    for world in contents.worlds() {
+        wire::write(out, &contents.summary(world));
+        wire::write(out, &contents.progress(world));
+    }
+    wire::write(out, &Item::Life(contents.life));
+    contents.losses().for_each(|loss| wire::write(out, &loss));
+}

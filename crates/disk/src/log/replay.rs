@@ -1,0 +1,61 @@
+//! Applies the frames that recovery found, across any gaps between them.
+//!
+//! From a gap until a frame recaps it, the state of any world may be wrong. The recap puts that right.
+//! Entries that were read stay good, unless the recap shows that the gap may have replaced some.
+
+use std::collections::BTreeSet;
+
+use reprise_types::{probe, wire};
+
+use super::contents::Contents;
+use super::format::{EVERYTHING, Frame, Item, Link, Place};
+use super::scan::Scanned;
+
+#[derive(Default)]
+pub(super) struct Replay {
+    pub(super) contents: Contents,
+    last: Link,
+    /// The first frame of the earliest gap that has not been recapped.
+    gap: Option<u64>,
+}
+
+impl Replay {
+    /// `None` if the segment passes its checksums and makes no sense.
+    pub(super) fn segment(&mut self, segment: &Scanned) -> Option<()> {
+        for frame in &segment.frames {
+            if frame.header.previous != self.last {
+                self.gap.get_or_insert(self.last.sequence.saturating_add(1));
+            }
+            self.frame(frame, segment)?;
+            self.gap.take_if(|gap| frame.recaps_from <= *gap);
+            self.last = frame.link;
+        }
+        Some(())
+    }
+
+    /// A recap of everything must leave no world out, or the frame would mean something else once the
+    /// segments before it were gone.
+    fn frame(&mut self, frame: &Frame, segment: &Scanned) -> Option<()> {
+        let place = Place {
+            segment: segment.number,
+            sequence: frame.link.sequence,
+        };
+        let mut left_out: BTreeSet<_> = match frame.recaps_from {
+            EVERYTHING => self.contents.worlds().collect(),
+            _ => BTreeSet::new(),
+        };
+        let mut items = &segment.bytes[frame.items.clone()];
+        while !items.is_empty() {
+            let item = wire::take(&mut items).ok()?;
+            if let Item::Summary(world, summary) = &item {
+                left_out.remove(world);
+                let may_be_stale = self.gap.is_some_and(|gap| summary.rewritten >= gap);
+                if may_be_stale && !probe::planted("trust-entries-before-a-gap") {
+                    self.contents.forget_entries(*world);
+                }
+            }
+            self.contents.apply(item, place);
+        }
+        left_out.is_empty().then_some(())
+    }
+}

@@ -1,0 +1,196 @@
+//! One world's live entries, the segment that holds each of them, and the rest of its state.
+
+use std::collections::BTreeMap;
+
+use reprise_types::membership::EntryId;
+use reprise_types::{Epoch, LogIndex};
+
+use super::format::{Place, Progress, Summary};
+use crate::{Entry, RecordBody, WorldLog};
+
+/// About what an entry takes on disk besides its data.
+const ENTRY_OVERHEAD_BYTES: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct World {
+    pub(super) summary: Summary,
+    pub(super) commit: LogIndex,
+    pub(super) last: LogIndex,
+    pub(super) entries: BTreeMap<u64, Held>,
+    /// The epochs of entries that a recap has named, and that recovery has not seen.
+    pub(super) unseen: BTreeMap<u64, Epoch>,
+}
+
+impl World {
+    pub(super) fn apply(&mut self, body: RecordBody, place: Place, live: &mut LiveBytes) {
+        if body.rewrites(self.last) {
+            self.summary.rewritten = place.sequence;
+        }
+        let summary = &mut self.summary;
+        match body {
+            RecordBody::Entries { first, entries } => {
+                let kept = LogIndex(first.0.saturating_sub(1));
+                self.last = kept;
+                self.settle(live);
+                self.last = LogIndex(kept.0.saturating_add(entries.len() as u64));
+                self.hold_after(kept, entries, place, live);
+            }
+            RecordBody::Earlier { base, entries } => {
+                summary.base = base;
+                self.hold_after(base.0, entries, place, live);
+            }
+            RecordBody::Commit(index) => self.commit = self.commit.max(index),
+            RecordBody::HardState(hard_state) => summary.hard_state = hard_state,
+            RecordBody::Configuration(configuration) => summary.configuration = *configuration,
+            RecordBody::Create { floor } => (summary.is_held, summary.floor) = (true, floor),
+            RecordBody::Drop => {
+                *summary = Summary {
+                    incarnation: summary.incarnation.wrapping_add(1),
+                    hard_state: summary.hard_state,
+                    rewritten: summary.rewritten,
+                    ..Summary::default()
+                };
+                self.last = LogIndex(0);
+            }
+            RecordBody::Lost(_) => {}
+            RecordBody::Trim { index, epoch } => {
+                for bound in [&mut summary.trimmed, &mut summary.base] {
+                    if index > bound.0 {
+                        *bound = (index, epoch);
+                    }
+                }
+            }
+            RecordBody::Reset { index, epoch } => {
+                (summary.trimmed, summary.base) = ((index, epoch), (index, epoch));
+                self.last = index;
+            }
+        }
+    }
+
+    pub(super) fn progress(&self) -> Progress {
+        let last = self.entries.get(&self.last.0);
+        Progress {
+            last: EntryId {
+                epoch: last.map_or(self.summary.base.1, |held| held.entry.epoch),
+                index: self.last,
+            },
+            uncommitted: self.last.0 - self.commit.0,
+        }
+    }
+
+    pub(super) fn advance(&mut self, Progress { last, uncommitted }: Progress) {
+        self.last = last.index;
+        self.commit = LogIndex(last.index.0.saturating_sub(uncommitted));
+        if !self.entries.contains_key(&last.index.0) {
+            self.unseen.insert(last.index.0, last.epoch);
+        }
+    }
+
+    fn hold_after(
+        &mut self,
+        after: LogIndex,
+        entries: Vec<Entry>,
+        at: Place,
+        live: &mut LiveBytes,
+    ) {
+        for (before, entry) in (after.0..u64::MAX).zip(entries) {
+            self.hold(before + 1, entry, at, live);
+        }
+    }
+
+    pub(super) fn hold(&mut self, index: u64, entry: Entry, place: Place, live: &mut LiveBytes) {
+        let segment = place.segment;
+        let held = Held { entry, segment };
+        live.add(&held);
+        if let Some(replaced) = self.entries.insert(index, held) {
+            live.subtract(&replaced);
+        }
+    }
+
+    pub(super) fn forget_entries(&mut self, live: &mut LiveBytes) {
+        self.entries.values().for_each(|held| live.subtract(held));
+        self.entries.clear();
+        self.unseen.clear();
+    }
+
+    /// Restores `trimmed <= base <= commit <= last`, and drops the entries outside those bounds.
+    pub(super) fn settle(&mut self, live: &mut LiveBytes) {
+        let Summary { base, trimmed, .. } = &mut self.summary;
+        if base.0 <= trimmed.0 {
+            *trimmed = *base;
+        }
+        self.last = self.last.max(base.0);
+        self.commit = self.commit.clamp(base.0, self.last);
+
+        let (after, through) = (trimmed.0.0, self.last.0);
+        keep_between(&mut self.entries, after, through, |it| live.subtract(&it));
+        keep_between(&mut self.unseen, after, through, drop);
+    }
+
+    /// There must be no hole after the base.
+    pub(super) fn log(&self) -> WorldLog {
+        let summary = &self.summary;
+        let entries = (self.entries.iter()).skip_while(|&(&index, _)| index <= summary.base.0.0);
+        WorldLog {
+            is_held: summary.is_held,
+            incarnation: summary.incarnation,
+            floor: summary.floor,
+            hard_state: summary.hard_state,
+            earlier: self.earlier_runs(),
+            base: summary.base,
+            entries: entries.map(|(_, held)| held.entry.clone()).collect(),
+            commit: self.commit,
+            configuration: summary.configuration,
+        }
+    }
+}
+
+fn keep_between<T>(map: &mut BTreeMap<u64, T>, after: u64, through: u64, mut gone: impl FnMut(T)) {
+    while let Some(first) = map.first_entry()
+        && *first.key() <= after
+    {
+        gone(first.remove());
+    }
+    while let Some(last) = map.last_entry()
+        && *last.key() > through
+    {
+        gone(last.remove());
+    }
+}
+
+pub(super) struct Held {
+    pub(super) entry: Entry,
+    pub(super) segment: u64,
+}
+
+impl Held {
+    fn bytes(&self) -> u64 {
+        self.entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// The size of the live entries in each segment that has any.
+#[derive(Default)]
+pub(super) struct LiveBytes(BTreeMap<u64, u64>);
+
+impl LiveBytes {
+    pub(super) fn oldest_segment(&self) -> Option<u64> {
+        self.0.keys().next().copied()
+    }
+
+    pub(super) fn of(&self, segment: u64) -> u64 {
+        self.0.get(&segment).copied().unwrap_or(0)
+    }
+
+    fn add(&mut self, held: &Held) {
+        *self.0.entry(held.segment).or_default() += held.bytes();
+    }
+
+    fn subtract(&mut self, held: &Held) {
+        let bytes = self.0.get_mut(&held.segment).expect("it was added");
+        *bytes -= held.bytes();
+        if *bytes == 0 {
+            self.0.remove(&held.segment);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! What damage costs, one case at a time.
+
+use reprise_disk::{Damage, Doubt, Folder, Log, Record, RecordBody, Recovered, WorldLog};
+use reprise_types::membership::Life;
+use reprise_types::{LogIndex, WorldId};
+
+use crate::disk::Disk;
+use crate::stories::{BUSY, IDLE, append};
+use crate::{OWNER, open_as};
+
+const FIRST_SEGMENT: &str = "log-0000000001";
+/// What the idle world's only entry is filled with. Each of the busy world's is filled with its index.
+const IDLE_FILL: u8 = 255;
+
+fn open(disk: &Disk) -> (Log, Recovered) {
+    open_as(disk, OWNER, 1 << 20).unwrap()
+}
+
+fn write(log: &mut Log, world: WorldId, body: RecordBody) {
+    log.append(vec![Record { world, body }]);
+    log.sync().unwrap();
+}
+
+/// A frame for each entry, and each commits the one before.
+fn logged(entries: u8) -> (Disk, Log, Life) {
+    let disk = Disk::default();
+    let (mut log, Recovered { life, .. }) = open(&disk);
+    append(&mut log, IDLE, 1, IDLE_FILL);
+    write(&mut log, IDLE, RecordBody::Commit(LogIndex(1)));
+    for index in 1..=u64::from(entries) {
+        append(&mut log, BUSY, index, index as u8);
+        write(&mut log, BUSY, RecordBody::Commit(LogIndex(index - 1)));
+    }
+    log.upkeep().unwrap();
+    (disk, log, life)
+}
+
+fn flip_in(disk: &Disk, fill: u8) {
+    let (name, at) = disk.find(fill);
+    disk.flip(&name, at * 8);
+}
+
+/// The first and last index of each run, and then of the log proper.
+fn stretches(log: &WorldLog) -> Vec<(u64, u64)> {
+    let runs = log
+        .earlier
+        .iter()
+        .map(|run| (run.base.0, run.entries.len()));
+    let runs = runs.chain([(log.base.0, log.entries.len())]);
+    runs.map(|(base, count)| (base.0 + 1, base.0 + count as u64))
+        .collect()
+}
+
+fn damage(holed: &[WorldId], harmed: &[WorldId]) -> Option<Damage> {
+    Some(Damage {
+        files: vec![FIRST_SEGMENT.into()],
+        holed: holed.into(),
+        harmed: harmed.into(),
+    })
+}
+
+#[test]
+fn a_committed_entry_leaves_a_hole_that_can_be_filled_and_harms_no_copy() {
+    let (disk, _, life) = logged(200);
+    let whole = Log::inspect(&disk).unwrap().unwrap().1.worlds;
+    flip_in(&disk, 150);
+    disk.cut_power(0);
+
+    let (_, found) = open(&disk);
+    assert_eq!(found.damage, damage(&[BUSY], &[]));
+    assert!(found.life.continues(life));
+    assert_eq!(stretches(&found.worlds[&BUSY]), [(1, 149), (151, 200)]);
+
+    disk.cut_power(0);
+    let (mut log, again) = open(&disk);
+    assert_eq!(again.worlds, found.worlds);
+
+    let (base, entries) = (whole[&BUSY].base, whole[&BUSY].entries[..150].to_vec());
+    write(&mut log, BUSY, RecordBody::Earlier { base, entries });
+    assert_eq!(open(&disk).1.worlds, whole);
+}
+
+#[test]
+fn an_idle_worlds_last_entry_may_be_the_hole() {
+    let (disk, _, life) = logged(3);
+    flip_in(&disk, IDLE_FILL);
+
+    let (_, found) = open(&disk);
+    assert_eq!((found.life, found.damage), (life, damage(&[IDLE], &[])));
+    assert_eq!(stretches(&found.worlds[&IDLE]), [(2, 1)]);
+}
+
+#[test]
+fn an_uncommitted_entry_harms_only_its_own_worlds_copy() {
+    let (disk, _, life) = logged(200);
+    flip_in(&disk, 200);
+
+    let (_, found) = open(&disk);
+    assert_eq!((found.life, found.damage), (life, damage(&[], &[BUSY])));
+    let [busy, idle] = [BUSY, IDLE].map(|world| &found.worlds[&world]);
+    assert_eq!((busy.incarnation, stretches(busy)), (1, vec![(1, 199)]));
+    assert_eq!((idle.incarnation, stretches(idle)), (0, vec![(1, 1)]));
+}
+
+#[test]
+fn entries_that_a_lost_frame_replaced_do_not_come_back() {
+    let (disk, mut log, _) = logged(200);
+    append(&mut log, BUSY, 200, 250);
+    write(&mut log, BUSY, RecordBody::Commit(LogIndex(200)));
+    log.upkeep().unwrap();
+    flip_in(&disk, 250);
+
+    assert_eq!(stretches(&open(&disk).1.worlds[&BUSY]), [(201, 200)]);
+}
+
+#[test]
+fn any_sector_but_the_last_costs_only_the_entries_in_it() {
+    let size = logged(250).0.files("log-")[0].1;
+    for start in (0..size - 4096 - 200).step_by(512) {
+        let (disk, _, life) = logged(250);
+        disk.zero(FIRST_SEGMENT, start..start + 4096);
+
+        let (_, found) = open(&disk);
+        let stretches = stretches(&found.worlds[&BUSY]);
+        let left: u64 = stretches.iter().map(|(first, last)| last + 1 - first).sum();
+        assert_eq!((found.life, found.damage.unwrap().harmed), (life, vec![]));
+        assert!((220..250).contains(&left), "{start}: {stretches:?}");
+    }
+}
+
+#[test]
+fn damage_that_no_frame_recaps_harms_every_copy() {
+    let (disk, mut log, life) = logged(200);
+    for index in 201..=203 {
+        append(&mut log, BUSY, index, index as u8);
+        log.sync().unwrap();
+    }
+    flip_in(&disk, 201);
+    flip_in(&disk, 202);
+    disk.cut_power(0);
+
+    let (_, found) = open(&disk);
+    let file = FIRST_SEGMENT.into();
+    assert_eq!(found.doubt, Some(Doubt::Damaged { file }));
+    assert!(!found.life.continues(life));
+}
+
+#[test]
+fn a_scrub_has_a_damaged_segment_written_again() {
+    let (disk, mut log, _) = logged(200);
+    let whole = Log::inspect(&disk).unwrap().unwrap().1;
+    flip_in(&disk, 150);
+
+    let flaws: Vec<_> = log.scrub().flatten().collect();
+    assert_eq!(flaws.len(), 1);
+    assert_eq!(log.rewrite(flaws[0]).as_deref(), Some(FIRST_SEGMENT));
+    while log.needs_upkeep() {
+        log.upkeep().unwrap();
+    }
+
+    assert!(disk.open(FIRST_SEGMENT).is_err());
+    assert_eq!(Log::inspect(&disk).unwrap().unwrap().1, whole);
+}
+
+#[test]
+fn a_segment_that_is_removed_during_a_scrub_is_not_taken_for_damage() {
+    let (disk, ..) = logged(1);
+    let (mut log, _) = open(&disk);
+    let scrub = log.scrub();
+    write(&mut log, BUSY, RecordBody::Drop);
+    write(&mut log, IDLE, RecordBody::Drop);
+
+    let names: Vec<_> = scrub.flatten().map(|flaw| log.rewrite(flaw)).collect();
+    assert_eq!(names, [None]);
+}
