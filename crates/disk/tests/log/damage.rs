@@ -2,7 +2,7 @@
 
 use reprise_disk::{Damage, Doubt, Folder, Log, Record, RecordBody, Recovered, WorldLog};
 use reprise_types::membership::Life;
-use reprise_types::{LogIndex, WorldId};
+use reprise_types::{DiskId, LogIndex, WorldId};
 
 use crate::disk::Disk;
 use crate::stories::{BUSY, IDLE, append};
@@ -111,6 +111,39 @@ fn entries_that_a_lost_frame_replaced_do_not_come_back() {
     flip_in(&disk, 250);
 
     assert_eq!(stretches(&open(&disk).1.worlds[&BUSY]), [(201, 200)]);
+}
+
+#[test]
+fn a_tail_that_was_left_out_does_not_come_back_when_the_next_segment_loses_its_start() {
+    let (disk, mut log, _) = logged(3);
+    for (world, index, fill) in [(BUSY, 4, 240), (IDLE, 2, 241)] {
+        append(&mut log, world, index, fill);
+        log.write().unwrap();
+    }
+    flip_in(&disk, 240);
+
+    let (mut log, _) = open(&disk);
+    for index in 2..=5 {
+        append(&mut log, IDLE, index, 200 + index as u8);
+        write(&mut log, IDLE, RecordBody::Commit(LogIndex(index)));
+    }
+    log.upkeep().unwrap();
+    let (name, at) = disk.find(204);
+    disk.zero(&name, 0..at);
+
+    let (_, found) = open(&disk);
+    assert_eq!(stretches(&found.worlds[&IDLE]), [(1, 1), (5, 5)]);
+}
+
+#[test]
+fn a_disk_stays_lost_when_the_frame_that_said_so_is_damaged() {
+    let (disk, mut log, _) = logged(200);
+    append(&mut log, BUSY, 201, 201);
+    write(&mut log, BUSY, RecordBody::Lost(DiskId(9)));
+    write(&mut log, BUSY, RecordBody::Commit(LogIndex(201)));
+    flip_in(&disk, 201);
+
+    assert_eq!(open(&disk).1.lost, [DiskId(9)].into());
 }
 
 #[test]

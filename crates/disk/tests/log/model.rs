@@ -282,7 +282,7 @@ impl Run {
                 dies_opening_after: u32::MAX,
             });
         }
-        self.log.upkeep().unwrap();
+        self.log.sync().unwrap();
     }
 }
 
@@ -297,9 +297,13 @@ proptest! {
         steps in steps(),
         segment_bytes in prop_oneof![1..1500_u64, Just(u64::MAX)],
         flaws in flaws(),
+        is_idle: bool,
     ) {
         let mut run = Run::through(steps, segment_bytes);
         run.come_to_rest();
+        if is_idle {
+            run.log.upkeep().unwrap();
+        }
         flaws.iter().for_each(|flaw| flaw.strike(&run.disk));
 
         let found = run.reopen();
