@@ -61,7 +61,10 @@ pub(crate) fn declare_lost(name: &str, cluster: &Cluster, output: Output) -> Res
     output.show(&answer, || {
         let mut text = format!("{name} is lost; it had a seat in {} worlds", worlds.len());
         if !silent.is_empty() {
-            text += &format!("\nnot told: {}; repeat this if a world still waits", joined(&silent));
+            text += &format!(
+                "\nnot told: {}; repeat this if a world still waits",
+                joined(&silent)
+            );
         }
         text
     })
@@ -78,7 +81,9 @@ struct Told {
 fn tell_every_node(cluster: &Cluster, request: &Request, except: &str) -> Result<Told> {
     let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
     let first = cluster.send(request)?;
-    let nodes = list(&first["nodes"]).iter().filter(|node| node["name"] != except);
+    let nodes = list(&first["nodes"])
+        .iter()
+        .filter(|node| node["name"] != except);
     let answers = thread::scope(|scope| {
         let threads: Vec<_> = nodes
             .map(|node| scope.spawn(move || (node, cluster.send_to(&text(&node["url"]), request))))

@@ -36,6 +36,8 @@ pub struct Group {
     /// As last written, and the write that holds it.
     hard_state: (HardState, u64),
     commit: LogIndex,
+    /// The entries up to here have been searched for a configuration to write.
+    saved_commit: LogIndex,
     unflushed: VecDeque<Unflushed>,
     read_answers: Vec<(Vec<u8>, LogIndex)>,
 }
@@ -68,7 +70,7 @@ impl Group {
         };
         let (configuration, commit) = latest_committed(&stored);
         let (index, epoch) = stored.base;
-        let log = Log::new(EntryId { epoch, index }, stored.entries);
+        let log = Log::new(EntryId { epoch, index }, stored.entries).with_earlier(stored.earlier);
 
         let floor = stored.floor.max(configuration.at);
         let hard_state = at_least(stored.hard_state, floor.epoch);
@@ -83,6 +85,7 @@ impl Group {
             recovery: Recovery::new(floor),
             hard_state: (stored.hard_state, 0),
             commit,
+            saved_commit: commit,
             unflushed: VecDeque::new(),
             read_answers: Vec::new(),
         }
@@ -143,9 +146,19 @@ impl Group {
         std::mem::take(&mut self.read_answers)
     }
 
-    /// Writes the commit index, which is otherwise written only along with entries.
-    pub fn save_commit(&self, host: &mut impl Host) {
-        host.write(RecordBody::Commit(self.commit));
+    /// Writes the commit index, which is otherwise written only along with entries. Any configuration that
+    /// it covers goes first, so that the disk can lose a committed entry and not forget who votes.
+    pub fn save_commit(&mut self, host: &mut impl Host) -> u64 {
+        let after = self.saved_commit.max(self.log().base().index);
+        let entries = self.log().between(after, self.commit, usize::MAX);
+        let configurations = entries.filter_map(|it| Configuration::from_entry(&it.data));
+        if let Some(last) = configurations.last()
+            && last.at >= self.configuration.at
+        {
+            host.write(RecordBody::Configuration(Box::new(last)));
+        }
+        self.saved_commit = self.commit;
+        host.write(RecordBody::Commit(self.commit))
     }
 
     /// Drops the entries up to `through`, or as many of them as Raft has finished with. Returns whether
@@ -206,6 +219,7 @@ impl Group {
             settings,
         );
         (self.hard_state, self.commit) = ((hard_state, write), index);
+        self.saved_commit = index;
         self.unflushed = VecDeque::from([Unflushed {
             write,
             ..Unflushed::default()
@@ -327,7 +341,7 @@ impl Group {
             let entries: Vec<_> = entries.iter().map(from_raft_entry).collect();
             self.raft.mut_store().log.replace(first, &entries);
             host.write(RecordBody::Entries { first, entries });
-            write = host.write(RecordBody::Commit(self.commit));
+            write = self.save_commit(host);
         }
         write
     }

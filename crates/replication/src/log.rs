@@ -1,6 +1,6 @@
 //! A copy's log as it is in memory: every entry since the last snapshot, flushed or not.
 
-use reprise_disk::Entry;
+use reprise_disk::{Entry, Run};
 use reprise_types::LogIndex;
 use reprise_types::membership::EntryId;
 
@@ -15,6 +15,9 @@ pub struct Log {
     base: EntryId,
     entries: BlockQueue<Entry, ENTRIES_PER_BLOCK>,
     bytes: u64,
+    /// What damage has left of the committed entries before the base. They are lent to peers, and put back
+    /// once the hole after them has been filled.
+    earlier: Vec<Log>,
 }
 
 impl Log {
@@ -23,7 +26,17 @@ impl Log {
             base,
             bytes: bytes_of(entries.iter()),
             entries: entries.into_iter().collect(),
+            earlier: Vec::new(),
         }
+    }
+
+    pub(crate) fn with_earlier(self, runs: Vec<Run>) -> Self {
+        let log = |Run { base, entries }| {
+            let (index, epoch) = base;
+            Self::new(EntryId { epoch, index }, entries)
+        };
+        let earlier = runs.into_iter().map(log).collect();
+        Self { earlier, ..self }
     }
 
     /// The entry before the first that is held.
@@ -75,8 +88,12 @@ impl Log {
         fitting(self.entries.range(place(after)..place(through)), max_bytes)
     }
 
-    /// The last entries up to `through`, about `max_bytes` of them, and the one before those.
+    /// The last entries up to `through`, about `max_bytes` of them, and the one before those. They
+    /// may come from before a hole.
     pub fn ending_at(&self, through: EntryId, max_bytes: usize) -> Option<(EntryId, Vec<Entry>)> {
+        if through.index <= self.base.index {
+            return (self.earlier.iter()).find_map(|run| run.ending_at(through, max_bytes));
+        }
         self.contains(through).then_some(())?;
         let end = self.count_through(through.index)?;
         let count = fitting(self.entries.range(0..end).rev(), max_bytes).count();
@@ -95,6 +112,7 @@ impl Log {
             return false;
         }
         self.base = after;
+        self.earlier.retain(|run| run.base.index < after.index);
         self.bytes += bytes_of(entries.iter());
         (entries.iter().rev()).for_each(|entry| self.entries.push_front(entry.clone()));
         true
@@ -118,6 +136,7 @@ impl Log {
         self.base = self.at(through).expect("it was just counted");
         self.bytes -= bytes_of(self.entries.range(0..count));
         self.entries.drop_front(count);
+        self.earlier.clear();
         self.base
     }
 

@@ -11,7 +11,7 @@ use raft::eraftpb::{
     EntryType,
 };
 use raft::{Changer, ProgressTracker};
-use reprise_disk::{RecordBody, WorldLog};
+use reprise_disk::WorldLog;
 use reprise_types::membership::{Configuration, EntryId, Life, Seats};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, NodeId};
@@ -191,7 +191,7 @@ impl Group {
         }
         let is_first_known = self.configuration.voters.is_empty();
         self.configuration = next;
-        host.write(RecordBody::Configuration(Box::new(next)));
+        self.save_commit(host);
         if is_first_known {
             self.track_copies();
         } else {

@@ -99,7 +99,10 @@ impl Reports {
                 Severity::Warning => tracing::warn!(event, world, "{report}"),
                 Severity::Error => tracing::error!(event, world, "{report}"),
             }
-            if matches!(report, Report::Drained | Report::Retired | Report::DeclaredLost) {
+            if matches!(
+                report,
+                Report::Drained | Report::Retired | Report::DeclaredLost
+            ) {
                 break;
             }
         }

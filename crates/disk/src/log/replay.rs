@@ -14,7 +14,7 @@ use super::scan::Scanned;
 #[derive(Default)]
 pub(super) struct Replay {
     pub(super) contents: Contents,
-    last: Link,
+    last: Option<Link>,
     /// The first frame of the earliest gap that has not been recapped.
     gap: Option<u64>,
 }
@@ -23,12 +23,12 @@ impl Replay {
     /// `None` if the segment passes its checksums and makes no sense.
     pub(super) fn segment(&mut self, segment: &Scanned) -> Option<()> {
         for frame in &segment.frames {
-            if frame.header.previous != self.last {
-                self.gap.get_or_insert(self.last.sequence.saturating_add(1));
+            if let Some(last) = self.last.filter(|&last| last != frame.header.previous) {
+                self.gap.get_or_insert(last.sequence.saturating_add(1));
             }
             self.frame(frame, segment)?;
             self.gap.take_if(|gap| frame.recaps_from <= *gap);
-            self.last = frame.link;
+            self.last = Some(frame.link);
         }
         Some(())
     }

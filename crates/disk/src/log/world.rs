@@ -32,7 +32,6 @@ impl World {
                 let kept = LogIndex(first.0.saturating_sub(1));
                 self.last = kept;
                 self.settle(live);
-                self.last = LogIndex(kept.0.saturating_add(entries.len() as u64));
                 self.hold_after(kept, entries, place, live);
             }
             RecordBody::Earlier { base, entries } => {
@@ -101,6 +100,7 @@ impl World {
     pub(super) fn hold(&mut self, index: u64, entry: Entry, place: Place, live: &mut LiveBytes) {
         let segment = place.segment;
         let held = Held { entry, segment };
+        self.last = self.last.max(LogIndex(index));
         live.add(&held);
         if let Some(replaced) = self.entries.insert(index, held) {
             live.subtract(&replaced);

@@ -39,7 +39,7 @@ impl WorldCopy {
                 if self.keeper.is_recalling()
                     && let Some(write) = self.group.prepend(after, entries, turn)
                 {
-                    self.keeper.on_recalled(from, after, write, turn);
+                    self.keeper.on_recalled(Some(from), after, write, turn);
                 }
             }
         }

@@ -25,7 +25,7 @@ use super::reads::Reads;
 use super::service::{Parts, Service};
 use super::steward::Scale;
 use super::turn::Turn;
-use crate::limits::{TRIM_ENTRIES, TRIM_PAUSE};
+use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
 use crate::{Effect, Executor};
 
 pub(super) struct WorldCopy {
@@ -140,6 +140,7 @@ impl WorldCopy {
     fn take_part(&mut self, turn: &mut Turn<'_>) {
         self.replicate(turn);
         self.keep_pace(turn);
+        self.put_back_entries(turn);
 
         let sources = Sources {
             log: self.group.log(),
@@ -161,6 +162,19 @@ impl WorldCopy {
         let dispensable = self.keeper.dispensable(self.group.log(), held_by_all, turn);
         let dispensable = self.archive(dispensable.min(self.delivery.delivered()), turn);
         self.trim(dispensable, turn);
+    }
+
+    /// Once a peer has filled a hole, what lies before it is here already. A piece goes back with each flush.
+    fn put_back_entries(&mut self, turn: &mut Turn<'_>) {
+        let log = self.group.log();
+        if self.keeper.is_recalling()
+            && turn.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
+            && let Some((after, entries)) = log.ending_at(log.base(), turn.tuning().message_bytes)
+            && let Some(write) = self.group.prepend(after, entries, turn)
+        {
+            reached("node: entries from before a hole are put back");
+            self.keeper.on_recalled(None, after, write, turn);
+        }
     }
 
     /// Drops entries a few at a time, since freeing them all would be a stall.

@@ -132,10 +132,10 @@ impl Keeper {
         self.restore.as_ref().is_some_and(Restore::is_recalling)
     }
 
-    /// A peer has sent some, and the log now begins after `base`.
+    /// Some have been put back, from a peer or from before a hole, and the log now begins after `base`.
     pub(super) fn on_recalled(
         &mut self,
-        peer: NodeId,
+        peer: Option<NodeId>,
         base: EntryId,
         write: u64,
         turn: &mut Turn<'_>,

@@ -2,6 +2,7 @@
 //!
 //! A peer's proven snapshot may be older than this copy's log. The entries between are then recalled
 //! from that peer and put back in the log, so one sound copy is always enough to rebuild another.
+//! A log that begins after a hole, where damage took some entries, is mended in the same way.
 
 use std::collections::BTreeSet;
 
@@ -106,11 +107,13 @@ impl Restore {
     }
 
     /// The log now begins after `base`. The peer may have more.
-    pub(super) fn on_recalled(&mut self, peer: NodeId, base: EntryId, turn: &mut Turn<'_>) {
+    pub(super) fn on_recalled(&mut self, peer: Option<NodeId>, base: EntryId, turn: &mut Turn<'_>) {
         match &mut self.step {
             Step::Fetching(fetch) if base.index > LogIndex(0) => {
                 fetch.take_heart(turn);
-                if turn.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES {
+                if let Some(peer) = peer
+                    && turn.host.writes.unflushed_bytes() < MAX_UNFLUSHED_BYTES
+                {
                     turn.send(peer, Message::Recall { base });
                 }
             }
