@@ -162,7 +162,11 @@ pub struct Damage {
 
 impl fmt::Display for Damage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "the log is damaged ({})", self.files.join(", "))?;
+        write!(
+            formatter,
+            "part of {} is damaged or missing",
+            self.files.join(", ")
+        )?;
         let costs = [
             (
                 &self.holed,

@@ -45,6 +45,8 @@ fn the_fixed_seeds_keep_every_promise() {
         "sim: a fault never heals",
         "sim: a fault strikes in the middle of a move",
         "sim: a power cut loses part of a write",
+        "sim: a scrub mends a log",
+        "sim: three logs lose different entries",
     ] {
         assert!(summary.reached.contains_key(path), "no seed reached {path}");
     }

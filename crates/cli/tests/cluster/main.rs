@@ -11,6 +11,7 @@ mod commands;
 mod configuration;
 mod conformance;
 mod console;
+mod damage;
 #[cfg(debug_assertions)]
 mod divergence;
 mod durability;

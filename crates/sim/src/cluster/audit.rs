@@ -56,7 +56,8 @@ impl Simulation {
         })?;
         (self.checker.ledger).disk_keeps_what_it_synced(node, &recovered)?;
 
-        let is_harmed = self.checker.ledger.harmed() == Some(node);
+        let is_harmed =
+            self.checker.ledger.harmed() == Some(node) || self.storm.holed.contains(&node);
         for (&world, log) in &recovered.worlds {
             let (base, _) = log.base;
             if base > LogIndex(0) && !is_harmed {

@@ -47,8 +47,14 @@ impl Simulation {
             failure => return self.fail_to_start(node, &disk, failure.err()),
         };
         let doubt = (recovered.doubt.as_ref()).map(|doubt| format!("; {doubt}"));
-        let text = format!("node {node} starts{}", doubt.unwrap_or_default());
-        self.trace.note(time, &[node], text);
+        let damage = (recovered.damage.as_ref()).map(|damage| format!("; {damage}"));
+        let remarks: String = doubt.into_iter().chain(damage).collect();
+        (self.trace).note(time, &[node], format!("node {node} starts{remarks}"));
+        if std::mem::take(&mut self.machine(node).is_rotting) {
+            for world in self.played_worlds() {
+                self.may_have_lost_entries(node, world);
+            }
+        }
         self.checker.ledger.recovered(node, &recovered)?;
 
         let (mut config, seed) = (self.settings.config(node), self.dice.bytes());
@@ -67,6 +73,7 @@ impl Simulation {
         for address in process.addresses() {
             self.wake(node, address);
         }
+        self.schedule(node, time, Internal::TendLog);
         Ok(())
     }
 
@@ -150,11 +157,13 @@ impl Simulation {
             true => self.life(node).is_some() && self.leftover(node, world).is_none(),
             false => !ledger.members(world).contains(&node),
         };
-        if ledger.harmed() == Some(node)
+        if (ledger.harmed() == Some(node) || self.storm.holed.contains(&node))
+            && !self.machines[node.0 as usize - 1].is_rotting
             && self.checker.worlds().all(is_mended)
             && !(self.stray.as_ref()).is_some_and(|it| self.is_astray(node, it.world))
         {
             self.checker.ledger.heal();
+            self.storm.holed.remove(&node);
         }
     }
 

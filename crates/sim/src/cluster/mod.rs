@@ -7,6 +7,7 @@ mod audit;
 mod effects;
 mod lifecycle;
 mod process;
+mod upkeep;
 mod writer;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -43,6 +44,8 @@ pub(crate) struct Machine {
     pub(crate) doom: (Ending, Duration),
     /// The files that were damaged, which may lie about long after the node has caught up.
     pub(crate) damaged: Vec<String>,
+    /// Whether its log has been damaged under the present process, which has yet to mend it.
+    pub(crate) is_rotting: bool,
     /// The worlds that its process last said it serves.
     pub(crate) serving: Vec<WorldId>,
     /// The old ones are kept, since a world may have had other voters altogether then.
@@ -64,6 +67,7 @@ pub(crate) enum Internal {
     Job(Job),
     WriteLog,
     SyncLog,
+    TendLog,
     /// A process that was asked to hand over has had long enough.
     Exit,
 }
@@ -89,6 +93,7 @@ impl Machine {
             disk_stalled_until: Moment(0),
             doom: (Ending::Crash, Duration::ZERO),
             damaged: Vec::new(),
+            is_rotting: false,
             serving: Vec::new(),
             backups: Vec::new(),
             crumbs: Crumbs::default(),
@@ -153,6 +158,7 @@ impl Simulation {
             Internal::Job(job) => self.run_job(node, job)?,
             Internal::WriteLog => self.write_log(node)?,
             Internal::SyncLog => self.sync_log(node)?,
+            Internal::TendLog => self.tend_log(node)?,
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
-use reprise_disk::{Log, LogError, Record, RecordBody};
+use reprise_disk::{Log, LogError, Record, RecordBody, Scrub};
 use reprise_node::ReplicatorEvent;
 use reprise_types::{Moment, NodeId};
 
@@ -18,11 +18,12 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(50);
 const TRIMS_PER_AUDIT: u32 = 8;
 
 pub(super) struct Writer {
-    log: Log,
+    pub(super) log: Log,
+    pub(super) scrub: Option<Scrub>,
     waiting: Writes,
     /// Given to the log, and not yet synced.
     taken: Writes,
-    is_busy: bool,
+    pub(super) is_busy: bool,
 }
 
 #[derive(Default)]
@@ -35,6 +36,7 @@ impl Writer {
     pub(super) fn new(log: Log) -> Self {
         Self {
             log,
+            scrub: None,
             waiting: Writes::default(),
             taken: Writes::default(),
             is_busy: false,
@@ -145,7 +147,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn log_failed(&mut self, node: NodeId, error: &LogError) -> Checked {
+    pub(super) fn log_failed(&mut self, node: NodeId, error: &LogError) -> Checked {
         if self.meets_doom(node) {
             return Ok(());
         }

@@ -102,6 +102,24 @@ impl Contents {
         ))
     }
 
+    /// Inverts one bit, or up to a sector, of one of the log's files.
+    pub(super) fn rot(&mut self, dice: &mut Dice) -> Option<String> {
+        let mut names: Vec<_> = self.names.clone().into_iter().collect();
+        names.retain(|(name, it)| name.starts_with("log-") && !self.files[*it].cached.is_empty());
+        let (name, inode) = dice.pick_any(&names)?;
+
+        let file = &mut self.files[*inode];
+        let offset = dice.within(0..file.cached.len());
+        let (length, bits) = match dice.one_in(2) {
+            true => (1, 1 << dice.within(0..8)),
+            false => (dice.magnitude(1..=4096) as usize, u8::MAX),
+        };
+        for bytes in [&mut file.cached, &mut file.durable] {
+            (bytes.iter_mut().skip(offset).take(length)).for_each(|it| *it ^= bits);
+        }
+        Some(format!("{length} bytes rot at byte {offset} of {name}"))
+    }
+
     pub(super) fn lose(&mut self, is_lost: impl Fn(&str) -> bool) {
         self.names.retain(|name, _| !is_lost(name));
         self.durable_names.retain(|name, _| !is_lost(name));

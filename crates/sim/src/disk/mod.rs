@@ -80,6 +80,12 @@ impl Disk {
         contents.damage(dice)
     }
 
+    /// Spoils part of the log, and says how, unless there is none.
+    pub(crate) fn rot(&self) -> Option<String> {
+        let Device { contents, dice, .. } = &mut *self.device();
+        contents.rot(dice)
+    }
+
     pub(crate) fn lose_files(&self, prefix: &str) {
         self.device().contents.lose(|name| name.starts_with(prefix));
     }

@@ -22,6 +22,10 @@ pub(crate) enum Fault {
     Wipe,
     RollBack,
     Damage,
+    /// The log is damaged while the node runs.
+    Rot,
+    /// Every node loses power, and each log some entries that the others keep.
+    EveryLogRots,
     /// Every file of the log vanishes, and the snapshots stay.
     LostLog,
     /// The other way round.
@@ -69,6 +73,8 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::Wipe, 3),
     (Fault::RollBack, 4),
     (Fault::Damage, 4),
+    (Fault::Rot, 3),
+    (Fault::EveryLogRots, 3),
     (Fault::LostLog, 2),
     (Fault::LostSnapshots, 2),
     (Fault::Ambush, 2),
@@ -92,6 +98,11 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
 ];
 
 impl Fault {
+    /// Whether it takes something from a copy that only the others can give back.
+    pub(super) fn is_loss(self) -> bool {
+        self.legend().0 == "loss"
+    }
+
     /// How it is drawn: what it strikes, and a word or two that fits in a short bar.
     pub(crate) fn legend(self) -> Legend {
         match self {
@@ -108,7 +119,9 @@ impl Fault {
             Self::Wipe | Self::LostLog => ("loss", "wipe"),
             Self::Loss => ("loss", "gone"),
             Self::RollBack => ("loss", "old disk"),
-            Self::Damage | Self::LostSnapshots => ("loss", "damage"),
+            Self::Damage | Self::Rot | Self::EveryLogRots | Self::LostSnapshots => {
+                ("loss", "damage")
+            }
             Self::Misstep | Self::BitFlip | Self::ExecutorPanic => ("loss", "astray"),
             Self::Poison => ("loss", "poison"),
             Self::Isolate => ("network", "cut off"),

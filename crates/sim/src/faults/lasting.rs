@@ -92,6 +92,8 @@ impl Simulation {
         match fault {
             // A copy that has gone astray is outvoted only by both of the others.
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
+            // It may have the only copy of an entry.
+            _ if !self.storm.holed.is_empty() => false,
             // The one voter with a fixed binary may be the victim.
             _ if self.poison.is_some() => false,
             // Some world is short of a machine already.

@@ -59,7 +59,10 @@ impl Simulation {
         let (behind, lenders): (Vec<_>, Vec<_>) = (self.voters(world).into_iter())
             .filter(|node| *node != trimmer)
             .partition(|node| ledger.last_entry(*node, world) < through);
-        let is_allowed = self.stray.is_none() && ledger.harmed().is_none() && !self.is_calm();
+        let is_allowed = self.stray.is_none()
+            && ledger.harmed().is_none()
+            && self.storm.holed.is_empty()
+            && !self.is_calm();
         if let ([_], &[lender]) = (&behind[..], &lenders[..])
             && is_allowed
             && self.poison.is_none()

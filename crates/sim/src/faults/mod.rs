@@ -14,7 +14,9 @@ mod moves;
 mod plots;
 mod poison;
 mod remedies;
+mod rot;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_types::{Moment, NodeId, WorldId};
@@ -77,6 +79,8 @@ pub(crate) struct Storm {
     move_odds: u32,
     /// Whether the next entry that a primary sends walks into one.
     has_ambush: bool,
+    /// The nodes whose logs have holes that only the others can fill. No more may be lost meanwhile.
+    pub(crate) holed: BTreeSet<NodeId>,
     pub(crate) ends: Moment,
     /// The fault that never heals, and the nodes that it touches.
     lasting: Option<Fault>,
@@ -104,6 +108,7 @@ impl Storm {
             cue_odds: *dice.pick(&[0, 0, 3, 6, 20]),
             move_odds: *dice.pick(&[0, 2, 4, 12]),
             has_ambush: false,
+            holed: BTreeSet::new(),
             ends: Moment(0) + dice.millis(4000..=20_000),
             lasting: None,
             casualties: Vec::new(),
@@ -220,6 +225,7 @@ impl Simulation {
     fn inflict(&mut self, fault: Fault, node: NodeId, until: Moment) {
         let outcome = match fault {
             _ if !self.settings.has_machine(node) => None,
+            _ if fault.is_loss() && !self.storm.holed.is_empty() => None,
             Fault::Stop(ending) => self.take_down(node, ending, until),
             Fault::StopAmidDiskWork(ending) => self.light_fuse(node, ending, until),
             Fault::Absence => self.take_down(node, Ending::Crash, until),
@@ -237,6 +243,8 @@ impl Simulation {
             | Fault::Damage
             | Fault::LostLog
             | Fault::LostSnapshots => self.harm_disk(fault, node, until),
+            Fault::Rot => self.rot(node),
+            Fault::EveryLogRots => self.rot_every_log(until),
             Fault::Loss => self.lose_machine(node),
             Fault::Ambush => return self.storm.has_ambush = true,
             Fault::Misstep | Fault::BitFlip | Fault::ExecutorPanic => self.lead_astray(fault, node),

@@ -167,8 +167,10 @@ impl Simulation {
     }
 
     /// Whether the fault model has room for the loss of a disk.
-    fn is_sound(&self) -> bool {
-        let has_bad_copy = self.checker.ledger.harmed().is_some() || self.stray.is_some();
+    pub(super) fn is_sound(&self) -> bool {
+        let has_bad_copy = self.checker.ledger.harmed().is_some()
+            || self.stray.is_some()
+            || !self.storm.holed.is_empty();
         self.is_set_up() && !has_bad_copy && self.poison.is_none()
     }
 }

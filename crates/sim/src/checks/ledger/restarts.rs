@@ -21,7 +21,8 @@ impl Ledger {
             copy.owes = copy.owes.max(copy.synced.agreement(committed));
             let found = recovered.worlds.get(&world);
             // A record that drops a copy may outlive a crash before it is synced.
-            if found.is_some_and(|it| it.incarnation > copy.synced.incarnation) {
+            let dropped = copy.synced.incarnation + 1..=copy.written.incarnation;
+            if found.is_some_and(|it| dropped.contains(&it.incarnation)) {
                 copy.owes = LogIndex(0);
             }
             (copy.written, copy.synced) = Default::default();
@@ -42,9 +43,15 @@ impl Ledger {
     fn resume_life(&mut self, node: NodeId, recovered: &Recovered) -> Checked {
         let life = recovered.life;
         if self.lives.get(&node).and_then(|it| it.last()) == Some(&life) {
-            return self.forgotten(node, recovered).map_or(Ok(()), |loss| {
-                Err(CatchUpFirst.broken(format!("node {node} keeps its life, though {loss}")))
-            });
+            let has_ended = |world| {
+                let before = self.copies[&(node, world)].synced.incarnation;
+                (recovered.worlds.get(&world)).is_some_and(|it| it.incarnation > before)
+            };
+            return self
+                .forgotten(node, recovered, has_ended)
+                .map_or(Ok(()), |loss| {
+                    Err(CatchUpFirst.broken(format!("node {node} keeps its life, though {loss}")))
+                });
         }
         require!(
             CatchUpFirst,
@@ -58,7 +65,7 @@ impl Ledger {
 
     /// Promise 2, for one disk that nothing has harmed.
     pub(crate) fn disk_keeps_what_it_synced(&self, node: NodeId, found: &Recovered) -> Checked {
-        match self.forgotten(node, found) {
+        match self.forgotten(node, found, |_| false) {
             Some(loss) if self.harmed != Some(node) => {
                 Err(Survival.broken(format!("on node {node}, {loss}")))
             }
@@ -67,7 +74,12 @@ impl Ledger {
     }
 
     /// A committed entry, an epoch or a vote that was synced and has not been found.
-    fn forgotten(&self, node: NodeId, found: &Recovered) -> Option<String> {
+    fn forgotten(
+        &self,
+        node: NodeId,
+        found: &Recovered,
+        may_lose_entries: impl Fn(WorldId) -> bool,
+    ) -> Option<String> {
         self.copies.range(on(node)).find_map(|(&(_, world), copy)| {
             let kept = found.worlds.get(&world).map(Log::recovered);
             let (kept, committed) = (kept.unwrap_or_default(), self.committed(world));
@@ -81,7 +93,7 @@ impl Ledger {
             let incarnations = copy.synced.incarnation + 1..=copy.written.incarnation;
             let is_dropped = incarnations.contains(&kept.incarnation);
             let (synced, kept) = (copy.synced.agreement(committed), kept.agreement(committed));
-            (kept < synced && !is_dropped).then(|| {
+            (kept < synced && !is_dropped && !may_lose_entries(world)).then(|| {
                 format!(
                     "world {world} was synced through entry {synced}, and the disk holds it only \
                      through {kept}"

@@ -1,0 +1,84 @@
+//! Damage to logs that should cost nothing: under a running node, or to other entries on every node.
+
+use std::collections::BTreeSet;
+
+use reprise_disk::{Log, Recovered};
+use reprise_types::{Moment, NodeId, WorldId, probe};
+
+use super::Blow;
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::simulation::Simulation;
+
+/// How many places are tried on each disk, for damage that takes only entries which the others keep.
+const ATTEMPTS: u32 = 8;
+
+type Entries = BTreeSet<(WorldId, u64)>;
+
+impl Simulation {
+    /// The node counts as harmed until a scrub has mended its log, since it may stop before that.
+    pub(super) fn rot(&mut self, node: NodeId) -> Option<Blow> {
+        self.life(node)?;
+        (self.is_sound() && !self.is_beside_a_gap(node)).then_some(())?;
+        let harm = self.machine(node).disk.rot()?;
+        self.checker.ledger.harm(node);
+        self.begin_scrub(node);
+        self.machine(node).is_rotting = true;
+        Blow::sudden([node], format!("under node {node}, {harm}"))
+    }
+
+    /// No copy counts as harmed, so each must keep every promise, and no operator may be needed.
+    pub(super) fn rot_every_log(&mut self, until: Moment) -> Option<Blow> {
+        let has_gap = self.checker.worlds().any(|(world, _)| self.has_gap(world));
+        (self.is_sound() && !has_gap).then_some(())?;
+        let mut blow = self.black_out(until)?;
+
+        let mut lost = Entries::new();
+        for node in self.settings.node_ids() {
+            let Some(harm) = (0..ATTEMPTS).find_map(|_| self.make_hole(node, &mut lost)) else {
+                continue;
+            };
+            blow.text += &format!("; on node {node}, {harm}");
+            self.storm.holed.insert(node);
+            for world in self.played_worlds() {
+                self.may_have_lost_entries(node, world);
+            }
+        }
+        if self.storm.holed.len() >= 3 {
+            probe::reached("sim: three logs lose different entries");
+        }
+        Some(blow)
+    }
+
+    /// Tries some damage on a copy of the disk, and keeps it if it takes only committed entries that are
+    /// not `lost` elsewhere.
+    fn make_hole(&mut self, node: NodeId, lost: &mut Entries) -> Option<String> {
+        let disk = self.machine(node).disk.clone();
+        let trial = Disk::new(disk.durable(), Dice::new(self.dice.number()));
+        let (_, before) = Log::inspect(&trial).ok()??;
+        let harm = trial.rot()?;
+        let (_, after) = Log::inspect(&trial).ok()??;
+
+        let taken = &entries(&before) - &entries(&after);
+        let is_hole = (after.damage).is_some_and(|it| it.harmed.is_empty() && !it.holed.is_empty());
+        (is_hole && after.doubt == before.doubt && taken.is_disjoint(lost)).then(|| {
+            lost.extend(taken);
+            disk.restore(trial.durable());
+            harm
+        })
+    }
+}
+
+fn entries(recovered: &Recovered) -> Entries {
+    let mut all = Entries::new();
+    for (&world, log) in &recovered.worlds {
+        let runs = log
+            .earlier
+            .iter()
+            .map(|run| (run.base.0, run.entries.len()));
+        for (base, count) in runs.chain([(log.base.0, log.entries.len())]) {
+            all.extend((base.0 + 1..).take(count).map(|index| (world, index)));
+        }
+    }
+    all
+}
