@@ -62,6 +62,8 @@ Rewriting a whole world in one record was simpler, but a large idle world would 
 
 ## After damage
 
+(This, and erasing the mark, have since been [replaced](damage.md).)
+
 Cutting the log at the damage sounds right, but older segments may already have been removed on the
 strength of records after it, so the prefix is not a state that ever existed. We keep the part that
 leads to the head instead. Each world has its newest vote, and its entries up to the first lost one.

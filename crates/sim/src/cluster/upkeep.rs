@@ -22,7 +22,7 @@ impl Simulation {
     }
 
     pub(super) fn tend_log(&mut self, node: NodeId) -> Checked {
-        let is_stalled = self.machine(node).disk_stalled_until > self.now();
+        let is_stalled = self.now() < self.machine(node).disk_stalled_until;
         let writer = &mut self.process(node).writer;
         let has_work = writer.scrub.is_some() || writer.log.is_rewriting();
         if !is_stalled && !writer.is_busy {
