@@ -29,6 +29,8 @@ pub(super) struct Found {
     damaged: BTreeSet<u64>,
     /// The one whose damage has cut off the log's end, so that no one knows what it took.
     cut: Option<u64>,
+    /// The first that has bytes beyond the log's end.
+    tail: Option<u64>,
 }
 
 impl Found {
@@ -38,6 +40,7 @@ impl Found {
             chain: Vec::new(),
             damaged: BTreeSet::new(),
             cut: None,
+            tail: None,
         };
         found.find_head(folder, owner)?;
         found.follow_back(folder, owner)?;
@@ -54,6 +57,7 @@ impl Found {
             witnesses.push((segment.end_as_head(), number));
             if segment.end() < segment.bytes.len() {
                 probe::reached("disk: torn tail");
+                self.tail = Some(number);
             }
             if !segment.frames.is_empty() {
                 self.chain.push(segment);
@@ -82,6 +86,9 @@ impl Found {
         }
         if self.chain.last().is_some_and(|it| it.number > floor) {
             self.damaged.insert(floor);
+            // A segment is removed only once the frame that frees it is durable. If there is a tail, that
+            // frame may be in it.
+            self.cut = self.cut.or(self.tail);
         }
         Ok(())
     }

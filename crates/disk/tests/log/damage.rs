@@ -179,6 +179,20 @@ fn damage_that_no_frame_recaps_harms_every_copy() {
 }
 
 #[test]
+fn a_last_frame_that_freed_a_segment_is_not_taken_for_a_torn_one() {
+    let (disk, ..) = logged(1);
+    let (mut log, Recovered { life, .. }) = open(&disk);
+    write(&mut log, BUSY, RecordBody::Drop);
+    write(&mut log, IDLE, RecordBody::Drop);
+    let (name, size) = disk.files("log-").remove(0);
+    disk.flip(&name, size * 8 - 1);
+    disk.sync().unwrap();
+    disk.cut_power(0);
+
+    assert!(!open(&disk).1.life.continues(life));
+}
+
+#[test]
 fn a_scrub_has_a_damaged_segment_written_again() {
     let (disk, mut log, _) = logged(200);
     let whole = Log::inspect(&disk).unwrap().unwrap().1;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use reprise_disk::{Log, Recovered};
-use reprise_types::{Moment, NodeId, WorldId, probe};
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, WorldId, probe};
 
 use super::Blow;
 use crate::dice::Dice;
@@ -60,13 +60,25 @@ impl Simulation {
         let (_, after) = Log::inspect(&trial).ok()??;
 
         let taken = &entries(&before) - &entries(&after);
-        let is_hole = (after.damage).is_some_and(|it| it.harmed.is_empty() && !it.holed.is_empty());
-        (is_hole && after.doubt == before.doubt && taken.is_disjoint(lost)).then(|| {
+        (!taken.is_empty()
+            && without_entries(after) == without_entries(before)
+            && taken.is_disjoint(lost))
+        .then(|| {
             lost.extend(taken);
             disk.restore(trial.durable());
             harm
         })
     }
+}
+
+/// Damage to a log's last frame looks like a torn write, and takes more than entries.
+fn without_entries(mut recovered: Recovered) -> Recovered {
+    for log in recovered.worlds.values_mut() {
+        let last = LogIndex(log.base.0.0 + log.entries.len() as u64);
+        (log.base, log.entries, log.earlier) = ((last, Epoch(0)), Vec::new(), Vec::new());
+    }
+    recovered.damage = None;
+    recovered
 }
 
 fn entries(recovered: &Recovered) -> Entries {
