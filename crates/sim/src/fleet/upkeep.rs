@@ -89,6 +89,7 @@ impl Simulation {
             );
             let is_done = placement.is_settled()
                 && !latest.is_joint()
+                && latest.voters.len() == 3
                 && placement.seating.order == latest.order
                 && latest.nodes().eq(placement.seating.voters.iter().copied())
                 && self
@@ -97,7 +98,8 @@ impl Simulation {
                     .members(world)
                     .iter()
                     .all(|it| fit.contains(it));
-            (!is_done && !self.is_stillborn(world)).then(|| {
+            let is_excused = self.is_stillborn(world) || self.checker.ledger.is_forfeit(world);
+            (!is_done && !is_excused).then(|| {
                 let seats = describe_seats(&latest);
 format!("world {world} has {seats}, {fit:?} are fit, and the directory has {placement:?}")
             })

@@ -15,7 +15,7 @@ use crate::checks::{Checked, require};
 impl Ledger {
     /// The directory has listed a world.
     pub(crate) fn found(&mut self, world: WorldId, founding: Configuration) {
-        let group = Group::new(format!("world {world}"), founding);
+        let group = Group::new(format!("world {world}"), founding, self.lost.clone());
         self.groups.insert(world, group);
     }
 
@@ -94,6 +94,10 @@ impl Ledger {
     }
 
     pub(super) fn may_drop(&self, node: NodeId, world: WorldId) -> Checked {
+        // A copy that missed the decision may hold entries that were given up.
+        if self.group(world)?.write_offs.is_loss_accepted {
+            return Ok(());
+        }
         let name = self.life(node, world).node;
         require!(
             Survival,
@@ -167,7 +171,11 @@ impl Ledger {
         );
         let mut leavers = (before.voters.lives()).filter(|it| next.voters.of(it.node).is_none());
         let has_enough = match BTreeSet::from_iter(next.voters.nodes()).len() {
-            2 => before.voters.len() == 2 || leavers.all(|it| self.lost.covers(it)),
+            2 => {
+                before.voters.len() == 2
+                    || self.may_drop_absent
+                    || leavers.all(|it| self.lost.covers(it))
+            }
             names => names == 3,
         };
         require!(

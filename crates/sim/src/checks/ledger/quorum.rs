@@ -11,6 +11,8 @@ use reprise_types::{DiskId, NodeId};
 pub(super) struct WriteOffs {
     /// Every disk that a machine had, if it has been declared lost.
     pub(super) disks: BTreeSet<(NodeId, DiskId)>,
+    /// Whether the world is to go on however many of its disks are gone.
+    pub(super) is_loss_accepted: bool,
 }
 
 impl WriteOffs {
@@ -41,7 +43,8 @@ fn carries(seats: &Seats, lives: &[Life], lost: &WriteOffs) -> bool {
         accounted_for += usize::from(present.peek().is_some() || lost.covers(seat));
         same_disk += usize::from(present.any(has_its_log));
     }
-    seated >= 2 || accounted_for == seats.len() && same_disk + 1 >= seats.len()
+    let is_whole = same_disk + 1 >= seats.len() || lost.is_loss_accepted;
+    seated >= 2 || accounted_for == seats.len() && is_whole
 }
 
 /// For a person to read.
