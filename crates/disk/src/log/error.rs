@@ -17,8 +17,8 @@ pub enum OpenError {
     /// A release from before voters were lives wrote it. Nothing in it has been changed.
     #[error(
         "the log is in format {0}, and this build reads only format {VERSION}. Keep this folder, \
-         start a new cluster with empty ones, and restore each world into it from its archive with \
-         `reprise restore`: see \"Data folders from before format 4\" in docs/BACKUPS.md"
+         start a new cluster with empty ones, and restore each world into it from its archive, by \
+         running `reprise restore` from the release that wrote this folder. See \"Data folders from before format 4\" in docs/BACKUPS.md"
     )]
     EarlierFormat(u64),
     /// A file passes its checksums and still makes no sense.

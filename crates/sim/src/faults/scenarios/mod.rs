@@ -3,6 +3,7 @@
 //! A scenario waits for conditions and not for times, and fails if one does not come about, so it does
 //! what it says under any seed. It has the tuning that ships, no storm, and every check.
 
+mod damage;
 mod moves;
 mod outages;
 mod returns;
@@ -42,6 +43,8 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     rolled_back_witness on 3,
     old_disk_beside_a_lost_machine on 3,
     two_wiped_disks on 3,
+    a_hole_in_every_log on 3,
+    rot_under_each_node on 3,
     flipped_directory on 3,
     blackout_and_a_lost_machine on 5,
     hung_executor on 3,
