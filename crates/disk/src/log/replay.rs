@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_types::{probe, wire};
+use reprise_types::wire;
 
 use super::contents::Contents;
 use super::format::{EVERYTHING, Frame, Item, Link, Place};
@@ -49,8 +49,7 @@ impl Replay {
             let item = wire::take(&mut items).ok()?;
             if let Item::Summary(world, summary) = &item {
                 left_out.remove(world);
-                let may_be_stale = self.gap.is_some_and(|gap| summary.rewritten >= gap);
-                if may_be_stale && !probe::planted("trust-entries-before-a-gap") {
+                if self.gap.is_some_and(|gap| summary.rewritten >= gap) {
                     self.contents.forget_entries(*world);
                 }
             }
