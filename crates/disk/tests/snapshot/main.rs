@@ -1,5 +1,6 @@
 //! Snapshots, on a disk that misbehaves.
 
+#[expect(dead_code, reason = "some of it is only for the log's tests")]
 #[path = "../log/disk.rs"]
 mod disk;
 mod faults;
