@@ -166,7 +166,9 @@ impl Simulation {
 
     /// Whether no copy of any world is harmed.
     pub(super) fn is_sound(&self) -> bool {
-        self.checker.ledger.harmed().is_empty() && self.has_sound_memory()
+        self.checker.ledger.harmed().is_empty()
+            && self.storm.holed.is_empty()
+            && self.has_sound_memory()
     }
 
     fn has_sound_memory(&self) -> bool {
