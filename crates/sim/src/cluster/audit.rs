@@ -56,7 +56,7 @@ impl Simulation {
         })?;
         (self.checker.ledger).disk_keeps_what_it_synced(node, &recovered)?;
 
-        let is_harmed = self.checker.ledger.is_harmed(node);
+        let is_harmed = self.checker.ledger.is_harmed(node) || self.storm.holed.contains(&node);
         for (&world, log) in &recovered.worlds {
             let (base, _) = log.base;
             if base > LogIndex(0) && !is_harmed && !self.checker.ledger.is_forfeit(world) {

@@ -88,7 +88,9 @@ impl Simulation {
             let mut stale = self.checker.ledger.stale_founders(world);
             self.has_stake(node, world) && (others().any(is_harmed) || stale.any(|it| it != node))
         };
-        !self.is_beside_a_gap(node) && !self.checker.worlds().any(|(world, _)| is_shared(world))
+        self.storm.holed.is_empty()
+            && !self.is_beside_a_gap(node)
+            && !self.checker.worlds().any(|(world, _)| is_shared(world))
     }
 
     /// A node that once had a seat may be rolled back to then.
@@ -105,13 +107,14 @@ impl Simulation {
 
     /// Notes that a node has caught up, if it was harmed and has.
     pub(crate) fn review_harm(&mut self, node: NodeId) {
-        if self.checker.ledger.is_harmed(node)
+        if (self.checker.ledger.is_harmed(node) || self.storm.holed.contains(&node))
             && self
                 .checker
                 .worlds()
                 .all(|(world, _)| self.is_mended(node, world))
         {
             self.checker.ledger.heal(node);
+            self.storm.holed.remove(&node);
         }
     }
 
@@ -123,6 +126,7 @@ impl Simulation {
         let ledger = &self.checker.ledger;
         let is_stray = self.stray.as_ref().is_some_and(|it| it.world == world);
         match self.is_in_service(node) {
+            true if self.machines[node.0 as usize - 1].is_rotting => false,
             _ if self.has_twin(node) || is_stray && self.is_astray(node, world) => false,
             true if self.has_gap(world) && !ledger.has_ever_held(node, world) => true,
             true if self.is_involved(node, world) => {
