@@ -11,6 +11,7 @@ mod commands;
 mod configuration;
 mod conformance;
 mod console;
+mod damage;
 #[cfg(debug_assertions)]
 mod divergence;
 mod durability;
@@ -30,6 +31,7 @@ mod rig;
 mod runaways;
 mod security;
 mod snapshots;
+mod tenants;
 mod throttling;
 mod time_travel;
 mod tutorial;

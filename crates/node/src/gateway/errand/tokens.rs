@@ -80,5 +80,8 @@ fn describe((holder, grant): (Identity, Grant)) -> Json {
         "identity": holder.to_string(),
         "worlds": grant.worlds,
         "write": grant.may_write,
+        "ceiling_us": grant.ceiling_us,
+        "quota_bytes": grant.quota_bytes,
+        "max_worlds": grant.max_worlds,
     })
 }
