@@ -22,7 +22,7 @@ Three checks are new, and look at causes instead of waiting for a loss. A new pr
 entry. A life that goes on after a restart must have forgotten nothing, whatever was done to its disk. And a life
 must have synced all that was committed when it began before it is proposed for a seat.
 
-One leniency remains. An ordinary entry may be committed under the configuration before the latest, because a new
+Two leniencies remain. After an accepted loss, a node that the world had moved from need not answer. And an ordinary entry may be committed under the configuration before the latest, because a new
 primary may be one behind its log. A configuration's own entry may not.
 
 ## Beyond the fault model
@@ -34,8 +34,8 @@ trace cannot be noticed by any protocol.
 What follows `--accept-loss` was harder. We considered rewinding the true history to the surviving log. That means
 rebuilding the model and every client's past, and teaching each check to ignore copies that have not yet heard.
 Instead the checks stay on whenever a surviving voter has every entry, which is nearly always (62 of 64 such seeds
-in 2,000). Otherwise the world is *forfeit*, and need only agree and commit again. Two scenarios make sure that
-this case is played.
+in 2,000). Otherwise the world is *forfeit*, and need only agree and commit again. Two scenarios play this
+case under most seeds.
 
 ## What it found
 
@@ -44,8 +44,8 @@ this case is played.
 | 21, 25, 60, 68, 69 | A primary counted an acknowledgement from a process that it knew to have been replaced |
 | 465, 3371 | A node whose directory was corrupted founded a world with other voters than its peers did |
 | 3522 | A stand-in with an old configuration greeted none of the new voters, so `node lost` never took effect |
-| 271 and nine more | `--accept-loss` could not revive a world whose survivor had missed a move |
-| 4273 | After `--accept-loss`, three former voters elected a short log while a whole one was up |
+| 271, 319, 643, 827 and others | `--accept-loss` could not revive a world whose survivor had missed a move |
+| 4273, 6713, 6468, 6587 | After `--accept-loss`, a primary was elected without a word from a present voter, even one with a whole log |
 
 Our own mistakes were these. The operator declared a machine lost in the instant of switching it off, and told one
 node where the real command tells all. An overstep was recorded as a lasting fault, so its victims were not told.
@@ -58,6 +58,9 @@ such a seat now counts as the world's one harmed copy until it is filled. That n
 The first version also dealt a lasting fault to only 10% of seeds, against 17% before, because a voter with a full
 disk can no longer help a recovery. The fault now waits up to a second for a moment at which the fault model allows
 it, and strikes 26%.
+
+Eleven planted bugs of replication were tried on 250 seeds. Seven were caught within four seeds and
+`trust-two-harmed-copies` at the 55th; `answer-for-any-life`, `trust-old-listing` and `ignore-floor` were not.
 
 ## The excuses
 

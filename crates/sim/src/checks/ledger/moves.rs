@@ -95,7 +95,7 @@ impl Ledger {
 
     pub(super) fn may_drop(&self, node: NodeId, world: WorldId) -> Checked {
         // A copy that missed the decision may hold entries that were given up.
-        if self.group(world)?.write_offs.is_loss_accepted {
+        if self.group(world)?.write_offs.accepted_in.is_some() {
             return Ok(());
         }
         let name = self.life(node, world).node;

@@ -53,7 +53,7 @@ impl Ledger {
             machines,
             &WriteOffs {
                 disks,
-                is_loss_accepted: false,
+                accepted_in: None,
             },
         )
     }
@@ -72,7 +72,8 @@ impl Ledger {
         let is_forfeit =
             self.has_committed(world) && !self.lasting_voters(world).iter().any(is_whole);
         let group = self.groups.get_mut(&world).expect("it has been listed");
-        group.write_offs.is_loss_accepted = true;
+        let latest = *group.configuration();
+ group.write_offs.accepted_in.get_or_insert(latest);
         if is_forfeit {
             group.is_deleted = true;
             group.forfeit_after = group.primaries.keys().next_back().copied();

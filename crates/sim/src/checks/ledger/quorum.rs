@@ -11,8 +11,9 @@ use reprise_types::{DiskId, NodeId};
 pub(super) struct WriteOffs {
     /// Every disk that a machine had, if it has been declared lost.
     pub(super) disks: BTreeSet<(NodeId, DiskId)>,
-    /// Whether the world is to go on however many of its disks are gone.
-    pub(super) is_loss_accepted: bool,
+    /// The world's configuration when it was told to go on however many of its disks are gone. From then
+    /// on, a copy with an older one need not hear from a node that had left.
+    pub(super) accepted_in: Option<Configuration>,
 }
 
 impl WriteOffs {
@@ -39,11 +40,12 @@ fn carries(seats: &Seats, lives: &[Life], lost: &WriteOffs) -> bool {
             (it.disk, it.incarnation) == (seat.disk, seat.incarnation)
                 || seat == Life::unknown(seat.node)
         };
+        let has_left = lost.accepted_in.is_some_and(|it| !it.names(seat.node));
         seated += usize::from(lives.contains(&seat));
-        accounted_for += usize::from(present.peek().is_some() || lost.covers(seat));
+        accounted_for += usize::from(present.peek().is_some() || lost.covers(seat) || has_left);
         same_disk += usize::from(present.any(has_its_log));
     }
-    let is_whole = same_disk + 1 >= seats.len() || lost.is_loss_accepted;
+    let is_whole = same_disk + 1 >= seats.len() || lost.accepted_in.is_some();
     seated >= 2 || accounted_for == seats.len() && is_whole
 }
 
