@@ -46,6 +46,7 @@ case under most seeds.
 | 3522 | A stand-in with an old configuration greeted none of the new voters, so `node lost` never took effect |
 | 271, 319, 643, 827 and others | `--accept-loss` could not revive a world whose survivor had missed a move |
 | 4273, 6713, 6468, 6587 | After `--accept-loss`, a primary was elected without a word from a present voter, even one with a whole log |
+| 6293 | After a blackout, a primary with a hole in its log could not bring up a stand-in, so nothing was committed |
 
 Our own mistakes were these. The operator declared a machine lost in the instant of switching it off, and told one
 node where the real command tells all. An overstep was recorded as a lasting fault, so its victims were not told.

@@ -73,7 +73,7 @@ impl Ledger {
             self.has_committed(world) && !self.lasting_voters(world).iter().any(is_whole);
         let group = self.groups.get_mut(&world).expect("it has been listed");
         let latest = *group.configuration();
- group.write_offs.accepted_in.get_or_insert(latest);
+        group.write_offs.accepted_in.get_or_insert(latest);
         if is_forfeit {
             group.is_deleted = true;
             group.forfeit_after = group.primaries.keys().next_back().copied();
