@@ -146,6 +146,13 @@ impl Simulation {
         }
     }
 
+    /// A link that is up at one end shows that the other has met this process, unless either has a twin.
+    fn watch_link(&mut self, node: NodeId, peer: &str) {
+        let peer = self.settings.node_ids().find(|it| it.to_string() == peer);
+        let peer = peer.filter(|&it| !self.has_twin(self.name_of(node)) && !self.has_twin(it));
+        peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
+    }
+
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
         let (at, text) = (self.now(), format!("node {node}: {report}"));
         let is_poison = self.hear_of_poison(node, report)?;
@@ -191,12 +198,7 @@ impl Simulation {
             Report::Saved {
                 world, position, ..
             } => _ = self.checker.history_mut(world)?.proven.insert(position),
-            Report::Link { ref peer, up: true } => {
-                let peer = self.settings.node_ids().find(|it| it.to_string() == *peer);
-                let name = self.name_of(node);
-                let peer = peer.filter(|&it| !self.has_twin(name) && !self.has_twin(it));
-                peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
-            }
+            Report::Link { ref peer, up: true } => self.watch_link(node, peer),
             Report::Ordered { .. } => {
                 self.trace.note(at, &[node], text);
                 self.cue(Cue::Ordered, node);
