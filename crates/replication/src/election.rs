@@ -119,6 +119,7 @@ impl Group {
             let hello = Hello {
                 primary: self.primary(),
                 commit: commit.expect("what is committed is in the log"),
+                has_seat: self.configuration.names(self.life.node),
                 last: self.log().last(),
                 obstacle: self.obstacle(host),
                 declared_lost: host.declared_lost().to_vec(),

@@ -36,6 +36,8 @@ pub(crate) struct Hello {
     pub primary: Option<NodeId>,
     /// The last entry that it knows to be committed.
     pub commit: EntryId,
+    /// Whether its own configuration names its node.
+    pub has_seat: bool,
     /// Where its log ends.
     pub last: EntryId,
     /// What stands in the way of a primary, as far as it can see.

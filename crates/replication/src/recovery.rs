@@ -30,6 +30,8 @@ pub(crate) struct Recovery {
     hellos: BTreeMap<NodeId, (Life, Hello)>,
     /// An operator has said to go on even if entries are missing, and the world has not yet.
     accepts_loss: bool,
+    /// The latest era whose primary is known to have all that this copy has committed.
+    followed_era: u64,
 }
 
 impl Recovery {
@@ -40,6 +42,7 @@ impl Recovery {
             votes: BTreeMap::new(),
             hellos: BTreeMap::new(),
             accepts_loss: false,
+            followed_era: 0,
         }
     }
 }
@@ -50,6 +53,20 @@ impl Group {
         self.configuration.names(self.life.node)
             && self.log().reaches(self.floor())
             && self.reaches_quorum(host)
+            && (!self.accepts_loss() || self.is_primary() || self.has_best_log(host))
+    }
+
+    /// Once a loss is accepted, an old configuration may need few votes, or none. So a copy leaves it to any
+    /// voter that has a better log, and waits to hear whether one does.
+    fn has_best_log(&self, host: &impl Host) -> bool {
+        let is_no_better = |node| {
+            (self.hello_from(node)).is_some_and(|it| !it.has_seat || it.last <= self.log().last())
+        };
+        let mut others = host
+            .likely_voters()
+            .into_iter()
+            .filter(|&it| it != self.life.node && host.is_up(it));
+        others.all(is_no_better)
     }
 
     fn reaches_quorum(&self, host: &impl Host) -> bool {
@@ -257,13 +274,22 @@ impl Group {
         self.recovery.accepts_loss &= self.configuration.is_joint() || !is_of_this_era;
     }
 
-    /// Whether the world has a primary again, after a loss that this copy had no part in accepting.
-    pub(crate) fn is_left_behind_by(&self, message: &Message) -> bool {
-        message
-            .leads()
-            .is_some_and(|epoch| self.has_missed_loss(epoch))
+    /// Whether a loss has given the world a primary that may lack entries which this copy has committed. One
+    /// that it voted for does not.
+    pub(crate) fn is_left_behind_by(&mut self, message: &Message) -> bool {
+        let followed = self.recovery.followed_era.max(era(self.log().last().epoch));
+        let Some(epoch) = message.leads().filter(|&epoch| era(epoch) > followed) else {
+            return false;
+        };
+        let has_voted = (self.epoch(), self.raft.raft.vote) == (epoch, message.from.id());
+        let is_safe = has_voted || self.commit() == LogIndex(0);
+        if is_safe {
+            self.recovery.followed_era = era(epoch);
+        }
+        !is_safe
     }
 
+    /// A copy that has a world to serve is not drawn into another's acceptance of a loss.
     fn has_missed_loss(&self, epoch: Epoch) -> bool {
         era(epoch) > era(self.epoch()) && self.commit() > LogIndex(0) && !self.accepts_loss()
     }

@@ -108,3 +108,19 @@ fn a_survivor_from_before_a_move_does_not_wait_for_the_leaver() {
     cluster.run();
     assert!(cluster['c'].group.is_primary() && cluster.has_committed('a', "ore"));
 }
+
+#[test]
+fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
+    let mut cluster = Cluster::founded_by("abc");
+    "de".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abcde");
+    cluster.change("adc");
+    cluster.change("ade");
+    cluster.commit("ore");
+    "ad".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("ade");
+
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.run();
+    assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
+}

@@ -225,5 +225,4 @@ impl Simulation {
         self.trace.detail(at, || text);
         Ok(())
     }
-
 }
