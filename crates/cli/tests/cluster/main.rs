@@ -24,6 +24,7 @@ mod neighbours;
 mod poison;
 mod psql;
 mod read_copies;
+mod rejoining;
 mod revisions;
 mod rig;
 mod runaways;

@@ -5,7 +5,7 @@
 
 use reprise_types::input::{Action, Invocation};
 use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId};
-use reprise_world::directory::{self, CopyRow, NodeRow, Placement, WorldRow, calls};
+use reprise_world::directory::{self, CopyRow, Newcomer, NodeRow, Placement, WorldRow, calls};
 use serde_json::{Value as Json, json};
 
 use super::steps::Stepped;
@@ -19,6 +19,9 @@ impl Gateway {
         errand: &Errand,
         request: &FleetRequest,
     ) -> Stepped {
+        if matches!(request, FleetRequest::Join(newcomer) if self.may_readmit(errand, newcomer)) {
+            return Ok(Step::Respond(self.list_nodes()));
+        }
         if !self.knows_the_fleet(errand) {
             return Ok(self.sync(WorldId::DIRECTORY, ticket));
         }
@@ -39,6 +42,16 @@ impl Gateway {
                 self.list_copies(self.listed_world(&errand.name)?.id)
             }
         }))
+    }
+
+    /// A node that has lost its disk asks for its id again, and the directory may be waiting for that
+    /// very node. An id never changes, so any listing will do. A directory that serves is still asked,
+    /// since it would know if the node had just been retired.
+    fn may_readmit(&mut self, errand: &Errand, newcomer: &Newcomer) -> bool {
+        let listed = directory::find_node(self.listing.tables(), &newcomer.name);
+        listed.is_some_and(|row| (&row.url, &row.peer) == (&newcomer.url, &newcomer.peer))
+            && !matches!(errand.wait, Wait::Answer { .. })
+            && self.venues.get(WorldId::DIRECTORY).refusal().is_some()
     }
 
     /// A new cluster's steward lists the founders a moment after it is elected.
