@@ -8,6 +8,7 @@ use reprise_types::{Bytes, LogIndex, WorldId, probe};
 use super::block::PackId;
 use super::error::at;
 use super::limits::MAX_MANIFEST_BYTES;
+use super::manifest::Manifest;
 use super::{Proof, Result, Snapshot, SnapshotError};
 use crate::Folder;
 
@@ -52,6 +53,9 @@ pub fn list(folder: &dyn Folder) -> Result<BTreeMap<WorldId, Vec<LogIndex>>> {
 
 /// Removes all of a world's snapshot files but those of `kept`, which may include a snapshot that
 /// is still being received. No [`Writer`](super::Writer) may be at work on that world.
+///
+/// A pack stays for as long as any manifest on the disk names it. An entry may be snapshotted twice,
+/// so the manifest under a kept snapshot's name need not be the one that the caller has in mind.
 pub fn remove_unused(folder: &dyn Folder, world: WorldId, kept: &[Snapshot]) -> Result<()> {
     let names = folder.list().map_err(at(FOLDER))?.into_iter();
     let mut unused: BTreeSet<_> = names.filter(|it| it.starts_with(&prefix(world))).collect();
@@ -59,7 +63,9 @@ pub fn remove_unused(folder: &dyn Folder, world: WorldId, kept: &[Snapshot]) -> 
         // Under any of its names, since its proof may be being recorded.
         let stem = stem(world, snapshot.label().index);
         unused.retain(|name| !name.starts_with(&stem));
-        for &pack in snapshot.manifest.packs.keys() {
+        let mut packs = packs_named_at(folder, world, snapshot.label().index)?;
+        packs.extend(snapshot.manifest.packs.keys());
+        for pack in packs {
             unused.remove(&pack_name(world, pack));
         }
     }
@@ -75,6 +81,21 @@ pub fn remove_unused(folder: &dyn Folder, world: WorldId, kept: &[Snapshot]) -> 
         (names.iter()).try_for_each(|name| folder.remove(name).map_err(at(name)))?;
     }
     Ok(())
+}
+
+/// The packs of the manifests that the disk has for one entry. A damaged manifest needs none.
+fn packs_named_at(folder: &dyn Folder, world: WorldId, index: LogIndex) -> Result<Vec<PackId>> {
+    let mut packs = Vec::new();
+    for proof in [Proof::Proven, Proof::Unproven] {
+        let name = manifest_name(world, index, proof);
+        let decode = |bytes: Bytes| Manifest::decode(&name, &bytes);
+        match read_manifest(folder, &name).and_then(|it| it.map(decode).transpose()) {
+            Ok(manifest) => packs.extend(manifest.into_iter().flat_map(|it| it.packs.into_keys())),
+            Err(SnapshotError::Damaged { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(packs)
 }
 
 /// A process may have died before a manifest's name was durable.

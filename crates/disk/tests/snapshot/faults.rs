@@ -270,3 +270,28 @@ fn a_manifest_that_is_wrong_about_a_shards_keys_is_not_built_on() {
     let loaded = Load::run(folder(&rig.disk), receiver.snapshot().clone());
     assert!(matches!(loaded, Err(SnapshotError::Damaged { .. })));
 }
+
+/// The copy has had to replay its log, and has come to write the same entry again. It dies after it has
+/// tidied its folder, and before the new snapshot's proof has replaced the old manifest.
+#[test]
+fn a_manifest_keeps_its_packs_when_its_entry_is_snapshotted_again() {
+    let mut rig = Rig::with_items(300);
+    let first = rig.snapshot().record_proof(&rig.disk).unwrap();
+    let (frozen, _) = Load::run(folder(&rig.disk), first.clone()).unwrap();
+
+    let writer = Writer::new(
+        folder(&rig.disk),
+        first.label(),
+        frozen,
+        None,
+        1,
+        rig.options,
+    );
+    let second = rig.complete(writer).unwrap();
+    let (_, found) = load_newest(&rig.disk).unwrap().unwrap();
+    assert_eq!(found.manifest(), first.manifest());
+
+    let second = second.record_proof(&rig.disk).unwrap();
+    remove_unused(&rig.disk, WORLD, std::slice::from_ref(&second)).unwrap();
+    assert_eq!(disk_bytes(&rig.disk) as u64, second.disk_bytes());
+}
