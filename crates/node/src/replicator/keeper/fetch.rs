@@ -244,8 +244,8 @@ impl Fetch {
     /// not reach. One is spared at first, if another is within reach.
     fn peers_to_ask(&self, turn: &Turn<'_>) -> Vec<NodeId> {
         let primary = self.terms.primary;
-        let is_source = |&peer: &NodeId| turn.roster.is_voter(peer) || Some(peer) == primary;
-        let mut peers: Vec<_> = turn.other_members().filter(is_source).collect();
+        let mut peers: Vec<_> = turn.other_voters().collect();
+        peers.extend(primary.filter(|&it| it != turn.config().node && !peers.contains(&it)));
 
         let spared = (self.shunned.or(primary)).filter(|_| self.silences < ROUNDS_WITHOUT_PRIMARY);
         let can_stand_in = |&peer: &NodeId| Some(peer) != spared && turn.host.peers.is_up(peer);
