@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reprise_disk::snapshot::SnapshotOptions;
+use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::ration::Ration;
 use reprise_types::{ClusterId, NodeId, Revision};
 use reprise_world::directory::Machine;
@@ -37,7 +38,7 @@ pub struct Config {
     pub vouched: bool,
     /// Where its worlds are backed up, if anywhere.
     pub archiving: Option<Archiving>,
-    /// Intervals and sizes. None of them bears on safety.
+    /// Intervals and sizes. None but the receipts' lifetime bears on safety.
     pub tuning: Tuning,
 }
 
@@ -80,6 +81,9 @@ pub struct Tuning {
     pub uncommitted_bytes: usize,
     /// How long a gateway waits for an input's result before proposing it again.
     pub input_retry: Duration,
+    /// How long a world must have served since a receipt was made before it is dropped. Clients count
+    /// on the usual one, so only tests shorten it.
+    pub receipt_lifetime: Duration,
     /// How long an HTTP request, a query or a sign-in may wait for the world.
     pub request_timeout: Duration,
     /// How long after its commit a change may wait for others to share a write to a client.
@@ -118,6 +122,8 @@ pub struct Tuning {
     pub snapshot_log_bytes: u64,
     /// The sizes of a snapshot's parts.
     pub snapshots: SnapshotOptions,
+    /// How long a copy takes to read through its snapshot for damage, which it does over and over.
+    pub snapshot_scrub: Duration,
     /// How many jobs load one snapshot at once.
     pub load_jobs: usize,
     /// How often each node tells the steward of its worlds, and the steward makes a plan.
@@ -142,6 +148,7 @@ impl Default for Tuning {
             messages_in_flight: 2048,
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
+            receipt_lifetime: RECEIPT_LIFETIME,
             request_timeout: Duration::from_secs(5),
             write_delay: Duration::from_millis(19),
             inline_rows: 2000,
@@ -161,6 +168,7 @@ impl Default for Tuning {
             snapshot_replay: Duration::from_secs(10),
             snapshot_log_bytes: 16 << 20,
             snapshots: SnapshotOptions::default(),
+            snapshot_scrub: Duration::from_secs(3600),
             load_jobs: 8,
             survey_interval: Duration::from_secs(1),
             repair_grace: Duration::from_secs(30),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reprise_archive::{Archive, Coverage, Stretch};
-use reprise_disk::snapshot::{self, Snapshot};
+use reprise_disk::snapshot::{self, Proof, Snapshot};
 use reprise_disk::{Folder, WorldLog};
 use reprise_types::{LogIndex, Position, Timestamp, WorldId};
 
@@ -84,6 +84,10 @@ impl Recording for KeptLog {
         let listed = snapshot::list(&*self.folder)?.remove(&self.world);
         for index in listed.into_iter().flatten().filter(|index| *index >= base) {
             let snapshot = Snapshot::open(&*self.folder, self.world, index)?;
+            // One copy's word may be wrong, and the log always reaches back to a proven one.
+            if snapshot.proof() == Proof::Unproven {
+                continue;
+            }
             let header = snapshot.read_header(&*self.folder)?;
             origins.push(Origin {
                 index,

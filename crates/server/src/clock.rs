@@ -13,10 +13,25 @@ pub(crate) fn steady() -> Moment {
 }
 
 pub(crate) fn now() -> Now {
+    let calendar = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Now {
         steady: steady(),
-        wall: Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        wall: Timestamp(calendar.0 + skew_us()),
     }
+}
+
+/// For tests on real processes: the calendar is wrong by as many seconds as the file that
+/// `REPRISE_SKEW_FILE` names has bytes, ahead or, if `.behind` is added to its name, behind. A length
+/// is cheap to read and changes at once. A release build has none of this.
+fn skew_us() -> i64 {
+    static FILE: LazyLock<Option<String>> =
+        LazyLock::new(|| std::env::var("REPRISE_SKEW_FILE").ok());
+    if !cfg!(debug_assertions) {
+        return 0;
+    }
+    let length = |path: &str| std::fs::metadata(path).map_or(0, |it| it.len().cast_signed());
+    let seconds = |file: &String| length(file) - length(&format!("{file}.behind"));
+    FILE.as_ref().map_or(0, seconds) * 1_000_000
 }
 
 pub(crate) fn earliest<const N: usize>(deadlines: [Option<Moment>; N]) -> Option<Moment> {

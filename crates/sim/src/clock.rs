@@ -51,6 +51,11 @@ impl Clock {
         self.calendar_start = self.calendar_start + span;
     }
 
+    /// For a machine that has been frozen: its steady clock has run on too.
+    pub(crate) fn leap_steady(&mut self, span: Duration) {
+        self.steady_offset_us += span.as_micros() as i64;
+    }
+
     pub(crate) fn steady(&self, now: Moment) -> Moment {
         Moment(self.counted(now) + self.steady_offset_us)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use reprise_types::{NodeId, Position, WorldId};
 
 use crate::checks::{Checked, Promise, Realm, require};
-use crate::faults::Stray;
+use crate::faults::{Rot, Stray};
 use crate::simulation::Simulation;
 
 /// How long all of that may take.
@@ -18,17 +18,22 @@ const RECOVERY_BOUND: Duration = Duration::from_secs(20);
 const UPKEEP_BOUND: Duration = Duration::from_secs(60);
 /// How late a timer may be, by the slowest calendar.
 const TIMER_SLACK: Duration = Duration::from_secs(2);
+/// A timer that is due within this much of its world's time must fire, whatever the calendars say.
+const IMMINENT: Duration = Duration::from_secs(2);
 
 impl Simulation {
     /// Says whether nothing more is owed.
     pub(crate) fn has_recovered(&mut self) -> Checked<bool> {
         self.review_time()?;
+        if let Rot::Unmended(node, world, since) = self.rot {
+            return self.is_rot_mended(node, world, since);
+        }
         let unhealed = self.unhealed().map(|it| (Promise::SameHash, it));
         let debt = unhealed.or(self.debt().map(|it| (Promise::Progress, it)));
         self.has_served |= debt.is_none();
         let upkeep = || self.owed_to_operator().map(|it| (Promise::Upkeep, it));
         let Some((promise, debt)) = debt.or_else(upkeep) else {
-            return Ok(true);
+            return Ok(!self.rot_a_snapshot());
         };
         let bound = match self.has_served && self.settings.is_fleet() {
             true => UPKEEP_BOUND,
@@ -85,6 +90,7 @@ impl Simulation {
             (self.owed_by_copies(&finish_line))
                 .or_else(|| self.owed_to_views(&finish_line))
                 .or_else(|| self.owed_to_timers())
+                .or_else(|| self.owed_to_imminent_timers())
                 .or_else(|| self.owed_to_archive(&finish_line))
         })
     }
@@ -156,6 +162,25 @@ impl Simulation {
         })
     }
 
+    /// A world whose time is ahead of the calendars has no late timer, and must still fire them.
+    fn owed_to_imminent_timers(&mut self) -> Option<String> {
+        let histories = &self.checker.histories;
+        let imminent = histories.iter().map(|it| {
+            it.next_timer()
+                .filter(|due| due.since(it.time()) <= IMMINENT)
+        });
+        let imminent = self
+            .imminent_timers
+            .get_or_insert(imminent.collect())
+            .clone();
+        let mut realms = histories.iter().zip(imminent).enumerate();
+        realms.find_map(|(realm, (history, due))| {
+            let is_owed = history.next_timer()? <= due? && history.time() < due?;
+            (is_owed && self.owes_service(realm))
+                .then(|| format!("the time of {} stands still", history.name))
+        })
+    }
+
     fn owed_to_timers(&self) -> Option<String> {
         let mut worlds = self
             .checker
@@ -169,7 +194,7 @@ impl Simulation {
             };
             let slowest = self.voters(world).into_iter().map(calendar).min()?;
             let history = &self.checker.histories[realm];
-            let lateness = slowest.since(history.next_due()?);
+            let lateness = slowest.since(history.next_timer()?);
             (lateness > TIMER_SLACK)
                 .then(|| format!("a tick of {} is {lateness:?} late", history.name))
         })

@@ -194,6 +194,11 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         uncommitted_bytes: message_bytes.max(dice.magnitude(1..=32 << 20) as usize),
         messages_in_flight: dice.magnitude(4..=256) as usize,
         input_retry: dice.millis(100..=1000),
+        // So that receipts and sessions expire in a run that lasts only seconds.
+        receipt_lifetime: match dice.one_in(3) {
+            true => dice.millis(2000..=8000),
+            false => usual.receipt_lifetime,
+        },
         request_timeout: dice.millis(1000..=5000),
         write_delay: dice.millis(1..=100),
         inline_rows: dice.magnitude(1..=200) as usize,
@@ -214,6 +219,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
             step_bytes: dice.magnitude(500..=100_000) as usize,
             shard_bytes: dice.magnitude(500..=100_000) as usize,
         },
+        snapshot_scrub: dice.millis(1000..=10_000),
         load_jobs: dice.within(1..=4),
         ration: draw_ration(dice),
         reader_rows_per_s: dice.magnitude(100..=1 << 20),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use reprise_node::ConnectionId;
 use reprise_sandbox::Runtime;
-use reprise_types::{Moment, NodeId, Position};
+use reprise_types::{Moment, NodeId, Position, Timestamp};
 
 use crate::agenda::Agenda;
 use crate::backups::Backups;
@@ -17,7 +17,7 @@ use crate::clock::Clock;
 use crate::cluster::{Internal, Life, Machine, Packet};
 use crate::dice::Dice;
 use crate::disk::{Disk, Image};
-use crate::faults::{FaultEvent, Poison, Storm, Stray};
+use crate::faults::{FaultEvent, Poison, Rot, Storm, Stray};
 use crate::fleet::Fleet;
 use crate::network::Network;
 use crate::scale::Meter;
@@ -37,6 +37,7 @@ pub(crate) struct Simulation {
     pub(crate) settings: Settings,
     pub(crate) storm: Storm,
     pub(crate) stray: Option<Stray>,
+    pub(crate) rot: Rot,
     pub(crate) fleet: Fleet,
     pub(crate) backups: Option<Backups>,
     pub(crate) poison: Option<Poison>,
@@ -54,6 +55,8 @@ pub(crate) struct Simulation {
     pub(crate) meter: Option<Meter>,
     /// Once every client has been served: where each realm was then, which all must reach.
     pub(crate) finish_line: Option<Vec<Position>>,
+    /// And each realm's next timer then, if that was to fire soon.
+    pub(crate) imminent_timers: Option<Vec<Option<Timestamp>>>,
     /// Whether they have, so that only the fleet's upkeep is left.
     pub(crate) has_served: bool,
 }
@@ -127,10 +130,12 @@ impl Simulation {
             administrator: Administrator::default(),
             meter: None,
             stray: None,
+            rot: Rot::default(),
             backups,
             fleet: Fleet::default(),
             poison: None,
             finish_line: None,
+            imminent_timers: None,
             has_served: false,
             dice,
             settings,

@@ -43,6 +43,10 @@ fn the_fixed_seeds_keep_every_promise() {
         "node: a seat has changed hands",
         "node: a suspect fetched entries that it lacked",
         "sim: a fault never heals",
+        "sim: an idle snapshot rots",
+        "sim: an outage lasts for minutes",
+        "sim: receipts have lived out their lifetime",
+        "sim: two calendars are wrong",
         "sim: a fault strikes in the middle of a move",
         "sim: a power cut loses part of a write",
     ] {

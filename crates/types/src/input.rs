@@ -137,7 +137,8 @@ pub enum Input {
         /// The run of its process.
         boot: BootId,
     },
-    /// Runs what is due by the batch's time: timers, and the expiry of sessions and receipts.
+    /// A [`TickExpiring`](Self::TickExpiring) with the batch's time. Nodes no longer log it, but older
+    /// archives hold it.
     Tick,
     /// Sets what the world throttles by. Until the first of these it throttles nothing.
     Ration(Box<Ration>),
@@ -158,6 +159,10 @@ pub enum Input {
     /// What each node that holds the world can run. Later inputs run under the newest revision that
     /// they all can, unless the world is beyond that already.
     Revise(Vec<Pledge>),
+    /// Fires the timers that are due by the batch's time, and sees out the players whose grace is over
+    /// by then. It also drops the receipts, and the abandoned sessions, whose expiry is no later than
+    /// the time given, which the primary chooses by how long the world has served since they were made.
+    TickExpiring(Timestamp),
 }
 
 /// A reducer and its packed arguments.

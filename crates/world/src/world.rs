@@ -129,9 +129,22 @@ impl World {
 
     /// The earliest time at which a `Tick` would do something.
     pub fn next_due(&self) -> Option<Timestamp> {
-        let session = self.sessions.next_deadline().map(|(deadline, _)| deadline);
-        let all = [self.game.next_timer(), session, self.keys.next_expiry()];
-        all.into_iter().flatten().min()
+        self.next_timer()
+            .into_iter()
+            .chain(self.next_expiry())
+            .min()
+    }
+
+    /// The earliest time at which a timer fires, or a player whose connection broke is seen out.
+    pub fn next_timer(&self) -> Option<Timestamp> {
+        let departure = self.sessions.next_departure().map(|(at, _)| at);
+        self.game.next_timer().into_iter().chain(departure).min()
+    }
+
+    /// The earliest expiry of a keyed receipt or an abandoned session.
+    pub fn next_expiry(&self) -> Option<Timestamp> {
+        let session = self.sessions.next_expiry().map(|(at, _)| at);
+        self.keys.next_expiry().into_iter().chain(session).min()
     }
 
     /// What the world throttles by, if it has been told.

@@ -131,6 +131,13 @@ struct Node {
     /// as much is kept for a copy that falls behind [default: 16777216]
     #[arg(long, value_name = "BYTES", env = "REPRISE_SNAPSHOT_LOG_BYTES")]
     snapshot_log_bytes: Option<u64>,
+    /// Read each world's snapshot back once in this long, and replace it if it is damaged
+    /// [default: 3600000]
+    #[arg(long, value_name = "MS", env = "REPRISE_SNAPSHOT_SCRUB_MS")]
+    snapshot_scrub_ms: Option<u64>,
+    /// For tests, which cannot wait ten minutes for a receipt to expire
+    #[arg(long, hide = true)]
+    receipt_lifetime_ms: Option<u64>,
     /// The most that a world's rows may come to, unless `reprise quota` says otherwise. Give every
     /// node the same [default: 32768]
     #[arg(long, value_name = "MB", env = "REPRISE_WORLD_QUOTA_MB")]
@@ -266,6 +273,10 @@ impl Node {
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),
             snapshot_log_bytes: self.snapshot_log_bytes.unwrap_or(usual.snapshot_log_bytes),
+            snapshot_scrub: (self.snapshot_scrub_ms)
+                .map_or(usual.snapshot_scrub, Duration::from_millis),
+            receipt_lifetime: (self.receipt_lifetime_ms)
+                .map_or(usual.receipt_lifetime, Duration::from_millis),
             repair_grace: (self.repair_grace_ms).map_or(usual.repair_grace, Duration::from_millis),
             survey_interval: (self.survey_interval_ms)
                 .map_or(usual.survey_interval, Duration::from_millis),

@@ -7,6 +7,8 @@ mod backups;
 mod bad_input;
 mod browser;
 mod calls;
+#[cfg(debug_assertions)]
+mod clocks;
 mod commands;
 mod configuration;
 mod conformance;
@@ -28,6 +30,7 @@ mod rejoining;
 mod revisions;
 mod rig;
 mod runaways;
+mod scrubbing;
 mod security;
 mod snapshots;
 mod throttling;

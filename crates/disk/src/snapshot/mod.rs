@@ -13,6 +13,7 @@
 //! - [`Check`] reads one back and recomputes its hashes; [`Load`] also keeps the rows.
 //! - [`Snapshot::read_piece`] and [`Receiver`] carry one to a peer.
 //! - [`Snapshot::record_proof`] notes that a majority of the copies has borne one out.
+//! - [`Snapshot::scrub`] looks for damage in one that is lying idle.
 //! - [`list`], [`Snapshot::open`] and [`remove_unused`] look after the folder.
 
 mod block;
@@ -26,6 +27,7 @@ mod manifest;
 mod packer;
 mod policy;
 mod repair;
+mod scrub;
 mod transfer;
 mod writer;
 
@@ -67,7 +69,7 @@ pub struct Label {
 pub enum Proof {
     /// It is one copy's word.
     Unproven,
-    /// A copy that went on from it came to the same hashes as a majority.
+    /// A majority of the copies had its hashes at its own position.
     Proven,
 }
 

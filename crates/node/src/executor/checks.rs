@@ -11,7 +11,7 @@ use reprise_types::probe::{planted, reached};
 use reprise_types::roster::Roster;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
-use reprise_world::{Footprint, World};
+use reprise_world::{Footprint, Hashes, World};
 
 use crate::limits::{MAX_OPEN_ROUNDS, MAX_TRAIL};
 
@@ -82,6 +82,19 @@ impl Checks {
         self.jury.roster
     }
 
+    /// Whether a majority has attested these very hashes at this very position.
+    pub(super) fn bears_out(&self, position: Position, hashes: Hashes) -> bool {
+        let rounds = self.rounds.iter().filter(|it| it.position == position);
+        let mut verdicts = rounds.filter_map(|round| round.majority(&self.jury));
+        verdicts.any(|it| (it.state, it.receipts) == (hashes.state, hashes.receipts))
+            || planted("prove-by-later-round") && Some(position) <= self.agreed
+    }
+
+    /// Where the latest round was.
+    pub(super) fn checked(&self) -> Option<Position> {
+        self.rounds.back().map(|round| round.position)
+    }
+
     pub(super) fn follow(&mut self, footprints: &mut Vec<Footprint>) {
         let room = MAX_TRAIL.saturating_sub(self.trail.len());
         self.trail.extend(footprints.drain(..).take(room));
@@ -124,8 +137,8 @@ impl Checks {
             return Ok(());
         };
         round.testimony.insert(attestation.node, attestation);
-        // A wrong step may be overwritten, so a snapshot that a later round bore out can be wrong on
-        // the way there. Its borrower and its lender must not outvote a copy that was right all along.
+        // A wrong step may be overwritten, so an unproven snapshot can be wrong on the way to a round that
+        // agrees. Its borrower and its lender must not outvote a copy that was right all along.
         if Some(round.position) < self.agreed {
             return Ok(());
         }
@@ -208,7 +221,7 @@ impl Checks {
             .filter(|&it| it != node && roster.is_voter(node));
         let held = others.map(|node| self.attested.get(&node).copied().unwrap_or_default());
         CheckProgress {
-            checked: latest.map(|round| round.position),
+            checked: self.checked(),
             agreed: self.agreed,
             owed: latest.filter(is_owed).map(|round| round.own.clone()),
             is_disputed: unsettled.any(|round| round.has_dissent(&self.jury)),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reprise_disk::Entry;
-use reprise_disk::snapshot::Label;
+use reprise_disk::snapshot::{Label, Proof};
 use reprise_query::{FeedId, LiveQuery, Query};
 use reprise_store::Tables;
 use reprise_types::roster::Roster;
@@ -71,8 +71,9 @@ pub enum ToExecutor {
     },
     /// This player watched a feed that was too costly to follow.
     Blame(Identity),
-    /// Freezes the world for a snapshot.
-    Freeze(Promise<(Label, Frozen)>),
+    /// Freezes the world for a snapshot: at once, or, if it is to be proven, at a position where a
+    /// majority has the same hashes. It takes the place of any earlier request.
+    Freeze(Proof, Promise<(Label, Frozen)>),
     /// Freezes its tables for an audit.
     Lend(Promise<Tables>),
     /// Asks for the position and the hashes.

@@ -3,6 +3,7 @@
 //!
 //! It is only ever given what is committed, so nothing that it produces needs holding back.
 
+mod candidates;
 mod checks;
 mod event;
 mod offenders;

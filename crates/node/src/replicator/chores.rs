@@ -1,8 +1,6 @@
 //! What a copy has logged on the world's own behalf: its revision, ration, timers, the loss of a node,
 //! upgrades and hash checks.
 
-use std::time::Duration;
-
 use reprise_types::input::{Check, Input};
 use reprise_types::probe::reached;
 use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
@@ -12,11 +10,9 @@ use super::delivery::Delivery;
 use super::group::Group;
 use super::intake::{Intake, stamp};
 use super::revisions::Reviser;
+use super::time::{LogState, Ticker};
 use super::turn::Turn;
 use super::upgrades::Upgrade;
-
-/// The calendar can jump, so a distant timer is looked at again this often.
-const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Chores {
@@ -28,6 +24,7 @@ pub(super) struct Chores {
     attested: (LogIndex, Moment),
     upgrade: Option<Upgrade>,
     reviser: Reviser,
+    ticker: Ticker,
 }
 
 impl Chores {
@@ -42,6 +39,12 @@ impl Chores {
             return;
         }
         let progress = delivery.progress();
+        let log = LogState {
+            is_primary: group.is_primary(),
+            last: group.last_index(),
+            commit: group.commit(),
+        };
+        self.ticker.follow(progress, log, turn);
         let round = self
             .is_round_due(group, progress, turn)
             .then_some(Check::Round);
@@ -107,10 +110,7 @@ impl Chores {
                 inputs.push(Input::NodeLost { node, boot });
             }
         }
-        if let Some(due) = progress.next_due {
-            let wait = due.since(turn.agreed_time()).min(LONGEST_SLEEP);
-            inputs.extend(turn.has_come(turn.now() + wait).then_some(Input::Tick));
-        }
+        inputs.extend(self.ticker.due(progress, turn));
 
         if !inputs.is_empty() && group.propose(stamp(inputs, Vec::new(), turn)) {
             self.logged.1 = group.last_index();

@@ -69,7 +69,9 @@ pub struct Progress {
     pub(crate) index: LogIndex,
     pub(crate) position: Position,
     pub(crate) revision: Revision,
-    pub(crate) next_due: Option<Timestamp>,
+    pub(crate) time: Timestamp,
+    pub(crate) next_timer: Option<Timestamp>,
+    pub(crate) next_expiry: Option<Timestamp>,
     pub(crate) ration: Option<Ration>,
     /// The processes that have sessions attached.
     pub(crate) processes: Vec<(NodeId, BootId)>,

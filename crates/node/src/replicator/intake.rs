@@ -107,7 +107,7 @@ fn entry_gap(turn: &Turn<'_>) -> Duration {
 
 pub(super) fn stamp(inputs: Vec<Input>, checks: Vec<Check>, turn: &mut Turn<'_>) -> Vec<u8> {
     let batch = Batch {
-        time: turn.agreed_time(),
+        time: turn.world_time(),
         seed: turn.host.random.random(),
         inputs,
         checks,

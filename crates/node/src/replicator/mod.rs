@@ -30,6 +30,7 @@ mod service;
 mod stage;
 mod steward;
 mod suspect;
+mod time;
 mod turn;
 mod upgrades;
 mod writes;
@@ -188,6 +189,7 @@ impl Replicator {
                 directory_calls: Vec::new(),
                 next_trim_at: now.steady,
                 jobs: BTreeMap::new(),
+                world_clocks: BTreeMap::new(),
                 backlog: Arc::default(),
             },
             recovered: Some(recovered),

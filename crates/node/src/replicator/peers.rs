@@ -274,16 +274,10 @@ impl Peers {
         up.map(|link| link.health.flush_time).min()
     }
 
-    /// The middle of the voters' clocks, or the earlier of two, so that one wrong clock cannot throw
-    /// a world's time ahead.
-    pub(super) fn agreed_time(&self, roster: Roster, now: Now) -> Timestamp {
-        let readings = (roster.voters()).filter_map(|voter| self.links.get(&voter)?.clock);
-        let mut clocks: Vec<_> = readings
-            .map(|(clock, at)| clock + now.steady.since(at))
-            .collect();
-        clocks.push(now.wall);
-        clocks.sort_unstable();
-        clocks[(clocks.len() - 1) / 2]
+    /// What a peer's calendar reads now, if it is within reach.
+    pub(super) fn calendar(&self, peer: NodeId, now: Moment) -> Option<Timestamp> {
+        let (reading, at) = self.links.get(&peer)?.clock?;
+        self.is_up(peer).then(|| reading + now.since(at))
     }
 }
 

@@ -15,6 +15,7 @@ use reprise_world::directory;
 use super::archivist::Backlog;
 use super::message::{Body, Message};
 use super::peers::Peers;
+use super::time::{Calendars, WorldClock};
 use super::writes::Writes;
 use crate::executor::ToExecutor;
 use crate::listing::Listing;
@@ -37,6 +38,7 @@ pub(super) struct Host {
     pub next_trim_at: Moment,
     /// Held by each of a world's jobs while it works, so that they can be counted.
     pub jobs: BTreeMap<WorldId, Arc<()>>,
+    pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
 }
 
@@ -84,8 +86,20 @@ impl Turn<'_> {
         self.clocks.steady
     }
 
-    pub(super) fn agreed_time(&self) -> Timestamp {
-        self.host.peers.agreed_time(self.roster, self.clocks)
+    /// This node's calendar, and those of the other voters that are within reach.
+    pub(super) fn calendars(&self) -> Calendars {
+        let read = |peer| self.host.peers.calendar(peer, self.now());
+        Calendars::of(self.clocks.wall, self.other_voters().filter_map(read))
+    }
+
+    pub(super) fn world_clock(&mut self) -> &mut WorldClock {
+        self.host.world_clocks.entry(self.world).or_default()
+    }
+
+    /// The time that an entry would be given now.
+    pub(super) fn world_time(&mut self) -> Timestamp {
+        let (calendars, now) = (self.calendars(), self.now());
+        self.world_clock().read(calendars, now)
     }
 
     /// Whether this copy does.

@@ -138,7 +138,7 @@ impl Simulation {
             return Ok(());
         };
         let world = self.past(archive).load(&newest)?;
-        let is_right = self.checker.histories[realm].is_reached_from(world, newest.index);
+        let is_right = self.checker.histories[realm].is_right(world, newest.index);
         ensure!(is_right, "{newest:?} is of a wrong state");
         Ok(())
     }

@@ -123,18 +123,18 @@ impl Simulation {
         Ok(())
     }
 
-    /// A quota may be too small. And once calendars have leapt, a step's receipt is gone, so a repeat
+    /// A quota may be too small. And once a step's receipt has expired, a repeat
     /// of it can begin the restore afresh or find the world open.
     fn step_refused(&mut self, error: &Error) -> Checked {
         reached("sim: a step of a restore is refused");
-        let has_leapt = self
+        let has_expired = self
             .checker
             .histories
             .iter()
-            .any(|it| it.name == NAME && it.has_outlived_receipts());
+            .any(|it| it.name == NAME && it.receipt_ages.has_expired_any());
         require!(
             Promise::Backup,
-            error.message.contains("quota") || has_leapt,
+            error.message.contains("quota") || has_expired,
             "a step of a restore fails: {error}"
         );
         (self.backups().restorer.iter_mut()).for_each(|it| it.steps.clear());

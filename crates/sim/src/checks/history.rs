@@ -10,8 +10,7 @@ use std::sync::Arc;
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
-use reprise_types::input::{Action, Batch, Input, Origin};
-use reprise_types::limits::RECEIPT_LIFETIME;
+use reprise_types::input::{Action, Attestation, Batch, Check, Input, Origin};
 use reprise_types::{
     Answer, ErrorCode, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId,
     Timestamp, wire,
@@ -19,6 +18,7 @@ use reprise_types::{
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
+use super::receipts::ReceiptAges;
 use super::tables::Comparison;
 use super::{Checked, Promise, require};
 use crate::model::{Fate, Hints, Model, Run, Source, State, Told};
@@ -37,7 +37,6 @@ pub(crate) struct History {
     waiting: Option<Vec<Entry>>,
     /// Snapshots from among those entries, to be judged once it is known what is right.
     unjudged: Vec<(World, LogIndex)>,
-    condemned: Option<Position>,
     /// The world after each input.
     checkpoints: BTreeMap<Position, Checkpoint>,
     runs: BTreeMap<Position, Run>,
@@ -51,8 +50,9 @@ pub(crate) struct History {
     pub(crate) rises: Vec<(Revision, Vec<NodeId>)>,
     /// The highest position that has reached any client.
     pub(crate) seen: Position,
-    /// Where a majority has borne out some copy's snapshot.
-    pub(crate) proven: BTreeSet<Position>,
+    /// The nodes that have logged the right hashes for each position.
+    attesters: BTreeMap<Position, BTreeSet<NodeId>>,
+    pub(crate) receipt_ages: ReceiptAges,
 }
 
 struct Checkpoint {
@@ -82,7 +82,6 @@ impl History {
             entries: Vec::new(),
             waiting: None,
             unjudged: Vec::new(),
-            condemned: None,
             checkpoints: [(Position(0), Checkpoint { state, hashes })].into(),
             runs: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -91,7 +90,8 @@ impl History {
             unread: Vec::new(),
             rises: Vec::new(),
             seen: Position(0),
-            proven: BTreeSet::new(),
+            attesters: BTreeMap::new(),
+            receipt_ages: ReceiptAges::default(),
         }
     }
 
@@ -125,8 +125,8 @@ impl History {
         self.replay.time()
     }
 
-    pub(crate) fn next_due(&self) -> Option<Timestamp> {
-        self.replay.next_due()
+    pub(crate) fn next_timer(&self) -> Option<Timestamp> {
+        self.replay.next_timer()
     }
 
     pub(crate) fn tables(&self) -> &Tables {
@@ -143,14 +143,17 @@ impl History {
         Some(self.checkpoints.get(&position)?.hashes)
     }
 
-    /// Whether the receipt of its first request may have expired.
-    pub(crate) fn has_outlived_receipts(&self) -> bool {
-        let mut batches = self
-            .entries
-            .iter()
-            .map(|(it, _)| wire::decode::<Batch>(&it.data));
-        let first = batches.find_map(|batch| batch.ok().filter(|it| !it.inputs.is_empty()));
-        first.is_some_and(|first| self.time().since(first.time) >= RECEIPT_LIFETIME)
+    /// Whether the log has two nodes' word for the right hashes after this very entry.
+    pub(crate) fn is_attested(&self, index: LogIndex) -> bool {
+        let attesters = self.attesters.get(&self.position_after(index));
+        attesters.is_some_and(|nodes| nodes.len() >= 2)
+    }
+
+    fn note_attestation(&mut self, it: &Attestation) {
+        let (position, state, receipts) = (self.position_after(it.round), it.state, it.receipts);
+        if self.hashes_at(position) == Some(Hashes { state, receipts }) {
+            self.attesters.entry(position).or_default().insert(it.node);
+        }
     }
 
     pub(crate) fn is_published_at(&self, position: Position) -> bool {
@@ -221,25 +224,14 @@ impl History {
         Ok(())
     }
 
-    /// Whether a world that stands after the entry `index` is right, or comes right as the rest of
-    /// the log is replayed on it.
-    pub(crate) fn is_reached_from(&mut self, mut world: World, index: LogIndex) -> bool {
+    /// Whether a world is just what the log leads to after the entry `index`.
+    pub(crate) fn is_right(&mut self, world: World, index: LogIndex) -> bool {
         if self.waiting.is_some() && index.0 as usize > self.entries.len() {
             self.unjudged.push((world, index));
             return true;
         }
-        self.condemned.inspect(|&position| world.condemn(position));
-        let rest = self.entries.iter().skip(index.0 as usize);
-        let mut batches = rest.filter_map(|(entry, _)| wire::decode::<Batch>(&entry.data).ok());
-        while self.checkpoints.get(&world.position()).map(|it| it.hashes) != Some(world.hashes()) {
-            let applied = batches
-                .next()
-                .map(|it| world.apply(&it, &mut Output::default()));
-            if !matches!(applied, Some(Ok(()))) {
-                return false;
-            }
-        }
-        true
+        let position = self.position_after(index);
+        world.position() == position && self.hashes_at(position) == Some(world.hashes())
     }
 
     /// Puts off replaying from `index` on, if that entry is the next. Returns whether it is.
@@ -250,13 +242,12 @@ impl History {
 
     /// Replays what has been put off, without running whatever is condemned.
     pub(crate) fn go_on(&mut self, condemned: Option<Position>) -> Checked {
-        self.condemned = condemned;
         condemned.inspect(|&position| self.replay.condemn(position));
         (self.model.iter_mut()).for_each(|model| model.condemned = condemned);
         (self.waiting.take().iter().flatten()).try_for_each(|entry| self.extend(entry))?;
 
         for (world, index) in std::mem::take(&mut self.unjudged) {
-            let (is_right, name) = (self.is_reached_from(world, index), &self.name);
+            let (is_right, name) = (self.is_right(world, index), &self.name);
             require!(
                 SameHash,
                 is_right,
@@ -275,12 +266,20 @@ impl History {
         if !entry.data.is_empty() {
             let batch = wire::decode::<Batch>(&entry.data);
             let Batch {
-                time, seed, inputs, ..
+                time,
+                seed,
+                inputs,
+                checks,
             } = batch
                 .map_err(|problem| Survival.broken(format!("an entry is garbled: {problem}")))?;
             for input in inputs {
                 let inputs = vec![input];
                 self.replay_one(&Batch::new(time, seed, inputs))?;
+            }
+            for check in &checks {
+                if let Check::Attest(attestation) = check {
+                    self.note_attestation(attestation);
+                }
             }
         }
         self.entries.push((entry.clone(), self.position()));
@@ -361,7 +360,7 @@ impl History {
             let detail = format!("at position {position} of {name}, {}", problem.detail);
             problem.promise.broken(detail)
         })?;
-        if !matches!(input, Input::Tick) && !output.published {
+        if !matches!(input, Input::Tick | Input::TickExpiring(_)) && !output.published {
             self.failure_leaves_no_trace(&step.runs)?;
         }
         if let (Input::Keyed(keyed), [(_, told)]) = (input, &step.told[..])

@@ -6,12 +6,14 @@
 //! | `history.rs` | The committed log, and each copy's hashes | 2, 3, 4, 7, 8 |
 //! | `tables.rs` | The rows and indexes after each input | 3, 7 |
 //! | `answers.rs` | What calls and queries return, and in what order | 3, 5, 8 |
+//! | `receipts.rs` | How old a receipt truly is when it is dropped | 8 |
 //! | `views.rs` | Each client's cache and events | 5, 9 |
 
 mod answers;
 mod history;
 mod ledger;
 mod promise;
+mod receipts;
 mod seats;
 mod tables;
 mod views;

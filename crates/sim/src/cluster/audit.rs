@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use reprise_disk::snapshot::{self, Load, Snapshot};
+use reprise_disk::snapshot::{self, Load, Proof, Snapshot};
 use reprise_types::{LogIndex, NodeId, Position, WorldId};
 use reprise_world::World;
 
-use crate::checks::{Checked, Promise, Realm, require};
+use crate::checks::{Checked, History, Promise, Realm, require};
 use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::simulation::Simulation;
@@ -59,7 +59,8 @@ impl Simulation {
         let is_harmed = self.checker.ledger.harmed() == Some(node);
         for (&world, log) in &recovered.worlds {
             let (base, _) = log.base;
-            if base > LogIndex(0) && !is_harmed {
+            self.audit_proofs(node, &disk, world)?;
+            if base > LogIndex(0) && !is_harmed && !self.rot.is_unmended(node, world) {
                 self.audit_snapshots(node, &disk, world, base)?;
             }
         }
@@ -72,10 +73,38 @@ impl Simulation {
         let history = self.checker.history(world)?;
         require!(
             Promise::SameHash,
-            index == LogIndex(0) || history.proven.contains(&history.position_after(index)),
+            index == LogIndex(0) || self.may_be_proven(history, index),
             "node {node} takes a snapshot of {} at entry {index} that no majority has borne out",
             history.name
         );
+        Ok(())
+    }
+
+    /// While a poison input's fate is open, no one knows what is right after it.
+    fn may_be_proven(&self, history: &History, index: LogIndex) -> bool {
+        let is_vouched_for = self.machines.iter().any(|it| it.has_been_vouched_for);
+        history.is_attested(index) || history.is_waiting() || is_vouched_for
+    }
+
+    /// Whatever a disk calls proven has the right hashes, and a majority's word for them.
+    fn audit_proofs(&self, node: NodeId, disk: &Disk, world: WorldId) -> Checked {
+        let history = self.checker.history(world)?;
+        for snapshot in proven_snapshots(disk, world).filter(|_| !history.is_waiting()) {
+            let (index, position) = (snapshot.label().index, snapshot.position());
+            let is_right = position == history.position_after(index)
+                && history.hashes_at(position) == Some(snapshot.hashes());
+            require!(
+                Promise::SameHash,
+                is_right && self.may_be_proven(history, index),
+                "node {node} has a proven snapshot of {} at entry {index} that is {}",
+                history.name,
+                if is_right {
+                    "only its own word"
+                } else {
+                    "of a wrong state"
+                }
+            );
+        }
         Ok(())
     }
 
@@ -113,7 +142,7 @@ impl Simulation {
         for index in listed.into_iter().flatten().filter(|index| *index >= base) {
             let loaded = self.load(disk, world, index);
             let history = self.checker.history_mut(world)?;
-            match loaded.map(|copy| history.is_reached_from(copy, index)) {
+            match loaded.map(|copy| history.is_right(copy, index)) {
                 Ok(true) => return Ok(()),
                 Ok(false) => {
                     promise = Promise::SameHash;
@@ -129,9 +158,22 @@ impl Simulation {
         )))
     }
 
-    fn load(&self, disk: &Disk, world: WorldId, index: LogIndex) -> anyhow::Result<World> {
+    pub(crate) fn load(
+        &self,
+        disk: &Disk,
+        world: WorldId,
+        index: LogIndex,
+    ) -> anyhow::Result<World> {
         let snapshot = Snapshot::open(disk, world, index)?;
         let (frozen, _) = Load::run(Arc::new(disk.clone()), snapshot)?;
         Ok(World::restore(self.runtime.clone(), frozen)?)
     }
+}
+
+/// Those whose manifests can be read, the oldest first.
+pub(crate) fn proven_snapshots(disk: &Disk, world: WorldId) -> impl Iterator<Item = Snapshot> {
+    let indexes = snapshot::list(disk).unwrap_or_default().remove(&world);
+    let opened =
+        (indexes.into_iter().flatten()).filter_map(move |it| Snapshot::open(disk, world, it).ok());
+    opened.filter(|it| it.proof() == Proof::Proven)
 }

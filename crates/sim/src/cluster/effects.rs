@@ -120,6 +120,8 @@ impl Simulation {
 
         let before = self.checker.history(world)?.position();
         self.checker.committed(node, world, *first, entries)?;
+        let ages = &mut self.checker.history_mut(world)?.receipt_ages;
+        ages.watch(*first, entries, self.settings.tuning.receipt_lifetime, now)?;
         self.watch_rises(world)?;
         let position = self.checker.history(world)?.position();
         if position > before {
@@ -181,13 +183,12 @@ impl Simulation {
             Report::SnapshotFailed { .. } => {
                 require!(
                     Promise::NoBreakdown,
-                    self.storm.may_spoil_snapshots() || self.stray.is_some(),
+                    self.storm.may_spoil_snapshots()
+                        || self.stray.is_some()
+                        || self.rot.is_on(node),
                     "{text}"
                 );
             }
-            Report::Saved {
-                world, position, ..
-            } => _ = self.checker.history_mut(world)?.proven.insert(position),
             Report::Link { ref peer, up: true } => {
                 let peer = self.settings.node_ids().find(|it| it.to_string() == *peer);
                 peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));

@@ -16,6 +16,7 @@ use reprise_node::{Effect, Job, Now, ReplicatorEvent};
 use reprise_types::{Moment, NodeId, WorldId, probe};
 use reprise_world::World;
 
+pub(crate) use self::audit::proven_snapshots;
 pub(crate) use self::lifecycle::Ending;
 pub(crate) use self::process::{Address, Mail, Process};
 use crate::checks::Checked;
@@ -43,6 +44,7 @@ pub(crate) struct Machine {
     pub(crate) doom: (Ending, Duration),
     /// An operator vouches for the disk at the next start.
     pub(crate) is_vouched_for: bool,
+    pub(crate) has_been_vouched_for: bool,
     /// The files that were damaged, which may lie about long after the node has caught up.
     pub(crate) damaged: Vec<String>,
     /// The worlds that its process last said it serves.
@@ -91,6 +93,7 @@ impl Machine {
             disk_stalled_until: Moment(0),
             doom: (Ending::Crash, Duration::ZERO),
             is_vouched_for: false,
+            has_been_vouched_for: false,
             damaged: Vec::new(),
             serving: Vec::new(),
             backups: Vec::new(),

@@ -157,6 +157,7 @@ impl Simulation {
         );
         self.stop(node, Ending::Crash);
         self.machine(node).is_vouched_for = true;
+        self.machine(node).has_been_vouched_for = true;
         self.start(node)
     }
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use reprise_node::ReplicatorEvent;
-use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{Moment, NodeId};
 
 use super::{Blow, Fault, FaultEvent};
@@ -196,26 +195,5 @@ impl Simulation {
             }
         };
         Blow::lasting([node], format!("node {node} stops ({ending:?}) and {harm}"))
-    }
-
-    pub(super) fn jump_clock(&mut self, node: NodeId) -> Option<Blow> {
-        let size = self.dice.magnitude(10_000..=100_000_000_000).cast_signed();
-        let error_us = *self.dice.pick(&[-size, size, 0]);
-        self.machine(node).clock.set_calendar_error(error_us);
-        let text = format!(
-            "the calendar of node {node} is now off by {} ms",
-            error_us / 1000
-        );
-        Blow::sudden([node], text)
-    }
-
-    /// Lets receipts and sessions expire in a run that lasts only seconds.
-    pub(super) fn leap_clocks(&mut self) -> Option<Blow> {
-        let leap = RECEIPT_LIFETIME * self.dice.within(1..=15) / 10;
-        for machine in &mut self.machines {
-            machine.clock.leap(leap);
-        }
-        let text = format!("every calendar leaps by {} s", leap.as_secs());
-        Blow::sudden(self.settings.node_ids().collect::<Vec<_>>(), text)
     }
 }

@@ -12,7 +12,7 @@ use reprise_node::ReplicatorEvent;
 use reprise_store::Audit;
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
+use reprise_types::{LogIndex, NodeId, WorldId, probe, wire};
 
 use super::{Blow, Fault};
 use crate::checks::{Checked, Realm};
@@ -31,9 +31,6 @@ pub(crate) struct Stray {
     pub(crate) world: WorldId,
     blows: u32,
     will_misstep: bool,
-    /// A wrong step can be overwritten before any hash is compared. The copy was last seen to be
-    /// right again here, and a snapshot from the wrong stretch before does no lasting harm.
-    right_again_at: Position,
     /// The nodes whose present state of the world has been wrong.
     tainted: BTreeSet<NodeId>,
 }
@@ -45,7 +42,6 @@ impl Stray {
             world,
             blows: 0,
             will_misstep: false,
-            right_again_at: Position(0),
             tainted: BTreeSet::new(),
         }
     }
@@ -160,19 +156,10 @@ impl Simulation {
             return verdict.unwrap_or(Ok(()));
         };
 
-        match found.zip(verdict) {
+        match verdict {
             None => drop(stray.tainted.remove(&node)),
-            Some(((position, _), Ok(())))
-                if node == stray.node && stray.tainted.contains(&node) =>
-            {
-                stray.right_again_at = stray.right_again_at.max(position);
-            }
-            Some(((position, _), Err(_)))
-                if node == stray.node || position < stray.right_again_at =>
-            {
-                self.taint(node);
-            }
-            Some((_, verdict)) => return verdict,
+            Some(Err(_)) if node == stray.node => self.taint(node),
+            Some(verdict) => return verdict,
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 //! does, except for one that may last for ever.
 
 mod binaries;
+mod clocks;
 mod kinds;
 mod lasting;
 mod links;
@@ -14,6 +15,7 @@ mod moves;
 mod plots;
 mod poison;
 mod remedies;
+mod rot;
 
 use std::time::Duration;
 
@@ -26,6 +28,7 @@ use self::lasting::NEVER;
 pub(crate) use self::memory::Stray;
 pub(crate) use self::poison::{Crumbs, Poison};
 pub(crate) use self::remedies::MOTION_REQUEST;
+pub(crate) use self::rot::Rot;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
@@ -244,6 +247,9 @@ impl Simulation {
             Fault::Poison => self.brew_poison(),
             Fault::ClockJump => self.jump_clock(node),
             Fault::EveryClockLeaps => self.leap_clocks(),
+            Fault::TwoClocksJump => self.jump_two_clocks(node, until),
+            Fault::ClockIsSet => self.set_clock(node),
+            Fault::LongOutage => self.long_outage(until),
             Fault::Isolate => self.isolate(node, until),
             Fault::OneWayCut => self.cut_one_way(node, until),
             Fault::PartialCut => self.cut_one_link(node, until),

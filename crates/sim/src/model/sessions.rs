@@ -133,10 +133,13 @@ impl Model {
     }
 
     /// Moves on the sessions whose time has come, as far as the position `end` allows.
-    pub(super) fn expire_sessions(&mut self, end: Position) {
+    pub(super) fn expire_sessions(&mut self, cutoff: Timestamp, end: Position) {
         let waiting = (self.sessions.iter()).filter(|(_, it)| it.connection.is_none());
         let mut due: Vec<_> = waiting.map(|(id, it)| (it.deadline, *id)).collect();
-        due.retain(|(deadline, _)| *deadline <= self.time);
+        due.retain(|(deadline, id)| match self.sessions[id].is_present {
+            true => *deadline <= self.time,
+            false => *deadline <= cutoff,
+        });
         due.sort_unstable();
 
         let has_hook = self.state.schema().reducer_for(Trigger::Disconnect);

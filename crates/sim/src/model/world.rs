@@ -164,11 +164,8 @@ impl Model {
                 for_good,
             } => self.detach(session, attachment, for_good),
             Input::NodeLost { node, boot } => self.lose_process(node, boot),
-            Input::Tick => {
-                self.fire_timers(hints.timers_fired.max(1));
-                self.expire_sessions(hints.end);
-                (self.receipts).retain(|_, receipt| receipt.expires > self.time);
-            }
+            Input::Tick => self.tick(self.time, hints.timers_fired, hints.end),
+            Input::TickExpiring(cutoff) => self.tick(cutoff, hints.timers_fired, hints.end),
             Input::Upgrade { upgrade, .. } => {
                 hints
                     .schema
@@ -182,6 +179,12 @@ impl Model {
             Input::Ration(_) | Input::Compiled { .. } => {}
         }
         mem::take(&mut self.step)
+    }
+
+    fn tick(&mut self, cutoff: Timestamp, timers_fired: u32, end: Position) {
+        self.fire_timers(timers_fired.max(1));
+        self.expire_sessions(cutoff, end);
+        (self.receipts).retain(|_, receipt| receipt.expires > cutoff);
     }
 
     /// When a receipt that is kept from now on may go: on the second.

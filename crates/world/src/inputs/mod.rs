@@ -68,7 +68,8 @@ impl World {
                 (self.game).step_upgrade(upgrade, budget_us, &mut self.clock, out)
             }
             Input::Revise(ref pledges) => self.revise(pledges),
-            Input::Tick => self.tick(out),
+            Input::Tick => self.tick(self.clock.time, out),
+            Input::TickExpiring(cutoff) => self.tick(cutoff, out),
             Input::Ration(ref ration) => {
                 self.game.tabs.set_ration(**ration);
                 Ok(())

@@ -4,24 +4,29 @@
 //! together they cannot starve calls. What is left over keeps [`World::next_due`] in the past.
 
 use reprise_sandbox::HostFault;
-use reprise_types::{SessionId, Trigger, probe};
+use reprise_types::{SessionId, Timestamp, Trigger, probe};
 
 use crate::limits::{MAX_TICK_STEPS, MAX_TICK_WORK_US};
 use crate::sessions::Presence;
 use crate::{Output, World};
 
-/// Does one thing that is due and returns the work that it took, or finds nothing to do.
-type Step = fn(&mut World, &mut Output) -> Result<Option<u32>, HostFault>;
+/// The work that one due thing took, or `None` if there was nothing to do.
+type Stepped = Result<Option<u32>, HostFault>;
 
 impl World {
-    pub(super) fn tick(&mut self, out: &mut Output) -> Result<(), HostFault> {
+    /// Receipts go if their expiry is no later than `cutoff`.
+    pub(super) fn tick(&mut self, cutoff: Timestamp, out: &mut Output) -> Result<(), HostFault> {
         self.repeat(Self::fire_timer, out)?;
-        self.repeat(Self::expire_session, out)?;
-        self.keys.expire(self.clock.time);
+        self.repeat(|world, out| world.expire_session(cutoff, out), out)?;
+        self.keys.expire(cutoff);
         Ok(())
     }
 
-    fn repeat(&mut self, step: Step, out: &mut Output) -> Result<(), HostFault> {
+    fn repeat(
+        &mut self,
+        step: impl Fn(&mut Self, &mut Output) -> Stepped,
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
         let (mut steps, mut work_us) = (0, 0);
         while steps < MAX_TICK_STEPS && work_us < MAX_TICK_WORK_US {
             let Some(step_us) = step(self, out)? else {
@@ -34,7 +39,7 @@ impl World {
         Ok(())
     }
 
-    fn fire_timer(&mut self, out: &mut Output) -> Result<Option<u32>, HostFault> {
+    fn fire_timer(&mut self, out: &mut Output) -> Stepped {
         if self.clock.has_halted() {
             return Ok(None);
         }
@@ -43,11 +48,13 @@ impl World {
         Ok(ran.map(|ran| ran.work_us))
     }
 
-    fn expire_session(&mut self, out: &mut Output) -> Result<Option<u32>, HostFault> {
-        match self.sessions.next_deadline() {
+    fn expire_session(&mut self, cutoff: Timestamp, out: &mut Output) -> Stepped {
+        let leaving = (self.sessions.next_departure()).filter(|(at, _)| *at <= self.clock.time);
+        let expired = self.sessions.next_expiry().filter(|(at, _)| *at <= cutoff);
+        match leaving.into_iter().chain(expired).min() {
             Some((_, id)) if self.clock.has_halted() && self.would_disconnect(id) => Ok(None),
-            Some((deadline, id)) if deadline <= self.clock.time => self.move_on(id, out).map(Some),
-            _ => Ok(None),
+            Some((_, id)) => self.move_on(id, out).map(Some),
+            None => Ok(None),
         }
     }
 

@@ -28,7 +28,8 @@ pub(crate) struct Sessions {
     by_id: FxHashMap<SessionId, Slot>,
     by_opening: BTreeMap<(Identity, u64), SessionId>,
     by_process: BTreeMap<(NodeId, BootId), BTreeSet<SessionId>>,
-    by_deadline: BTreeSet<(Timestamp, SessionId)>,
+    by_departure: BTreeSet<(Timestamp, SessionId)>,
+    by_expiry: BTreeSet<(Timestamp, SessionId)>,
     /// The sum of the sessions' hashes.
     hash: u128,
 }
@@ -78,9 +79,14 @@ impl Sessions {
         present.map(|it| it.identity).collect()
     }
 
-    /// The session that time will next move on, and when.
-    pub(crate) fn next_deadline(&self) -> Option<(Timestamp, SessionId)> {
-        self.by_deadline.first().copied()
+    /// The session whose player the game will next see leave, and when.
+    pub(crate) fn next_departure(&self) -> Option<(Timestamp, SessionId)> {
+        self.by_departure.first().copied()
+    }
+
+    /// The abandoned session that will next expire, and its expiry.
+    pub(crate) fn next_expiry(&self) -> Option<(Timestamp, SessionId)> {
+        self.by_expiry.first().copied()
     }
 
     /// Adds a session whose id is not in use.
@@ -93,9 +99,8 @@ impl Sessions {
                 let process = self.by_process.entry((origin.node, origin.boot));
                 process.or_default().insert(id)
             }
-            Presence::Awaited { until } | Presence::Absent { until } => {
-                self.by_deadline.insert((until, id))
-            }
+            Presence::Awaited { until } => self.by_departure.insert((until, id)),
+            Presence::Absent { until } => self.by_expiry.insert((until, id)),
         };
 
         let hash = session.hash();
@@ -120,9 +125,8 @@ impl Sessions {
         self.by_opening.remove(&(session.identity, session.nonce));
         match session.presence {
             Presence::Attached(origin) => self.leave_process((origin.node, origin.boot), id),
-            Presence::Awaited { until } | Presence::Absent { until } => {
-                self.by_deadline.remove(&(until, id));
-            }
+            Presence::Awaited { until } => _ = self.by_departure.remove(&(until, id)),
+            Presence::Absent { until } => _ = self.by_expiry.remove(&(until, id)),
         }
         Arc::unwrap_or_clone(session)
     }

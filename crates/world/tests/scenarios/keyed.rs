@@ -50,6 +50,21 @@ fn a_receipt_is_kept_for_its_whole_lifetime_and_little_longer() {
 }
 
 #[test]
+fn a_tick_drops_receipts_by_its_cutoff_and_not_by_the_worlds_time() {
+    let mut stage = Stage::new();
+    let first = stage.answer(request(2, 1, 7));
+    let expiry = stage.now + RECEIPT_LIFETIME;
+
+    stage.now = expiry + RECEIPT_LIFETIME * 100;
+    stage.apply([Input::TickExpiring(expiry - MILLISECOND)]);
+    assert_eq!(stage.answer(request(2, 1, 7)), first);
+    stage.apply([Input::TickExpiring(expiry + SECOND)]);
+    stage.answer(request(2, 1, 8));
+
+    assert_eq!(stage.ran(), ["act(7)", "act(8)"]);
+}
+
+#[test]
 fn a_request_that_was_told_it_never_runs_does_not_run_once_it_could() {
     let mut stage = Stage::unpublished();
     let refusal = stage.answer(request(2, 1, 7));

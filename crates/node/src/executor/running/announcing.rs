@@ -63,7 +63,9 @@ impl Running {
             index,
             position: self.world.position(),
             revision: self.world.revision(),
-            next_due: self.world.next_due(),
+            time: self.world.time(),
+            next_timer: self.world.next_timer(),
+            next_expiry: self.world.next_expiry(),
             ration: self.world.ration(),
             processes: self.world.attached_processes().collect(),
             upgrade: (self.world.candidate())

@@ -4,6 +4,7 @@ mod announcing;
 mod editions;
 mod revisions;
 mod serving;
+mod snapshots;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,9 +14,10 @@ use reprise_disk::snapshot::Label;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
 use reprise_types::{Digest, LogIndex, LogLine, Moment, Revision, WorldId, whereabouts, wire};
-use reprise_world::{Output, World};
+use reprise_world::{Frozen, Output, World};
 
 use self::editions::is_step_of_upgrade;
+use super::candidates::Candidates;
 use super::checks::{Checks, Divergence, Jury};
 use super::offenders::Offenders;
 use super::quotas::Quotas;
@@ -23,6 +25,7 @@ use super::views::Views;
 use super::{Edition, Incarnation, State};
 use crate::limits::{FIRST_UNANNOUNCED, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
 use crate::metrics::CopyMeter;
+use crate::pending::Promise;
 use crate::replicator::{Effort, Fault};
 use crate::{Effect, Process, Report};
 
@@ -42,6 +45,8 @@ pub(super) struct Running {
     rested_at: Option<Moment>,
     effort: Effort,
     checks: Checks,
+    /// The request for a snapshot, while it waits for a majority's hashes.
+    wanted_snapshot: Option<(Candidates, Promise<(Label, Frozen)>)>,
     /// `None` until the world has a module.
     views: Option<Views>,
     edition: Edition,
@@ -93,6 +98,7 @@ impl Running {
             rested_at: None,
             effort: Effort::default(),
             checks,
+            wanted_snapshot: None,
             views: None,
             edition: Edition {
                 incarnation,
@@ -191,11 +197,15 @@ impl Running {
         }
 
         self.checks.follow(&mut self.output.footprints);
+        let has_checks = !batch.checks.is_empty();
         for check in batch.checks {
             let checked = self.checks.apply(check, self.applied.index, &self.world);
             checked.map_err(|divergence| self.diverged(divergence))?;
             self.applied.roster = self.checks.roster();
             self.settle_checks(effects);
+        }
+        if has_checks {
+            self.offer_snapshot(effects);
         }
         Ok(())
     }

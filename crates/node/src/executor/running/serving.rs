@@ -23,7 +23,7 @@ impl Running {
 
         let (world, position) = (self.applied.world, self.world.position());
         let effect = match request {
-            ToExecutor::Freeze(promise) => Some(promise.keep((self.applied, self.world.freeze()))),
+            ToExecutor::Freeze(proof, promise) => self.freeze(proof, promise, effects),
             ToExecutor::Lend(promise) => Some(promise.keep(self.world.tables().clone())),
             ToExecutor::Sync(ticket) => Some(ticket.done(world, Done::Synced)),
             ToExecutor::Inspect(ticket) => Some(ticket.done(world, self.inspect())),

@@ -87,6 +87,7 @@ impl WorldCopy {
     fn vacate(&mut self, turn: &mut Turn<'_>) {
         self.delivery.retire(turn);
         self.reads.abandon();
+        turn.host.world_clocks.remove(&turn.world);
         (self.poison, self.archivist) = (Poison::new(turn), Archivist::default());
         (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
         (self.following, self.followers) = (Following::new(turn), Followers::default());

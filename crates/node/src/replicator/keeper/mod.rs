@@ -14,10 +14,11 @@ mod loans;
 mod need;
 mod restore;
 mod save;
+mod scrub;
 mod shards;
 mod shelf;
 
-use reprise_disk::snapshot::{Label, Snapshot};
+use reprise_disk::snapshot::{Label, Proof, Snapshot};
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, Revision};
@@ -275,8 +276,10 @@ impl Keeper {
     ) {
         match (message, &mut self.restore) {
             (SnapshotMessage::Want { first, proof }, _) => {
-                if !self.shelf.offer(from, first, proof, turn) {
-                    self.saver.want(first);
+                match (self.shelf.offer(from, first, proof, turn), proof) {
+                    (true, _) => {}
+                    (false, Proof::Proven) => self.saver.want(first),
+                    (false, Proof::Unproven) => self.saver.want_unproven(first),
                 }
             }
             (SnapshotMessage::WantPiece { index, number }, _) => {
@@ -296,6 +299,9 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
         self.shelf.advance(delivery.progress(), turn);
+        if self.restore.is_none() {
+            self.shelf.scrub(turn);
+        }
         let may_begin = !docket.is_pending_at(delivery.progress().index);
         (self.saver).advance(may_begin, &mut self.shelf, delivery, turn);
 

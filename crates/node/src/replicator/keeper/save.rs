@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use reprise_disk::snapshot::{
-    self, Check, Label, Snapshot, SnapshotError, Step as Written, Writer,
+    self, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
 };
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment};
@@ -27,6 +27,10 @@ pub(super) struct Saver {
     saved: Option<Effort>,
     /// Someone needs one from this entry or later.
     wanted: Option<LogIndex>,
+    /// The same, for someone who cannot wait for a majority.
+    wanted_unproven: Option<LogIndex>,
+    /// Whether a majority has borne out the state that is being frozen or written.
+    is_borne_out: bool,
     /// The state has been given up, so the present job is the last.
     is_cancelled: bool,
     /// A snapshot did not bear out the state's hashes, and the fault may be the state's.
@@ -58,6 +62,19 @@ impl From<Option<Snapshot>> for Saver {
 impl Saver {
     pub(super) fn want(&mut self, first: LogIndex) {
         self.wanted = Some(self.wanted.map_or(first, |wanted| wanted.min(first)));
+    }
+
+    pub(super) fn want_unproven(&mut self, first: LogIndex) {
+        self.wanted_unproven = Some(self.wanted_unproven.map_or(first, |it| it.min(first)));
+    }
+
+    fn is_urgent(&self, delivery: &Delivery) -> bool {
+        (self.wanted_unproven).is_some_and(|first| first <= delivery.progress().index)
+    }
+
+    /// A copy with nothing to restart from does not wait: its own word is better than none.
+    fn can_await_majority(&self, shelf: &Shelf, delivery: &Delivery) -> bool {
+        !self.is_urgent(delivery) && !shelf.is_bare()
     }
 
     pub(super) fn cancel(&mut self) {
@@ -136,6 +153,10 @@ impl Saver {
     ) -> Result<Step, SnapshotError> {
         Ok(match step {
             Step::Idle => self.begin(shelf, delivery, turn),
+            Step::Freezing(_) if self.is_borne_out && !self.can_await_majority(shelf, delivery) => {
+                turn.discard(step);
+                self.begin(shelf, delivery, turn)
+            }
             Step::Freezing(ref frozen) => frozen.take().map_or(step, |it| self.write(it, turn)),
             Step::Resting(writer) => {
                 Step::Writing(turn.spawn("write a snapshot", || writer.step()), turn.now())
@@ -166,10 +187,11 @@ impl Saver {
             Step::Checking(ref snapshot, ref checked) => match checked.take().transpose()? {
                 None => step,
                 Some(()) => {
-                    self.wanted
-                        .take_if(|first| *first <= snapshot.label().index);
+                    let is_met = |first: &mut LogIndex| *first <= snapshot.label().index;
+                    self.wanted.take_if(is_met);
+                    self.wanted_unproven.take_if(is_met);
                     self.previous = Some(snapshot.clone());
-                    shelf.add(snapshot.clone());
+                    shelf.add(snapshot.clone(), self.is_borne_out);
                     turn.again();
                     Step::Idle
                 }
@@ -200,17 +222,25 @@ impl Saver {
         }
 
         let progress = delivery.progress();
-        let is_wanted = self.wanted.is_some_and(|first| first <= progress.index);
+        let is_wanted =
+            self.is_urgent(delivery) || self.wanted.is_some_and(|first| first <= progress.index);
         let is_new = self
             .previous
             .as_ref()
             .is_none_or(|it| it.label().index < progress.index);
-        if !is_new || !(is_wanted || self.is_due(progress.effort, turn)) {
+        let is_owed = is_new && (is_wanted || self.is_due(progress.effort, turn));
+        // One that is not proven never will be, so another must follow it.
+        if !is_owed && !shelf.has_unproven() {
             return Step::Idle;
         }
         self.saved = Some(progress.effort);
         let (frozen, promise) = Pending::new(turn.world);
-        turn.tell_executor(ToExecutor::Freeze(promise));
+        self.is_borne_out = self.can_await_majority(shelf, delivery);
+        let proof = match self.is_borne_out {
+            true => Proof::Proven,
+            false => Proof::Unproven,
+        };
+        turn.tell_executor(ToExecutor::Freeze(proof, promise));
         Step::Freezing(frozen)
     }
 

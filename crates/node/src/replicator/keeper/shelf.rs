@@ -1,14 +1,15 @@
 //! The snapshots that a copy has on disk, and how far each is trusted.
 //!
-//! A snapshot is first *fresh*. Once a majority has borne out the hashes of the state that went on
-//! from it, it is proven. Once the disk records that too, it is the *anchor*: the log may be trimmed
-//! up to it, and older ones removed.
+//! A snapshot is first *fresh*. It is proven if it was written from a state that a majority had borne
+//! out, and has been read back. Once the disk records that too, it is the *anchor*: the log may be
+//! trimmed up to it, and older ones removed. Any other snapshot stays unproven for good.
 
 use reprise_disk::snapshot::{Proof, Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId};
 
 use super::loans::Loans;
+use super::scrub::Scrubber;
 use crate::Report;
 use crate::limits::MAX_RETRY_WAIT;
 use crate::pending::Pending;
@@ -22,6 +23,7 @@ pub(super) struct Shelf {
     proven: Option<(Snapshot, Recording)>,
     fresh: Fresh,
     pub loans: Loans,
+    scrubber: Scrubber,
     /// Whether there may be files that no snapshot here needs.
     is_cluttered: bool,
     /// Whether one of them could not be read, so that no later one should build on it.
@@ -47,11 +49,13 @@ enum Recording {
     Writing(Pending<Result<Snapshot, SnapshotError>>),
 }
 
-/// The newest snapshot of the present state, while it awaits a majority.
+/// The newest snapshot of the present state, until it is the anchor.
 #[derive(Default)]
 enum Fresh {
     #[default]
     None,
+    /// It has just been written, from a state that a majority bore out.
+    BorneOut(Snapshot),
     Unopposed(Snapshot),
     /// The state's hashes differ from another copy's, and no majority has said which is wrong.
     Disputed(Snapshot),
@@ -69,7 +73,9 @@ impl Anchor {
 impl Fresh {
     fn snapshot(&self) -> Option<&Snapshot> {
         match self {
-            Self::Unopposed(snapshot) | Self::Disputed(snapshot) => Some(snapshot),
+            Self::BorneOut(snapshot) | Self::Unopposed(snapshot) | Self::Disputed(snapshot) => {
+                Some(snapshot)
+            }
             Self::None => None,
         }
     }
@@ -93,8 +99,39 @@ impl Shelf {
         (self.fresh, self.is_cluttered) = (snapshot.map_or(Fresh::None, Fresh::Unopposed), false);
     }
 
-    pub(super) fn add(&mut self, snapshot: Snapshot) {
-        (self.fresh, self.is_cluttered) = (Fresh::Unopposed(snapshot), true);
+    pub(super) fn add(&mut self, snapshot: Snapshot, is_borne_out: bool) {
+        self.is_cluttered = true;
+        self.fresh = match is_borne_out {
+            true => Fresh::BorneOut(snapshot),
+            false => Fresh::Unopposed(snapshot),
+        };
+    }
+
+    /// Whether the newest snapshot of the present state is one that will never be proven.
+    pub(super) fn has_unproven(&self) -> bool {
+        matches!(&self.fresh, Fresh::Unopposed(it) | Fresh::Disputed(it) if it.proof() == Proof::Unproven)
+    }
+
+    /// Whether the log has been trimmed, and there is no snapshot at all to stand for it.
+    pub(super) fn is_bare(&self) -> bool {
+        matches!(
+            (&self.anchor, &self.proven, &self.fresh),
+            (Anchor::Lost, None, Fresh::None)
+        )
+    }
+
+    /// Reads a little more of the anchor. If it is damaged, the saver will write a whole new snapshot.
+    pub(super) fn scrub(&mut self, turn: &mut Turn<'_>) {
+        let Some((index, error)) = self.scrubber.advance(self.anchor.snapshot(), turn) else {
+            return;
+        };
+        let (world, problem) = (turn.world, error.to_string());
+        turn.report(Report::SnapshotFailed { world, problem });
+        match error {
+            SnapshotError::Damaged { .. } => self.forget_damaged(index),
+            // The next read may succeed, so it stays the anchor until there is another.
+            _ => self.is_damaged = true,
+        }
     }
 
     /// The state has been given up, so nothing can prove the snapshots of it that are not yet.
@@ -145,7 +182,9 @@ impl Shelf {
         let proven = self.all_proven().find(will_do);
         let (snapshot, proof) = match (proven, &self.fresh, least) {
             (Some(proven), ..) => (proven, Proof::Proven),
-            (None, Fresh::Unopposed(fresh), Proof::Unproven) if will_do(&fresh) => {
+            (None, Fresh::BorneOut(fresh) | Fresh::Unopposed(fresh), Proof::Unproven)
+                if will_do(&fresh) =>
+            {
                 reached("node: a snapshot that is not proven is lent to a stopped copy");
                 (fresh, Proof::Unproven)
             }
@@ -175,16 +214,18 @@ impl Shelf {
     }
 
     fn judge_fresh(&mut self, progress: &Progress, turn: &mut Turn<'_>) {
-        let (Fresh::Unopposed(fresh) | Fresh::Disputed(fresh)) = std::mem::take(&mut self.fresh)
-        else {
+        let is_borne_out = matches!(self.fresh, Fresh::BorneOut(_));
+        let Some(fresh) = std::mem::take(&mut self.fresh).snapshot().cloned() else {
             return;
         };
         let (position, checks) = (fresh.position(), &progress.checks);
+        // One that the state was loaded from brought its proof along.
+        let has_led_right = fresh.proof() == Proof::Proven && Some(position) <= checks.agreed;
         // With no anchor and the third copy gone for good, an operator's word is all there can be.
         let is_vouched_for =
             turn.config().vouched && matches!(self.anchor, Anchor::Lost) && !checks.is_disputed;
 
-        if (Some(position) <= checks.agreed || is_vouched_for) && !self.is_recording() {
+        if (is_borne_out || has_led_right || is_vouched_for) && !self.is_recording() {
             let (world, bytes) = (turn.world, fresh.disk_bytes());
             turn.report(Report::Saved {
                 world,
@@ -195,6 +236,8 @@ impl Shelf {
                 Proof::Proven => self.anchor_at(fresh),
                 Proof::Unproven => self.proven = Some((fresh, Recording::Due(turn.now()))),
             }
+        } else if is_borne_out {
+            self.fresh = Fresh::BorneOut(fresh);
         } else if checks.is_disputed {
             self.fresh = Fresh::Disputed(fresh);
         } else {

@@ -1,0 +1,122 @@
+//! Wrong calendars and long outages, which must stop no timer and expire no receipt.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use serde_json::{Value as Json, json};
+
+use crate::rig::{NODES, Stage, wait_until};
+
+const DAY: i64 = 86_400;
+const ALARM_PERIOD_US: u64 = 20_000;
+
+fn skew_file(stage: &Stage, node: usize) -> PathBuf {
+    stage.data(node).with_extension("skew")
+}
+
+/// Makes a node's calendar wrong by so many seconds; see `crates/server/src/clock.rs`.
+fn skew(stage: &Stage, node: usize, seconds: i64) {
+    let ahead = skew_file(stage, node);
+    let behind = ahead.with_extension("skew.behind");
+    for (path, length) in [(ahead, seconds), (behind, -seconds)] {
+        let file = File::create(path).unwrap();
+        file.set_len(length.max(0).cast_unsigned()).unwrap();
+    }
+}
+
+/// A world with a timer that repeats, on nodes whose calendars can be skewed.
+fn ringing_world() -> Stage {
+    let mut stage = Stage::with("mischief");
+    for node in NODES {
+        stage.terminate(node).unwrap();
+        let file = skew_file(&stage, node);
+        stage.set_variable(node, "REPRISE_SKEW_FILE", file.to_str().unwrap());
+        stage.restart(node).unwrap();
+    }
+    let alarm = json!({"after": 0, "every": ALARM_PERIOD_US, "fails": false});
+    stage.run("set_alarm", alarm);
+    NODES.iter().for_each(|&node| stage.wait_to_serve(node));
+    stage
+}
+
+/// Waits for two seconds' worth of rings. Each comes with a tick, which drops what has expired.
+#[track_caller]
+fn hear_rings(stage: &Stage) {
+    let rings = || stage.rows("SELECT id FROM ring").as_array().unwrap().len();
+    let goal = rings() + 100;
+    wait_until("the timer to fire", || rings() >= goal);
+}
+
+/// The answer holds the position at which the call ran.
+fn call_with_the_same_key(stage: &Stage) -> Json {
+    let call = |node| stage.call(node, stage.world(), "context", &json!({}), Some("once"));
+    stage.insist(stage.running(), call).success().unwrap()
+}
+
+fn latest_ring(stage: &Stage) -> SystemTime {
+    let rows = stage.rows("SELECT time FROM ring ORDER BY id DESC LIMIT 1");
+    SystemTime::UNIX_EPOCH + Duration::from_micros(rows[0]["time"].as_u64().unwrap())
+}
+
+fn survives_calendars_a_day_ahead(wrong: &[usize]) {
+    let mut stage = ringing_world();
+    let first = call_with_the_same_key(&stage);
+
+    wrong.iter().for_each(|&node| skew(&stage, node, DAY));
+    hear_rings(&stage);
+    wrong.iter().for_each(|&node| skew(&stage, node, 0));
+    hear_rings(&stage);
+    assert_eq!(call_with_the_same_key(&stage), first);
+
+    stage.kill_together(&NODES);
+    stage.restart_all(&NODES);
+    hear_rings(&stage);
+    assert_eq!(call_with_the_same_key(&stage), first);
+}
+
+#[test]
+fn two_calendars_that_were_a_day_ahead_stop_no_timer_and_expire_no_receipt() {
+    survives_calendars_a_day_ahead(&[0, 1]);
+}
+
+#[test]
+fn nor_do_all_three() {
+    survives_calendars_a_day_ahead(&NODES);
+}
+
+#[test]
+fn a_slow_calendar_with_a_node_down_stops_no_timer() {
+    let mut stage = ringing_world();
+    stage.kill(0).unwrap();
+    skew(&stage, 1, -DAY);
+    hear_rings(&stage);
+}
+
+#[test]
+fn a_keyed_call_runs_once_across_an_outage_of_eleven_minutes() {
+    let mut stage = ringing_world();
+    let first = call_with_the_same_key(&stage);
+    let outage = Duration::from_secs(660);
+
+    stage.kill_together(&NODES);
+    let back_at = SystemTime::now() + outage;
+    (NODES.iter()).for_each(|&node| skew(&stage, node, outage.as_secs().cast_signed()));
+    stage.restart_all(&NODES);
+    hear_rings(&stage);
+
+    assert!(
+        latest_ring(&stage) >= back_at,
+        "the world's time takes in the outage"
+    );
+    assert_eq!(call_with_the_same_key(&stage), first);
+}
+
+#[test]
+fn a_receipt_does_expire_once_the_world_has_served_for_its_lifetime() {
+    let stage = Stage::start("mischief", &["amber"], &["--receipt-lifetime-ms=1000"]);
+    let first = call_with_the_same_key(&stage);
+    wait_until("the key to run again", || {
+        call_with_the_same_key(&stage) != first
+    });
+}

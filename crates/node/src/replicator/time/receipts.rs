@@ -1,0 +1,152 @@
+//! Deciding which receipts are old enough to drop.
+//!
+//! A receipt is there for a caller who has yet to hear the answer, so it ages only while a retry could
+//! be answered. Its expiry is written in the world's time, but that serves only to put receipts in
+//! order. Every few seconds a copy takes a sample: if the world is serving, it notes the world's
+//! time. A receipt that is older than a lifetime's worth of such samples may go. An outage, a pause or
+//! a step of the clock adds at most one sample, however long it is.
+//!
+//! Samples are kept in memory. A process that has just started has none, and so keeps receipts longer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_types::limits::RECEIPT_LIFETIME;
+use reprise_types::{LogIndex, Moment, Timestamp};
+
+use crate::replicator::Progress;
+
+const SAMPLES_PER_LIFETIME: u32 = 120;
+
+#[derive(Default)]
+pub(super) struct ReceiptAges {
+    /// The world's time at each sample that is less than a lifetime old, the oldest first.
+    samples: VecDeque<Timestamp>,
+    /// And at the newest that is older.
+    aged: Option<Timestamp>,
+    next_sample_at: Moment,
+    /// How far the executor had come at the last attempt.
+    executed: LogIndex,
+}
+
+impl ReceiptAges {
+    pub(super) fn next_sample_at(&self) -> Moment {
+        self.next_sample_at
+    }
+
+    /// `last` is the log's last entry, if the world has a quorum and nothing else keeps it from serving.
+    pub(super) fn sample(
+        &mut self,
+        progress: &Progress,
+        last: Option<LogIndex>,
+        lifetime: Duration,
+        now: Moment,
+    ) {
+        self.next_sample_at = now + lifetime / SAMPLES_PER_LIFETIME;
+        let before = std::mem::replace(&mut self.executed, progress.index);
+        // A world whose disks or executor have stalled has a primary, and answers no one.
+        let is_stuck = |last| progress.index < last && progress.index == before;
+        if last.is_none_or(is_stuck) {
+            return;
+        }
+        self.samples.push_back(progress.time);
+        if self.samples.len() > SAMPLES_PER_LIFETIME as usize {
+            self.aged = self.samples.pop_front();
+        }
+    }
+
+    /// The latest expiry that only a receipt from before the aged sample can have.
+    pub(super) fn cutoff(&self) -> Timestamp {
+        let cutoff = |aged| aged + RECEIPT_LIFETIME - Duration::from_micros(1);
+        self.aged.map_or(Timestamp(0), cutoff)
+    }
+
+    /// An expiry is rounded up, so a world's last receipts are covered only by a sample of a later time.
+    /// In a world that has been idle for a whole lifetime, a tick supplies that time.
+    pub(super) fn want_tick(&self, progress: &Progress) -> bool {
+        let is_idle = self.aged == Some(progress.time);
+        (progress.next_expiry).is_some_and(|expiry| expiry <= self.cutoff() || is_idle)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Timestamp = Timestamp(1_800_000_000_000_000);
+    const INTERVAL: Duration = Duration::from_secs(5);
+
+    /// A copy of a world with one receipt, which was made at the start.
+    struct Copy {
+        ages: ReceiptAges,
+        progress: Progress,
+    }
+
+    impl Copy {
+        fn new() -> Self {
+            let progress = Progress {
+                time: START,
+                next_expiry: Some(START + RECEIPT_LIFETIME),
+                ..Progress::default()
+            };
+            let ages = ReceiptAges::default();
+            Self { ages, progress }
+        }
+
+        fn sample(&mut self, times: u32, last: Option<LogIndex>) {
+            for _ in 0..times {
+                let now = self.ages.next_sample_at();
+                (self.ages).sample(&self.progress, last, RECEIPT_LIFETIME, now);
+            }
+        }
+
+        /// Executes an entry before each sample, with more always waiting.
+        fn serve(&mut self, times: u32, step: Duration) {
+            for _ in 0..times {
+                self.progress.index.0 += 1;
+                self.progress.time = self.progress.time + step;
+                self.sample(1, Some(LogIndex(u64::MAX)));
+            }
+        }
+
+        fn is_expired(&self) -> bool {
+            self.progress.next_expiry <= Some(self.ages.cutoff())
+        }
+    }
+
+    #[test]
+    fn a_receipt_goes_after_a_lifetime_of_service_however_the_worlds_time_leaps() {
+        for step in [INTERVAL, INTERVAL * 100_000] {
+            let mut copy = Copy::new();
+            copy.serve(120, step);
+            assert!(!copy.ages.want_tick(&copy.progress));
+            copy.serve(1, step);
+            assert!(copy.is_expired() && copy.ages.want_tick(&copy.progress));
+        }
+    }
+
+    #[test]
+    fn a_receipt_does_not_age_without_a_quorum_or_while_the_log_is_stuck() {
+        for last in [None, Some(LogIndex(u64::MAX))] {
+            let mut copy = Copy::new();
+            copy.serve(60, INTERVAL);
+            copy.sample(1000, last);
+            copy.serve(60, INTERVAL);
+            assert!(!copy.is_expired());
+            copy.serve(1, INTERVAL);
+            assert!(copy.is_expired());
+        }
+    }
+
+    #[test]
+    fn an_idle_world_drops_its_last_receipt_with_one_more_tick() {
+        let mut copy = Copy::new();
+        copy.sample(121, Some(LogIndex(0)));
+        assert!(!copy.is_expired() && copy.ages.want_tick(&copy.progress));
+
+        copy.serve(1, RECEIPT_LIFETIME);
+        assert!(!copy.ages.want_tick(&copy.progress));
+        copy.sample(120, Some(LogIndex(1)));
+        assert!(copy.is_expired());
+    }
+}
