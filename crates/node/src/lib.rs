@@ -13,7 +13,6 @@ mod access;
 mod alarms;
 mod breadcrumbs;
 mod config;
-mod docket;
 mod effect;
 mod executor;
 mod gateway;
@@ -33,6 +32,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use reprise_disk::{Folder, Recovered};
 use reprise_sandbox::Runtime;
+use reprise_types::membership::Life;
 use reprise_types::{BootId, WorldId};
 use reprise_world::World;
 
@@ -45,14 +45,15 @@ pub use config::{Config, Member, Tuning};
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
 pub use executor::{Executor, ExecutorEvent};
 pub use gateway::{
-    FleetRequest, Gateway, GatewayEvent, Publication, Request, RequestKind, TokenRequest, Until,
+    FleetRequest, Gateway, GatewayEvent, Publication, RecoveryRequest, Request, RequestKind,
+    TokenRequest, Until,
 };
 pub use replicator::{Archiving, Replicator, ReplicatorEvent, leadership_claimed};
 pub use report::{ArchiveNews, Report, Severity, Shortfall};
 pub use reprise_query::Outline;
 pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 pub use status::Role;
-pub use verify::{Verified, Verifier, condemned};
+pub use verify::{Verified, Verifier};
 
 /// The actors that a node starts with. Executors follow as [`Effect::StartExecutor`].
 pub struct Node {
@@ -68,6 +69,7 @@ pub struct Node {
 pub(crate) struct Process {
     config: Config,
     boot: BootId,
+    life: Life,
     refusals: Refusals,
     metrics: Arc<Metrics>,
     runtime: Arc<Runtime>,
@@ -115,6 +117,7 @@ impl Node {
         let process = Arc::new(Process {
             config,
             boot,
+            life: recovered.life,
             refusals: Refusals::default(),
             metrics: Arc::default(),
             runtime,

@@ -6,8 +6,6 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{Epoch, Error, NodeId, Revision};
 use serde::Serialize;
 
-use crate::docket::Case;
-
 /// A copy's part in its world.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Role {
@@ -15,8 +13,8 @@ pub enum Role {
     Primary,
     /// It follows the primary, or is waiting for there to be one.
     Replica,
-    /// Its disk may have forgotten something, so it takes no part until it has caught up.
-    Suspect,
+    /// It is a new life, as after a reboot, and has yet to be given its node's seat.
+    Recovering,
     /// It met a fault that it cannot get past.
     Stopped,
 }
@@ -27,7 +25,7 @@ impl Role {
         match self {
             Self::Primary => "primary",
             Self::Replica => "replica",
-            Self::Suspect => "suspect",
+            Self::Recovering => "recovering",
             Self::Stopped => "stopped",
         }
     }
@@ -53,8 +51,6 @@ pub struct Status {
     pub(crate) is_out_of_room: bool,
     /// The input that it cannot get past.
     pub(crate) stopped_at: Option<Place>,
-    /// The latest motion to fail an input.
-    pub(crate) case: Option<Case>,
     /// Whether most voters are far behind their logs, so that the world must slow down.
     pub(crate) is_outrun: bool,
     /// `None` if this copy archives nothing.

@@ -17,7 +17,7 @@ use crate::clock::Clock;
 use crate::cluster::{Internal, Life, Machine, Packet};
 use crate::dice::Dice;
 use crate::disk::{Disk, Image};
-use crate::faults::{FaultEvent, Poison, Rot, Storm, Stray};
+use crate::faults::{FaultEvent, Poison, Rot, Storm, Stray, Twin};
 use crate::fleet::Fleet;
 use crate::network::Network;
 use crate::scale::Meter;
@@ -38,6 +38,7 @@ pub(crate) struct Simulation {
     pub(crate) storm: Storm,
     pub(crate) stray: Option<Stray>,
     pub(crate) rot: Rot,
+    pub(crate) twin: Option<Twin>,
     pub(crate) fleet: Fleet,
     pub(crate) backups: Option<Backups>,
     pub(crate) poison: Option<Poison>,
@@ -97,7 +98,8 @@ impl Simulation {
                 workload.deal(&mut dice),
             )
         };
-        let checker = Checker::new(&runtime, (1..=settings.worlds).map(game).collect());
+        let mut checker = Checker::new(&runtime, (1..=settings.worlds).map(game).collect());
+        checker.ledger.may_drop_absent = settings.tuning.drop_absent_after.is_some();
         let modules = (checker.histories[1..].iter()).flat_map(|it| it.model().game.modules());
         modules.for_each(|module| settings.make_room_for(module.len()));
         trace.detail(Moment(0), || format!("{settings:?}"));
@@ -131,6 +133,7 @@ impl Simulation {
             meter: None,
             stray: None,
             rot: Rot::default(),
+            twin: None,
             backups,
             fleet: Fleet::default(),
             poison: None,
@@ -160,6 +163,10 @@ impl Simulation {
     /// Runs until all is well after the storm, or until a promise is broken.
     pub(crate) fn run(&mut self) -> Checked {
         self.fill_agenda();
+        self.run_to_the_end()
+    }
+
+    pub(crate) fn run_to_the_end(&mut self) -> Checked {
         for _ in 0..MAX_EVENTS {
             if self.step()? {
                 if self.has_recovered()? {
@@ -178,7 +185,7 @@ impl Simulation {
     }
 
     /// Lets the next event happen, and says whether it is time for a review.
-    fn step(&mut self) -> Checked<bool> {
+    pub(crate) fn step(&mut self) -> Checked<bool> {
         match self.agenda.advance().expect("a review is always to come") {
             Event::Start(node) => self.start(node)?,
             Event::Internal(node, life, internal) => self.internal(node, life, internal)?,

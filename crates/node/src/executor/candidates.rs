@@ -46,8 +46,8 @@ impl Candidates {
 mod tests {
     use reprise_sandbox::{Compilation, Runtime};
     use reprise_types::input::{Attestation, Batch, Check, Input};
+    use reprise_types::membership::{Configuration, Life};
     use reprise_types::ration::Ration;
-    use reprise_types::roster::Roster;
     use reprise_types::{Epoch, LogIndex, NodeId, Position, Timestamp, WorldId};
     use reprise_world::Output;
 
@@ -64,17 +64,21 @@ mod tests {
 
     impl Copy {
         fn new(node: u64) -> Self {
-            let roster = Roster::founding([1, 2, 3].map(NodeId).to_vec());
-            let node = NodeId(node);
+            let configuration = Configuration::founding([1, 2, 3].map(NodeId).map(Life::unknown));
+            let jury = Jury {
+                node: NodeId(node),
+                configuration,
+                founders: configuration.voters,
+            };
             Self {
                 world: World::new(Runtime::new(Compilation::Serial).unwrap()),
-                checks: Checks::new(Jury { node, roster }, None),
+                checks: Checks::new(jury, None),
                 candidates: Candidates::default(),
                 label: Label {
                     world: WorldId(1),
                     index: LogIndex(0),
                     epoch: Epoch(1),
-                    roster,
+                    configuration,
                 },
             }
         }

@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use reprise_types::input::{Attestation, Check, Ruling};
+use reprise_types::input::{Attestation, Check};
+use reprise_types::membership::{Configuration, Seats};
 use reprise_types::probe::{planted, reached};
-use reprise_types::roster::Roster;
-use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
 use reprise_world::{Footprint, Hashes, World};
 
 use crate::limits::{MAX_OPEN_ROUNDS, MAX_TRAIL};
+use crate::listing::Listing;
 
 pub(crate) struct Checks {
     jury: Jury,
@@ -21,6 +21,8 @@ pub(crate) struct Checks {
     rounds: VecDeque<Round>,
     /// The last position at which a majority had our hashes.
     agreed: Option<Position>,
+    /// What the directory said there, if this is the directory.
+    agreed_listing: Option<Listing>,
     /// Every write since then.
     trail: VecDeque<Footprint>,
     /// The latest round that each node has attested.
@@ -33,12 +35,24 @@ pub(crate) struct Checks {
 pub(crate) struct Jury {
     /// The node whose copy is being judged.
     pub node: NodeId,
-    /// Those who have a seat in it are the jurors.
-    pub roster: Roster,
+    /// The last that the log has had, or the default.
+    pub configuration: Configuration,
+    /// Who votes until it has had one.
+    pub founders: Seats,
+}
+
+impl Jury {
+    fn seats(&self) -> &Seats {
+        match self.configuration.voters.is_empty() {
+            true => &self.founders,
+            false => &self.configuration.voters,
+        }
+    }
 }
 
 struct Round {
     position: Position,
+    listing: Option<Listing>,
     own: Attestation,
     testimony: BTreeMap<NodeId, Attestation>,
 }
@@ -49,6 +63,7 @@ pub(crate) struct CheckProgress {
     /// Where the latest round was.
     pub checked: Option<Position>,
     pub agreed: Option<Position>,
+    pub agreed_listing: Option<Listing>,
     /// Ours for the latest round, until it is in the log.
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.
@@ -72,14 +87,15 @@ impl Checks {
             jury,
             rounds: VecDeque::new(),
             agreed: None,
+            agreed_listing: None,
             trail: VecDeque::new(),
             attested: BTreeMap::new(),
             suspicion,
         }
     }
 
-    pub(super) fn roster(&self) -> Roster {
-        self.jury.roster
+    pub(super) fn configuration(&self) -> Configuration {
+        self.jury.configuration
     }
 
     /// Whether a majority has attested these very hashes at this very position.
@@ -110,19 +126,10 @@ impl Checks {
         match check {
             Check::Round => self.open_round(index, world),
             Check::Attest(attestation) => self.hear(attestation, world)?,
-            Check::Ruling(Ruling::Motion { place, .. }) => self.void_rounds(place, world),
             Check::Ruling(_) => {}
-            Check::Roster(roster) => self.jury.roster = self.jury.roster.or_later(roster),
+            Check::Configuration(configuration) => self.jury.configuration = *configuration,
         }
         Ok(())
-    }
-
-    /// Ends the rounds between a condemned input and its motion. Copies that ran the input before
-    /// they heard the verdict may yet attest those, and two of them would outvote a sound state.
-    fn void_rounds(&mut self, place: Place, world: &World) {
-        if place.position.is_some_and(|it| world.has_condemned(it)) {
-            self.rounds.retain(|it| it.own.round < place.entry);
-        }
     }
 
     fn hear(&mut self, attestation: Attestation, world: &World) -> Result<(), Divergence> {
@@ -153,7 +160,8 @@ impl Checks {
                 })
             }
             Some(_) => {
-                self.agreed = self.agreed.max(Some(round.position));
+                self.agreed = Some(round.position);
+                self.agreed_listing.clone_from(&round.listing);
                 Ok(())
             }
             None => Ok(()),
@@ -183,6 +191,7 @@ impl Checks {
             .drain(..(self.rounds.len() + 1).saturating_sub(MAX_OPEN_ROUNDS));
         self.rounds.push_back(Round {
             position: world.position(),
+            listing: world.is_directory().then(|| Listing::of(world)),
             own,
             testimony: BTreeMap::new(),
         });
@@ -215,14 +224,15 @@ impl Checks {
             .filter(|it| Some(it.position) > self.agreed);
 
         // No voter wants entries from a read copy.
-        let Jury { node, roster } = self.jury;
-        let others = roster
-            .voters()
-            .filter(|&it| it != node && roster.is_voter(node));
+        let (node, seats) = (self.jury.node, self.jury.seats());
+        let others = seats
+            .nodes()
+            .filter(|&it| it != node && seats.of(node).is_some());
         let held = others.map(|node| self.attested.get(&node).copied().unwrap_or_default());
         CheckProgress {
             checked: self.checked(),
             agreed: self.agreed,
+            agreed_listing: self.agreed_listing.clone(),
             owed: latest.filter(is_owed).map(|round| round.own.clone()),
             is_disputed: unsettled.any(|round| round.has_dissent(&self.jury)),
             held_by_all: held.min().unwrap_or(LogIndex(u64::MAX)),
@@ -234,13 +244,13 @@ impl Round {
     fn voters<'a>(&'a self, jury: &'a Jury) -> impl Iterator<Item = &'a Attestation> {
         self.testimony
             .values()
-            .filter(|it| jury.roster.seated().any(|node| node == it.node))
+            .filter(|it| jury.seats().of(it.node).is_some())
     }
 
     fn majority<'a>(&'a self, jury: &'a Jury) -> Option<&'a Attestation> {
         let backers = |claim: &Attestation| self.voters(jury).filter(|it| agree(it, claim)).count();
         self.voters(jury)
-            .find(|claim| backers(claim) > jury.roster.seated().count() / 2)
+            .find(|claim| backers(claim) >= jury.seats().majority())
     }
 
     fn has_dissent(&self, jury: &Jury) -> bool {
@@ -297,55 +307,5 @@ impl std::fmt::Display for Divergence {
         self.agreed
             .iter()
             .try_for_each(|agreed| write!(out, "; they last agreed at {agreed}"))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use reprise_sandbox::{Compilation, Runtime};
-
-    use super::*;
-
-    /// Whether two voters outvote this copy on a round between an input and a motion to fail it.
-    fn is_outvoted(is_carried: bool) -> bool {
-        let mut world = World::new(Runtime::new(Compilation::Serial).unwrap());
-        if is_carried {
-            world.condemn(Position(1));
-        }
-        let [node, others @ ..] = [1, 2, 3].map(NodeId);
-        let copies = [&[node], &others[..]].concat();
-        let jury = Jury {
-            node,
-            roster: Roster::founding(copies.clone()),
-        };
-        let place = Place {
-            entry: LogIndex(1),
-            position: Some(Position(1)),
-        };
-
-        let mut checks = Checks::new(jury, None);
-        checks.apply(Check::Round, place.entry, &world).unwrap();
-        let mut theirs = checks.progress().owed.unwrap();
-        theirs.state.0 ^= 1;
-        let motion = Check::Ruling(Ruling::Motion { place, copies });
-        checks.apply(motion, LogIndex(2), &world).unwrap();
-
-        others.into_iter().any(|node| {
-            let attest = Check::Attest(Attestation {
-                node,
-                ..theirs.clone()
-            });
-            checks.apply(attest, LogIndex(3), &world).is_err()
-        })
-    }
-
-    #[test]
-    fn copies_that_ran_a_condemned_input_do_not_outvote_one_that_failed_it() {
-        assert!(!is_outvoted(true));
-    }
-
-    #[test]
-    fn a_dismissed_motion_voids_no_testimony() {
-        assert!(is_outvoted(false));
     }
 }

@@ -1,13 +1,13 @@
 //! What a copy has logged on the world's own behalf: its revision, ration, timers, the loss of a node,
 //! upgrades and hash checks.
 
+use reprise_replication::Group;
 use reprise_types::input::{Check, Input};
 use reprise_types::probe::reached;
 use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
 use super::Progress;
 use super::delivery::Delivery;
-use super::group::Group;
 use super::intake::{Intake, stamp};
 use super::revisions::Reviser;
 use super::time::{LogState, Ticker};
@@ -66,7 +66,12 @@ impl Chores {
         };
         let is_due = is_wanted && turn.has_come(self.next_round_at);
         if is_due {
-            self.next_round_at = turn.wake_after(turn.tuning().check_interval);
+            let interval = match turn.world {
+                // No copy of a new world is made until the directory has had a round.
+                WorldId::DIRECTORY => turn.tuning().peer_retry,
+                _ => turn.tuning().check_interval,
+            };
+            self.next_round_at = turn.wake_after(interval);
         }
         is_due
     }

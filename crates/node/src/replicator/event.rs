@@ -9,6 +9,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_world::Candidate;
 
+use super::Loss;
 use crate::executor::{CheckProgress, Divergence, Incarnation};
 use crate::gateway::Ticket;
 use crate::listing::Listing;
@@ -50,14 +51,14 @@ pub enum ToReplicator {
     Sync(Ticket),
     /// Makes another copy the primary, if this one is.
     Failover,
-    /// Moves that the input at this position be failed, if this copy is stopped at it.
-    Condemn(Position),
     /// The executor has caught up with some of what it was given.
     Executed(Box<Progress>),
     /// The executor has given up its state.
     Faulted(Incarnation, Box<Fault>),
     /// A job has a result for the copy.
     Stir,
+    /// An operator says that something is gone for good.
+    Loss(Ticket, Loss),
     /// The directory has changed.
     Listed(Listing),
 }

@@ -1,39 +1,30 @@
 //! Making the node's copies match the directory.
+//!
+//! Copies come and go only by a listing that is both fresh and agreed. One from before the process started
+//! could bring back a copy that the node has dropped, with no memory of why. One that no majority's hashes
+//! have borne out could come from corrupted memory, and found a world with voters of its own.
 
-use reprise_disk::{RecordBody, Recovered, snapshot};
+use reprise_disk::{WorldLog, snapshot};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{LogIndex, WorldId};
+use reprise_types::{Position, WorldId};
 use reprise_world::directory;
 
 use super::Replicator;
 use super::copy::WorldCopy;
+use super::lifecycle::Lifecycle;
 use crate::listing::Listing;
 use crate::pending::Pending;
 use crate::{Effect, Now, Report};
 
 #[derive(Default)]
 pub(super) struct Placement {
-    has_news: bool,
-    /// The listing was obeyed when it may have been old, and so no copy was given up.
-    owes_removals: bool,
-    /// How much of the directory's log was committed when the process started.
-    recovered: LogIndex,
-    /// The newest world that the log then had a record of.
-    horizon: WorldId,
+    /// Where the directory was when this process first served it.
+    fresh_from: Option<Position>,
+    /// Whether the copies have been told of a listing from there on.
+    is_fresh: bool,
     has_retired: bool,
     /// The worlds that had snapshots here when the process started.
     leftovers: Option<Pending<Vec<WorldId>>>,
-}
-
-impl Placement {
-    pub(super) fn new(recovered: &Recovered) -> Self {
-        let directory = recovered.worlds.get(&WorldId::DIRECTORY);
-        Self {
-            recovered: directory.map(|log| log.commit).unwrap_or_default(),
-            horizon: recovered.worlds.keys().copied().max().unwrap_or_default(),
-            ..Self::default()
-        }
-    }
 }
 
 impl Replicator {
@@ -42,35 +33,80 @@ impl Replicator {
             self.stir_all();
         }
         if self.host.listing.update(listing).is_some() {
-            (self.placement.has_news, self.host.are_links_stale) = (true, true);
+            self.host.are_links_stale = true;
             self.steward.on_listed(now.steady, &self.host);
-        }
-        self.obey_listing(now, effects);
-    }
-
-    /// Whether this node can be believed about a world of which its log says nothing. It may have
-    /// lost a tombstone along with an earlier disk, and then only the directory knows better.
-    pub(super) fn can_testify_without_copy(&mut self, world: WorldId) -> bool {
-        world > self.placement.horizon || self.has_replayed_directory()
-    }
-
-    /// Leaves a tombstone for the newest world. Any lost one is for that world or an older one, so
-    /// the next run can speak of newer worlds even if its disk stalls before it has a directory.
-    fn mark_horizon(&mut self) {
-        let newest = directory::newest_world(self.host.listing.tables());
-        if !self.copies.contains_key(&newest) {
-            self.begin_log(newest, true);
-            let roster = self.host.listing.roster(newest);
-            self.host.writes.push(newest, RecordBody::Roster(roster));
+            if self.placement.fresh_from.is_some() {
+                self.add_copies(now, effects);
+            }
         }
     }
 
-    /// Whether the listing has all that it had before the process last ended.
-    fn has_replayed_directory(&mut self) -> bool {
-        if self.directory().executed() >= self.placement.recovered {
-            self.placement.recovered = LogIndex(0);
+    pub(super) fn obey_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        // The listing goes back only when a loss has been accepted.
+        (self.placement.fresh_from).take_if(|from| *from > self.host.listing.position());
+        if self.placement.fresh_from.is_none() && self.directory().is_serving() {
+            self.placement.fresh_from = Some(self.host.listing.position());
         }
-        self.placement.recovered == LogIndex(0)
+        let known = self.host.agreed_listing.position();
+        let news = self
+            .directory()
+            .agreed_listing()
+            .filter(|it| it.position() > known)
+            .cloned();
+        let position = news.as_ref().map_or(known, Listing::position);
+        let is_fresh = self
+            .placement
+            .fresh_from
+            .is_some_and(|from| from <= position)
+            || planted("trust-old-listing");
+
+        if std::mem::replace(&mut self.placement.is_fresh, is_fresh) != is_fresh || news.is_some() {
+            news.into_iter()
+                .for_each(|news| self.host.agreed_listing = news);
+            // A node that restarts while the directory is down must get back all that it has acted on.
+            self.with_copy(WorldId::DIRECTORY, now, effects, WorldCopy::save_commit);
+            if is_fresh {
+                self.add_copies(now, effects);
+            }
+            self.tell_copies();
+        }
+        if is_fresh {
+            self.adopt_leftovers(now, effects);
+        }
+    }
+
+    /// They stay vacant until they are told that they are wanted.
+    fn add_copies(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let (host, node) = (&self.host, self.host.process.config.node);
+        let listed =
+            [&host.listing, &host.agreed_listing].map(|it| directory::copies_on(it.tables(), node));
+        for copy in listed.into_iter().flatten() {
+            if !self.copies.contains_key(&copy.world) {
+                let (log, lifecycle) = (WorldLog::default(), Lifecycle::vacant());
+                self.add_copy(copy.world, log, lifecycle, now, effects);
+            }
+        }
+    }
+
+    fn tell_copies(&mut self) {
+        let (listing, config) = (&self.host.agreed_listing, &self.host.process.config);
+        for (&world, copy) in &mut self.copies {
+            let placement = directory::placement(listing.tables(), world);
+            // No one missing row is taken to mean that a copy must go.
+            let is_wanted = match &placement {
+                _ if !self.placement.is_fresh => None,
+                _ if listing.is_here(world, config) => Some(true),
+                placement => placement
+                    .as_ref()
+                    .filter(|it| !it.involves(config.node))
+                    .map(|_| false),
+            };
+            let is_news = match directory::is_deleted(listing.tables(), world) {
+                true => copy.on_deleted(),
+                false => copy.on_listed(placement, is_wanted),
+            };
+            self.stirred.extend(is_news.then_some(world));
+        }
     }
 
     /// A copy may have been removed while its log was lost, and then only its files tell of it.
@@ -99,64 +135,8 @@ impl Replicator {
         for world in worlds {
             if !self.copies.contains_key(&world) {
                 reached("node: snapshots have outlived their log");
-                let log = self.begin_log(world, true);
-                self.add_copy(world, log, false, now, effects);
-                self.placement.has_news = true;
-            }
-        }
-        self.mark_horizon();
-    }
-
-    /// An old listing can be trusted to add a copy, which at worst is dropped again. Only one that
-    /// has been up to date since the process started can take one away.
-    pub(super) fn obey_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        let Placement {
-            has_news,
-            owes_removals,
-            ..
-        } = self.placement;
-        if !(has_news || owes_removals || self.placement.leftovers.is_some())
-            || !self.has_replayed_directory()
-        {
-            return;
-        }
-        let is_current = self.directory().is_serving() || planted("drop-by-old-listing");
-        if has_news || owes_removals && is_current {
-            (self.placement.has_news, self.placement.owes_removals) = (false, !is_current);
-            self.begin_copies(now, effects);
-            self.tell_copies(is_current);
-        }
-        if is_current {
-            self.adopt_leftovers(now, effects);
-        }
-    }
-
-    fn begin_copies(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        let listing = self.host.listing.clone();
-        for copy in directory::copies_on(listing.tables(), self.host.process.config.node) {
-            if !self.copies.contains_key(&copy.world)
-                && let Some(world) = directory::world(listing.tables(), copy.world)
-            {
-                // A process that is older than the world cannot have forgotten anything about it.
-                let is_older = world.boots.contains(&self.host.process.boot);
-                let log = self.begin_log(world.id, !is_older);
-                self.add_copy(world.id, log, true, now, effects);
-            }
-        }
-    }
-
-    fn tell_copies(&mut self, is_current: bool) {
-        let (listing, config) = (&self.host.listing, &self.host.process.config);
-        for (&world, copy) in &mut self.copies {
-            // Even an old listing is right about that. Copies that lingered could found it again.
-            if directory::is_deleted(listing.tables(), world) {
-                self.stirred.extend(copy.on_deleted().then_some(world));
-                continue;
-            }
-            let placement = directory::placement(listing.tables(), world);
-            let is_wanted = listing.is_here(world, config);
-            if copy.on_listed(placement, (is_wanted || is_current).then_some(is_wanted)) {
-                self.stirred.insert(world);
+                let lifecycle = Lifecycle::new(false, now.steady);
+                self.add_copy(world, WorldLog::default(), lifecycle, now, effects);
             }
         }
     }

@@ -56,9 +56,12 @@ impl Simulation {
         })?;
         (self.checker.ledger).disk_keeps_what_it_synced(node, &recovered)?;
 
-        let is_harmed = self.checker.ledger.harmed() == Some(node);
+        let is_harmed = self.checker.ledger.is_harmed(node);
         for (&world, log) in &recovered.worlds {
             let (base, _) = log.base;
+            if self.checker.ledger.is_forfeit(world) {
+                continue;
+            }
             self.audit_proofs(node, &disk, world)?;
             if base > LogIndex(0) && !is_harmed && !self.rot.is_unmended(node, world) {
                 self.audit_snapshots(node, &disk, world, base)?;
@@ -73,23 +76,23 @@ impl Simulation {
         let history = self.checker.history(world)?;
         require!(
             Promise::SameHash,
-            index == LogIndex(0) || self.may_be_proven(history, index),
+            self.checker.ledger.is_forfeit(world) || self.may_be_proven(history, index),
             "node {node} takes a snapshot of {} at entry {index} that no majority has borne out",
             history.name
         );
         Ok(())
     }
 
-    /// While a poison input's fate is open, no one knows what is right after it.
+    /// Once a machine has been declared lost, a copy's own word may have to stand for a majority's.
     fn may_be_proven(&self, history: &History, index: LogIndex) -> bool {
-        let is_vouched_for = self.machines.iter().any(|it| it.has_been_vouched_for);
-        history.is_attested(index) || history.is_waiting() || is_vouched_for
+        history.claimed.contains(&history.position_after(index))
+            && (history.is_attested(index) || self.checker.ledger.has_declared_a_loss())
     }
 
     /// Whatever a disk calls proven has the right hashes, and a majority's word for them.
     fn audit_proofs(&self, node: NodeId, disk: &Disk, world: WorldId) -> Checked {
         let history = self.checker.history(world)?;
-        for snapshot in proven_snapshots(disk, world).filter(|_| !history.is_waiting()) {
+        for snapshot in proven_snapshots(disk, world) {
             let (index, position) = (snapshot.label().index, snapshot.position());
             let is_right = position == history.position_after(index)
                 && history.hashes_at(position) == Some(snapshot.hashes());
@@ -142,7 +145,7 @@ impl Simulation {
         for index in listed.into_iter().flatten().filter(|index| *index >= base) {
             let loaded = self.load(disk, world, index);
             let history = self.checker.history_mut(world)?;
-            match loaded.map(|copy| history.is_right(copy, index)) {
+            match loaded.map(|copy| history.is_right(&copy, index)) {
                 Ok(true) => return Ok(()),
                 Ok(false) => {
                     promise = Promise::SameHash;

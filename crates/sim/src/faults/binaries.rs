@@ -35,6 +35,11 @@ impl Binary {
         }
     }
 
+    /// For another machine, which has the binary that this one runs.
+    pub(super) fn as_running(self) -> Self {
+        Self::of(self.running)
+    }
+
     /// Returns what the new process can run.
     pub(crate) fn start(&mut self) -> Revision {
         (self.running, self.best) = (self.installed, self.best.max(self.installed));
@@ -124,7 +129,7 @@ impl Simulation {
     pub(crate) fn watch_refusal(&self, node: NodeId, world: WorldId, said: Shortfall) -> Checked {
         reached("sim: a node is too old for a world");
         let history = self.checker.history(world)?;
-        let is_true = said.needed <= history.revision() || history.is_waiting();
+        let is_true = said.needed <= history.revision();
         require!(
             Promise::Revisions,
             is_true && self.binary(node).running < said.needed,

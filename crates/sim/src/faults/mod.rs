@@ -6,16 +6,20 @@
 
 mod binaries;
 mod clocks;
+mod harm;
 mod kinds;
 mod lasting;
 mod links;
 mod machines;
 mod memory;
 mod moves;
+mod overstep;
 mod plots;
 mod poison;
 mod remedies;
 mod rot;
+mod scenarios;
+mod twins;
 
 use std::time::Duration;
 
@@ -27,8 +31,9 @@ pub(crate) use self::kinds::Fault;
 use self::lasting::NEVER;
 pub(crate) use self::memory::Stray;
 pub(crate) use self::poison::{Crumbs, Poison};
-pub(crate) use self::remedies::MOTION_REQUEST;
 pub(crate) use self::rot::Rot;
+pub use self::scenarios::{SCENARIOS, Scenario};
+pub(crate) use self::twins::Twin;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
@@ -61,14 +66,18 @@ pub(crate) enum FaultEvent {
     Operator,
     /// A node has just run a poison input, and its peers are not to hear of it.
     Hush(NodeId),
-    /// A node that may have consented to fail that input is about to run it after all.
-    Race(NodeId),
     /// An operator gives a node another binary.
     Install,
+    /// Connections pass between two machines with one name, or the second is switched off.
+    Reroute,
     /// The storm is over.
     Calm,
-    /// An operator looks for copies that wait for a node which will never answer.
-    Vouch,
+    /// The fault that never heals may strike this node.
+    Last(NodeId),
+    /// Every copy of a world may be harmed, but for this node's.
+    Overstep(WorldId, NodeId),
+    /// An operator looks for worlds that wait for a node which will never answer.
+    Inspect,
 }
 
 /// One seed's faults.
@@ -90,6 +99,10 @@ pub(crate) struct Storm {
     /// Whether that is the end of two of the directory's voters, and the worlds that go with them.
     pub(crate) has_felled_directory: bool,
     pub(crate) stranded: Vec<WorldId>,
+    /// Whether some world could not go on until an operator declared a machine lost.
+    pub(crate) has_needed_operator: bool,
+    /// Whether two copies of some world have been harmed at once.
+    has_overstepped: bool,
 }
 
 impl Storm {
@@ -113,6 +126,8 @@ impl Storm {
             casualties: Vec::new(),
             has_felled_directory: false,
             stranded: Vec::new(),
+            has_needed_operator: false,
+            has_overstepped: false,
         }
     }
 
@@ -138,7 +153,9 @@ impl Storm {
     pub(crate) fn may_spoil_snapshots(&self) -> bool {
         use Fault::{Damage, DiskError, DiskFull, RollBack};
         let may_spoil = |fault| matches!(fault, DiskError | DiskFull | Damage | RollBack);
-        !self.casualties.is_empty() || self.mix.iter().any(|(fault, _)| may_spoil(*fault))
+        !self.casualties.is_empty()
+            || self.has_overstepped
+            || self.mix.iter().any(|(fault, _)| may_spoil(*fault))
     }
 
     /// The storm's start and its end. Some begin before the cluster has formed.
@@ -156,13 +173,15 @@ impl Simulation {
     pub(crate) fn fault_event(&mut self, event: FaultEvent) -> Checked {
         match event {
             FaultEvent::Calm => return self.calm_down(),
-            FaultEvent::Vouch => return self.vouch_for_the_stuck(),
+            FaultEvent::Inspect => self.write_off_what_holds_worlds_up(),
+            FaultEvent::Last(node) => self.inflict_for_good(node),
+            FaultEvent::Overstep(world, survivor) => self.overstep(world, survivor),
+            FaultEvent::Reroute => self.reroute(),
             FaultEvent::Operator => self.treat_poison(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
             FaultEvent::Install => self.install(),
             FaultEvent::Hush(node) => self.hush(node),
-            FaultEvent::Race(node) => self.race(node),
             FaultEvent::Planned(fault, node, until) => self.inflict(fault, node, until),
             FaultEvent::Strike(node) => self.strike(node),
             FaultEvent::Next => {
@@ -232,6 +251,8 @@ impl Simulation {
             Fault::Pause => self.pause(node, until),
             Fault::BusyThread => self.busy_thread(node, until),
             Fault::Starvation => self.starve(node, until),
+            Fault::HungExecutor(world) => self.hang_executor(node, world),
+            Fault::Twin => self.duplicate_machine(node, until),
             Fault::DiskStall => self.stall_disks(vec![node], until),
             Fault::EveryDiskStalls => self.stall_disks(self.settings.node_ids().collect(), until),
             Fault::DiskError => self.arm_disk_error(node),
@@ -262,18 +283,22 @@ impl Simulation {
             Fault::StrandedCalls => self.strand_calls(),
             Fault::Farewell(player) => self.end_client(player, true, until),
         };
-        let Some(Blow { nodes, text, lasts }) = outcome else {
+        self.record(fault, outcome, until);
+    }
+
+    fn record(&mut self, fault: Fault, blow: Option<Blow>, until: Moment) {
+        let Some(Blow { nodes, text, lasts }) = blow else {
             return;
         };
 
         let now = self.now();
-        if until > self.storm.ends {
+        if until > self.storm.ends.max(now) {
             self.storm.lasting = Some(fault);
             self.storm.casualties.extend(&nodes);
         }
         let (until, span) = match lasts {
             false => (now, String::new()),
-            true if until > self.storm.ends => (until, ", for good".into()),
+            true if until > self.storm.ends.max(now) => (until, ", for good".into()),
             true => (until, format!(", for {} ms", until.since(now).as_millis())),
         };
         self.trace

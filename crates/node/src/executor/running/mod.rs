@@ -71,13 +71,15 @@ impl Running {
             world,
             index,
             epoch,
-            roster,
+            configuration,
+            voters,
             suspicion,
         } = state;
         let checks = Checks::new(
             Jury {
                 node: process.config.node,
-                roster,
+                configuration,
+                founders: voters,
             },
             suspicion,
         );
@@ -87,7 +89,7 @@ impl Running {
                 world: id,
                 index,
                 epoch,
-                roster,
+                configuration,
             },
             meter: process.metrics.meter(id),
             process,
@@ -201,7 +203,7 @@ impl Running {
         for check in batch.checks {
             let checked = self.checks.apply(check, self.applied.index, &self.world);
             checked.map_err(|divergence| self.diverged(divergence))?;
-            self.applied.roster = self.checks.roster();
+            self.applied.configuration = self.checks.configuration();
             self.settle_checks(effects);
         }
         if has_checks {

@@ -3,10 +3,10 @@
 //! An errand does what it can, and waits for whatever it lacks. When that comes it starts again from
 //! the top; see [`steps`].
 
-mod condemn;
 mod cut_off;
 mod fleet;
 mod load;
+mod losses;
 mod publish;
 mod steps;
 mod tokens;
@@ -18,7 +18,7 @@ use reprise_types::input::Input;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
 use reprise_types::{
-    Answer, Epoch, Error, ErrorCode, Identity, LogIndex, Moment, Position, RequestId, Type, WorldId,
+    Answer, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Type, WorldId,
 };
 use serde_json::Value as Json;
 
@@ -73,8 +73,6 @@ enum Wait {
     Upgrade(Position),
     /// For an epoch after this one to have a primary.
     Failover(Epoch),
-    /// For the verdict on a motion to fail an input, after the one at this entry.
-    Verdict(LogIndex),
 }
 
 enum Step {
@@ -214,6 +212,10 @@ impl Gateway {
             (Done::Logs(position, lines), _) => {
                 self.respond(errand.asker, Ok(describe::logs(position, &lines)));
             }
+            (Done::LossNoted(worlds), _) => {
+                let answer = worlds.map(|worlds| self.describe_loss(&worlds));
+                self.respond(errand.asker, answer);
+            }
             (Done::Synced | Done::Watching(_), _) => unreachable!("no errand waits for that"),
         }
     }
@@ -333,10 +335,6 @@ impl Gateway {
                 .because("no outcome came in time; repeat the call with the same idempotency key")),
             Wait::Upgrade(_) if waited >= timeout => Err(ErrorCode::Unknown
                 .because("the upgrade is still under way; follow it in the world's status")),
-            Wait::Verdict(_) => {
-                self.proceed_with(ticket);
-                Ok(())
-            }
             Wait::Result if waited < PUBLISH_TIMEOUT => Ok(()),
             _ if waited >= timeout => {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))

@@ -19,6 +19,8 @@ mod shards;
 mod shelf;
 
 use reprise_disk::snapshot::{Label, Proof, Snapshot};
+use reprise_replication::Log;
+use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, Position, Revision};
@@ -29,11 +31,10 @@ use self::restore::{Restore, Restored};
 use self::save::Saver;
 use self::shelf::Shelf;
 use super::delivery::Delivery;
-use super::entries::{Entries, Tip};
 use super::event::Fault;
 use super::message::SnapshotMessage;
 use super::turn::Turn;
-use crate::docket::{Case, Docket, quarantine_reason};
+use crate::breadcrumbs::quarantine_reason;
 use crate::executor::Divergence;
 use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
 use crate::{Report, Shortfall};
@@ -49,7 +50,7 @@ pub(super) struct Keeper {
     rebuilds: u32,
     /// Why there is no state, if only a peer or an operator can help.
     stopped: Option<String>,
-    /// The input that it stopped at, if failing that might help.
+    /// The input that it stopped at, if the fault lay in one.
     stopped_at: Option<Place>,
     /// The world has gone on to a revision that this process cannot run.
     is_outdated: bool,
@@ -61,7 +62,7 @@ pub(super) struct Keeper {
 /// What a copy that needs a state has to go by.
 #[derive(Clone, Copy)]
 pub(super) struct Sources<'a> {
-    pub log: &'a Entries,
+    pub log: &'a Log,
     pub commit: LogIndex,
     /// The peer to spare, if another can help.
     pub primary: Option<NodeId>,
@@ -109,10 +110,6 @@ impl Keeper {
         turn.again();
     }
 
-    pub(super) fn want_snapshot(&mut self, first: LogIndex) {
-        self.saver.want(first);
-    }
-
     /// What it is doing to get a state, if it has none.
     pub(super) fn explain(&self) -> Option<&'static str> {
         self.restore.as_ref().map(Restore::explain)
@@ -137,7 +134,13 @@ impl Keeper {
     }
 
     /// A peer has sent some, and the log now begins after `base`.
-    pub(super) fn on_recalled(&mut self, peer: NodeId, base: Tip, write: u64, turn: &mut Turn<'_>) {
+    pub(super) fn on_recalled(
+        &mut self,
+        peer: NodeId,
+        base: EntryId,
+        write: u64,
+        turn: &mut Turn<'_>,
+    ) {
         self.recalled = Some(write);
         if let Some(restore) = &mut self.restore {
             restore.on_recalled(peer, base, turn);
@@ -175,7 +178,7 @@ impl Keeper {
                 LogIndex(u64::MAX)
             };
             need = need.stopped_at(first);
-            self.stop(reason, place, delivery, turn);
+            self.stop(reason, place, turn);
         } else {
             turn.report(Report::Rebuilding {
                 world: turn.world,
@@ -196,11 +199,11 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) {
         let reason = quarantine_reason(place);
-        self.stop(reason, Some(place), delivery, turn);
+        self.stop(reason, Some(place), turn);
         self.rebuild(Need::ANY.stopped_at(place.entry), delivery, turn);
     }
 
-    /// No snapshot and no operator's ruling can help with a revision that this node cannot run.
+    /// No snapshot can help with a revision that this node cannot run.
     fn refuse(&mut self, needed: Revision, delivery: &mut Delivery, turn: &mut Turn<'_>) {
         let newest = turn.config().machine.revision;
         let shortfall = Shortfall { needed, newest };
@@ -211,26 +214,9 @@ impl Keeper {
         self.rebuild(Need::ANY, delivery, turn);
     }
 
-    /// An input has been condemned, so the state must be made again from before it.
-    pub(super) fn start_before(
-        &mut self,
-        case: &Case,
-        delivery: &mut Delivery,
-        turn: &mut Turn<'_>,
-    ) {
-        (self.stopped, self.stopped_at, self.strike) = (None, None, None);
-        self.rebuild(Need::avoiding(case.place.entry), delivery, turn);
-    }
-
-    fn stop(
-        &mut self,
-        reason: String,
-        place: Option<Place>,
-        delivery: &Delivery,
-        turn: &mut Turn<'_>,
-    ) {
+    fn stop(&mut self, reason: String, place: Option<Place>, turn: &mut Turn<'_>) {
         self.stopped = Some(reason.clone());
-        self.stopped_at = place.filter(|it| it.position.is_some() && !delivery.fails(*it));
+        self.stopped_at = place.filter(|it| it.position.is_some());
         let world = turn.world;
         turn.report(Report::Stopped { world, reason });
     }
@@ -294,7 +280,6 @@ impl Keeper {
     pub(super) fn advance(
         &mut self,
         sources: Sources<'_>,
-        docket: &Docket,
         delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
@@ -302,8 +287,7 @@ impl Keeper {
         if self.restore.is_none() {
             self.shelf.scrub(turn);
         }
-        let may_begin = !docket.is_pending_at(delivery.progress().index);
-        (self.saver).advance(may_begin, &mut self.shelf, delivery, turn);
+        (self.saver).advance(&mut self.shelf, delivery, turn);
 
         let Some(restore) = &mut self.restore else {
             if let Some(reason) = self.auditor.advance(self.saver.take_doubt(), turn) {
@@ -331,13 +315,7 @@ impl Keeper {
             Restored::Outdated(revision) => self.refuse(revision, delivery, turn),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
-                delivery.restore(
-                    world,
-                    at,
-                    sources.log.committed_roster(),
-                    self.suspicion.take(),
-                    turn,
-                );
+                delivery.restore(world, at, self.suspicion.take(), turn);
                 self.saver = Saver::from(snapshot.clone());
                 self.shelf.start_from(snapshot);
                 (self.restore, self.stopped, self.stopped_at) = (None, None, None);
@@ -350,7 +328,7 @@ impl Keeper {
     /// The last entry that the log can do without.
     pub(super) fn dispensable(
         &self,
-        log: &Entries,
+        log: &Log,
         held_by_all: LogIndex,
         turn: &Turn<'_>,
     ) -> LogIndex {

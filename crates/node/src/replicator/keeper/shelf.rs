@@ -221,11 +221,14 @@ impl Shelf {
         let (position, checks) = (fresh.position(), &progress.checks);
         // One that the state was loaded from brought its proof along.
         let has_led_right = fresh.proof() == Proof::Proven && Some(position) <= checks.agreed;
-        // With no anchor and the third copy gone for good, an operator's word is all there can be.
-        let is_vouched_for =
-            turn.config().vouched && matches!(self.anchor, Anchor::Lost) && !checks.is_disputed;
+        // With no anchor and the third copy gone for good, this copy's word is all there can be.
+        let is_third_lost = turn
+            .other_voters()
+            .any(|it| turn.host.declared_lost.contains(&it) && !turn.host.peers.is_up(it));
+        let must_trust_itself =
+            is_third_lost && matches!(self.anchor, Anchor::Lost) && !checks.is_disputed;
 
-        if (is_borne_out || has_led_right || is_vouched_for) && !self.is_recording() {
+        if (is_borne_out || has_led_right || must_trust_itself) && !self.is_recording() {
             let (world, bytes) = (turn.world, fresh.disk_bytes());
             turn.report(Report::Saved {
                 world,

@@ -51,7 +51,7 @@ impl Ticker {
         }
 
         if progress.next_expiry.is_some() && turn.has_come(self.ages.next_sample_at()) {
-            let may_serve = turn.reaches_quorum() && !progress.checks.is_disputed;
+            let may_serve = turn.reaches_majority() && !progress.checks.is_disputed;
             let lifetime = turn.tuning().receipt_lifetime;
             (self.ages).sample(progress, may_serve.then_some(log.last), lifetime, now);
             turn.has_come(self.ages.next_sample_at());

@@ -1,0 +1,133 @@
+//! Whether a node holds its copy of a world, and the steps of giving one up.
+//!
+//! A copy that is no longer wanted sends its clients elsewhere at once, but follows the log until
+//! the HTTP requests that it has taken must have been answered. Then it drops its state, its log
+//! and, last, its snapshots. A log that says it is not held says that only those may be left.
+
+use reprise_disk::RecordBody;
+use reprise_disk::snapshot::{self, SnapshotError};
+use reprise_types::Moment;
+use reprise_types::probe::reached;
+
+use crate::Report;
+use crate::limits::MAX_RETRY_WAIT;
+use crate::pending::Pending;
+use crate::replicator::turn::Turn;
+
+pub(super) struct Lifecycle {
+    is_wanted: bool,
+    step: Step,
+}
+
+enum Step {
+    Held,
+    Leaving(Moment),
+    Dropping,
+    /// Until this write has emptied the log.
+    Erasing(u64),
+    /// Until this moment, and until no job can be writing the world's files.
+    Settling(Moment),
+    Sweeping(Pending<Result<(), SnapshotError>>),
+    Vacant,
+}
+
+/// What the rest of the copy must now do.
+pub(super) enum Transition {
+    /// Begin an empty log.
+    Create,
+    /// Let go of what is in memory.
+    Drop,
+}
+
+impl Lifecycle {
+    /// For a world that this node has no trace of, or only files that may be of use.
+    pub(super) fn vacant() -> Self {
+        Self {
+            is_wanted: false,
+            step: Step::Vacant,
+        }
+    }
+
+    /// A copy that is not held may have left files behind when the process ended.
+    pub(super) fn new(is_held: bool, now: Moment) -> Self {
+        Self {
+            is_wanted: is_held,
+            step: if is_held {
+                Step::Held
+            } else {
+                Step::Settling(now)
+            },
+        }
+    }
+
+    /// Returns whether that is news.
+    pub(super) fn want(&mut self, is_wanted: bool) -> bool {
+        std::mem::replace(&mut self.is_wanted, is_wanted) != is_wanted
+    }
+
+    /// Drops the copy without waiting for its clients. If it is still wanted, it is then made again.
+    pub(super) fn drop_now(&mut self) {
+        if self.is_following() {
+            self.step = Step::Dropping;
+        }
+    }
+
+    /// Whether the copy has a part in its world.
+    pub(super) fn is_following(&self) -> bool {
+        matches!(self.step, Step::Held | Step::Leaving(_))
+    }
+
+    pub(super) fn is_vacant(&self) -> bool {
+        matches!(self.step, Step::Vacant)
+    }
+
+    /// Why clients should go elsewhere, if this is the reason.
+    pub(super) fn explain(&self) -> Option<&'static str> {
+        match self.step {
+            Step::Held => None,
+            Step::Vacant => Some("this node has no copy"),
+            _ => Some("this node's copy has been removed"),
+        }
+    }
+
+    pub(super) fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Transition> {
+        let next = self.next(turn)?;
+        turn.again();
+        match (std::mem::replace(&mut self.step, next), &self.step) {
+            (Step::Vacant, Step::Held) => Some(Transition::Create),
+            (Step::Dropping, _) => Some(Transition::Drop),
+            _ => None,
+        }
+    }
+
+    fn next(&self, turn: &mut Turn<'_>) -> Option<Step> {
+        let world = turn.world;
+        match self.step {
+            Step::Held if self.is_wanted => None,
+            Step::Held => Some(Step::Leaving(turn.now() + turn.tuning().request_timeout)),
+            Step::Leaving(_) | Step::Vacant if self.is_wanted => Some(Step::Held),
+            Step::Leaving(until) => turn.has_come(until).then_some(Step::Dropping),
+            Step::Dropping => Some(Step::Erasing(turn.write(RecordBody::Drop))),
+            Step::Erasing(write) => turn.is_flushed(write).then(|| Step::Settling(turn.now())),
+            Step::Settling(until) if !turn.has_come(until) || turn.has_jobs() => None,
+            Step::Settling(_) => {
+                let folder = turn.folder();
+                let sweep = move || snapshot::remove_unused(&*folder, world, &[]);
+                Some(Step::Sweeping(turn.spawn("remove a copy's files", sweep)))
+            }
+            Step::Sweeping(ref swept) => Some(match swept.take()? {
+                Ok(()) => {
+                    reached("node: a copy is dropped");
+                    turn.report(Report::Dropped { world });
+                    Step::Vacant
+                }
+                Err(error) => {
+                    let problem = error.to_string();
+                    turn.report(Report::SnapshotFailed { world, problem });
+                    Step::Settling(turn.now() + MAX_RETRY_WAIT)
+                }
+            }),
+            Step::Vacant => None,
+        }
+    }
+}
