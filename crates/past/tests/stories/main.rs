@@ -1,6 +1,10 @@
 //! Stories of small worlds whose pasts are written straight into an archive.
 
 mod bisecting;
+#[expect(dead_code, reason = "these stories need none of its faults")]
+#[path = "../../../disk/tests/log/disk.rs"]
+mod disk;
+mod folders;
 mod reading;
 mod rehearsing;
 mod studio;
