@@ -39,7 +39,7 @@ fn the_fixed_seeds_keep_every_promise() {
     assert_all_pass(&summary);
     for path in [
         "client: call repeated",
-        "node: a log starts again from a snapshot",
+        "replication: a log starts again from a snapshot",
         "node: a seat has changed hands",
         "sim: an operator declares a machine lost",
         "sim: a fault never heals",
