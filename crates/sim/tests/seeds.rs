@@ -47,8 +47,13 @@ fn the_fixed_seeds_keep_every_promise() {
         "sim: an outage lasts for minutes",
         "sim: receipts have lived out their lifetime",
         "sim: two calendars are wrong",
+        "sim: two machines have one name",
+        "sim: two nodes are harmed, in different worlds",
+        "sim: two copies of one world are harmed",
         "sim: a fault strikes in the middle of a move",
         "sim: a power cut loses part of a write",
+        "sim: a scrub mends a log",
+        "sim: three logs lose different entries",
     ] {
         assert!(summary.reached.contains_key(path), "no seed reached {path}");
     }

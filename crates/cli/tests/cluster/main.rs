@@ -13,6 +13,7 @@ mod commands;
 mod configuration;
 mod conformance;
 mod console;
+mod damage;
 #[cfg(debug_assertions)]
 mod divergence;
 mod durability;
@@ -34,6 +35,7 @@ mod runaways;
 mod scrubbing;
 mod security;
 mod snapshots;
+mod tenants;
 mod throttling;
 mod time_travel;
 mod tutorial;

@@ -184,13 +184,9 @@ impl Simulation {
                 return self.watch_refusal(node, world, shortfall);
             }
             Report::SnapshotFailed { .. } => {
-                require!(
-                    Promise::NoBreakdown,
-                    self.storm.may_spoil_snapshots()
-                        || self.stray.is_some()
-                        || self.rot.is_on(node),
-                    "{text}"
-                );
+                let is_spoiled = self.storm.may_spoil_snapshots() || self.rot.is_on(node);
+                let has_cause = is_spoiled || self.stray.is_some();
+                require!(Promise::NoBreakdown, has_cause, "{text}");
             }
             Report::Saved {
                 world, position, ..

@@ -48,8 +48,14 @@ impl Simulation {
             failure => return self.fail_to_start(node, &disk, failure.err()),
         };
         let doubt = (recovered.doubt.as_ref()).map(|doubt| format!("; {doubt}"));
-        let text = format!("node {node} starts{}", doubt.unwrap_or_default());
-        self.trace.note(time, &[node], text);
+        let damage = (recovered.damage.as_ref()).map(|damage| format!("; {damage}"));
+        let remarks: String = doubt.into_iter().chain(damage).collect();
+        (self.trace).note(time, &[node], format!("node {node} starts{remarks}"));
+        if std::mem::take(&mut self.machine(node).is_rotting) {
+            for world in self.played_worlds() {
+                self.may_have_lost_entries(node, world);
+            }
+        }
         self.checker.ledger.recovered(node, &recovered)?;
 
         let (mut config, seed) = (self.settings.config(name), self.dice.bytes());
@@ -68,6 +74,7 @@ impl Simulation {
         for address in process.addresses() {
             self.wake(node, address);
         }
+        self.schedule(node, time, Internal::TendLog);
         Ok(())
     }
 

@@ -1,91 +1,96 @@
-//! A bit flips in a snapshot that no one is using, on a node that goes on running.
-//!
-//! It is the last fault of a run, once all else has healed, so that nothing but a scrub would find it.
+//! Damage to logs that should cost nothing: under a running node, or to other entries on every node.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use reprise_disk::Folder;
-use reprise_types::{Moment, NodeId, WorldId, probe};
+use reprise_disk::{Log, Recovered};
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, WorldId, probe};
 
-use crate::checks::{Checked, Promise, require};
-use crate::cluster::proven_snapshots;
+use super::Blow;
 use crate::dice::Dice;
 use crate::disk::Disk;
 use crate::simulation::Simulation;
 
-/// A cure is owed only if a scrub comes round within the run.
-const LONGEST_SCRUB: Duration = Duration::from_secs(5);
-const MENDING_BOUND: Duration = Duration::from_secs(30);
+/// How many places are tried on each disk, for damage that takes only entries which the others keep.
+const ATTEMPTS: u32 = 8;
 
-#[derive(Default)]
-pub(crate) enum Rot {
-    #[default]
-    NotYet,
-    Unmended(NodeId, WorldId, Moment),
-    Mended(NodeId),
-}
-
-impl Rot {
-    pub(crate) fn is_on(&self, node: NodeId) -> bool {
-        matches!(*self, Self::Unmended(it, ..) | Self::Mended(it) if it == node)
-    }
-
-    pub(crate) fn is_unmended(&self, node: NodeId, world: WorldId) -> bool {
-        matches!(*self, Self::Unmended(at, of, _) if (at, of) == (node, world))
-    }
-}
+type Entries = BTreeSet<(WorldId, u64)>;
 
 impl Simulation {
-    /// Says whether it has found something to spoil.
-    pub(crate) fn rot_a_snapshot(&mut self) -> bool {
-        let is_sound = self.storm.casualties.is_empty() && self.fleet.lost.is_empty();
-        let is_scrubbed = self.settings.tuning.snapshot_scrub <= LONGEST_SCRUB;
-        is_sound && is_scrubbed && self.dice.one_in(3) && self.flip_snapshot_bit().is_some()
+    /// The node counts as harmed until a scrub has mended its log, since it may stop before that.
+    pub(super) fn rot(&mut self, node: NodeId) -> Option<Blow> {
+        self.life(node)?;
+        (self.is_sound() && !self.is_beside_a_gap(node)).then_some(())?;
+        let harm = self.machine(node).disk.rot()?;
+        self.checker.ledger.harm(node);
+        self.begin_scrub(node);
+        self.machine(node).is_rotting = true;
+        Blow::sudden([node], format!("under node {node}, {harm}"))
     }
 
-    fn flip_snapshot_bit(&mut self) -> Option<()> {
-        let world = *self.dice.pick_any(&self.played_worlds())?;
-        let node = *self.dice.pick_any(&self.voters(world))?;
-        self.copy(node, world)?;
-        let disk = self.machine(node).disk.clone();
-        let snapshot = proven_snapshots(&disk, world).last()?;
-        let piece = self.dice.within(0..snapshot.piece_count());
-        let (name, extent) = snapshot.piece_extent(piece).ok()?;
+    /// No copy counts as harmed, so each must keep every promise, and no operator may be needed.
+    pub(super) fn rot_every_log(&mut self, until: Moment) -> Option<Blow> {
+        let has_gap = self.checker.worlds().any(|(world, _)| self.has_gap(world));
+        (self.is_sound() && !has_gap).then_some(())?;
+        let mut blow = self.black_out(until)?;
 
-        let (file, offset, mut byte) = (disk.open(&name).ok()?, self.dice.within(extent), [0]);
-        file.read_at(offset, &mut byte).ok()?;
-        file.write_at(offset, &[byte[0] ^ 1]).ok()?;
-        file.sync().ok()?;
-
-        probe::reached("sim: an idle snapshot rots");
-        let text = format!("a bit flips in {name} on node {node}");
-        self.trace.note(self.agenda.now(), &[node], text);
-        self.machine(node).damaged.push(name);
-        self.rot = Rot::Unmended(node, world, self.now());
-        Some(())
-    }
-
-    /// Whether the newest proven snapshot on the disk is a sound one again, or the copy has been dropped.
-    pub(crate) fn is_rot_mended(
-        &mut self,
-        node: NodeId,
-        world: WorldId,
-        since: Moment,
-    ) -> Checked<bool> {
-        let disk = Disk::new(self.machine(node).disk.durable(), Dice::new(0));
-        let newest = proven_snapshots(&disk, world).last();
-        let is_gone =
-            newest.is_none() && !self.is_placed(node, world) && self.copy(node, world).is_none();
-        let is_sound = newest.is_some_and(|it| self.load(&disk, world, it.label().index).is_ok());
-        if is_sound || is_gone {
-            self.rot = Rot::Mended(node);
-            return Ok(true);
+        let mut lost = Entries::new();
+        for node in self.settings.node_ids() {
+            let Some(harm) = (0..ATTEMPTS).find_map(|_| self.make_hole(node, &mut lost)) else {
+                continue;
+            };
+            blow.text += &format!("; on node {node}, {harm}");
+            self.storm.holed.insert(node);
+            for world in self.played_worlds() {
+                self.may_have_lost_entries(node, world);
+            }
         }
-        require!(
-            Promise::Upkeep,
-            self.now() < since + MENDING_BOUND,
-            "after {MENDING_BOUND:?}, node {node} has not replaced its damaged snapshot of world {world}"
-        );
-        Ok(false)
+        if self.storm.holed.len() >= 3 {
+            probe::reached("sim: three logs lose different entries");
+        }
+        Some(blow)
     }
+
+    /// Tries some damage on a copy of the disk, and keeps it if it takes only committed entries that are
+    /// not `lost` elsewhere.
+    fn make_hole(&mut self, node: NodeId, lost: &mut Entries) -> Option<String> {
+        let disk = self.machine(node).disk.clone();
+        let trial = Disk::new(disk.durable(), Dice::new(self.dice.number()));
+        let (_, before) = Log::inspect(&trial).ok()??;
+        let harm = trial.rot()?;
+        let (_, after) = Log::inspect(&trial).ok()??;
+
+        let taken = &entries(&before) - &entries(&after);
+        (!taken.is_empty()
+            && without_entries(after) == without_entries(before)
+            && taken.is_disjoint(lost))
+        .then(|| {
+            lost.extend(taken);
+            disk.restore(trial.durable());
+            harm
+        })
+    }
+}
+
+/// Damage to a log's last frame looks like a torn write, and takes more than entries.
+fn without_entries(mut recovered: Recovered) -> Recovered {
+    for log in recovered.worlds.values_mut() {
+        let last = LogIndex(log.base.0.0 + log.entries.len() as u64);
+        (log.base, log.entries, log.earlier) = ((last, Epoch(0)), Vec::new(), Vec::new());
+    }
+    recovered.damage = None;
+    recovered
+}
+
+fn entries(recovered: &Recovered) -> Entries {
+    let mut all = Entries::new();
+    for (&world, log) in &recovered.worlds {
+        let runs = log
+            .earlier
+            .iter()
+            .map(|run| (run.base.0, run.entries.len()));
+        for (base, count) in runs.chain([(log.base.0, log.entries.len())]) {
+            all.extend((base.0 + 1..).take(count).map(|index| (world, index)));
+        }
+    }
+    all
 }

@@ -27,7 +27,7 @@ impl Gateway {
             return Ok(self.sync(WorldId::DIRECTORY, ticket));
         }
         let is_logged = matches!(errand.wait, Wait::Answer { .. });
-        if !is_logged && let Some(change) = self.change_for(request, &errand.name)? {
+        if !is_logged && let Some(change) = self.change_for(request, errand)? {
             let change = Action::Invoke(change);
             return self.propose(WorldId::DIRECTORY, ticket, errand, change, Type::UNIT);
         }
@@ -63,16 +63,16 @@ impl Gateway {
     fn change_for(
         &mut self,
         request: &FleetRequest,
-        world: &str,
+        errand: &Errand,
     ) -> Result<Option<Invocation>, Error> {
-        let nonce = self.random.random();
+        let (world, nonce) = (&errand.name, self.random.random());
         let id = || self.listed_world(world).map(|row| row.id);
         Ok(Some(match request {
             FleetRequest::Nodes | FleetRequest::Worlds | FleetRequest::Copies => return Ok(None),
             FleetRequest::Join(newcomer) => calls::join(newcomer),
             FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
             FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
-            FleetRequest::CreateWorld => calls::create_world(world, nonce),
+            FleetRequest::CreateWorld => calls::create_world(world, nonce, errand.caller),
             FleetRequest::DeleteWorld => calls::delete_world(id()?),
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,
