@@ -39,10 +39,14 @@ fn the_fixed_seeds_keep_every_promise() {
     assert_all_pass(&summary);
     for path in [
         "client: call repeated",
-        "node: a log starts again from a snapshot",
+        "replication: a log starts again from a snapshot",
         "node: a seat has changed hands",
         "sim: an operator declares a machine lost",
         "sim: a fault never heals",
+        "sim: an idle snapshot rots",
+        "sim: an outage lasts for minutes",
+        "sim: receipts have lived out their lifetime",
+        "sim: two calendars are wrong",
         "sim: two machines have one name",
         "sim: two nodes are harmed, in different worlds",
         "sim: two copies of one world are harmed",

@@ -127,6 +127,8 @@ impl Simulation {
 
         let before = self.checker.history(world)?.position();
         self.checker.committed(node, world, *first, entries)?;
+        let ages = &mut self.checker.history_mut(world)?.receipt_ages;
+        ages.watch(*first, entries, self.settings.tuning.receipt_lifetime, now)?;
         self.watch_rises(world)?;
         let position = self.checker.history(world)?.position();
         if position > before {
@@ -193,15 +195,13 @@ impl Simulation {
                 return self.watch_refusal(node, world, shortfall);
             }
             Report::SnapshotFailed { .. } => {
-                require!(
-                    Promise::NoBreakdown,
-                    self.storm.may_spoil_snapshots() || self.stray.is_some(),
-                    "{text}"
-                );
+                let is_spoiled = self.storm.may_spoil_snapshots() || self.rot.is_on(node);
+                let has_cause = is_spoiled || self.stray.is_some();
+                require!(Promise::NoBreakdown, has_cause, "{text}");
             }
             Report::Saved {
                 world, position, ..
-            } => _ = self.checker.history_mut(world)?.proven.insert(position),
+            } => _ = self.checker.history_mut(world)?.claimed.insert(position),
             Report::Link { ref peer, up: true } => self.watch_link(node, peer),
             Report::Ordered { .. } => {
                 self.trace.note(at, &[node], text);

@@ -17,6 +17,7 @@ use reprise_node::{Effect, Job, Now, ReplicatorEvent};
 use reprise_types::{Moment, NodeId, WorldId, probe};
 use reprise_world::World;
 
+pub(crate) use self::audit::proven_snapshots;
 pub(crate) use self::lifecycle::Ending;
 pub(crate) use self::process::{Address, Mail, Process};
 use crate::checks::Checked;

@@ -14,10 +14,11 @@ mod loans;
 mod need;
 mod restore;
 mod save;
+mod scrub;
 mod shards;
 mod shelf;
 
-use reprise_disk::snapshot::{Label, Snapshot};
+use reprise_disk::snapshot::{Label, Proof, Snapshot};
 use reprise_replication::Log;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
@@ -261,8 +262,10 @@ impl Keeper {
     ) {
         match (message, &mut self.restore) {
             (SnapshotMessage::Want { first, proof }, _) => {
-                if !self.shelf.offer(from, first, proof, turn) {
-                    self.saver.want(first);
+                match (self.shelf.offer(from, first, proof, turn), proof) {
+                    (true, _) => {}
+                    (false, Proof::Proven) => self.saver.want(first),
+                    (false, Proof::Unproven) => self.saver.want_unproven(first),
                 }
             }
             (SnapshotMessage::WantPiece { index, number }, _) => {
@@ -281,6 +284,9 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
         self.shelf.advance(delivery.progress(), turn);
+        if self.restore.is_none() {
+            self.shelf.scrub(turn);
+        }
         (self.saver).advance(&mut self.shelf, delivery, turn);
 
         let Some(restore) = &mut self.restore else {
