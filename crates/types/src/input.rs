@@ -134,6 +134,9 @@ pub enum Input {
     /// by then. It also drops the receipts, and the abandoned sessions, whose expiry is no later than
     /// the time given, which the primary chooses by how long the world has served since they were made.
     TickExpiring(Timestamp),
+    /// A connection closed before its node had heard what came of this claim. If the claim got it a
+    /// session, that is detached.
+    Abandon(Box<Attach>),
 }
 
 /// A reducer and its packed arguments.
@@ -224,8 +227,8 @@ pub enum Restoration {
     Open {
         /// Each table's auto-increment counter.
         counters: Vec<u64>,
-        /// The players whom the game had seen arrive and not leave. It is told that they have left.
-        present: Vec<Identity>,
+        /// The sessions that the game had seen arrive and not leave. It is told that they have left.
+        present: Vec<(Identity, SessionId)>,
         /// The state hash that the original had.
         state: Digest,
     },
