@@ -237,7 +237,7 @@ pub enum Restoration {
         /// As in `Open`.
         counters: Vec<u64>,
         /// As in `Open`. The game is told once it runs again.
-        present: Vec<Identity>,
+        present: Vec<(Identity, SessionId)>,
         /// As in `Open`.
         state: Digest,
     },

@@ -272,7 +272,7 @@ impl Model {
     }
 
     fn admit_caller(&mut self, caller: Identity) -> Result<(), ErrorCode> {
-        if caller.is_owner() || self.condemned == Some(self.position) {
+        if caller.is_owner() {
             return Ok(());
         }
         let reducer = self.state.schema().reducer_for(Trigger::Connect);

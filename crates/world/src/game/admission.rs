@@ -45,7 +45,7 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Result<(), Error>, HostFault> {
-        let Some(reducer) = self.connect_for(caller).filter(|_| !clock.is_condemned()) else {
+        let Some(reducer) = self.connect_for(caller) else {
             return Ok(Ok(()));
         };
         let ran = self.rationed(reducer, (caller, None), clock, out, |game, clock, out| {
