@@ -54,7 +54,8 @@ A scenario rolled a disk back to an image that was not yet old.
 
 Seeds 1089 and 1432 wiped one node and stopped a world. The world had been founded on a disk that was replaced just
 before, so it was born with a harmed stand-in. The directory cannot know of a wipe that races with a founding, so
-such a seat now counts as the world's one harmed copy until it is filled. That narrows the faults that are dealt.
+such a seat now counts as the world's one harmed copy until that copy knows it to be filled (seed 60
+showed that a commit which no disk knows of is not enough). That narrows the faults that are dealt.
 
 The first version also dealt a lasting fault to only 10% of seeds, against 17% before, because a voter with a full
 disk can no longer help a recovery. The fault now waits up to a second for a moment at which the fault model allows

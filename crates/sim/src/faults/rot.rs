@@ -19,7 +19,7 @@ impl Simulation {
     /// The node counts as harmed until a scrub has mended its log, since it may stop before that.
     pub(super) fn rot(&mut self, node: NodeId) -> Option<Blow> {
         self.life(node)?;
-        (self.is_sound() && !self.is_beside_a_gap(node)).then_some(())?;
+        (self.is_sound() && self.may_harm(node)).then_some(())?;
         let harm = self.machine(node).disk.rot()?;
         self.checker.ledger.harm(node);
         self.begin_scrub(node);

@@ -23,13 +23,15 @@ impl Ledger {
             && (is_seated || !known.names(node) && !self.members(world).contains(&node))
     }
 
-    /// The founders of a world whose disks had already been replaced, and that have had no seat since.
+    /// The founders of a world whose disks had already been replaced, and that have yet to catch up.
     pub(crate) fn stale_founders(&self, world: WorldId) -> impl Iterator<Item = NodeId> {
         let founders = self.groups[&world].configurations[0].voters.lives();
-        let is_stale = move |seat: &Life| {
-            *seat != Life::unknown(seat.node)
+        let is_stale = move |&seat: &Life| {
+            let known = self.configuration_on(seat.node, world);
+            seat != Life::unknown(seat.node)
                 && seat.disk != self.life(seat.node, world).disk
-                && self.configuration(world).lives().any(|it| it == *seat)
+                && self.votes_in(seat.node, world)
+                && (known.lives().any(|it| it == seat) || !self.holds(seat.node, world))
         };
         founders.filter(is_stale).map(|seat| seat.node)
     }
