@@ -30,8 +30,8 @@ pub struct World {
 pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
-    /// Sessions, the receipts of calls and keyed requests, who is throttled, the latest upgrade, and
-    /// the revision.
+    /// Sessions, the receipts of calls and keyed requests, who is throttled, the latest upgrade, the
+    /// revision, and whether the world is paused.
     pub receipts: Digest,
 }
 
@@ -74,17 +74,6 @@ impl World {
         Ok(())
     }
 
-    /// Makes whatever comes to `position` fail without running, as an operator once could. Only the
-    /// replay of an old archive calls this, to arrive at the state that the world really had.
-    pub fn condemn(&mut self, position: Position) {
-        self.clock.condemned.push(position);
-    }
-
-    /// Whether [`World::condemn`] has been called for this position.
-    pub fn has_condemned(&self, position: Position) -> bool {
-        self.clock.condemned.contains(&position)
-    }
-
     /// How far the world has come.
     pub fn position(&self) -> Position {
         self.clock.position
@@ -110,6 +99,11 @@ impl World {
         self.game.is_published()
     }
 
+    /// Whether no reducer runs until the next publish.
+    pub fn is_paused(&self) -> bool {
+        self.game.is_paused()
+    }
+
     /// How the latest upgrade stands, if there has been one.
     pub fn upgrade(&self) -> Option<&Arc<Standing>> {
         self.game.upgrades.standing()
@@ -126,6 +120,7 @@ impl World {
         let receipts = receipts.wrapping_add(self.game.tabs.hash());
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());
+        let receipts = receipts.wrapping_add(u128::from(self.game.is_paused()) << 64);
         Hashes {
             state: self.game.hash(),
             receipts: Digest(receipts),
@@ -134,9 +129,24 @@ impl World {
 
     /// The earliest time at which a `Tick` would do something.
     pub fn next_due(&self) -> Option<Timestamp> {
-        let session = self.sessions.next_deadline().map(|(deadline, _)| deadline);
-        let all = [self.game.next_timer(), session, self.keys.next_expiry()];
-        all.into_iter().flatten().min()
+        self.next_timer()
+            .into_iter()
+            .chain(self.next_expiry())
+            .min()
+    }
+
+    /// The earliest time at which a timer fires, or a player whose connection broke is seen out.
+    pub fn next_timer(&self) -> Option<Timestamp> {
+        let departure = self.sessions.next_departure().map(|(at, _)| at);
+        let departure = departure.filter(|_| !self.game.is_paused());
+        self.game.next_timer().into_iter().chain(departure).min()
+    }
+
+    /// The earliest expiry of a keyed receipt or an abandoned session.
+    pub fn next_expiry(&self) -> Option<Timestamp> {
+        let session = self.sessions.next_expiry().map(|(at, _)| at);
+        let session = session.filter(|_| !self.game.is_paused());
+        self.keys.next_expiry().into_iter().chain(session).min()
     }
 
     /// What the world throttles by, if it has been told.

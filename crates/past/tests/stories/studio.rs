@@ -68,7 +68,6 @@ impl Studio {
         let stretch = Stretch {
             after: self.last,
             entries: vec![Entry { epoch, data }],
-            condemned: Vec::new(),
         };
         self.archive().append(&stretch).unwrap();
         self.last = stretch.last();

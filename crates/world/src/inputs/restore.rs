@@ -16,15 +16,31 @@ impl World {
         self.game.restoration(self.sessions.present(), step_bytes)
     }
 
+    /// The same, but the new world runs no reducer until its next publish.
+    pub fn paused_restoration(
+        &self,
+        step_bytes: usize,
+    ) -> Option<impl Iterator<Item = Restoration>> {
+        Some(self.restoration(step_bytes)?.map(|step| match step {
+            Restoration::Open {
+                counters,
+                present,
+                state,
+            } => Restoration::OpenPaused {
+                counters,
+                present,
+                state,
+            },
+            step => step,
+        }))
+    }
+
     pub(super) fn take_restoration(
         &mut self,
         step: &Restoration,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
         let refuse = |code: ErrorCode, problem: &str| Ok(Answer::NeverRuns(code.because(problem)));
-        if self.clock.is_condemned() {
-            return refuse(ErrorCode::Condemned, "an operator had it fail unrun");
-        }
         if self.is_published() && !probe::planted("restore-over-live-world") {
             let problem =
                 "that world is live, and a restore never overwrites one; choose a new name";
@@ -46,7 +62,15 @@ impl World {
                 counters,
                 present,
                 state,
-            } => (self.game.open(counters, *state)).map(|()| self.reopen(present, out)),
+            }
+            | Restoration::OpenPaused {
+                counters,
+                present,
+                state,
+            } => {
+                let is_paused = matches!(step, Restoration::OpenPaused { .. });
+                (self.game.open(counters, *state, is_paused)).map(|()| self.reopen(present, out))
+            }
         };
         if let Err(problem) = taken {
             return refuse(ErrorCode::BadArguments, &problem);

@@ -260,8 +260,11 @@ impl Gateway {
             return self.act_on(ticket, errand, stepped);
         }
         match (describe::answer(answer, returns), from) {
-            // The world keeps no receipt of throttling, so a repeat further on in the log may run.
-            (Err(error), _) if error.code == ErrorCode::Throttled && *is_repeated => {
+            // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
+            (Err(error), _)
+                if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable)
+                    && *is_repeated =>
+            {
                 let message = format!("{}; retry with the same idempotency key", error.message);
                 let code = ErrorCode::Unknown;
                 self.fail(
@@ -275,7 +278,8 @@ impl Gateway {
             }
             (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, errand),
             (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {
-                self.fail(errand.asker, ErrorCode::Malformed.because(error.message));
+                let refusal = self.explain_refusal(&errand, error.message);
+                self.fail(errand.asker, refusal);
             }
             (result, _) => self.respond(errand.asker, result),
         }

@@ -39,6 +39,7 @@ impl WorldCopy {
     pub(super) fn vacate(&mut self, turn: &mut Turn<'_>) {
         self.delivery.retire(turn);
         self.reads.abandon();
+        turn.host.world_clocks.remove(&turn.world);
         (self.poison, self.archivist) = (Poison::new(turn), Archivist::default());
         (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
 

@@ -67,6 +67,10 @@ impl Ledger {
         (groups.chain([&mut self.lost])).for_each(|it| it.disks.extend(&disks));
     }
 
+    pub(crate) fn has_declared_a_loss(&self) -> bool {
+        !self.lost.disks.is_empty()
+    }
+
     /// An operator tells a world to go on with what these machines have. Returns whether it is forfeit,
     /// because none of those that have a seat has every committed entry.
     pub(crate) fn accept_loss(&mut self, world: WorldId, machines: &[NodeId]) -> bool {
