@@ -35,6 +35,8 @@ pub trait File: Send + Sync {
     fn len(&self) -> io::Result<u64>;
     /// Fills `buffer`, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Drops what the system has cached of these bytes, so that the next read comes from the disk.
+    fn evict(&self, _offset: u64, _length: u64) {}
     /// Writes all of `bytes`, or fails.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes every write so far durable.
@@ -46,10 +48,8 @@ pub trait File: Send + Sync {
 /// Whatever puts an old disk under a node leaves the mark alone or erases it. So a log that agrees
 /// with its mark has forgotten nothing.
 pub trait Mark: Send + Sync {
-    /// What was last stored, unless it has been erased.
+    /// What was last stored, if anything.
     fn load(&self) -> Option<Vec<u8>>;
     /// Replaces the bytes.
     fn store(&self, bytes: &[u8]) -> io::Result<()>;
-    /// Forgets the bytes.
-    fn erase(&self) -> io::Result<()>;
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reprise_disk::snapshot::SnapshotOptions;
+use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{ClusterId, NodeId, Revision};
 use reprise_world::directory::Machine;
 use serde::{Deserialize, Serialize};
@@ -34,11 +35,9 @@ pub struct Config {
     pub sign_in: SignIn,
     /// How many gateways share the clients; at least one.
     pub gateways: u8,
-    /// An operator swears that this disk has forgotten nothing, so no copy starts as a suspect.
-    pub vouched: bool,
     /// Where its worlds are backed up, if anywhere.
     pub archiving: Option<Archiving>,
-    /// Intervals and sizes. None of them bears on safety.
+    /// Intervals and sizes. None but the receipts' lifetime bears on safety.
     pub tuning: Tuning,
 }
 
@@ -90,6 +89,9 @@ pub struct Tuning {
     pub uncommitted_bytes: usize,
     /// How long a gateway waits for an input's result before proposing it again.
     pub input_retry: Duration,
+    /// How long a world must have served since a receipt was made before it is dropped. Clients count
+    /// on the usual one, so only tests shorten it.
+    pub receipt_lifetime: Duration,
     /// How long an HTTP request, a query or a sign-in may wait for the world.
     pub request_timeout: Duration,
     /// How often a gateway checks that a client is still there. It gives up after four to five.
@@ -135,12 +137,16 @@ pub struct Tuning {
     pub snapshot_log_bytes: u64,
     /// The sizes of a snapshot's parts.
     pub snapshots: SnapshotOptions,
+    /// How long a copy takes to read through its snapshot for damage, which it does over and over.
+    pub snapshot_scrub: Duration,
     /// How many jobs load one snapshot at once.
     pub load_jobs: usize,
     /// How often each node tells the steward of its worlds, and the steward makes a plan.
     pub survey_interval: Duration,
     /// How long a node may be out of reach before its copies are made again elsewhere.
     pub repair_grace: Duration,
+    /// How long a voter may be out of reach before the other two give up its seat, if they ever do.
+    pub drop_absent_after: Option<Duration>,
     /// How many copies a node may be fetching at once, to repair, drain or balance.
     pub moves_per_node: usize,
 }
@@ -159,6 +165,7 @@ impl Default for Tuning {
             messages_in_flight: 2048,
             uncommitted_bytes: 32 << 20,
             input_retry: Duration::from_millis(250),
+            receipt_lifetime: RECEIPT_LIFETIME,
             request_timeout: Duration::from_secs(5),
             heartbeat_interval: Duration::from_secs(3),
             write_delay: Duration::from_millis(19),
@@ -181,9 +188,11 @@ impl Default for Tuning {
             snapshot_replay: Duration::from_secs(10),
             snapshot_log_bytes: 16 << 20,
             snapshots: SnapshotOptions::default(),
+            snapshot_scrub: Duration::from_secs(3600),
             load_jobs: 8,
             survey_interval: Duration::from_secs(1),
             repair_grace: Duration::from_secs(30),
+            drop_absent_after: None,
             moves_per_node: 4,
         }
     }

@@ -2,19 +2,21 @@
 
 use std::fmt;
 
-use reprise_types::whereabouts::Place;
 use reprise_types::{Epoch, LogIndex, Position, Revision, WorldId};
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 
 use crate::Role;
 
+pub(crate) const INCOMPLETE: &str = "two of the world's copies are empty, old, damaged or lost, so \
+    acknowledged writes may be missing; if no better disk can be found, run `reprise recover --accept-loss`";
+
 /// Something worth a line in the node's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Report {
-    /// Why the log cannot prove that it has forgotten nothing, which makes every copy a suspect.
+    /// Why the log cannot prove that it has forgotten nothing, which gives every copy a new life.
     Doubt(String),
     /// A peer came within reach, or went out of it.
     Link { peer: String, up: bool },
@@ -29,8 +31,10 @@ pub enum Report {
         world: WorldId,
         refusal: Option<String>,
     },
-    /// A suspect copy has caught up, durably, and takes part again.
-    Cleared { world: WorldId, through: LogIndex },
+    /// A new life has caught up, and has its node's seat.
+    Seated { world: WorldId },
+    /// The world has stopped, since what is left of it may lack acknowledged writes.
+    Incomplete { world: WorldId },
     /// A snapshot is durable, and a majority has borne out its hashes.
     Saved {
         world: WorldId,
@@ -64,8 +68,6 @@ pub enum Report {
     },
     /// The copies differ with no majority, so none serves.
     Disputed { world: WorldId },
-    /// A copy will fail an input without running it, as an operator decided.
-    Condemned { world: WorldId, place: Place },
     /// Someone's calls, timers or queries are being held back. `offence` names them and says why.
     Throttled { world: WorldId, offence: String },
     /// A gateway began or ceased to refuse the calls that its world has no time for.
@@ -76,6 +78,8 @@ pub enum Report {
     Dropped { world: WorldId },
     /// The directory no longer lists this node, which has dropped its copies and can exit.
     Retired,
+    /// An operator has declared this node's disk lost, so no peer will speak to it and it can exit.
+    DeclaredLost,
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
 }
@@ -128,11 +132,13 @@ impl Report {
                 ..
             }
             | Self::Stopped { .. }
+            | Self::Incomplete { .. }
+            | Self::DeclaredLost
             | Self::Outdated { .. }
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
             | Self::FirstDifference { .. } => Severity::Error,
-            Self::SnapshotFailed { .. } | Self::Condemned { .. } => Severity::Warning,
+            Self::SnapshotFailed { .. } => Severity::Warning,
             Self::Throttled { .. }
             | Self::Overloaded {
                 is_refusing: true, ..
@@ -162,9 +168,12 @@ impl fmt::Display for Report {
                 Some(reason) => write!(out, "not serving: {reason}"),
                 None => write!(out, "serving"),
             },
-            Self::Cleared { through, .. } => {
-                write!(out, "caught up through entry {through}")
-            }
+            Self::Seated { .. } => write!(out, "caught up, and voting again"),
+            Self::Incomplete { .. } => write!(out, "stopped: {INCOMPLETE}"),
+            Self::DeclaredLost => write!(
+                out,
+                "this node has been declared lost; to come back, it needs an empty data folder"
+            ),
             Self::Saved {
                 position, bytes, ..
             } => write!(out, "snapshot at position {position}, {bytes} bytes"),
@@ -192,9 +201,6 @@ impl fmt::Display for Report {
                 out,
                 "stopped: its copies have different hashes, and no two agree"
             ),
-            Self::Condemned { place, .. } => {
-                write!(out, "failing {place}, as decided")
-            }
             Self::Throttled { offence, .. } => {
                 write!(out, "throttling: {offence}")
             }

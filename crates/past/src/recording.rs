@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reprise_archive::{Archive, Coverage, Stretch};
-use reprise_disk::snapshot::{self, Snapshot};
+use reprise_disk::snapshot::{self, Proof, Snapshot};
 use reprise_disk::{Folder, WorldLog};
 use reprise_types::{LogIndex, Position, Timestamp, WorldId};
 
@@ -73,8 +73,6 @@ pub struct KeptLog {
     pub world: WorldId,
     /// Its part of the folder's log.
     pub log: WorldLog,
-    /// The inputs in that log that an operator had fail unrun.
-    pub condemned: Vec<Position>,
 }
 
 impl Recording for KeptLog {
@@ -84,6 +82,10 @@ impl Recording for KeptLog {
         let listed = snapshot::list(&*self.folder)?.remove(&self.world);
         for index in listed.into_iter().flatten().filter(|index| *index >= base) {
             let snapshot = Snapshot::open(&*self.folder, self.world, index)?;
+            // One copy's word may be wrong, and the log always reaches back to a proven one.
+            if snapshot.proof() == Proof::Unproven {
+                continue;
+            }
             let header = snapshot.read_header(&*self.folder)?;
             origins.push(Origin {
                 index,
@@ -106,9 +108,8 @@ impl Recording for KeptLog {
         let count = |through: LogIndex| through.0.saturating_sub(self.log.base.0.0) as usize;
         let committed = self.log.entries.iter().take(count(self.log.commit));
         let stretch = Stretch {
-            after,
             entries: committed.skip(count(after)).cloned().collect(),
-            condemned: self.condemned.clone(),
+            ..Stretch::after(after)
         };
         Ok(Box::new(std::iter::once(Ok(stretch))))
     }

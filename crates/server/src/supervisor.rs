@@ -101,7 +101,10 @@ impl Reports {
                 Severity::Warning => tracing::warn!(event, world, "{text}"),
                 Severity::Error => tracing::error!(event, world, "{text}"),
             }
-            if matches!(report, Report::Drained | Report::Retired) {
+            if matches!(
+                report,
+                Report::Drained | Report::Retired | Report::DeclaredLost
+            ) {
                 break;
             }
         }

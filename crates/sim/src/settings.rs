@@ -158,7 +158,6 @@ impl Settings {
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
             gateways: self.gateways,
-            vouched: false,
             archiving: None,
             tuning: self.tuning.clone(),
         }
@@ -189,6 +188,11 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         uncommitted_bytes: message_bytes.max(dice.magnitude(1..=32 << 20) as usize),
         messages_in_flight: dice.magnitude(4..=256) as usize,
         input_retry: dice.millis(100..=1000),
+        // So that receipts and sessions expire in a run that lasts only seconds.
+        receipt_lifetime: match dice.one_in(3) {
+            true => dice.millis(2000..=8000),
+            false => usual.receipt_lifetime,
+        },
         request_timeout: dice.millis(1000..=5000),
         // Follows from another setting, since one more draw would change what every seed does.
         heartbeat_interval: ping_interval * 10 + delay * 2,
@@ -211,6 +215,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
             step_bytes: dice.magnitude(500..=100_000) as usize,
             shard_bytes: dice.magnitude(500..=100_000) as usize,
         },
+        snapshot_scrub: dice.millis(1000..=10_000),
         load_jobs: dice.within(1..=4),
         quota_bytes: usual.quota_bytes,
         call_patience: dice.millis(1..=1000),
@@ -222,6 +227,7 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),
+        drop_absent_after: usual.drop_absent_after,
     }
 }
 

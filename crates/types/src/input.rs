@@ -7,8 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::roster::Roster;
-use crate::whereabouts::Place;
+use crate::membership::Configuration;
 use crate::{
     BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence, SessionId,
     TableId, Timestamp, wire,
@@ -46,43 +45,15 @@ impl Batch {
     }
 }
 
-/// A step in comparing the copies' hashes, in agreeing to fail an input, or in changing the voters.
+/// A step in comparing the copies' hashes or in changing the voters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Check {
     /// Each copy notes its hashes here.
     Round,
     /// One copy says what they were.
     Attest(Attestation),
-    /// One copy speaks about an input that none may be able to run.
-    Ruling(Ruling),
     /// These are the voters from here on.
-    Roster(Roster),
-}
-
-/// A step in an operator's decision to fail an input without running it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ruling {
-    /// The operator asks for it.
-    Motion {
-        /// Which input.
-        place: Place,
-        /// The voters. All must consent.
-        copies: Vec<NodeId>,
-    },
-    /// A copy is stopped at that input, and has never got past it.
-    Consent {
-        /// The entry that holds the motion.
-        motion: LogIndex,
-        /// Whose copy.
-        node: NodeId,
-    },
-    /// A copy knows that the input has been executed.
-    Objection {
-        /// The entry that holds the motion.
-        motion: LogIndex,
-        /// Whose copy.
-        node: NodeId,
-    },
+    Configuration(Box<Configuration>),
 }
 
 /// A copy's hashes at a round.
@@ -136,7 +107,8 @@ pub enum Input {
         /// The run of its process.
         boot: BootId,
     },
-    /// Runs what is due by the batch's time: timers, and the expiry of sessions and receipts.
+    /// A [`TickExpiring`](Self::TickExpiring) with the batch's time. Nodes no longer log it, but older
+    /// archives hold it.
     Tick,
     /// Sets the quota, in bytes, that holds unless the world has one of its own.
     DefaultQuota(u64),
@@ -157,6 +129,10 @@ pub enum Input {
     /// What each node that holds the world can run. Later inputs run under the newest revision that
     /// they all can, unless the world is beyond that already.
     Revise(Vec<Pledge>),
+    /// Fires the timers that are due by the batch's time, and sees out the players whose grace is over
+    /// by then. It also drops the receipts, and the abandoned sessions, whose expiry is no later than
+    /// the time given, which the primary chooses by how long the world has served since they were made.
+    TickExpiring(Timestamp),
     /// A connection closed before its node had heard what came of this claim. If the claim got it a
     /// session, that is detached.
     Abandon(Box<Attach>),
@@ -279,6 +255,15 @@ pub enum Restoration {
         /// The sessions that the game had seen arrive and not leave. It is told that they have left.
         present: Vec<(Identity, SessionId)>,
         /// The state hash that the original had.
+        state: Digest,
+    },
+    /// As `Open`, but no reducer runs until the next publish.
+    OpenPaused {
+        /// As in `Open`.
+        counters: Vec<u64>,
+        /// As in `Open`. The game is told once it runs again.
+        present: Vec<(Identity, SessionId)>,
+        /// As in `Open`.
         state: Digest,
     },
 }

@@ -30,7 +30,7 @@ pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
     /// Sessions, the receipts of calls and keyed requests, the quota, paused timers, the latest
-    /// upgrade, and the revision.
+    /// upgrade, the revision, and whether the world is paused.
     pub receipts: Digest,
 }
 
@@ -43,6 +43,11 @@ impl World {
     /// An empty [directory](crate::directory).
     pub fn directory(runtime: Arc<Runtime>) -> Self {
         Self::empty(Game::directory(runtime))
+    }
+
+    /// Whether it is that.
+    pub fn is_directory(&self) -> bool {
+        self.game.is_directory()
     }
 
     fn empty(game: Game) -> Self {
@@ -79,17 +84,6 @@ impl World {
         Ok(())
     }
 
-    /// Makes whatever comes to `position` fail without running. Its bookkeeping stands, so a retry
-    /// gets the same answer and a timer is consumed. Every copy must be told, before it gets there.
-    pub fn condemn(&mut self, position: Position) {
-        self.clock.condemned.push(position);
-    }
-
-    /// Whether [`World::condemn`] has been called for this position.
-    pub fn has_condemned(&self, position: Position) -> bool {
-        self.clock.condemned.contains(&position)
-    }
-
     /// Whether the game would let a player in at `now`. It changes nothing, even after a fault, so
     /// one copy may ask without the others.
     pub fn admit(&mut self, player: Identity, now: Timestamp) -> Result<Admission, HostFault> {
@@ -121,6 +115,11 @@ impl World {
         self.game.is_published()
     }
 
+    /// Whether no reducer runs until the next publish.
+    pub fn is_paused(&self) -> bool {
+        self.game.is_paused()
+    }
+
     /// How the latest upgrade stands, if there has been one.
     pub fn upgrade(&self) -> Option<&Arc<Standing>> {
         self.game.upgrades.standing()
@@ -137,6 +136,7 @@ impl World {
         let receipts = receipts.wrapping_add(self.game.limits.hash());
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());
+        let receipts = receipts.wrapping_add(u128::from(self.game.is_paused()) << 64);
         Hashes {
             state: self.game.hash(),
             receipts: Digest(receipts),
@@ -145,9 +145,24 @@ impl World {
 
     /// The earliest time at which a `Tick` would do something.
     pub fn next_due(&self) -> Option<Timestamp> {
-        let session = self.sessions.next_deadline().map(|(deadline, _)| deadline);
-        let all = [self.game.next_timer(), session, self.keys.next_expiry()];
-        all.into_iter().flatten().min()
+        self.next_timer()
+            .into_iter()
+            .chain(self.next_expiry())
+            .min()
+    }
+
+    /// The earliest time at which a timer fires, or a player whose connection broke is seen out.
+    pub fn next_timer(&self) -> Option<Timestamp> {
+        let departure = self.sessions.next_departure().map(|(at, _)| at);
+        let departure = departure.filter(|_| !self.game.is_paused());
+        self.game.next_timer().into_iter().chain(departure).min()
+    }
+
+    /// The earliest expiry of a keyed receipt or an abandoned session.
+    pub fn next_expiry(&self) -> Option<Timestamp> {
+        let session = self.sessions.next_expiry().map(|(at, _)| at);
+        let session = session.filter(|_| !self.game.is_paused());
+        self.keys.next_expiry().into_iter().chain(session).min()
     }
 
     /// The quota that holds unless it has one of its own, if it has been told.

@@ -7,10 +7,13 @@ mod backups;
 mod bad_input;
 mod browser;
 mod calls;
+#[cfg(debug_assertions)]
+mod clocks;
 mod commands;
 mod configuration;
 mod conformance;
 mod console;
+mod damage;
 #[cfg(debug_assertions)]
 mod divergence;
 mod durability;
@@ -18,6 +21,7 @@ mod failover;
 mod fleet;
 mod folders;
 mod forgetting;
+mod losses;
 mod monitoring;
 mod neighbours;
 #[cfg(debug_assertions)]
@@ -26,10 +30,12 @@ mod presence;
 mod projects;
 mod psql;
 mod read_copies;
+mod rejoining;
 mod revisions;
 mod rig;
 mod runaways;
 mod scheduling;
+mod scrubbing;
 mod security;
 mod snapshots;
 mod tenants;

@@ -1,11 +1,16 @@
 //! Inputs that trip a fault in the server's own code.
 
-use std::thread;
+use std::collections::{BTreeMap, BTreeSet};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{fs, thread};
 
-use reprise_harness::Response;
+use reprise_builder::bundled_module;
+use reprise_harness::{Cluster, Response};
 use serde_json::{Value as Json, json};
 
-use crate::rig::{NODES, Stage, assert_says, find, wait_until};
+use crate::rig::{NODES, Newcomer, Stage, assert_says, find, output, wait_until};
 
 const WORLD: &str = "poisoned";
 
@@ -20,7 +25,13 @@ struct Poisoning {
 
 impl Poisoning {
     fn by(fault: &str) -> Self {
-        let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| fault.to_owned());
+        Self::of(
+            Stage::sabotaged(&[WORLD, "bystander"], |_| fault.to_owned()),
+            fault,
+        )
+    }
+
+    fn of(stage: Stage, fault: &str) -> Self {
         let mut this = Self {
             stage,
             text: format!("{{{fault}}}"),
@@ -58,17 +69,16 @@ impl Poisoning {
         self.stage.insist([node], call)
     }
 
-    fn fail_input(&self, node: usize) -> anyhow::Result<Response> {
-        let path = format!("worlds/{WORLD}/fail-input?position={}", self.position);
-        self.stage.http(node, "POST", &path, &self.stage.token, b"")
-    }
-
     fn assert_only_this_world_has_stopped(&self, why: &str) {
         let why = why.replace("INPUT", &format!("the input at position {}", self.position));
         for node in NODES {
             let copy = self.stage.copy(node, WORLD);
             assert_eq!(copy["role"], "stopped");
             assert_says(&copy["refusal"], &why);
+            wait_until("the advice", || {
+                let refusal = self.stage.copy(node, WORLD)["refusal"].to_string();
+                refusal.contains("reprise rewind --world poisoned")
+            });
             wait_until("the report", || {
                 self.stage.log(node).unwrap().contains(&why)
             });
@@ -79,20 +89,60 @@ impl Poisoning {
         }
     }
 
-    fn fail_input_by_command(&self) {
-        let mut command = self.stage.command();
-        command.args(["fail-input", &self.position.to_string(), "--world", WORLD]);
-        wait_until("the decision", || {
-            command.output().unwrap().status.success()
-        });
+    /// Runs `reprise rewind` on a node's folder, with a binary that has the fault too.
+    fn rewind(&self, node: usize, flags: &[&str]) -> Result<String, String> {
+        output(self.rewind_command(node).args(flags))
     }
 
-    fn assert_failed_everywhere(&self) {
-        self.stage.settle();
-        for node in NODES {
-            assert_says(self.outcome(node).body, "condemned");
-            assert_eq!(self.stage.notes(node), ["before"]);
+    fn rewind_command(&self, node: usize) -> Command {
+        let mut command = self.stage.command();
+        command
+            .args(["rewind", "--world", WORLD, "--data"])
+            .arg(self.stage.data(node))
+            .envs(self.stage.variables(node));
+        command
+    }
+
+    /// Each world's id, by its name.
+    fn worlds(&self) -> BTreeMap<String, Json> {
+        let list = |node| {
+            self.stage
+                .http(node, "GET", "worlds", &self.stage.token, b"")
+        };
+        let listed = self.stage.insist([1], list).body;
+        let worlds = listed["worlds"].as_array().unwrap().iter();
+        worlds
+            .map(|it| (it["name"].as_str().unwrap().to_owned(), it["id"].clone()))
+            .collect()
+    }
+
+    fn manage(&self, method: &str, path: &str) {
+        let path = format!("worlds/{WORLD}/{path}");
+        let request = |node| self.stage.http(node, method, &path, &self.stage.token, b"");
+        self.stage.insist([0], request).success().unwrap();
+    }
+
+    /// The world can be read, and runs nothing until a publish.
+    fn assert_paused_with(&self, notes: &[&str]) {
+        let arguments = json!({"text": "after"});
+        let write = |node| (self.stage).call(node, WORLD, "write", &arguments, Some("after"));
+        for node in self.stage.running() {
+            assert_eq!(self.stage.notes(node), notes);
+            wait_until("a call to be refused", || {
+                let refusal = write(node).unwrap();
+                assert_ne!(refusal.status, 200);
+                refusal
+                    .body
+                    .to_string()
+                    .contains("paused until its next publish")
+            });
         }
+
+        self.stage
+            .publish(WORLD, &bundled_module("mischief").unwrap())
+            .unwrap();
+        self.stage.insist([0], write).success().unwrap();
+        assert_eq!(self.stage.notes(0), [notes, &["after"]].concat());
     }
 
     fn assert_ran_everywhere(&self) {
@@ -105,13 +155,23 @@ impl Poisoning {
 }
 
 #[test]
-fn a_panic_stops_one_world_until_an_operator_fails_the_input() {
+fn a_panic_stops_one_world_until_it_is_rewound() {
     let poisoning = Poisoning::by("panic");
     assert_eq!(poisoning.deaths, [0; 3]);
     poisoning.assert_only_this_world_has_stopped("INPUT trips a fault in the server: sabotaged");
 
-    poisoning.fail_input_by_command();
-    poisoning.assert_failed_everywhere();
+    let last = poisoning.position.as_u64().unwrap() - 1;
+    assert_says(
+        poisoning.rewind(1, &[]).unwrap(),
+        &format!("at position {last},"),
+    );
+    assert_eq!(poisoning.worlds().len(), 2);
+    poisoning.assert_paused_with(&["before"]);
+    poisoning.stage.settle();
+    assert_says(
+        poisoning.rewind(1, &["--accept-loss"]).unwrap_err(),
+        "has stopped at an input",
+    );
 }
 
 #[test]
@@ -133,43 +193,202 @@ fn a_stack_overflow_is_quarantined_too() {
 }
 
 #[test]
-fn a_decision_holds_through_restarts_replays_and_a_fixed_binary() {
+fn verify_stops_short_of_a_quarantined_input() {
     let mut poisoning = Poisoning::by("abort");
     poisoning.stage.kill(0).unwrap();
     let (report, is_sound) = poisoning.stage.verify(0);
     assert!(!is_sound);
     assert_says(report, "quarantined");
-    poisoning.stage.restart(0).unwrap();
-
-    poisoning.fail_input_by_command();
-    poisoning.assert_failed_everywhere();
-
-    poisoning.stage.kill_together(&NODES);
-    assert!(poisoning.stage.verify(0).1);
-    poisoning.stage.restart_all(&NODES);
-    poisoning.stage.upgrade(1);
-    poisoning.assert_failed_everywhere();
 }
 
 #[test]
-fn a_decision_waits_for_a_copy_that_is_down_and_yields_if_that_copy_runs_the_input() {
+fn a_world_over_its_quota_is_rewound_whole_and_stays_paused_through_a_restart() {
+    let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| "abort".to_owned());
+    let path = format!("worlds/{WORLD}/quota?bytes=1");
+    let set_quota = |node| stage.http(node, "PUT", &path, &stage.token, b"");
+    stage.insist([0], set_quota).success().unwrap();
+    let mut poisoning = Poisoning::of(stage, "abort");
+
+    poisoning.rewind(0, &[]).unwrap();
+    poisoning.stage.kill_together(&NODES);
+    poisoning.stage.restart_all(&NODES);
+
+    poisoning.stage.settle();
+    assert_eq!(poisoning.stage.copy(0, WORLD)["quota_bytes"], 1);
+    poisoning.manage("DELETE", "quota");
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn a_copy_that_cannot_be_asked_makes_a_rewind_need_accept_loss() {
     let mut poisoning = Poisoning::by("abort");
     poisoning.stage.kill(2).unwrap();
-    wait_until("the motion to wait", || {
-        let refusal = poisoning.fail_input(0).unwrap();
-        assert_eq!(refusal.status, 503);
-        refusal.body.to_string().contains("waits for node c to")
+
+    let refusal = poisoning.rewind(0, &[]).unwrap_err();
+    assert_says(&refusal, "node c cannot be asked");
+    assert_says(&refusal, "--accept-loss");
+    assert_eq!(
+        poisoning.stage.copy(0, WORLD)["stopped_at"],
+        poisoning.position
+    );
+
+    poisoning.rewind(0, &["--accept-loss"]).unwrap();
+    poisoning.stage.restart(2).unwrap();
+    poisoning.stage.settle();
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn a_read_copy_that_has_run_the_input_makes_a_rewind_need_accept_loss_and_is_kept() {
+    let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| "panic".to_owned());
+    let reader = Newcomer::join(&stage, "d", &["--reader"]);
+    stage.order("copy add d --world poisoned");
+    let serves = || (reader.api.status(0, WORLD)).is_ok_and(|it| it["serving"] == true);
+    wait_until("the read copy to serve", serves);
+    let poisoning = Poisoning::of(stage, "panic");
+
+    assert_says(
+        poisoning.rewind(0, &[]).unwrap_err(),
+        "node d has not stopped",
+    );
+
+    poisoning.rewind(0, &["--accept-loss"]).unwrap();
+    poisoning.assert_paused_with(&["before"]);
+    wait_until("the new read copy to have the last write", || {
+        let notes = reader.api.sql(0, WORLD, "SELECT * FROM note");
+        notes.is_ok_and(|it| it.status == 200 && it.body.to_string().contains("after"))
+    });
+}
+
+/// A write is acknowledged, and then every node is given a binary that cannot replay it.
+fn stopped_by_a_new_binary(while_down: impl Fn(&Stage, usize)) -> Poisoning {
+    let mut stage = Stage::sabotaged(&[WORLD, "bystander"], |_| String::new());
+    stage.run("write", json!({"text": "{panic}"}));
+    stage.settle();
+    stage.kill_together(&NODES);
+    for node in NODES {
+        stage.set_variable(node, "REPRISE_SABOTAGE", "panic");
+        while_down(&stage, node);
+    }
+    stage.restart_all(&NODES);
+    Poisoning::of(stage, "panic")
+}
+
+#[test]
+fn copies_that_once_ran_further_make_a_rewind_need_accept_loss() {
+    let poisoning = stopped_by_a_new_binary(|_, _| {});
+
+    assert_says(
+        poisoning.rewind(0, &[]).unwrap_err(),
+        "node a may have run further",
+    );
+
+    poisoning.rewind(0, &["--accept-loss"]).unwrap();
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn a_reboot_does_not_make_copies_deny_that_they_ran_further() {
+    let poisoning = stopped_by_a_new_binary(|stage, node| {
+        let mark = stage.mark(node).unwrap();
+        fs::remove_file(reprise_server::reach_path(mark)).unwrap();
+        stage.erase_mark(node).unwrap();
     });
 
-    poisoning.stage.set_variable(2, "REPRISE_SABOTAGE", "");
-    std::fs::remove_file(poisoning.stage.data(2).join("aborts")).unwrap();
-    poisoning.stage.restart(2).unwrap();
-    poisoning.assert_ran_everywhere();
+    assert_says(
+        poisoning.rewind(0, &[]).unwrap_err(),
+        "node a may have run further",
+    );
+}
 
-    let refusal = poisoning
-        .stage
-        .insist([0], |node| poisoning.fail_input(node));
-    assert_says(refusal.body, "has been executed");
+#[test]
+fn a_rewind_that_is_cut_short_after_deleting_the_world_is_finished_by_the_same_command() {
+    let poisoning = Poisoning::by("panic");
+    // A second name for the command's file keeps it, as an interruption would have.
+    let file = poisoning.stage.data(0).join("rewind-poisoned");
+    let kept = poisoning.stage.data(0).with_extension("kept");
+    fs::write(&kept, "").unwrap();
+    fs::hard_link(&kept, file.with_extension("draft")).unwrap();
+    poisoning.rewind(0, &[]).unwrap();
+    assert!(!file.exists());
+    fs::rename(kept, &file).unwrap();
+    assert_says(poisoning.rewind(0, &[]).unwrap_err(), "it is live");
+    poisoning.manage("DELETE", "");
+
+    poisoning.rewind(0, &[]).unwrap();
+
+    poisoning.assert_paused_with(&["before"]);
+}
+
+#[test]
+fn the_state_outlives_the_machine_that_a_rewind_was_running_on() {
+    let mut poisoning = Poisoning::by("panic");
+    let stopped = poisoning.worlds().remove(WORLD);
+    let mut rewind = poisoning.rewind_command(0).spawn().unwrap();
+    wait_until("the stopped world to be deleted", || {
+        poisoning.worlds().remove(WORLD) != stopped
+    });
+    rewind.kill().unwrap();
+    rewind.wait().unwrap();
+    poisoning.stage.kill(0).unwrap();
+
+    // On a busy machine the command may have finished before it was killed.
+    let stage = &poisoning.stage;
+    wait_until("the world to be back", || {
+        let notes = stage.sql(1, WORLD, "SELECT * FROM note");
+        if notes.is_ok_and(|it| it.status == 200) {
+            return true;
+        }
+        let mut names = poisoning.worlds().into_keys();
+        names
+            .find(|it| it.starts_with("rewind-"))
+            .is_some_and(|spare| {
+                let mut restore = stage.command();
+                restore.env("REPRISE_URL", &stage.urls[1]);
+                restore.args(["restore", "--world", &spare, "--as", WORLD, "--data"]);
+                output(restore.arg(stage.data(1))).is_ok()
+            })
+    });
+    assert_eq!(stage.notes(1), ["before"]);
+}
+
+/// Writes notes through one node until its copy has stopped. Returns those that were acknowledged.
+fn write_until_stopped(cluster: &Cluster, writer: usize, count: &AtomicUsize) -> Vec<String> {
+    let (node, mut acknowledged) = (writer % NODES.len(), Vec::new());
+    for text in (0..).map(|number| format!("{writer}-{number}-{:1000}", "")) {
+        let answer = cluster.call(node, WORLD, "write", &json!({"text": text}), None);
+        if answer.is_ok_and(|it| it.status == 200) {
+            acknowledged.push(text);
+            count.fetch_add(1, Ordering::Relaxed);
+        } else if (cluster.status(node, WORLD)).is_ok_and(|it| it["role"] == "stopped") {
+            break;
+        }
+    }
+    acknowledged
+}
+
+#[test]
+fn a_busy_world_is_rewound_with_every_write_that_was_acknowledged() {
+    let stage = Stage::sabotaged(&[WORLD, "bystander"], |_| "panic".to_owned());
+    let count = Arc::new(AtomicUsize::new(0));
+    let writers = Vec::from_iter((0..24).map(|writer| {
+        let (cluster, count) = ((**stage).clone(), count.clone());
+        thread::spawn(move || write_until_stopped(&cluster, writer, &count))
+    }));
+    // These take several steps to restore.
+    wait_until("many writes", || count.load(Ordering::Relaxed) >= 1000);
+    let poisoning = Poisoning::of(stage, "panic");
+    let acknowledged = Vec::from_iter(writers.into_iter().flat_map(|it| it.join().unwrap()));
+
+    poisoning.rewind(2, &[]).unwrap();
+
+    for node in NODES {
+        let notes = poisoning.stage.notes(node);
+        let distinct = BTreeSet::from_iter(&notes);
+        assert_eq!(distinct.len(), notes.len());
+        assert!(acknowledged.iter().all(|it| distinct.contains(it)));
+        assert!(!distinct.contains(&poisoning.text));
+    }
 }
 
 #[test]

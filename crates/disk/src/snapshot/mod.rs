@@ -13,6 +13,7 @@
 //! - [`Check`] reads one back and recomputes its hashes; [`Load`] also keeps the rows.
 //! - [`Snapshot::read_piece`] and [`Receiver`] carry one to a peer.
 //! - [`Snapshot::record_proof`] notes that a majority of the copies has borne one out.
+//! - [`Snapshot::scrub`] looks for damage in one that is lying idle.
 //! - [`list`], [`Snapshot::open`] and [`remove_unused`] look after the folder.
 
 mod block;
@@ -26,13 +27,14 @@ mod manifest;
 mod packer;
 mod policy;
 mod repair;
+mod scrub;
 mod transfer;
 mod writer;
 
 use std::sync::Arc;
 
 use reprise_store::Checkpoint;
-use reprise_types::roster::Roster;
+use reprise_types::membership::{Configuration, EntryId};
 use reprise_types::{Bytes, Epoch, LogIndex, Position, Revision, WorldId};
 use reprise_world::Hashes;
 use serde::{Deserialize, Serialize};
@@ -58,8 +60,14 @@ pub struct Label {
     pub index: LogIndex,
     /// The entry's epoch.
     pub epoch: Epoch,
-    /// The world's voters as of that entry, or of a later one that is committed.
-    pub roster: Roster,
+    /// The last that the log had up to that entry, or the default if it had none.
+    pub configuration: Configuration,
+}
+
+impl From<Label> for EntryId {
+    fn from(Label { index, epoch, .. }: Label) -> Self {
+        Self { epoch, index }
+    }
 }
 
 /// Whether a snapshot is known to be of the right state. The name of its manifest records this.
@@ -67,7 +75,7 @@ pub struct Label {
 pub enum Proof {
     /// It is one copy's word.
     Unproven,
-    /// A copy that went on from it came to the same hashes as a majority.
+    /// A majority of the copies had its hashes at its own position.
     Proven,
 }
 

@@ -1,25 +1,31 @@
 //! Random histories, compared with a plain model after every restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::collection::vec;
+use proptest::option;
 use proptest::prelude::*;
-use reprise_disk::{
-    Doubt, Entry, Log, LogError, Record, RecordBody, Recovered, Standing, WorldLog,
-};
-use reprise_types::roster::Roster;
-use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
+use proptest::sample::Index;
+use reprise_disk::{Doubt, Entry, HardState, Log, LogError, Record, RecordBody};
+use reprise_disk::{Recovered, WorldLog};
+use reprise_types::membership::{Configuration, EntryId, Life};
+use reprise_types::{DiskId, Epoch, LogIndex, NodeId, WorldId};
 
 use crate::disk::Disk;
 use crate::{OWNER, open_as};
 
-type Worlds = BTreeMap<WorldId, WorldLog>;
+#[derive(Clone, Debug, Default, PartialEq)]
+struct State {
+    worlds: BTreeMap<WorldId, WorldLog>,
+    lost: BTreeSet<DiskId>,
+}
 
 #[derive(Clone, Debug)]
 enum Step {
     Append { world: u64, kind: u8, amount: u8 },
     Write,
     Sync,
+    Upkeep,
     Room(Option<usize>),
     DieAfter(u32),
     Restart(Restart),
@@ -38,12 +44,13 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
             dies_opening_after,
         })
     });
-    let append = (0..3_u64, 0..17_u8, any::<u8>());
+    let append = (0..3_u64, 0..19_u8, any::<u8>());
     let step = prop_oneof![
         24 => append.prop_map(|(world, kind, amount)| Step::Append { world, kind, amount }),
         4 => Just(Step::Write),
         12 => Just(Step::Sync),
-        2 => proptest::option::weighted(0.3, 0..300_usize).prop_map(Step::Room),
+        1 => Just(Step::Upkeep),
+        2 => option::weighted(0.3, 0..300_usize).prop_map(Step::Room),
         1 => (0..8_u32).prop_map(Step::DieAfter),
         2 => restart,
     ];
@@ -68,15 +75,26 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
             RecordBody::Trim { index, epoch }
         }
         4 if amount.is_multiple_of(2) => {
-            log.roster = Roster::stable(serial, some, [NodeId(some + 1)]);
-            RecordBody::Roster(log.roster)
+            log.configuration = Configuration::founding([Life::unknown(NodeId(serial))]);
+            RecordBody::Configuration(Box::new(log.configuration))
         }
         3 | 4 => {
-            log.standing = Standing {
-                epoch,
-                ..Standing::default()
+            let vote = Some(some);
+            log.hard_state = HardState { epoch, vote };
+            RecordBody::HardState(log.hard_state)
+        }
+        17 if log.is_held => {
+            *log = WorldLog {
+                incarnation: log.incarnation + 1,
+                hard_state: log.hard_state,
+                ..WorldLog::default()
             };
-            RecordBody::Standing(log.standing)
+            RecordBody::Drop
+        }
+        17 => {
+            let index = LogIndex(some);
+            (log.is_held, log.floor) = (true, EntryId { epoch, index });
+            RecordBody::Create { floor: log.floor }
         }
         5..=8 => {
             log.commit = log.commit.max(LogIndex(last.saturating_sub(some % 2)));
@@ -102,29 +120,27 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
     }
 }
 
-fn all_suspect(mut worlds: Worlds) -> Worlds {
-    (worlds.values_mut()).for_each(|log| log.standing.suspect = true);
-    worlds
-}
-
 struct Run {
     disk: Disk,
     segment_bytes: u64,
     log: Log,
     /// The state after every record, and after every restart.
-    history: Vec<Worlds>,
+    history: Vec<State>,
     /// The place in `history` of the last state that was promised to be durable.
     durable: usize,
+    life: Life,
 }
 
 impl Run {
     fn through(steps: Vec<Step>, segment_bytes: u64) -> Self {
         let disk = Disk::default();
+        let (log, Recovered { life, .. }) = open_as(&disk, OWNER, segment_bytes).unwrap();
         let mut run = Self {
-            log: open_as(&disk, OWNER, segment_bytes).unwrap().0,
+            log,
+            life,
             disk,
             segment_bytes,
-            history: vec![Worlds::new()],
+            history: vec![State::default()],
             durable: 0,
         };
         steps.into_iter().for_each(|step| run.take(step));
@@ -138,13 +154,19 @@ impl Run {
                 kind,
                 amount,
             } => {
-                let (world, mut worlds) = (WorldId(world), self.history.last().unwrap().clone());
+                let (world, mut state) = (WorldId(world), self.history.last().unwrap().clone());
                 let serial = self.history.len() as u64;
-                let body = change(worlds.entry(world).or_default(), kind, amount, serial);
+                let body = if kind == 18 {
+                    state.lost.insert(DiskId(serial));
+                    RecordBody::Lost(DiskId(serial))
+                } else {
+                    change(state.worlds.entry(world).or_default(), kind, amount, serial)
+                };
                 self.log.append(vec![Record { world, body }]);
-                self.history.push(worlds);
+                self.history.push(state);
             }
             Step::Write => drop(self.log.write()),
+            Step::Upkeep => drop(self.log.upkeep()),
             Step::Sync => match self.log.sync() {
                 Ok(()) => self.durable = self.history.len() - 1,
                 Err(LogError::Full) => assert!(self.disk.state().room.is_some()),
@@ -172,26 +194,96 @@ impl Run {
             drop(open_as(&self.disk, OWNER, self.segment_bytes));
             cut_power(&self.disk);
         }
-        let Recovered { worlds, doubt } = self.reopen();
+        let Recovered {
+            worlds,
+            doubt,
+            damage,
+            life,
+            lost,
+        } = self.reopen();
 
         assert!(!matches!(doubt, Some(Doubt::Damaged { .. } | Doubt::Old)));
+        assert_eq!(damage, None);
         assert!(!had_mark || doubt.is_none(), "needless doubt: {doubt:?}");
         assert!(restart.power_cut.is_none() || doubt.is_some());
-        let mut allowed = self.history[self.durable..].iter().cloned();
-        let expected = |state| if had_mark { state } else { all_suspect(state) };
-        assert!(allowed.any(|state| expected(state) == worlds), "{worlds:?}");
+        assert!(life.continues(self.life));
+        assert_eq!(life == self.life, had_mark);
+        let state = State { worlds, lost };
+        assert!(self.history[self.durable..].contains(&state), "{state:?}");
 
-        self.history.push(worlds);
+        self.life = life;
+        self.history.push(state);
         self.durable = self.history.len() - 1;
     }
 }
 
-/// Whether `log` is `whole` with, perhaps, its last entries missing.
-fn is_start_of(log: &WorldLog, whole: &WorldLog) -> bool {
-    let last = LogIndex(log.base.0.0 + log.entries.len() as u64);
-    (log.base, log.standing.epoch) == (whole.base, whole.standing.epoch)
-        && whole.entries.starts_with(&log.entries)
-        && log.commit == whole.commit.min(last)
+/// Every entry that a log has, by index.
+fn entries_of(log: &WorldLog) -> BTreeMap<u64, &Entry> {
+    let runs = log.earlier.iter().map(|run| (run.base, &run.entries));
+    let runs = runs.chain([(log.base, &log.entries)]);
+    (runs.flat_map(|(base, entries)| (base.0.0 + 1..).zip(entries))).collect()
+}
+
+/// Whether `log` is `whole` but for missing entries, and owns up to any that it had to keep.
+fn is_left_of(log: &WorldLog, whole: &WorldLog) -> bool {
+    let last = |log: &WorldLog| log.base.0.0 + log.entries.len() as u64;
+    let all = entries_of(whole);
+    let is_true = |(index, epoch): (LogIndex, Epoch)| {
+        (index, epoch) == whole.base || all.get(&index.0).is_some_and(|it| it.epoch == epoch)
+    };
+    let rest = WorldLog {
+        incarnation: whole.incarnation + u32::from(last(log) < last(whole)),
+        commit: whole.commit.min(LogIndex(last(log))),
+        earlier: log.earlier.clone(),
+        base: log.base,
+        entries: log.entries.clone(),
+        ..whole.clone()
+    };
+    *log == rest
+        && log.base.0 <= whole.commit
+        && is_true(log.base)
+        && log.earlier.iter().all(|run| is_true(run.base))
+        && (entries_of(log).iter()).all(|(index, entry)| all.get(index) == Some(entry))
+}
+
+/// A flipped bit, or a stretch of zeros, at some place in some file.
+#[derive(Clone, Copy, Debug)]
+struct Flaw {
+    file: Index,
+    bit: Index,
+    zeros: Option<usize>,
+}
+
+fn flaws() -> impl Strategy<Value = Vec<Flaw>> {
+    let flaw = (any::<Index>(), any::<Index>(), option::of(1..600_usize));
+    let flaw = flaw.prop_map(|(file, bit, zeros)| Flaw { file, bit, zeros });
+    vec(flaw, 1..4)
+}
+
+impl Flaw {
+    fn strike(self, disk: &Disk) {
+        let files = disk.files("log-");
+        let (name, size) = self.file.get(&files);
+        let bit = self.bit.index(size * 8);
+        match self.zeros {
+            Some(length) => disk.zero(name, bit / 8..bit / 8 + length),
+            None => disk.flip(name, bit),
+        }
+    }
+}
+
+impl Run {
+    /// Leaves everything durable, with a log that works.
+    fn come_to_rest(&mut self) {
+        self.take(Step::Room(None));
+        if self.disk.state().steps_left.is_some() {
+            self.restart(Restart {
+                power_cut: None,
+                dies_opening_after: u32::MAX,
+            });
+        }
+        self.log.sync().unwrap();
+    }
 }
 
 proptest! {
@@ -201,28 +293,60 @@ proptest! {
     }
 
     #[test]
-    fn a_flipped_bit_is_harmless_or_brings_doubt(
+    fn damage_brings_doubt_or_costs_only_entries(
         steps in steps(),
-        segment_bytes in 1..1500_u64,
-        file in any::<prop::sample::Index>(),
-        bit in any::<prop::sample::Index>(),
+        segment_bytes in prop_oneof![1..1500_u64, Just(u64::MAX)],
+        flaws in flaws(),
+        is_idle: bool,
     ) {
         let mut run = Run::through(steps, segment_bytes);
-        run.take(Step::Room(None));
-        run.restart(Restart { power_cut: None, dies_opening_after: u32::MAX });
-        let files = run.disk.files("log-");
-        let (name, size) = file.get(&files);
-        run.disk.flip(name, bit.index(size * 8));
+        run.come_to_rest();
+        if is_idle {
+            run.log.upkeep().unwrap();
+        }
+        flaws.iter().for_each(|flaw| flaw.strike(&run.disk));
 
-        let Recovered { worlds, doubt } = run.reopen();
-        if doubt.is_none() {
-            prop_assert_eq!(&worlds, run.history.last().unwrap());
+        let found = run.reopen();
+        prop_assert_eq!(found.life.continues(run.life), found.doubt.is_none());
+        let latest = run.history.last().unwrap();
+        if found.doubt.is_none() {
+            prop_assert!(found.worlds.keys().eq(latest.worlds.keys()));
+            prop_assert_eq!(&found.lost, &latest.lost);
+            prop_assert!(found.damage.is_some() || found.worlds == latest.worlds);
         }
-        for (id, log) in &worlds {
-            prop_assert!(doubt.is_none() || log.standing.suspect);
-            let mut states = run.history.iter().filter_map(|state| state.get(id));
-            prop_assert!(states.any(|whole| is_start_of(log, whole)));
+        let first = if found.doubt.is_none() { run.history.len() - 1 } else { 0 };
+        for (id, log) in &found.worlds {
+            let mut states = run.history[first..].iter().filter_map(|state| state.worlds.get(id));
+            prop_assert!(states.any(|whole| is_left_of(log, whole)), "{id}: {log:?}");
         }
-        prop_assert_eq!(run.reopen(), Recovered { worlds, doubt: None });
+
+        let again = run.reopen();
+        prop_assert_eq!((again.life, &again.worlds), (found.life, &found.worlds));
+        while run.log.needs_upkeep() {
+            run.log.upkeep().unwrap();
+        }
+        prop_assert_eq!(run.reopen(), Recovered { doubt: None, damage: None, ..found });
+    }
+
+    #[test]
+    fn damage_that_a_scrub_finds_costs_nothing(
+        steps in steps(),
+        segment_bytes in prop_oneof![1..1500_u64, Just(u64::MAX)],
+        flaws in flaws(),
+    ) {
+        let mut run = Run::through(steps, segment_bytes);
+        run.come_to_rest();
+        prop_assert_eq!(run.log.scrub().flatten().count(), 0);
+        flaws.iter().for_each(|flaw| flaw.strike(&run.disk));
+
+        for flaw in run.log.scrub().flatten() {
+            run.log.rewrite(flaw);
+        }
+        while run.log.needs_upkeep() {
+            run.log.upkeep().unwrap();
+        }
+        let found = run.reopen();
+        prop_assert_eq!((found.doubt, found.damage), (None, None));
+        prop_assert_eq!(&found.worlds, &run.history.last().unwrap().worlds);
     }
 }

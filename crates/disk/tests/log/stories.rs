@@ -8,14 +8,14 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::disk::Disk;
 use crate::{OWNER, open_as};
 
-const BUSY: WorldId = WorldId(1);
-const IDLE: WorldId = WorldId(2);
+pub(crate) const BUSY: WorldId = WorldId(1);
+pub(crate) const IDLE: WorldId = WorldId(2);
 
 fn open(disk: &Disk) -> (Log, Recovered) {
     open_as(disk, OWNER, 1000).unwrap()
 }
 
-fn append(log: &mut Log, world: WorldId, index: u64, fill: u8) {
+pub(crate) fn append(log: &mut Log, world: WorldId, index: u64, fill: u8) {
     let (first, epoch, data) = (LogIndex(index), Epoch(1), vec![fill; 100].into());
     let entries = vec![Entry { epoch, data }];
     let body = RecordBody::Entries { first, entries };
@@ -61,8 +61,54 @@ fn an_idle_world_pins_no_segments() {
 }
 
 #[test]
-fn an_old_copy_is_doubted_and_its_worlds_stay_suspect() {
+fn a_restart_keeps_the_life_and_a_reboot_keeps_only_the_disk() {
+    let disk = disk_with(1);
+    let life = open(&disk).1.life;
+    assert_eq!(open(&disk).1.life, life);
+
+    disk.cut_power(0);
+    let next = open(&disk).1.life;
+    assert!(next.continues(life) && next.id() != life.id());
+}
+
+#[test]
+fn an_old_copy_is_still_known_to_be_old_after_a_full_disk_and_a_reboot() {
     let disk = disk_with(2);
+    let yesterday = disk.state().clone();
+    let life = open(&disk).1.life;
+    disk.restore(&yesterday);
+    disk.state().room = Some(0);
+
+    for reboots in [false, true, false] {
+        assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
+        if reboots {
+            disk.cut_power(0);
+        }
+    }
+    disk.state().room = None;
+    assert!(!open(&disk).1.life.continues(life));
+    assert_eq!(open(&disk).1.doubt, None);
+}
+
+#[test]
+fn an_old_copy_is_still_known_to_be_old_wherever_its_opening_is_cut_short() {
+    for steps in 0..10 {
+        let disk = disk_with(2);
+        let yesterday = disk.state().clone();
+        let life = open(&disk).1.life;
+        disk.restore(&yesterday);
+
+        disk.state().steps_left = Some(steps);
+        drop(open_as(&disk, OWNER, 1000));
+        disk.state().steps_left = None;
+        assert!(!open(&disk).1.life.continues(life), "{steps}");
+    }
+}
+
+#[test]
+fn an_old_copy_is_doubted_and_begins_a_life_on_another_disk() {
+    let disk = disk_with(2);
+    let life = open(&disk).1.life;
     let yesterday = disk.state().clone();
     commit(&mut open(&disk).0, [3], 0);
 
@@ -70,7 +116,7 @@ fn an_old_copy_is_doubted_and_its_worlds_stay_suspect() {
     assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
     let (_, again) = open(&disk);
     assert_eq!(again.doubt, None);
-    assert!(again.worlds[&BUSY].standing.suspect);
+    assert!(!again.life.continues(life));
 }
 
 #[test]
@@ -99,25 +145,25 @@ fn any_missing_segment_is_noticed() {
     for (name, _) in disk_with(20).files("log-") {
         let disk = disk_with(20);
         disk.remove(&name).unwrap();
-        assert!(open(&disk).1.doubt.is_some(), "{name}");
+        let (_, found) = open(&disk);
+        let is_named = found.damage.is_some_and(|it| it.files == [name.as_str()]);
+        assert!(is_named || found.doubt.is_some(), "{name}");
     }
 }
 
 #[test]
 fn damage_is_told_from_a_torn_tail_without_a_mark() {
-    let flipped_in_frame_from_end = |frames: usize| {
-        let disk = disk_with(3);
-        let (name, size) = disk.files("log-").remove(0);
-        disk.flip(&name, (size - frames * 170 - 20) * 8);
+    let flipped_in = |entry: u8| {
+        let disk = Disk::default();
+        let (mut log, _) = open(&disk);
+        (1..=3).for_each(|index| commit(&mut log, [index], index as u8));
+        let (name, at) = disk.find(entry);
+        disk.flip(&name, at * 8);
         disk.cut_power(0);
-        (open(&disk).1.doubt, disk.files("damaged-").len())
+        (open(&disk).1.damage.is_some(), disk.files("damaged-").len())
     };
-    let file = "log-0000000001".to_owned();
-    assert_eq!(flipped_in_frame_from_end(0), (Some(Doubt::NoMark), 0));
-    assert_eq!(
-        flipped_in_frame_from_end(1),
-        (Some(Doubt::Damaged { file }), 1)
-    );
+    assert_eq!(flipped_in(3), (false, 0));
+    assert_eq!(flipped_in(2), (true, 1));
 }
 
 #[test]
@@ -151,7 +197,7 @@ fn a_full_disk_opens_and_loses_nothing() {
     let disk = disk_with(1);
     disk.cut_power(0);
     disk.state().room = Some(0);
-    let (mut log, _) = open(&disk);
+    let (mut log, Recovered { life, .. }) = open(&disk);
     for (index, room) in [(2, 0), (3, 150)] {
         disk.state().room = Some(room);
         append(&mut log, BUSY, index, 0);
@@ -160,8 +206,8 @@ fn a_full_disk_opens_and_loses_nothing() {
 
     disk.state().room = None;
     log.sync().unwrap();
-    let world = &open(&disk).1.worlds[&BUSY];
-    assert_eq!((world.entries.len(), world.standing.suspect), (3, true));
+    let (_, again) = open(&disk);
+    assert_eq!((again.worlds[&BUSY].entries.len(), again.life), (3, life));
 }
 
 #[test]
@@ -175,18 +221,19 @@ fn another_owners_folder_is_refused_and_left_alone() {
 }
 
 #[test]
-fn a_newer_format_is_refused() {
-    let disk = disk_with(1);
-    let file = disk.open("log-0000000001").unwrap();
-    let mut header = [0; 48];
-    file.read_at(0, &mut header).unwrap();
-    header[8] = 99;
-    let checksum = xxh3_64(&header).to_le_bytes();
-    file.write_at(0, &[&header[..], &checksum].concat())
-        .unwrap();
-
-    let opened = open_as(&disk, OWNER, 1000);
-    assert!(matches!(opened, Err(OpenError::OtherFormat(99))));
+fn another_format_is_refused() {
+    let open_as_version = |version| {
+        let disk = disk_with(1);
+        let file = disk.open("log-0000000001").unwrap();
+        let mut header = [0; 48];
+        file.read_at(0, &mut header).unwrap();
+        header[8] = version;
+        let checksum = xxh3_64(&header).to_le_bytes();
+        (file.write_at(0, &[&header[..], &checksum].concat())).unwrap();
+        open_as(&disk, OWNER, 1000).err().unwrap()
+    };
+    assert!(matches!(open_as_version(99), OpenError::LaterFormat(99)));
+    assert!(matches!(open_as_version(3), OpenError::EarlierFormat(3)));
 }
 
 /// Changes a segment's only frame, and puts its checksums right.
@@ -194,12 +241,12 @@ fn forge(disk: &Disk, name: &str, change: impl FnOnce(&mut [u8])) {
     let file = disk.open(name).unwrap();
     let mut bytes = vec![0; file.len().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
-    let (header, frame) = bytes.split_at_mut(56);
+    let (header, frame) = bytes.split_at_mut(64);
     change(frame);
 
     let checksum = xxh3_64(&frame[56..]);
     frame[40..48].copy_from_slice(&checksum.to_le_bytes());
-    let checksum = xxh3_64_with_seed(&frame[..48], xxh3_64(&header[16..40]));
+    let checksum = xxh3_64_with_seed(&frame[..48], xxh3_64(&header[8..40]));
     frame[48..56].copy_from_slice(&checksum.to_le_bytes());
     file.write_at(0, &bytes).unwrap();
 }
@@ -221,7 +268,7 @@ fn a_log_that_has_run_out_of_numbers_takes_nothing_that_it_could_not_read_back()
 fn a_segment_that_leaves_a_world_out_of_its_summaries_is_refused() {
     let disk = disk_with(1);
     open(&disk);
-    forge(&disk, "log-0000000002", |frame| frame[57] = IDLE.0 as u8);
+    forge(&disk, "log-0000000002", |frame| frame[58] = IDLE.0 as u8);
 
     let opened = open_as(&disk, OWNER, 1000);
     assert!(matches!(opened, Err(OpenError::Unreadable(_))));

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use reprise_disk::Entry;
-use reprise_disk::snapshot::Label;
+use reprise_disk::snapshot::{Label, Proof};
 use reprise_query::{FeedId, LiveQuery, Query};
 use reprise_store::Tables;
-use reprise_types::roster::Roster;
+use reprise_types::membership::{Configuration, Seats};
 use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Moment, Position, Timestamp};
 use reprise_world::{Frozen, World};
 
@@ -30,8 +30,6 @@ pub enum ExecutorEvent {
     },
     /// The world as of some entry, in place of any that it has. Entries go on from there.
     Restore(Box<State>),
-    /// An operator has decided that whatever comes to this position fails without running.
-    Condemn(Position),
     /// Gives up the world, and ignores everything until the next `Restore`.
     Retire,
     /// Another actor of this node wants something read.
@@ -73,8 +71,9 @@ pub enum ToExecutor {
     },
     /// This player watched a feed that was too costly to follow.
     Blame(Identity),
-    /// Freezes the world for a snapshot.
-    Freeze(Promise<(Label, Frozen)>),
+    /// Freezes the world for a snapshot: at once, or, if it is to be proven, at a position where a
+    /// majority has the same hashes. It takes the place of any earlier request.
+    Freeze(Proof, Promise<(Label, Frozen)>),
     /// Freezes its tables for an audit.
     Lend(Promise<Tables>),
     /// Asks for the position and the hashes.
@@ -108,7 +107,9 @@ pub struct State {
     /// The last entry that it has run.
     pub index: LogIndex,
     pub(crate) epoch: Epoch,
-    pub(crate) roster: Roster,
+    pub(crate) configuration: Configuration,
+    /// Who compares hashes until the log has a configuration.
+    pub(crate) voters: Seats,
     /// How the state that it replaces went astray.
     pub(crate) suspicion: Option<Divergence>,
 }

@@ -3,6 +3,7 @@
 //!
 //! It is only ever given what is committed, so nothing that it produces needs holding back.
 
+mod candidates;
 mod checks;
 mod event;
 mod offenders;
@@ -65,7 +66,6 @@ impl Actor for Executor {
                     self.give_up(Fault { place, ..fault }, effects);
                 }
             }
-            (ExecutorEvent::Condemn(position), Some(running)) => running.world.condemn(position),
             (ExecutorEvent::Local(request), Some(running)) => {
                 running.serve(request, now.steady, effects)
             }

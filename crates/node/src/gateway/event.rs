@@ -9,7 +9,7 @@ use reprise_types::input::Restoration;
 use reprise_types::protocol::{Freshness, Rows};
 use reprise_types::upgrade::Standing;
 use reprise_types::{
-    BootId, Bytes, Error, Identity, LogLine, Moment, Position, RequestId, WorldId,
+    Bytes, Error, Identity, LogLine, Moment, NodeId, Position, RequestId, WorldId,
 };
 use reprise_world::directory::{Grant, Newcomer};
 use reprise_world::{Hashes, Notice, Room};
@@ -91,7 +91,8 @@ pub enum RequestKind {
     /// The [`Outline`](crate::Outline) of such a query.
     Outline { sql: String },
     /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
-    /// "revision", "newest_revision", "serving", "refusal", "stopped_at", "overloaded", "refused"}`
+    /// "revision", "newest_revision", "serving", "refusal", "stopped_at", "stop", "overloaded",
+    /// "refused"}`
     /// for this node's copy, and for the owner `"throttled"`, `"archive"`, `"used_bytes"` and
     /// `"quota_bytes"`.
     Status,
@@ -115,8 +116,6 @@ pub enum RequestKind {
     Logs { after: Position },
     /// Makes another copy the primary. `{"epoch", "primary"}` once one is.
     Failover,
-    /// Fails the input that every copy is stopped at. `{"position"}` once that is decided.
-    FailInput { position: Position },
     /// Gives the world a quota of its own, or takes that away. `{"position"}`.
     SetQuota { bytes: Option<u64> },
     /// `{"identity", "token"}` for a new player. Needs no token.
@@ -127,6 +126,19 @@ pub enum RequestKind {
     Fleet(FleetRequest),
     /// About administrators' tokens. It ignores the request's world.
     Tokens(TokenRequest),
+    /// About machines and data that are gone.
+    Recover(RecoveryRequest),
+}
+
+/// What the owner can tell one node about a loss, even while the directory is down. The answer is
+/// `{"worlds", "nodes": [{"id", "name", "url"}]}`: the worlds that it concerns there, and whom else to tell.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum RecoveryRequest {
+    /// The machine with this name is gone for good. Its id is for a node that has not heard of it.
+    Lost { name: String, id: Option<NodeId> },
+    /// The request's world, or every one if it names none, is to go on without the writes that it may lack.
+    AcceptLoss,
 }
 
 /// What the owner can ask about administrators' tokens.
@@ -171,8 +183,6 @@ pub enum FleetRequest {
 pub enum ToGateway {
     /// The directory has changed.
     Listed(Listing),
-    /// The voters' processes, as far as this node knows them.
-    Boots(Vec<BootId>),
     /// The copy's standing has changed.
     Status(Status),
     /// The copy has a new state or its first module, and every feed has ended.
@@ -208,6 +218,7 @@ pub enum Done {
     Watching(Result<Watching, Error>),
     Inspected(Position, Hashes, Room),
     Logs(Position, Vec<LogLine>),
+    LossNoted(Result<Vec<WorldId>, Error>),
 }
 
 /// Feeds that are open, with the operations that bring each to `position`.

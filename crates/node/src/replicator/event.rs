@@ -7,6 +7,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_world::Candidate;
 
+use super::Loss;
 use crate::executor::{CheckProgress, Divergence, Edition, Incarnation, Timings};
 use crate::gateway::Ticket;
 use crate::listing::Listing;
@@ -49,14 +50,14 @@ pub enum ToReplicator {
     Sync(Ticket),
     /// Makes another copy the primary, if this one is.
     Failover,
-    /// Moves that the input at this position be failed, if this copy is stopped at it.
-    Condemn(Position),
     /// The executor has caught up with some of what it was given.
     Executed(Box<Progress>),
     /// The executor has given up its state.
     Faulted(Incarnation, Box<Fault>),
     /// A job has a result for the copy.
     Stir,
+    /// An operator says that something is gone for good.
+    Loss(Ticket, Loss),
     /// The directory has changed.
     Listed(Listing),
 }
@@ -68,7 +69,9 @@ pub struct Progress {
     pub(crate) index: LogIndex,
     pub(crate) position: Position,
     pub(crate) revision: Revision,
-    pub(crate) next_due: Option<Timestamp>,
+    pub(crate) time: Timestamp,
+    pub(crate) next_timer: Option<Timestamp>,
+    pub(crate) next_expiry: Option<Timestamp>,
     pub(crate) default_quota_bytes: Option<u64>,
     pub(crate) edition: Edition,
     /// Of the inputs since the last report.

@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
+use reprise_replication::Group;
 use reprise_types::input::{Action, Batch, Check, Import, Input, Restoration};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, WorldId, wire};
 
 use super::Progress;
 use super::delivery::Delivery;
-use super::group::Group;
 use super::message::Message;
 use super::scheduling::{Ready, Scheduling};
 use super::turn::Turn;
@@ -149,7 +149,7 @@ fn entry_gap(turn: &Turn<'_>) -> Duration {
 
 pub(super) fn stamp(inputs: Vec<Input>, checks: Vec<Check>, turn: &mut Turn<'_>) -> Vec<u8> {
     let batch = Batch {
-        time: turn.agreed_time(),
+        time: turn.world_time(),
         seed: turn.host.random.random(),
         inputs,
         checks,
@@ -168,7 +168,9 @@ fn payload_bytes(input: &Input) -> usize {
             Action::Publish { module, .. } => module.len(),
             Action::SetQuota(_) => 0,
             Action::Restore(Restoration::Begin { module, .. }) => module.len(),
-            Action::Restore(Restoration::Open { present, .. }) => size_of_val(&present[..]),
+            Action::Restore(
+                Restoration::Open { present, .. } | Restoration::OpenPaused { present, .. },
+            ) => size_of_val(&present[..]),
             Action::Restore(Restoration::Rows { rows, .. })
             | Action::Import(Import { rows, .. }) => rows.iter().map(|row| row.len()).sum(),
         },

@@ -8,15 +8,17 @@ use rand::Rng;
 use rand_chacha::ChaCha12Rng;
 use reprise_disk::{Folder, RecordBody};
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
-use reprise_types::roster::Roster;
-use reprise_types::{BootId, Identity, Moment, NodeId, Timestamp, WorldId};
+use reprise_types::membership::Configuration;
+use reprise_types::{BootId, DiskId, Identity, Moment, NodeId, Timestamp, WorldId};
 use reprise_world::directory;
 
 use super::archivist::Backlog;
 use super::message::{Body, Message};
 use super::peers::Peers;
+use super::time::{Calendars, WorldClock};
 use super::writes::Writes;
 use crate::executor::ToExecutor;
+use crate::limits::MAX_UNFLUSHED_BYTES;
 use crate::listing::Listing;
 use crate::pending::Pending;
 use crate::{Config, Effect, ExecutorEvent, Now, Process, Report, Tuning};
@@ -25,11 +27,15 @@ use crate::{Config, Effect, ExecutorEvent, Now, Process, Report, Tuning};
 pub(super) struct Host {
     pub process: Arc<Process>,
     pub listing: Listing,
+    /// The latest that a majority's hashes have borne out.
+    pub agreed_listing: Listing,
     pub peers: Peers,
     pub writes: Writes,
     pub random: ChaCha12Rng,
     /// The process is about to exit.
     pub is_leaving: bool,
+    /// The nodes that an operator has told this process are lost.
+    pub declared_lost: Vec<NodeId>,
     /// Something that decides which links the node needs has changed.
     pub are_links_stale: bool,
     /// For the directory's log. Whoever wants one repeats it until the listing shows its effect.
@@ -37,6 +43,7 @@ pub(super) struct Host {
     pub next_trim_at: Moment,
     /// Held by each of a world's jobs while it works, so that they can be counted.
     pub jobs: BTreeMap<WorldId, Arc<()>>,
+    pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
 }
 
@@ -50,6 +57,15 @@ impl Host {
             true => self.writes.is_full(),
             false => self.peers.is_disk_full(node),
         }
+    }
+
+    /// Where a world was last said to vote. It is only a hint of whom to ask: the world's own log decides.
+    pub(super) fn likely_voters(&self, world: WorldId) -> Vec<NodeId> {
+        if world == WorldId::DIRECTORY {
+            return self.peers.directory_voters().collect();
+        }
+        let placement = directory::placement(self.listing.tables(), world);
+        placement.map(|it| it.seating.voters).unwrap_or_default()
     }
 
     pub(super) fn call_directory(&mut self, invocation: Invocation) {
@@ -70,8 +86,8 @@ impl Host {
 
 pub(super) struct Turn<'a> {
     pub world: WorldId,
-    /// The one that the copy obeys.
-    pub roster: Roster,
+    /// The copy's, as the turn began.
+    pub configuration: Configuration,
     pub host: &'a mut Host,
     pub effects: &'a mut Vec<Effect>,
     pub clocks: Now,
@@ -84,44 +100,54 @@ impl Turn<'_> {
         self.clocks.steady
     }
 
-    pub(super) fn agreed_time(&self) -> Timestamp {
-        self.host.peers.agreed_time(self.roster, self.clocks)
+    /// This node's calendar, and those of the other voters that are within reach.
+    pub(super) fn calendars(&self) -> Calendars {
+        let read = |peer| self.host.peers.calendar(peer, self.now());
+        Calendars::of(self.clocks.wall, self.other_voters().filter_map(read))
     }
 
-    /// Whether this copy does.
+    pub(super) fn world_clock(&mut self) -> &mut WorldClock {
+        self.host.world_clocks.entry(self.world).or_default()
+    }
+
+    /// The time that an entry would be given now.
+    pub(super) fn world_time(&mut self) -> Timestamp {
+        let (calendars, now) = (self.calendars(), self.now());
+        self.world_clock().read(calendars, now)
+    }
+
+    /// Whether this node has a seat.
     pub(super) fn votes(&self) -> bool {
-        self.roster.is_voter(self.config().node)
+        self.configuration.names(self.config().node)
     }
 
     pub(super) fn other_voters(&self) -> impl Iterator<Item = NodeId> + use<> {
         let node = self.config().node;
-        self.roster.voters().filter(move |&voter| voter != node)
-    }
-
-    pub(super) fn other_members(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let node = self.config().node;
-        self.roster.members().filter(move |&member| member != node)
+        self.configuration
+            .nodes()
+            .filter(move |&voter| voter != node)
     }
 
     /// The nodes that have a copy of the world, or are getting one.
     pub(super) fn holders(&self) -> Vec<NodeId> {
         let copies = directory::copies_of(self.host.listing.tables(), self.world);
         let listed = copies.into_iter().map(|copy| copy.node);
-        let unnamed = listed.filter(|&node| !self.roster.names(node));
-        self.roster.members().chain(unnamed).collect()
+        let unnamed = listed.filter(|&node| !self.configuration.names(node));
+        self.configuration.nodes().chain(unnamed).collect()
     }
 
-    /// Whether a quorum is within reach, this node included.
-    pub(super) fn reaches_quorum(&self) -> bool {
-        self.roster.is_quorum(|voter| self.host.peers.is_up(voter))
+    pub(super) fn reaches_majority(&self) -> bool {
+        let voters = self.configuration.voters;
+        let up = voters.nodes().filter(|&it| self.host.peers.is_up(it));
+        up.count() >= voters.majority()
     }
 
-    /// Whether full disks are what keeps a quorum from logging.
+    /// Whether full disks are what keeps a majority from logging.
     pub(super) fn is_out_of_room(&self) -> bool {
-        let (peers, is_full) = (&self.host.peers, |node| self.host.is_disk_full(node));
-        self.roster.voters().any(is_full)
-            && self.reaches_quorum()
-            && !self.roster.is_quorum(|it| peers.is_up(it) && !is_full(it))
+        let voters = &self.configuration.voters;
+        let up = voters.nodes().filter(|&it| self.host.peers.is_up(it));
+        let with_room = up.clone().filter(|&it| !self.host.is_disk_full(it));
+        with_room.count() < voters.majority() && up.count() >= voters.majority()
     }
 
     pub(super) fn config(&self) -> &Config {
@@ -214,5 +240,59 @@ impl Turn<'_> {
 
     pub(super) fn report(&mut self, report: Report) {
         self.effects.push(Effect::Report(report));
+    }
+}
+
+impl reprise_replication::Host for Turn<'_> {
+    fn now(&self) -> Moment {
+        self.clocks.steady
+    }
+
+    fn wake_at(&mut self, moment: Moment) {
+        Turn::wake_at(self, moment);
+    }
+
+    fn jitter(&mut self, wait: Duration) -> Duration {
+        Turn::jitter(self, wait)
+    }
+
+    fn write(&mut self, record: RecordBody) -> u64 {
+        Turn::write(self, record)
+    }
+
+    fn is_flushed(&self, write: u64) -> bool {
+        Turn::is_flushed(self, write)
+    }
+
+    fn is_disk_backlogged(&self) -> bool {
+        self.host.writes.unflushed_bytes() >= MAX_UNFLUSHED_BYTES
+    }
+
+    fn is_disk_stalled(&self) -> bool {
+        self.host.writes.is_stalled()
+    }
+
+    fn send(&mut self, node: NodeId, message: reprise_replication::Message) {
+        Turn::send(self, node, Message::Replication(message));
+    }
+
+    fn is_up(&self, node: NodeId) -> bool {
+        self.host.peers.is_up(node)
+    }
+
+    fn is_willing_to_lead(&self, node: NodeId) -> bool {
+        self.host.peers.is_willing_to_lead(node)
+    }
+
+    fn likely_voters(&self) -> Vec<NodeId> {
+        self.host.likely_voters(self.world)
+    }
+
+    fn lost_disks(&self) -> &[DiskId] {
+        self.host.peers.lost()
+    }
+
+    fn declared_lost(&self) -> &[NodeId] {
+        &self.host.declared_lost
     }
 }

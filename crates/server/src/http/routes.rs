@@ -4,12 +4,13 @@ use std::str::FromStr;
 
 use http_body_util::BodyExt;
 use reprise_node::{
-    Duty, FleetRequest, Grant, Newcomer, Publication, RequestKind, TokenRequest, Until,
+    Duty, FleetRequest, Grant, Newcomer, Publication, RecoveryRequest, RequestKind, TokenRequest,
+    Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, Position, wire};
+use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, wire};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -61,6 +62,11 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
         (method @ ("PUT" | "DELETE"), &["nodes", node, "drain"]) => {
             RequestKind::Fleet(FleetRequest::Drain(node.to_owned(), method == "PUT"))
         }
+        ("PUT", &["nodes", node, "lost"]) => RequestKind::Recover(RecoveryRequest::Lost {
+            name: node.to_owned(),
+            id: parameter(http, "id")?.map(NodeId),
+        }),
+        ("POST", ["accept-loss"]) => RequestKind::Recover(RecoveryRequest::AcceptLoss),
         ("GET", ["worlds"]) => RequestKind::Fleet(FleetRequest::Worlds),
         ("GET", ["tokens"]) => RequestKind::Tokens(TokenRequest::List),
         ("POST", &["tokens", name]) => {
@@ -138,11 +144,8 @@ async fn of_world(
             ),
         },
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
+        ("POST", ["accept-loss"]) => RequestKind::Recover(RecoveryRequest::AcceptLoss),
         ("POST", ["failover"]) => RequestKind::Failover,
-        ("POST", ["fail-input"]) => RequestKind::FailInput {
-            position: (parameter(http, "position")?.map(Position))
-                .ok_or_else(|| malformed("say which input, as in `?position=12`"))?,
-        },
         _ => return Err(unknown_path(http)),
     })
 }

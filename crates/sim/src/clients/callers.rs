@@ -147,13 +147,7 @@ impl Caller {
                 probe::reached("sim: the game turns a reader away");
                 return Ok(true);
             }
-            Err(error) => {
-                if error.code == ErrorCode::Condemned && matches!(task.errand, Errand::Call { .. })
-                {
-                    self.keyed.was_condemned(identity, history)?;
-                }
-                return self.refused(task, &error, history);
-            }
+            Err(error) => return self.refused(task, &error, history),
         };
 
         match (&task.errand, &answer) {

@@ -7,7 +7,7 @@ use super::stopwatch::Skewed;
 use super::{Address, Internal, Mail};
 use crate::backups::is_restorers;
 use crate::checks::{Checked, Promise, require};
-use crate::faults::{Cue, MOTION_REQUEST};
+use crate::faults::{Cue, is_rewinders};
 use crate::fleet::OPERATOR;
 use crate::simulation::Simulation;
 use crate::trace::Phase;
@@ -67,14 +67,19 @@ impl Simulation {
                 let rows = json::from_rows(&rows).expect("a query's rows fit its columns");
                 self.carry_out(node, sender, Effect::Respond(request, Ok(rows)))?
             }
-            Effect::Respond(MOTION_REQUEST, _) | Effect::Redirect(MOTION_REQUEST, _) => {}
             Effect::Redirect(request, _) if self.administrator.has_sent(request) => {}
+            Effect::Respond(request, _)
+                if self.administrator.has_sent(request) && self.is_unreliable(node, 0) => {}
             Effect::Respond(request, answer) if self.administrator.has_sent(request) => {
                 self.administered(request, answer)?
             }
             Effect::Redirect(request, _) if is_restorers(request) => {}
             Effect::Respond(request, answer) if is_restorers(request) => {
                 self.step_answered(request, answer)?
+            }
+            Effect::Redirect(request, _) if is_rewinders(request) => {}
+            Effect::Respond(request, answer) if is_rewinders(request) => {
+                self.rewinder_answered(request, answer)?
             }
             Effect::Respond(OPERATOR, Ok(_)) => {}
             Effect::Respond(OPERATOR, Err(error)) => self.order_refused(&error)?,
@@ -95,7 +100,9 @@ impl Simulation {
             let process = self.machines[from.0 as usize - 1].process.as_ref();
             process.is_some_and(|it| it.dialled.contains(&to))
         };
-        self.settings.has_machine(other) && (dials(one, other) || dials(other, one))
+        self.settings.has_machine(other)
+            && (self.route(one, other))
+                .is_some_and(|it| dials(one, other) || dials(it, self.name_of(one)))
     }
 
     fn pass(&mut self, node: NodeId, sender: Option<Address>, mail: Mail) {
@@ -123,6 +130,8 @@ impl Simulation {
 
         let before = self.checker.history(world)?.position();
         self.checker.committed(node, world, *first, entries)?;
+        let ages = &mut self.checker.history_mut(world)?.receipt_ages;
+        ages.watch(*first, entries, self.settings.tuning.receipt_lifetime, now)?;
         self.watch_rises(world)?;
         let position = self.checker.history(world)?.position();
         if position > before {
@@ -137,13 +146,20 @@ impl Simulation {
     }
 
     /// Nothing is promised of a world that has been deleted, and another may take its name.
-    fn cut_off_deleted_games(&mut self) {
+    pub(crate) fn cut_off_deleted_games(&mut self) {
         if (1..=self.settings.worlds).any(|realm| self.is_deleted(realm)) {
             for node in self.settings.node_ids() {
                 self.cut_off_sockets(node);
                 self.cut_off_requests(node);
             }
         }
+    }
+
+    /// A link that is up at one end shows that the other has met this process, unless either has a twin.
+    fn watch_link(&mut self, node: NodeId, peer: &str) {
+        let peer = self.settings.node_ids().find(|it| it.to_string() == peer);
+        let peer = peer.filter(|&it| !self.has_twin(self.name_of(node)) && !self.has_twin(it));
+        peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
     }
 
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
@@ -171,7 +187,7 @@ impl Simulation {
                     (self.stray.as_ref()).is_some_and(|it| (it.node, it.world) == (node, world));
                 require!(
                     Promise::SameHash,
-                    is_stray || is_poison,
+                    is_stray || is_poison || self.checker.ledger.is_forfeit(world),
                     "with no fault to explain it, {text}"
                 );
                 self.trace.note(at, &[node], text);
@@ -182,19 +198,14 @@ impl Simulation {
                 return self.watch_refusal(node, world, shortfall);
             }
             Report::SnapshotFailed { .. } => {
-                require!(
-                    Promise::NoBreakdown,
-                    self.storm.may_spoil_snapshots() || self.stray.is_some(),
-                    "{text}"
-                );
+                let is_spoiled = self.storm.may_spoil_snapshots() || self.rot.is_on(node);
+                let has_cause = is_spoiled || self.stray.is_some();
+                require!(Promise::NoBreakdown, has_cause, "{text}");
             }
             Report::Saved {
                 world, position, ..
-            } => _ = self.checker.history_mut(world)?.proven.insert(position),
-            Report::Link { ref peer, up: true } => {
-                let peer = self.settings.node_ids().find(|it| it.to_string() == *peer);
-                peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
-            }
+            } => _ = self.checker.history_mut(world)?.claimed.insert(position),
+            Report::Link { ref peer, up: true } => self.watch_link(node, peer),
             Report::Ordered { .. } => {
                 self.trace.note(at, &[node], text);
                 self.cue(Cue::Ordered, node);
@@ -205,13 +216,13 @@ impl Simulation {
                 news: ArchiveNews::Forsaken(_),
             } => self.may_have_lost_entries(node, world),
             Report::Drained => self.exit_at(node, at + self.settings.weather.delay),
+            Report::Retired if self.name_of(node) != node => self.switch_off_twin(),
             Report::Retired => self.has_retired(node)?,
             Report::Dropped { world } => {
                 self.trace.dropped(at, node, world);
-                self.think_better_of(node, world)?;
+                self.think_better_of(self.name_of(node), world)?;
                 self.cue(Cue::Cleared, node);
             }
-            Report::Cleared { .. } => self.cue(Cue::Cleared, node),
             _ => {}
         }
         self.trace.detail(at, || text);

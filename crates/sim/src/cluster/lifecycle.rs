@@ -30,7 +30,8 @@ pub(crate) enum Ending {
 impl Simulation {
     /// Starts a node's process, unless it is running or has to stay down.
     pub(crate) fn start(&mut self, node: NodeId) -> Checked {
-        let (time, is_in_service) = (self.now(), self.is_in_service(node));
+        let (time, name) = (self.now(), self.name_of(node));
+        let is_in_service = self.is_in_service(name);
         let machine = self.machine(node);
         if machine.process.is_some() || machine.down_until > time || !is_in_service {
             return Ok(());
@@ -47,15 +48,20 @@ impl Simulation {
             failure => return self.fail_to_start(node, &disk, failure.err()),
         };
         let doubt = (recovered.doubt.as_ref()).map(|doubt| format!("; {doubt}"));
-        let text = format!("node {node} starts{}", doubt.unwrap_or_default());
-        self.trace.note(time, &[node], text);
+        let damage = (recovered.damage.as_ref()).map(|damage| format!("; {damage}"));
+        let remarks: String = doubt.into_iter().chain(damage).collect();
+        (self.trace).note(time, &[node], format!("node {node} starts{remarks}"));
+        if std::mem::take(&mut self.machine(node).is_rotting) {
+            for world in self.played_worlds() {
+                self.may_have_lost_entries(node, world);
+            }
+        }
         self.checker.ledger.recovered(node, &recovered)?;
 
-        let (mut config, seed) = (self.settings.config(node), self.dice.bytes());
+        let (mut config, seed) = (self.settings.config(name), self.dice.bytes());
         config.archiving = self.backups.as_ref().map(Backups::settings);
         let runtime = self.runtime.clone();
         let machine = self.machine(node);
-        config.vouched = machine.is_vouched_for;
         config.machine.revision = machine.binary.start();
         machine.life += 1;
         machine.serving.clear();
@@ -68,6 +74,7 @@ impl Simulation {
         for address in process.addresses() {
             self.wake(node, address);
         }
+        self.schedule(node, time, Internal::TendLog);
         Ok(())
     }
 
@@ -89,7 +96,11 @@ impl Simulation {
     pub(crate) fn stop(&mut self, node: NodeId, ending: Ending) {
         let (now, loses_last_words) = (self.now(), self.dice.one_in(2));
         let pause = self.dice.micros(100..=20_000);
+        let keeps_reach = self.settings.has_marks && ending == Ending::Crash;
         let machine = self.machine(node);
+        if !keeps_reach {
+            machine.crumbs.forget_reach();
+        }
         if ending == Ending::PowerCut {
             machine.has_power = false;
             machine.disk.cut_power();
@@ -137,28 +148,6 @@ impl Simulation {
         self.schedule(node, time, Internal::Exit);
     }
 
-    /// A harmed node has caught up when its logs are trusted and it has its worlds' states again, and
-    /// the right ones, since the harm may have been to a snapshot. What else it had, it has dropped.
-    /// One that is gone for good has when every world has replaced it. A world that was founded on
-    /// such a machine cannot wait for that, but a node that never had its log has lost none of it.
-    pub(crate) fn review_harm(&mut self, node: NodeId) {
-        let ledger = &self.checker.ledger;
-        let is_mended = |(world, _)| match self.is_in_service(node) {
-            true if self.has_gap(world) && !ledger.has_ever_held(node, world) => true,
-            true if self.is_involved(node, world) => {
-                self.copy(node, world).is_some() && !ledger.is_suspect(node, world)
-            }
-            true => self.life(node).is_some() && self.leftover(node, world).is_none(),
-            false => !ledger.members(world).contains(&node),
-        };
-        if ledger.harmed() == Some(node)
-            && self.checker.worlds().all(is_mended)
-            && !(self.stray.as_ref()).is_some_and(|it| self.is_astray(node, it.world))
-        {
-            self.checker.ledger.heal();
-        }
-    }
-
     pub(super) fn open_log(
         &self,
         node: NodeId,
@@ -168,7 +157,7 @@ impl Simulation {
         let mark = has_mark.then(|| Arc::new(disk.clone()) as Arc<dyn Mark>);
         let owner = Owner {
             cluster: CLUSTER,
-            node,
+            node: self.name_of(node),
         };
         let options = LogOptions {
             segment_bytes: self.settings.segment_bytes,

@@ -8,6 +8,7 @@ mod effects;
 mod lifecycle;
 mod process;
 mod stopwatch;
+mod upkeep;
 mod writer;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -17,6 +18,7 @@ use reprise_node::{Effect, Job, Now, ReplicatorEvent};
 use reprise_types::{Moment, NodeId, WorldId, probe};
 use reprise_world::World;
 
+pub(crate) use self::audit::proven_snapshots;
 pub(crate) use self::lifecycle::Ending;
 pub(crate) use self::process::{Address, Mail, Process};
 use crate::checks::Checked;
@@ -42,14 +44,16 @@ pub(crate) struct Machine {
     pub(crate) disk_stalled_until: Moment,
     /// How the process ends if the disk's fuse blows, and for how long.
     pub(crate) doom: (Ending, Duration),
-    /// An operator vouches for the disk at the next start.
-    pub(crate) is_vouched_for: bool,
     /// The files that were damaged, which may lie about long after the node has caught up.
     pub(crate) damaged: Vec<String>,
+    /// Whether its log has been damaged under the present process, which has yet to mend it.
+    pub(crate) is_rotting: bool,
     /// The worlds that its process last said it serves.
     pub(crate) serving: Vec<WorldId>,
     /// The old ones are kept, since a world may have had other voters altogether then.
     pub(crate) backups: Vec<Image>,
+    /// The world whose executor gets no thread.
+    pub(crate) hung: Option<WorldId>,
     pub(crate) crumbs: Crumbs,
     pub(crate) binary: Binary,
 }
@@ -67,6 +71,7 @@ pub(crate) enum Internal {
     Job(Job),
     WriteLog,
     SyncLog,
+    TendLog,
     /// A process that was asked to hand over has had long enough.
     Exit,
 }
@@ -91,10 +96,11 @@ impl Machine {
             silenced: None,
             disk_stalled_until: Moment(0),
             doom: (Ending::Crash, Duration::ZERO),
-            is_vouched_for: false,
             damaged: Vec::new(),
+            is_rotting: false,
             serving: Vec::new(),
             backups: Vec::new(),
+            hung: None,
             crumbs: Crumbs::default(),
             binary: Binary::NEWEST,
         }
@@ -157,6 +163,7 @@ impl Simulation {
             Internal::Job(job) => self.run_job(node, job)?,
             Internal::WriteLog => self.write_log(node)?,
             Internal::SyncLog => self.sync_log(node)?,
+            Internal::TendLog => self.tend_log(node)?,
         }
         Ok(())
     }
@@ -171,16 +178,24 @@ impl Simulation {
 
     pub(crate) fn packet_arrives(&mut self, Packet { from, to, message }: Packet) {
         let (sender, life) = from;
+        let name = self.name_of(sender);
+        if self.is_silenced_twin(sender) || self.network.is_severed(name, self.name_of(to)) {
+            return;
+        }
         let event = match message {
             Some(_) if self.machine(sender).silenced == Some(life) => return,
             Some(message) => ReplicatorEvent::Peer(message),
-            None => ReplicatorEvent::PeerClosed(sender),
+            None => ReplicatorEvent::PeerClosed(name),
         };
         self.deliver(to, Mail::Replicator(event));
     }
 
     pub(crate) fn send_packet(&mut self, from: NodeId, to: NodeId, message: Option<Vec<u8>>) {
-        let [first, again] = self.network.send(from, to, self.agenda.now());
+        let Some(machine) = self.route(from, to) else {
+            return;
+        };
+        let [first, again] = self.network.send(self.name_of(from), to, self.agenda.now());
+        let to = machine;
         let from = (from, self.machine(from).life);
         let packet = |message| Event::Packet(Packet { from, to, message });
         if let Some(time) = again.filter(|_| message.is_some()) {
@@ -199,6 +214,9 @@ impl Simulation {
     }
 
     fn wake(&mut self, node: NodeId, address: Address) {
+        if self.machine(node).hung.map(Address::Executor) == Some(address) {
+            return;
+        }
         let now = self.now();
         let schedule = self.process(node).schedule(address);
         if !std::mem::replace(&mut schedule.is_woken, true) {
@@ -307,7 +325,7 @@ impl Simulation {
         if self.meets_doom(node) {
             return Ok(());
         }
-        // A roster holds from the moment it is appended, so the checks must see it before its results.
+        // The checks must see what a node has logged before they see what follows from it.
         effects.sort_by_key(|effect| !matches!(effect, Effect::WriteLog { .. }));
         (effects.into_iter()).try_for_each(|effect| self.carry_out(node, actor, effect))
     }

@@ -3,12 +3,12 @@
 use std::mem;
 use std::time::Duration;
 
-use reprise_disk::{Log, LogError, Record, RecordBody};
+use reprise_disk::{Log, LogError, Record, RecordBody, Scrub};
 use reprise_node::ReplicatorEvent;
 use reprise_types::{Moment, NodeId};
 
 use super::{Ending, Internal, Mail};
-use crate::checks::{Checked, Promise, require};
+use crate::checks::{Checked, Promise, describe_seats, require};
 use crate::faults::Cue;
 use crate::simulation::Simulation;
 
@@ -18,11 +18,12 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(50);
 const TRIMS_PER_AUDIT: u32 = 8;
 
 pub(super) struct Writer {
-    log: Log,
+    pub(super) log: Log,
+    pub(super) scrub: Option<Scrub>,
     waiting: Writes,
     /// Given to the log, and not yet synced.
     taken: Writes,
-    is_busy: bool,
+    pub(super) is_busy: bool,
 }
 
 #[derive(Default)]
@@ -35,6 +36,7 @@ impl Writer {
     pub(super) fn new(log: Log) -> Self {
         Self {
             log,
+            scrub: None,
             waiting: Writes::default(),
             taken: Writes::default(),
             is_busy: false,
@@ -49,8 +51,8 @@ impl Simulation {
         write: u64,
         mut records: Vec<Record>,
     ) -> Checked {
-        for (world, roster) in self.checker.ledger.appended(node, &records)? {
-            self.harass_move(node, world, roster);
+        for (world, configuration) in self.checker.ledger.appended(node, &records)? {
+            self.harass_move(self.name_of(node), world, &configuration);
         }
         for Record { world, body } in &records {
             let is_primary = self.checker.ledger.primary(*world) == Some(node);
@@ -58,7 +60,7 @@ impl Simulation {
                 self.spring_ambush(node, *world);
             }
             let votes = self.checker.ledger.votes_in(node, *world);
-            if matches!(body, RecordBody::Reset { .. }) || !votes {
+            if matches!(body, RecordBody::Reset { .. } | RecordBody::Drop) || !votes {
                 self.may_have_lost_entries(node, *world);
             }
         }
@@ -118,9 +120,12 @@ impl Simulation {
                     let epochs: Vec<_> = entries.iter().map(|entry| entry.epoch.0).collect();
                     format!("node {node} synced world {world} from {first}: epochs {epochs:?}")
                 }
+                RecordBody::Configuration(it) => {
+                    format!("node {node} synced world {world}: {}", describe_seats(it))
+                }
                 _ => format!("node {node} synced world {world}: {body:?}"),
             });
-            if matches!(body, RecordBody::Standing(standing) if standing.vote.is_some()) {
+            if matches!(body, RecordBody::HardState(it) if it.vote.is_some()) {
                 self.cue(Cue::Voted, node);
             }
             match *body {
@@ -142,7 +147,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn log_failed(&mut self, node: NodeId, error: &LogError) -> Checked {
+    pub(super) fn log_failed(&mut self, node: NodeId, error: &LogError) -> Checked {
         if self.meets_doom(node) {
             return Ok(());
         }

@@ -69,6 +69,12 @@ impl Disk {
         self.device().contents = image.0;
     }
 
+    /// Takes on what another disk holds, and its mark.
+    pub(crate) fn copy_from(&self, other: &Self) {
+        let (mut device, other) = (self.device(), other.device());
+        (device.contents, device.mark) = (other.contents.clone(), other.mark.clone());
+    }
+
     pub(crate) fn cut_power(&self) {
         self.restore(self.back_up());
         self.device().mark = None;
@@ -78,6 +84,12 @@ impl Disk {
     pub(crate) fn damage(&self) -> Option<(String, String)> {
         let Device { contents, dice, .. } = &mut *self.device();
         contents.damage(dice)
+    }
+
+    /// Spoils part of the log, and says how, unless there is none.
+    pub(crate) fn rot(&self) -> Option<String> {
+        let Device { contents, dice, .. } = &mut *self.device();
+        contents.rot(dice)
     }
 
     pub(crate) fn lose_files(&self, prefix: &str) {
@@ -278,11 +290,6 @@ impl Mark for Disk {
 
     fn store(&self, bytes: &[u8]) -> io::Result<()> {
         self.operate()?.mark = Some(bytes.to_vec());
-        Ok(())
-    }
-
-    fn erase(&self) -> io::Result<()> {
-        self.operate()?.mark = None;
         Ok(())
     }
 }

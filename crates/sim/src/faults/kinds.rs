@@ -1,5 +1,7 @@
 //! The kinds of fault, how often each is drawn, and how it is shown.
 
+use reprise_types::WorldId;
+
 use crate::cluster::Ending;
 use crate::trace::Legend;
 
@@ -15,6 +17,7 @@ pub(crate) enum Fault {
     Pause,
     BusyThread,
     Starvation,
+    HungExecutor(WorldId),
     DiskStall,
     EveryDiskStalls,
     DiskError,
@@ -22,6 +25,10 @@ pub(crate) enum Fault {
     Wipe,
     RollBack,
     Damage,
+    /// The log is damaged while the node runs.
+    Rot,
+    /// Every node loses power, and each log some entries that the others keep.
+    EveryLogRots,
     /// Every file of the log vanishes, and the snapshots stay.
     LostLog,
     /// The other way round.
@@ -30,12 +37,18 @@ pub(crate) enum Fault {
     Ambush,
     /// A machine is gone for good, and its disk with it.
     Loss,
+    /// A machine is replaced, and the old one is still there.
+    Twin,
     Misstep,
     BitFlip,
     ExecutorPanic,
     Poison,
     ClockJump,
+    TwoClocksJump,
+    ClockIsSet,
     EveryClockLeaps,
+    /// Nothing is served for minutes.
+    LongOutage,
     Isolate,
     OneWayCut,
     PartialCut,
@@ -69,16 +82,21 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::Wipe, 3),
     (Fault::RollBack, 4),
     (Fault::Damage, 4),
+    (Fault::Rot, 3),
+    (Fault::EveryLogRots, 3),
     (Fault::LostLog, 2),
     (Fault::LostSnapshots, 2),
     (Fault::Ambush, 2),
     (Fault::Loss, 2),
+    (Fault::Twin, 4),
     (Fault::Misstep, 2),
     (Fault::BitFlip, 2),
     (Fault::ExecutorPanic, 1),
     (Fault::Poison, 4),
     (Fault::ClockJump, 3),
+    (Fault::TwoClocksJump, 3),
     (Fault::EveryClockLeaps, 1),
+    (Fault::LongOutage, 1),
     (Fault::Isolate, 8),
     (Fault::OneWayCut, 5),
     (Fault::PartialCut, 6),
@@ -92,6 +110,11 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
 ];
 
 impl Fault {
+    /// Whether it takes something from a copy that only the others can give back.
+    pub(super) fn is_loss(self) -> bool {
+        self.legend().0 == "loss"
+    }
+
     /// How it is drawn: what it strikes, and a word or two that fits in a short bar.
     pub(crate) fn legend(self) -> Legend {
         match self {
@@ -100,15 +123,20 @@ impl Fault {
             Self::StopAmidDiskWork(_) => ("process", "dies"),
             Self::HandOver => ("process", "exit"),
             Self::Pause => ("process", "pause"),
-            Self::BusyThread | Self::Starvation => ("process", "busy"),
+            Self::BusyThread | Self::Starvation | Self::HungExecutor(_) => ("process", "busy"),
             Self::ClockJump | Self::EveryClockLeaps => ("process", "clock"),
+            Self::TwoClocksJump | Self::ClockIsSet => ("process", "clock"),
+            Self::LongOutage => ("process", "outage"),
             Self::DiskStall | Self::EveryDiskStalls | Self::Ambush => ("disk", "stall"),
             Self::DiskError => ("disk", "error"),
             Self::DiskFull => ("disk", "full"),
             Self::Wipe | Self::LostLog => ("loss", "wipe"),
             Self::Loss => ("loss", "gone"),
+            Self::Twin => ("loss", "twin"),
             Self::RollBack => ("loss", "old disk"),
-            Self::Damage | Self::LostSnapshots => ("loss", "damage"),
+            Self::Damage | Self::Rot | Self::EveryLogRots | Self::LostSnapshots => {
+                ("loss", "damage")
+            }
             Self::Misstep | Self::BitFlip | Self::ExecutorPanic => ("loss", "astray"),
             Self::Poison => ("loss", "poison"),
             Self::Isolate => ("network", "cut off"),

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use reprise_node::{RecoveryRequest, RequestKind};
 use reprise_types::{Moment, NodeId, WorldId, probe};
+use reprise_world::directory;
 
 use super::{Fault, FaultEvent};
 use crate::checks::Checked;
@@ -13,8 +15,11 @@ use crate::simulation::{Event, Simulation};
 /// Later than any run ends.
 pub(super) const NEVER: Moment = Moment(1 << 40);
 
-/// How often an operator looks for copies that are stuck.
-const VOUCH_INTERVAL: Duration = Duration::from_secs(2);
+/// How often an operator looks for worlds that are stuck.
+const INSPECTION_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How long after the storm the last fault may wait for its moment.
+const LAST_FAULT_WINDOW: Duration = Duration::from_secs(1);
 
 /// Faults that may strike as the storm ends, so that recovering from them meets the lasting one.
 const PARTING: [Fault; 3] = [Fault::Blackout, Fault::Wipe, Fault::Loss];
@@ -43,6 +48,7 @@ impl Simulation {
         }
         self.trace.note(now, &[], "the storm is over".into());
         self.network.calm();
+        self.switch_off_twin();
         for node in self.settings.node_ids() {
             let is_lost = self.fleet.lost.contains(&node);
             let machine = self.machine(node);
@@ -57,106 +63,188 @@ impl Simulation {
             self.finish_roll_out(node);
         }
 
+        (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));
         let victim = self.choose_victim();
         for node in self.settings.node_ids().filter(|node| *node != victim) {
             self.start(node)?;
         }
         if self.settings.is_fleet() && !self.dice.one_in(4) && self.fell_directory() {
-            self.vouch_for_the_stuck()?;
             return self.start(victim);
         }
-        let mut bearable = LASTING.to_vec();
-        bearable.retain(|fault| self.is_set_up() && self.can_do_without(victim, *fault));
-        if let Some(&fault) = self.dice.pick_any(&bearable)
-            && self.dice.one_in(2)
-        {
-            probe::reached("sim: a fault never heals");
-            self.inflict(fault, victim, NEVER);
+        if self.dice.one_in(2) {
+            self.inflict_for_good(victim);
+        } else if self.dice.one_in(4) {
+            self.prepare_overstep();
         }
-        self.vouch_for_the_stuck()?;
         self.start(victim)
     }
 
-    /// Progress is owed when all three can talk, or two copies that are not suspect. If a machine is
-    /// gone for good and the other disks are intact, an operator can vouch for them.
+    /// If the cluster could bear no such fault yet, one strikes as soon as it could.
+    pub(super) fn inflict_for_good(&mut self, victim: NodeId) {
+        let mut bearable = LASTING.to_vec();
+        bearable.extend(self.world_to_hang(victim).map(Fault::HungExecutor));
+        bearable.retain(|fault| self.is_set_up() && self.can_do_without(victim, *fault));
+        match self.dice.pick_any(&bearable) {
+            Some(&fault) => {
+                probe::reached("sim: a fault never heals");
+                self.inflict(fault, victim, NEVER);
+            }
+            None => self.try_again(FaultEvent::Last(victim)),
+        }
+    }
+
+    pub(super) fn try_again(&mut self, event: FaultEvent) {
+        if self.now() < self.storm.ends + LAST_FAULT_WINDOW {
+            self.agenda
+                .after(self.dice.millis(5..=100), Event::Fault(event));
+        }
+    }
+
+    /// One that the node leads, if there is one.
+    fn world_to_hang(&mut self, node: NodeId) -> Option<WorldId> {
+        let ledger = &self.checker.ledger;
+        let worlds = self.played_worlds().into_iter().chain([WorldId::DIRECTORY]);
+        let mut worlds: Vec<_> = worlds.filter(|it| ledger.votes_in(node, *it)).collect();
+        if worlds.iter().any(|it| ledger.primary(*it) == Some(node)) {
+            worlds.retain(|it| ledger.primary(*it) == Some(node));
+        }
+        self.dice.pick_any(&worlds).copied()
+    }
+
     fn can_do_without(&self, victim: NodeId, fault: Fault) -> bool {
-        let (ledger, suspects) = (&self.checker.ledger, self.suspects_besides(victim));
-        let is_unharmed = |node| ledger.harmed() != Some(node);
+        let is_dead = matches!(fault, Fault::Stop(_) | Fault::DiskStall | Fault::DiskFull);
         match fault {
             // A copy that has gone astray is outvoted only by both of the others.
             _ if self.stray.as_ref().is_some_and(|it| it.node != victim) => false,
-            // Every voter must consent before an input is failed.
+            // It may have the only copy of an entry.
+            _ if !self.storm.holed.is_empty() => false,
+            // The one voter with a fixed binary may be the victim.
             _ if self.poison.is_some() => false,
-            // Some world is short of a machine already.
-            _ if self.checker.worlds().any(|(world, _)| self.has_gap(world)) => false,
-            Fault::DiskFull => true,
-            _ if self.is_last_resort(victim, fault) => false,
-            Fault::DiskStall => true,
-            Fault::Stop(_) => suspects.into_iter().all(is_unharmed),
-            _ => suspects.is_empty(),
+            _ if fault != Fault::DiskFull && self.is_last_resort(victim, fault) => false,
+            _ => (self.checker.worlds()).all(|it| self.would_owe_progress(it.0, victim, is_dead)),
+        }
+    }
+
+    /// Whether a world would without the victim, if need be once one dead machine is declared lost.
+    fn would_owe_progress(&self, world: WorldId, victim: NodeId, is_dead: bool) -> bool {
+        let (ledger, mut others) = (&self.checker.ledger, self.sound_machines());
+        others.retain(|it| *it != victim);
+        let mut nodes = ledger.members(world);
+        nodes.extend(
+            directory::placement(self.directory(), world)
+                .into_iter()
+                .flat_map(|it| it.goal),
+        );
+        let (present, gone): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|it| others.contains(it));
+        let is_harmed = |&it: &NodeId| ledger.is_harmed(it) && !ledger.has_caught_up(it, world);
+        match gone[..] {
+            [] => true,
+            [_] if ledger.is_enough(world, &others) => true,
+            [gone] => {
+                (is_dead || gone != victim)
+                    && !present.iter().any(is_harmed)
+                    && ledger.is_enough_without(world, &others, gone)
+            }
+            _ => false,
         }
     }
 
     /// A disk that is never read again is lost, and may not be the second that an entry was on. If the
-    /// harmed node is trusted and has a state, then it lost nothing of that world.
+    /// harmed node has a state, then it lost nothing of that world.
     fn is_last_resort(&self, victim: NodeId, fault: Fault) -> bool {
         let ledger = &self.checker.ledger;
-        let Some(harmed) = ledger.harmed().filter(|it| *it != victim) else {
-            return false;
-        };
-        self.checker.worlds().any(|(world, _)| {
+        let is_at_risk = |harmed: NodeId, world| {
             let voters = self.voters(world);
             let has_all =
                 |it: &NodeId| ![victim, harmed].contains(it) && ledger.holds_all(*it, world);
             let may_lack = fault == Fault::DiskStall || self.copy(harmed, world).is_none();
             ledger.members(world).contains(&harmed) && may_lack && !voters.iter().any(has_all)
+        };
+        let mut harmed = ledger.harmed().iter().filter(|it| **it != victim);
+        harmed.any(|&it| {
+            self.checker
+                .worlds()
+                .any(|(world, _)| is_at_risk(it, world))
         })
     }
 
-    fn suspects_besides(&self, victim: NodeId) -> BTreeSet<NodeId> {
-        let suspects = self
-            .checker
-            .worlds()
-            .flat_map(|(it, _)| self.suspects_in(it));
-        suspects.filter(|node| *node != victim).collect()
+    /// The nodes that have the lasting fault. A cut link is blamed on one of its ends.
+    fn ailing_machines(&self) -> &[NodeId] {
+        match self.storm.has_felled_directory {
+            true => &self.storm.casualties,
+            false => &self.storm.casualties[..self.storm.casualties.len().min(1)],
+        }
     }
 
-    fn suspects_in(&self, world: WorldId) -> impl Iterator<Item = NodeId> {
+    /// Those that can all talk to each other, for the rest of the run.
+    pub(super) fn sound_machines(&self) -> Vec<NodeId> {
+        let is_sound =
+            |it: &NodeId| self.is_in_service(*it) && !self.ailing_machines().contains(it);
+        self.settings.node_ids().filter(is_sound).collect()
+    }
+
+    /// A world with too few seated lives must hear from every name, so it needs an operator if one
+    /// will never answer. That may come about late, in a world that has only just been founded.
+    pub(super) fn write_off_what_holds_worlds_up(&mut self) {
+        (self.agenda).after(INSPECTION_INTERVAL, Event::Fault(FaultEvent::Inspect));
+        let (worlds, sound) = (self.checker.worlds().map(|it| it.0), self.sound_machines());
+        let worlds: Vec<WorldId> = worlds.filter(|&it| self.is_stuck(it)).collect();
+        let is_off = matches!(self.storm.lasting, Some(Fault::Stop(_)));
+        let mut culprits = worlds.iter().filter_map(|&it| self.culprit(it, &sound));
+        if let Some(ailing) = culprits.find(|&it| !is_off && self.storm.is_casualty(it)) {
+            probe::reached("sim: an operator switches off a machine that cannot write or be heard");
+            // It is gone for good, and its peers have seen it go, by the time that the operator says so.
+            return self.inflict(Fault::Stop(Ending::PowerCut), ailing, NEVER);
+        }
+        let mut culprits = BTreeSet::new();
+        for world in worlds {
+            match self.culprit(world, &sound) {
+                Some(culprit) => _ = culprits.insert(culprit),
+                None if self.may_accept_loss(world) => self.accept_loss(world),
+                None => {}
+            }
+        }
+        culprits.into_iter().for_each(|it| self.declare_lost(it));
+    }
+
+    fn is_stuck(&self, world: WorldId) -> bool {
         let ledger = &self.checker.ledger;
-        let members = ledger.members(world).into_iter();
-        members.filter(move |&node| self.is_in_service(node) && ledger.is_suspect(node, world))
+        match ledger.is_forfeit(world) {
+            true => !(self.listed_voters(world).iter()).any(|it| ledger.has_revived(*it, world)),
+            false if self.storm.stranded.contains(&world) || self.is_stillborn(world) => false,
+            false => !ledger.is_enough(world, &self.sound_machines()),
+        }
     }
 
-    /// A suspect must hear from every member, so it needs an operator if one will never answer. That
-    /// may come about late, in a world that it had yet to hear of.
-    pub(super) fn vouch_for_the_stuck(&mut self) -> Checked {
-        (self.agenda).after(VOUCH_INTERVAL, Event::Fault(FaultEvent::Vouch));
-        let can_answer = matches!(self.storm.lasting, Some(Fault::DiskStall | Fault::DiskFull));
-        let is_silent =
-            |node| self.storm.is_casualty(node) && !can_answer || !self.is_in_service(node);
-
-        let ledger = &self.checker.ledger;
-        let worlds = self
-            .checker
-            .worlds()
-            .filter(|it| !self.storm.stranded.contains(&it.0));
-        let stuck = worlds.filter(|it| ledger.members(it.0).into_iter().any(is_silent));
-        let suspects = stuck.flat_map(|(world, _)| self.suspects_in(world));
-        let is_running =
-            |node| self.life(node).is_some() && self.storm.casualties.first() != Some(&node);
-        let intact = suspects.filter(|&node| is_running(node) && ledger.harmed() != Some(node));
-        (BTreeSet::from_iter(intact).into_iter()).try_for_each(|node| self.vouch_for(node))
+    /// The one machine that is gone, and that a world could do without if it were declared lost.
+    pub(super) fn culprit(&self, world: WorldId, sound: &[NodeId]) -> Option<NodeId> {
+        let mut gone = self.fleet.lost.iter().chain(self.ailing_machines());
+        gone.find(|&&it| self.checker.ledger.is_enough_without(world, sound, it))
+            .copied()
     }
 
-    fn vouch_for(&mut self, node: NodeId) -> Checked {
-        probe::reached("sim: an operator vouches for a disk");
-        (self.trace).note(
-            self.agenda.now(),
-            &[node],
-            format!("an operator vouches for node {node}"),
+    pub(crate) fn declare_lost(&mut self, node: NodeId) {
+        probe::reached("sim: an operator declares a machine lost");
+        self.storm.has_needed_operator = true;
+        self.checker.ledger.declare_lost(node);
+
+        let text = format!("an operator says that node {node} is lost");
+        self.trace.note(self.agenda.now(), &[node], text);
+        let name = node.to_string();
+        self.tell_every_node(
+            || RecoveryRequest::Lost {
+                name: name.clone(),
+                id: Some(node),
+            },
+            "",
         );
-        self.stop(node, Ending::Crash);
-        self.machine(node).is_vouched_for = true;
-        self.start(node)
+    }
+
+    /// As `reprise node lost` and `reprise recover` do.
+    pub(super) fn tell_every_node(&mut self, request: impl Fn() -> RecoveryRequest, world: &str) {
+        for node in self.sound_machines() {
+            self.ask_as_operator(node, RequestKind::Recover(request()), world.into());
+        }
     }
 }

@@ -5,16 +5,25 @@
 //! does, except for one that may last for ever.
 
 mod binaries;
+mod clocks;
+mod harm;
 mod kinds;
 mod lasting;
 mod links;
 mod machines;
 mod memory;
 mod moves;
+mod overstep;
 mod plots;
 mod poison;
 mod remedies;
+mod rewind;
+mod rot;
+mod scenarios;
+mod snapshot_rot;
+mod twins;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_types::{Moment, NodeId, WorldId};
@@ -25,7 +34,10 @@ pub(crate) use self::kinds::Fault;
 use self::lasting::NEVER;
 pub(crate) use self::memory::Stray;
 pub(crate) use self::poison::{Crumbs, Poison};
-pub(crate) use self::remedies::MOTION_REQUEST;
+pub(crate) use self::rewind::is_rewinders;
+pub use self::scenarios::{SCENARIOS, Scenario};
+pub(crate) use self::snapshot_rot::Rot;
+pub(crate) use self::twins::Twin;
 use crate::checks::Checked;
 use crate::cluster::Ending;
 use crate::dice::Dice;
@@ -58,14 +70,18 @@ pub(crate) enum FaultEvent {
     Operator,
     /// A node has just run a poison input, and its peers are not to hear of it.
     Hush(NodeId),
-    /// A node that may have consented to fail that input is about to run it after all.
-    Race(NodeId),
     /// An operator gives a node another binary.
     Install,
+    /// Connections pass between two machines with one name, or the second is switched off.
+    Reroute,
     /// The storm is over.
     Calm,
-    /// An operator looks for copies that wait for a node which will never answer.
-    Vouch,
+    /// The fault that never heals may strike this node.
+    Last(NodeId),
+    /// Every copy of a world may be harmed, but for this node's.
+    Overstep(WorldId, NodeId),
+    /// An operator looks for worlds that wait for a node which will never answer.
+    Inspect,
 }
 
 /// One seed's faults.
@@ -80,6 +96,8 @@ pub(crate) struct Storm {
     move_odds: u32,
     /// Whether the next entry that a primary sends walks into one.
     has_ambush: bool,
+    /// The nodes whose logs have holes that only the others can fill. No more may be lost meanwhile.
+    pub(crate) holed: BTreeSet<NodeId>,
     pub(crate) ends: Moment,
     /// The fault that never heals, and the nodes that it touches.
     lasting: Option<Fault>,
@@ -87,6 +105,10 @@ pub(crate) struct Storm {
     /// Whether that is the end of two of the directory's voters, and the worlds that go with them.
     pub(crate) has_felled_directory: bool,
     pub(crate) stranded: Vec<WorldId>,
+    /// Whether some world could not go on until an operator declared a machine lost.
+    pub(crate) has_needed_operator: bool,
+    /// Whether two copies of some world have been harmed at once.
+    has_overstepped: bool,
 }
 
 impl Storm {
@@ -105,11 +127,14 @@ impl Storm {
             cue_odds: *dice.pick(&[0, 0, 3, 6, 20]),
             move_odds: *dice.pick(&[0, 2, 4, 12]),
             has_ambush: false,
+            holed: BTreeSet::new(),
             ends: Moment(0) + dice.millis(4000..=20_000),
             lasting: None,
             casualties: Vec::new(),
             has_felled_directory: false,
             stranded: Vec::new(),
+            has_needed_operator: false,
+            has_overstepped: false,
         }
     }
 
@@ -135,7 +160,9 @@ impl Storm {
     pub(crate) fn may_spoil_snapshots(&self) -> bool {
         use Fault::{Damage, DiskError, DiskFull, RollBack};
         let may_spoil = |fault| matches!(fault, DiskError | DiskFull | Damage | RollBack);
-        !self.casualties.is_empty() || self.mix.iter().any(|(fault, _)| may_spoil(*fault))
+        !self.casualties.is_empty()
+            || self.has_overstepped
+            || self.mix.iter().any(|(fault, _)| may_spoil(*fault))
     }
 
     /// The storm's start and its end. Some begin before the cluster has formed.
@@ -153,13 +180,15 @@ impl Simulation {
     pub(crate) fn fault_event(&mut self, event: FaultEvent) -> Checked {
         match event {
             FaultEvent::Calm => return self.calm_down(),
-            FaultEvent::Vouch => return self.vouch_for_the_stuck(),
-            FaultEvent::Operator => self.treat_poison(),
+            FaultEvent::Inspect => self.write_off_what_holds_worlds_up(),
+            FaultEvent::Last(node) => self.inflict_for_good(node),
+            FaultEvent::Overstep(world, survivor) => self.overstep(world, survivor),
+            FaultEvent::Reroute => self.reroute(),
+            FaultEvent::Operator => return self.treat_poison(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
             FaultEvent::Install => self.install(),
             FaultEvent::Hush(node) => self.hush(node),
-            FaultEvent::Race(node) => self.race(node),
             FaultEvent::Planned(fault, node, until) => self.inflict(fault, node, until),
             FaultEvent::Strike(node) => self.strike(node),
             FaultEvent::Next => {
@@ -221,6 +250,7 @@ impl Simulation {
     fn inflict(&mut self, fault: Fault, node: NodeId, until: Moment) {
         let outcome = match fault {
             _ if !self.settings.has_machine(node) => None,
+            _ if fault.is_loss() && !self.storm.holed.is_empty() => None,
             Fault::Stop(ending) => self.take_down(node, ending, until),
             Fault::StopAmidDiskWork(ending) => self.light_fuse(node, ending, until),
             Fault::Absence => self.take_down(node, Ending::Crash, until),
@@ -229,6 +259,8 @@ impl Simulation {
             Fault::Pause => self.pause(node, until),
             Fault::BusyThread => self.busy_thread(node, until),
             Fault::Starvation => self.starve(node, until),
+            Fault::HungExecutor(world) => self.hang_executor(node, world),
+            Fault::Twin => self.duplicate_machine(node, until),
             Fault::DiskStall => self.stall_disks(vec![node], until),
             Fault::EveryDiskStalls => self.stall_disks(self.settings.node_ids().collect(), until),
             Fault::DiskError => self.arm_disk_error(node),
@@ -238,12 +270,17 @@ impl Simulation {
             | Fault::Damage
             | Fault::LostLog
             | Fault::LostSnapshots => self.harm_disk(fault, node, until),
+            Fault::Rot => self.rot(node),
+            Fault::EveryLogRots => self.rot_every_log(until),
             Fault::Loss => self.lose_machine(node),
             Fault::Ambush => return self.storm.has_ambush = true,
             Fault::Misstep | Fault::BitFlip | Fault::ExecutorPanic => self.lead_astray(fault, node),
             Fault::Poison => self.brew_poison(),
             Fault::ClockJump => self.jump_clock(node),
             Fault::EveryClockLeaps => self.leap_clocks(),
+            Fault::TwoClocksJump => self.jump_two_clocks(node, until),
+            Fault::ClockIsSet => self.set_clock(node),
+            Fault::LongOutage => self.long_outage(until),
             Fault::Isolate => self.isolate(node, until),
             Fault::OneWayCut => self.cut_one_way(node, until),
             Fault::PartialCut => self.cut_one_link(node, until),
@@ -256,18 +293,22 @@ impl Simulation {
             Fault::StrandedCalls => self.strand_calls(),
             Fault::Farewell(player) => self.end_client(player, true, until),
         };
-        let Some(Blow { nodes, text, lasts }) = outcome else {
+        self.record(fault, outcome, until);
+    }
+
+    fn record(&mut self, fault: Fault, blow: Option<Blow>, until: Moment) {
+        let Some(Blow { nodes, text, lasts }) = blow else {
             return;
         };
 
         let now = self.now();
-        if until > self.storm.ends {
+        if until > self.storm.ends.max(now) {
             self.storm.lasting = Some(fault);
             self.storm.casualties.extend(&nodes);
         }
         let (until, span) = match lasts {
             false => (now, String::new()),
-            true if until > self.storm.ends => (until, ", for good".into()),
+            true if until > self.storm.ends.max(now) => (until, ", for good".into()),
             true => (until, format!(", for {} ms", until.since(now).as_millis())),
         };
         self.trace

@@ -27,8 +27,6 @@ pub(crate) struct Model {
     pub(crate) upgrades: u32,
     /// Those whom the game has ever refused to let in, or closed a connection of.
     pub(crate) turned_away: BTreeSet<Identity>,
-    /// Where an operator has decided that nothing runs.
-    pub(crate) condemned: Option<Position>,
     pub(super) time: Timestamp,
     pub(super) sessions: BTreeMap<SessionId, Session>,
     pub(super) step: Step,
@@ -117,7 +115,6 @@ impl Model {
             position: Position(0),
             upgrades: 0,
             turned_away: BTreeSet::new(),
-            condemned: None,
             time: Timestamp::default(),
             sessions: BTreeMap::new(),
             step: Step::default(),
@@ -157,11 +154,8 @@ impl Model {
             } => self.detach(session, attachment, for_good),
             Input::Abandon(ref attach) => self.abandon(attach),
             Input::NodeLost { node, boot } => self.lose_process(node, boot),
-            Input::Tick => {
-                self.fire_timers(hints.timers_fired.max(1));
-                self.expire_sessions(hints.end);
-                (self.receipts).retain(|_, receipt| receipt.expires > self.time);
-            }
+            Input::Tick => self.tick(self.time, hints.timers_fired, hints.end),
+            Input::TickExpiring(cutoff) => self.tick(cutoff, hints.timers_fired, hints.end),
             Input::Upgrade { upgrade, .. } => {
                 hints
                     .schema
@@ -177,6 +171,12 @@ impl Model {
         }
         self.end_sessions();
         mem::take(&mut self.step)
+    }
+
+    fn tick(&mut self, cutoff: Timestamp, timers_fired: u32, end: Position) {
+        self.fire_timers(timers_fired.max(1));
+        self.expire_sessions(cutoff, end);
+        (self.receipts).retain(|_, receipt| receipt.expires > cutoff);
     }
 
     /// When a receipt that is kept from now on may go: on the second.
@@ -224,9 +224,6 @@ impl Model {
     }
 
     fn set_quota(&mut self, bytes: Option<u64>) -> Fate {
-        if self.condemned == Some(self.position) {
-            return Fate::NotRun(ErrorCode::Condemned);
-        }
         self.quota = bytes;
         Fate::Ran(self.position, Ok(Bytes::new()))
     }
@@ -242,9 +239,6 @@ impl Model {
     }
 
     pub(super) fn invoke(&mut self, call: &Invocation, caller: Identity, source: Source) -> Fate {
-        if self.condemned == Some(self.position) {
-            return Fate::NotRun(ErrorCode::Condemned);
-        }
         if !self.is_published() {
             return Fate::NotRun(ErrorCode::UnknownWorld);
         }
@@ -267,7 +261,7 @@ impl Model {
     }
 
     fn admit_caller(&mut self, caller: Identity) -> Result<(), ErrorCode> {
-        if caller.is_owner() || self.condemned == Some(self.position) {
+        if caller.is_owner() {
             return Ok(());
         }
         (self.admits(caller, Duration::ZERO).then_some(())).ok_or(ErrorCode::Forbidden)
@@ -345,13 +339,7 @@ impl Model {
             Source::Key(_) | Source::World => None,
         };
         let mut transaction = self.begin(caller, session);
-        let result = match self.condemned == Some(self.position) {
-            true => {
-                self.game.miss(reducer);
-                Err(FailureKind::Trap)
-            }
-            false => self.game.run(&mut transaction, reducer, arguments),
-        };
+        let result = self.game.run(&mut transaction, reducer, arguments);
         let result = match result {
             Ok(_) if self.outgrows_quota(reducer, &transaction.state) => {
                 self.game.miss(reducer);

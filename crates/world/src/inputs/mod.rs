@@ -76,7 +76,8 @@ impl World {
                 (self.game).step_upgrade(upgrade, budget_us, &mut self.clock, out)
             }
             Input::Revise(ref pledges) => self.revise(pledges),
-            Input::Tick => self.tick(out),
+            Input::Tick => self.tick(self.clock.time, out),
+            Input::TickExpiring(cutoff) => self.tick(cutoff, out),
             Input::Throttled(ref throttled) => self.throttle(throttled, out),
             Input::DefaultQuota(bytes) => {
                 self.game.limits.default_quota_bytes = Some(bytes);

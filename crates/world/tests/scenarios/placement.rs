@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use reprise_store::Tables;
 use reprise_types::input::{Action, Invocation};
-use reprise_types::roster::Roster;
-use reprise_types::{BootId, Identity, NodeId, Revision, WorldId};
+use reprise_types::membership::{Configuration, Life};
+use reprise_types::{Identity, NodeId, Revision, WorldId};
 use reprise_world::directory::{
     self, Duty, Machine, Observed, Placement, Plan, Sighting, Survey, Weight, calls,
 };
@@ -38,7 +38,7 @@ impl Fleet {
         for world in 1..=worlds {
             fleet.call(calls::create_world(
                 &format!("w{world}"),
-                &[],
+                0,
                 Identity::OWNER,
             ));
         }
@@ -64,12 +64,12 @@ impl Fleet {
             memory_bytes: MEMORY_BYTES,
             revision: Revision::NEWEST,
         };
-        let (is_up, boot) = (true, BootId(node));
+        let (is_up, life) = (true, Life::unknown(NodeId(node)).into());
         self.call(calls::sight(
             NodeId(node),
             Sighting {
                 is_up,
-                boot,
+                life,
                 machine,
             },
         ));
@@ -124,8 +124,9 @@ impl Fleet {
             ..
         }: &Placement,
     ) {
-        let roster = Roster::stable(seating.version + 4, *order, goal.iter().copied());
-        self.call(calls::seat(*world, roster));
+        let mut next = Configuration::founding(goal.iter().copied().map(Life::unknown));
+        (next.at.index.0, next.order) = (seating.index + 2, *order);
+        self.call(calls::seat(*world, &next));
     }
 
     /// Plans until there is nothing to do. Returns how many plans and moves that took.
@@ -205,7 +206,7 @@ fn a_new_world_goes_to_a_draining_node_rather_than_to_one_that_is_down() {
     fleet.call(calls::drain(NodeId(2), true));
     fleet.call(calls::sight(NodeId(3), Sighting::default()));
 
-    fleet.call(calls::create_world("late", &[], Identity::OWNER));
+    fleet.call(calls::create_world("late", 0, Identity::OWNER));
 
     assert_eq!(fleet.voters(1), [4, 1, 2].map(NodeId));
 }

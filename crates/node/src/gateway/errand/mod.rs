@@ -3,10 +3,10 @@
 //! An errand does what it can, and waits for whatever it lacks. When that comes it starts again from
 //! the top; see [`steps`].
 
-mod condemn;
 mod cut_off;
 mod fleet;
 mod load;
+mod losses;
 mod publish;
 mod quotas;
 mod steps;
@@ -19,8 +19,7 @@ use reprise_sandbox::Module;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
 use reprise_types::{
-    Answer, Bytes, Epoch, Error, ErrorCode, Identity, LogIndex, Moment, Position, RequestId, Type,
-    WorldId,
+    Answer, Bytes, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Type, WorldId,
 };
 use serde_json::Value as Json;
 
@@ -82,8 +81,6 @@ enum Wait {
     Upgrade(Position),
     /// For an epoch after this one to have a primary.
     Failover(Epoch),
-    /// For the verdict on a motion to fail an input, after the one at this entry.
-    Verdict(LogIndex),
 }
 
 enum Step {
@@ -237,6 +234,10 @@ impl Gateway {
             (Done::Logs(position, lines), _) => {
                 self.respond(errand.asker, Ok(describe::logs(position, &lines)));
             }
+            (Done::LossNoted(worlds), _) => {
+                let answer = worlds.map(|worlds| self.describe_loss(&worlds));
+                self.respond(errand.asker, answer);
+            }
             (Done::Synced | Done::Watching(_), _) => unreachable!("no errand waits for that"),
         }
     }
@@ -274,8 +275,11 @@ impl Gateway {
             return self.act_on(ticket, errand, stepped);
         }
         match (describe::answer(answer, returns), from) {
-            // The world keeps no receipt of throttling, so a repeat further on in the log may run.
-            (Err(error), _) if error.code == ErrorCode::Throttled && *is_repeated => {
+            // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
+            (Err(error), _)
+                if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable)
+                    && *is_repeated =>
+            {
                 let message = format!("{}; retry with the same idempotency key", error.message);
                 let code = ErrorCode::Unknown;
                 self.fail(
@@ -289,7 +293,8 @@ impl Gateway {
             }
             (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, errand),
             (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {
-                self.fail(errand.asker, ErrorCode::Malformed.because(error.message));
+                let refusal = self.explain_refusal(&errand, error.message);
+                self.fail(errand.asker, refusal);
             }
             (result, _) => self.respond(errand.asker, result),
         }
@@ -362,10 +367,6 @@ impl Gateway {
                 .because("no outcome came in time; repeat the call with the same idempotency key")),
             Wait::Upgrade(_) if waited >= timeout => Err(ErrorCode::Unknown
                 .because("the upgrade is still under way; follow it in the world's status")),
-            Wait::Verdict(_) => {
-                self.proceed_with(ticket);
-                Ok(())
-            }
             Wait::Result if waited < PUBLISH_TIMEOUT => Ok(()),
             _ if waited >= timeout => {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))

@@ -1,0 +1,84 @@
+//! Why a world has no primary, in terms that an operator can act on. Nothing here bears on safety, but
+//! wrong advice would: so only the copy with the best log judges, and the others repeat what it says.
+
+use reprise_types::NodeId;
+use reprise_types::membership::Life;
+use serde::{Deserialize, Serialize};
+
+use crate::{Group, Host};
+
+/// Why a world can have no primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Obstacle {
+    /// Most of its nodes are out of reach.
+    Unreachable,
+    /// Too few seated lives are left to do without this node, which is out of reach or cannot write.
+    Absent(NodeId),
+    /// Every node has answered or been declared lost, and their logs may lack acknowledged entries.
+    Incomplete,
+}
+
+impl Group {
+    /// What stands in the way, if this copy has no primary and can see why.
+    pub fn obstacle(&self, host: &impl Host) -> Option<Obstacle> {
+        if self.primary().is_some() || self.configuration.voters.is_empty() {
+            return None;
+        }
+        let present = self.copies().filter(|&node| host.is_up(node));
+        let best = present
+            .filter_map(|node| self.hello_from(node))
+            .max_by_key(|it| it.last);
+        match best.filter(|best| best.last > self.log().last()) {
+            Some(best) => best.obstacle,
+            None => self.judge(host),
+        }
+    }
+
+    fn judge(&self, host: &impl Host) -> Option<Obstacle> {
+        let lost = self.lost_seats(host);
+        // A vote must be flushed, so a node whose disk has stalled is of no more use than one that is away.
+        let can_vote = |node| node == self.life.node || host.is_willing_to_lead(node);
+        let is_absent = |seat: &Life| !can_vote(seat.node) && !lost.contains(&seat.disk);
+        let mut absent = self
+            .configuration
+            .lives()
+            .filter(is_absent)
+            .map(|seat| seat.node);
+        // A node may be up and have no copy, so only those that have spoken are counted.
+        let has_spoken = |node| node == self.life.node || self.hello_from(node).is_some();
+        let voter = |node| {
+            self.life_of(node)
+                .filter(|_| can_vote(node) && has_spoken(node))
+        };
+        let has_quorum = self.is_quorum(host, voter);
+        let may_have_primary = |node| match self.hello_from(node) {
+            _ if node == self.life.node || !can_vote(node) => false,
+            hello => hello.is_none_or(|it| it.primary.is_some()),
+        };
+        match absent.next() {
+            _ if has_quorum && self.log().reaches(self.floor()) => None,
+            _ if host.likely_voters().into_iter().any(may_have_primary) => None,
+            Some(_) if has_quorum => None,
+            Some(node) if absent.all(|it| it == node) => Some(Obstacle::Absent(node)),
+            Some(_) => Some(Obstacle::Unreachable),
+            None => self.is_last_hope(host).then_some(Obstacle::Incomplete),
+        }
+    }
+
+    /// Whether no voter, by this log or by the directory, can have a primary or a better log.
+    fn is_last_hope(&self, host: &impl Host) -> bool {
+        let likely = host.likely_voters();
+        let is_ruled_out = |node| match self.hello_from(node).filter(|_| host.is_up(node)) {
+            Some(hello) => hello.primary.is_none(),
+            None => {
+                node == self.life.node
+                    || !likely.contains(&node)
+                    || host.declared_lost().contains(&node)
+            }
+        };
+        self.configuration
+            .nodes()
+            .chain(likely.iter().copied())
+            .all(is_ruled_out)
+    }
+}
