@@ -154,6 +154,12 @@ impl Group {
         }
     }
 
+    /// Whether this is the primary, and a copy within reach needs entries from before its log's first.
+    pub fn has_trimmed_past_a_copy(&self, host: &impl Host) -> bool {
+        let base = self.log().base().index.0;
+        self.is_primary() && self.progress(host).any(|(_, it)| it.next_idx <= base)
+    }
+
     /// How much of the log every learner within reach has. Only the primary knows.
     pub fn held_by_learners(&self, host: &impl Host) -> LogIndex {
         let is_learner = |life: &Life| self.is_primary() && !self.is_voter(life.id());

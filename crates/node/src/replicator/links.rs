@@ -37,7 +37,17 @@ impl Replicator {
             !has_moved && node > config.node && config.fellow_founders().any(|it| it == node)
         };
         let linked = self.host.peers.linked().filter(|&node| !is_left(node));
-        let address = |node| Some((node, listing.member(node, config)?.peer));
+        self.told_addresses.retain(|node, _| wanted.contains(node));
+        let address = |node| {
+            let listed = listing.member(node, config).map(|member| member.peer);
+            Some((
+                node,
+                listed.or_else(|| self.told_addresses.get(&node).cloned())?,
+            ))
+        };
+        self.lacks_addresses = voters
+            .nodes()
+            .any(|it| wanted.contains(&it) && address(it).is_none());
         let addresses: Vec<_> = linked.filter_map(address).collect();
         if addresses != self.dialled {
             self.dialled.clone_from(&addresses);
@@ -77,8 +87,23 @@ impl Replicator {
         match arrival.body {
             Some(Body::World(world, message)) => self.deliver(from, world, message, now, effects),
             Some(Body::Census(census)) => self.steward.on_census(from, census, now.steady),
+            Some(Body::Addresses(addresses)) => {
+                self.told_addresses.extend(addresses);
+                self.host.are_links_stale = true;
+            }
+            Some(Body::Ping(ping)) if ping.health.lacks_addresses => {
+                self.tell_addresses(from, effects)
+            }
             Some(Body::Ping(_)) | None => {}
         }
+    }
+
+    fn tell_addresses(&mut self, peer: NodeId, effects: &mut Vec<Effect>) {
+        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let voters = self.directory().configuration().nodes();
+        let members = voters.filter_map(|node| listing.member(node, config));
+        let addresses = Body::Addresses(members.map(|it| (it.id, it.peer)).collect());
+        self.host.peers.send(peer, addresses, effects);
     }
 
     fn deliver(

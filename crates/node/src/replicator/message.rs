@@ -42,6 +42,8 @@ pub(super) enum Body {
     Ping(Ping),
     World(WorldId, Message),
     Census(Census),
+    /// Where the directory's voters are, for a node that [lacks an address](Health::lacks_addresses).
+    Addresses(Vec<(NodeId, String)>),
 }
 
 /// The one sign of life that all of a node's worlds share.
@@ -70,6 +72,8 @@ pub(super) struct Health {
     pub is_disk_full: bool,
     /// This is how a node finds the directory, however long it has been away.
     pub votes_in_directory: bool,
+    /// It needs a peer that it cannot dial, as when it has no state of the directory to look in.
+    pub lacks_addresses: bool,
     /// The newest that it can run.
     pub revision: Revision,
 }

@@ -64,6 +64,9 @@ pub struct Replicator {
     steward: Steward,
     /// What the shell was last told to dial.
     dialled: Vec<(NodeId, String)>,
+    /// Addresses that peers have given, for as long as the listing may not have them.
+    told_addresses: BTreeMap<NodeId, String>,
+    lacks_addresses: bool,
     /// Copies that get a turn at the next poll.
     stirred: BTreeSet<WorldId>,
     /// Copies that get a turn at the next flush.
@@ -145,6 +148,7 @@ impl Actor for Replicator {
             willing_to_lead: self.host.is_willing_to_lead(),
             is_disk_full: self.host.writes.is_full(),
             votes_in_directory: self.directory().configuration().names(config.node),
+            lacks_addresses: self.lacks_addresses,
             revision: config.machine.revision,
         };
         self.host.peers.ping(health, now, effects);
@@ -180,6 +184,8 @@ impl Replicator {
             placement: Placement::default(),
             steward: Steward::default(),
             dialled: Vec::new(),
+            told_addresses: BTreeMap::new(),
+            lacks_addresses: false,
             host: Host {
                 listing: process.empty_listing(),
                 agreed_listing: process.empty_listing(),

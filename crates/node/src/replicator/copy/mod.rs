@@ -142,6 +142,9 @@ impl WorldCopy {
         self.replicate(turn);
         self.keep_pace(turn);
         self.put_back_entries(turn);
+        if self.group.has_trimmed_past_a_copy(turn) {
+            self.keeper.recall_for_peers(self.group.log().base(), turn);
+        }
 
         let sources = Sources {
             log: self.group.log(),

@@ -23,7 +23,7 @@ use reprise_replication::Log;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId, Position, Revision};
+use reprise_types::{LogIndex, Moment, NodeId, Position, Revision};
 
 use self::audit::Auditor;
 use self::need::Need;
@@ -32,7 +32,7 @@ use self::save::Saver;
 use self::shelf::Shelf;
 use super::delivery::Delivery;
 use super::event::Fault;
-use super::message::SnapshotMessage;
+use super::message::{Message, SnapshotMessage};
 use super::turn::Turn;
 use crate::breadcrumbs::quarantine_reason;
 use crate::executor::Divergence;
@@ -57,6 +57,7 @@ pub(super) struct Keeper {
     suspicion: Option<Divergence>,
     /// The write of the latest entries to be put back in the log, until it is durable.
     recalled: Option<u64>,
+    recall_at: Moment,
 }
 
 /// What a copy that needs a state has to go by.
@@ -82,6 +83,7 @@ impl Keeper {
             is_outdated: false,
             suspicion: None,
             recalled: None,
+            recall_at: Moment::default(),
         }
     }
 
@@ -130,7 +132,18 @@ impl Keeper {
 
     /// Whether it wants the entries from before its log's first, for want of a snapshot.
     pub(super) fn is_recalling(&self) -> bool {
-        self.restore.as_ref().is_some_and(Restore::is_recalling)
+        (self.restore.as_ref()).map_or(self.shelf.has_lost_anchor(), Restore::is_recalling)
+    }
+
+    /// A primary that has a state may still have no proven snapshot that its log goes on from. Proving one takes
+    /// a commit, and that may take a peer who is behind the log. So it asks for the entries before its first.
+    pub(super) fn recall_for_peers(&mut self, base: EntryId, turn: &mut Turn<'_>) {
+        let is_needed = self.restore.is_none() && self.is_recalling() && base.index > LogIndex(0);
+        if is_needed && turn.has_come(self.recall_at) {
+            reached("node: a primary recalls entries for a peer's sake");
+            (turn.other_voters()).for_each(|voter| turn.send(voter, Message::Recall { base }));
+            self.recall_at = turn.wake_after(turn.tuning().peer_retry);
+        }
     }
 
     /// Some have been put back, from a peer or from before a hole, and the log now begins after `base`.
@@ -283,6 +296,7 @@ impl Keeper {
         delivery: &mut Delivery,
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
+        self.recalled.take_if(|write| turn.is_flushed(*write));
         self.shelf.advance(delivery.progress(), turn);
         if self.restore.is_none() {
             self.shelf.scrub(turn);
@@ -304,7 +318,6 @@ impl Keeper {
         };
         // The saver's last job may still be writing or removing files. And a copy that has a state
         // counts as repaired, so the log that leads to it must outlive a power cut.
-        self.recalled.take_if(|write| turn.is_flushed(*write));
         if self.saver.is_busy() || self.recalled.is_some() || self.is_outdated {
             return None;
         }

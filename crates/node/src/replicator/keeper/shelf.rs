@@ -140,6 +140,11 @@ impl Shelf {
         self.loans.end_unproven();
     }
 
+    /// Whether a peer that is behind the log could be lent nothing.
+    pub(super) fn has_lost_anchor(&self) -> bool {
+        matches!(self.anchor, Anchor::Lost) && self.proven.is_none()
+    }
+
     pub(super) fn clutter(&mut self) {
         self.is_cluttered = true;
     }
