@@ -41,7 +41,7 @@ fn the_fixed_seeds_keep_every_promise() {
         "client: call repeated",
         "replication: a log starts again from a snapshot",
         "node: a silent client is disconnected",
-        "node: a seat has changed hands",
+        "replication: a new life is given its node's seat",
         "sim: an operator declares a machine lost",
         "sim: a fault never heals",
         "sim: an idle snapshot rots",
