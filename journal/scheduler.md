@@ -42,10 +42,18 @@ session's next call would wait for one that never came.
   reckoned that some 50 loops had been logged by then. One costly call now suffices, and it was 7.8 ms over 15 s.
 - **"Debts need only halve."** In the same run 152 gathers were refused after the cure, probably by those whose calls had looped and
   who all had to pay through one queue. With debts that also shrink by a fiftieth of the time, none was.
+- **"The first in line need never give way to its caller's next call."** When a reducer loops for 1 ms, the first saves up for 14 ms,
+  and its caller's cheap call waited as long. With players who call in rotation, the model's honest p99 was 11.8 ms against a limit of 11.
+  We first made the test's callers random, which only hid it. Now the first gives way too unless it can be paid for within 5 ms, and
+  the p99 is 5.0 ms. The test has both kinds of caller.
+- **"A refused HTTP call need log only who awaits the answer."** The retry of a call that had run was then told `throttled`, and not its
+  first outcome, which broke promise 8. The simulator's model had the same mistake. The refusal now carries the key and a hash of the call.
+- **"A call that its client has given up takes no room."** It is still on its way to the log, so a client could acknowledge each call at once
+  and have any number of bytes in flight. It now becomes a withdrawal, and counts until the world answers.
 
 ## Measured
 
-One run each, on three nodes and an idle 32-core EPYC virtual machine, with 5,000 players and 0.1 GB. A loop takes over twice its
+These are from before the last three corrections above. One run each, on three nodes and an idle 32-core EPYC virtual machine, with 5,000 players and 0.1 GB. A loop takes over twice its
 budget there. That processor is not slow at subnormal floats, so that attack at its full 60 times is tested only against the model.
 
 | | Others' p99, ms | Neighbour's p99, ms | Honest calls refused |
@@ -63,7 +71,7 @@ the 16 are the evidence that the reducer is costly for everyone. That is the pri
 We have no figure for `d455708` on this machine: twice its run had not ended when we stopped it, after 150 and 160 s.
 
 `transfer` gave 424,000 a second with a p99 of 10.2 ms, against 431,000 and 11.5 ms for `d455708` on the same machine. `overload`,
-before the last three changes above, had a goodput of 0.98, recovered in 1 s, and took 1.24 times the memory.
+before the three corrections that precede those, had a goodput of 0.98, recovered in 1 s, and took 1.24 times the memory.
 
 ## What it gave up
 

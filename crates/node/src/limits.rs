@@ -41,6 +41,8 @@ pub(crate) const MAX_USUAL_PATIENCES: u32 = 2;
 pub(crate) const DEBT_RELIEF_ONE_IN: u32 = 50;
 /// The credit that a reducer's queue can spend at once.
 pub(crate) const CREDIT_BURST: Duration = Duration::from_millis(5);
+/// In a queue that is refusing calls, the longest that one may save up while its caller's next waits.
+pub(crate) const MAX_HOLD_UP: Duration = Duration::from_millis(5);
 /// While the executor is further behind than this, only accounts whose use is light are served.
 pub(crate) const MAX_SCHEDULED_LAG: Duration = Duration::from_millis(5);
 pub(crate) const LIGHT_USE: Duration = Duration::from_millis(30);

@@ -158,8 +158,15 @@ pub struct Throttled {
 pub enum Attempt {
     /// A session's call, without its invocation. The refusal settles it, unless it has already run.
     Call(Call),
-    /// A [`Keyed`] request, which keeps no receipt.
-    Request(Origin),
+    /// A [`Keyed`] request. The refusal leaves no receipt, but gives way to one that is there.
+    Request {
+        /// Who awaits the answer.
+        origin: Origin,
+        /// As in the request.
+        key: u128,
+        /// A hash of what was asked.
+        action: u128,
+    },
     /// An [`Attach`].
     Attach(Origin),
 }

@@ -130,7 +130,7 @@ pub(super) fn withhold_bodies(venue: &Venue, end: Moment) -> Result<Harm> {
     let (cluster, world) = (&venue.cluster, &venue.world);
     let (token, studio) = (
         Guest::connect(venue, fresh_host(), 0)?.token,
-        tenants::issue(venue, "studio")?,
+        tenants::issue(venue, "studio", None)?,
     );
     let host = fresh_host();
     let open = |number| {
@@ -161,14 +161,14 @@ pub(super) fn withhold_bodies(venue: &Venue, end: Moment) -> Result<Harm> {
     Ok(harm)
 }
 
-/// Calls and reads over HTTP, as a player whom `connect` turns away.
+/// Stays connected, and calls and reads over HTTP, as a player whom the game has thrown out.
 pub(super) fn evade_connect(venue: &Venue, _: Moment) -> Result<Harm> {
     let mut outlaw = Guest::connect(venue, fresh_host(), 0)?;
     outlaw.call("break_the_law", &())?;
-    // The game may be the one to hang up.
-    _ = outlaw.listen_until(clock::now() + SECOND);
+    let is_still_in = outlaw.listen_until(clock::now() + 5 * SECOND).is_ok();
 
     let mut harm = Harm::default();
+    harm.breaches += u64::from(is_still_in);
     for (path, body) in [("call/praise", "{}"), ("sql", "SELECT * FROM guild")] {
         let path = format!("worlds/{}/{path}", venue.world);
         let response = venue

@@ -32,8 +32,9 @@ pub(super) fn prepare() -> Result<()> {
 }
 
 /// A token for the world of this name.
-pub(super) fn issue(venue: &Venue, world: &str) -> Result<String> {
-    let (cluster, grant) = (&venue.cluster, json!({"worlds": [world], "write": true}));
+pub(super) fn issue(venue: &Venue, world: &str, quota_bytes: Option<u64>) -> Result<String> {
+    let cluster = &venue.cluster;
+    let grant = json!({"worlds": [world], "write": true, "quota_bytes": quota_bytes});
     let (path, grant) = (format!("tokens/{world}"), grant.to_string());
     let issued = cluster
         .http(0, "POST", &path, &cluster.token, grant.as_bytes())?
@@ -42,8 +43,8 @@ pub(super) fn issue(venue: &Venue, world: &str) -> Result<String> {
 }
 
 impl<'a> Tenant<'a> {
-    fn of(venue: &'a Venue, world: &'static str) -> Result<Self> {
-        let token = issue(venue, world)?;
+    fn of(venue: &'a Venue, world: &'static str, quota_bytes: Option<u64>) -> Result<Self> {
+        let token = issue(venue, world, quota_bytes)?;
         Ok(Self {
             venue,
             world,
@@ -57,10 +58,21 @@ impl<'a> Tenant<'a> {
     }
 }
 
-/// Deletes a world that the operator has given a small quota, and publishes it again.
+/// Deletes a world and publishes it again: under its grant's quota, and then under a smaller one
+/// that the operator has set for its name.
 pub(super) fn shed_the_quota(venue: &Venue, _: Moment) -> Result<Harm> {
-    let (tenant, module) = (Tenant::of(venue, "miser")?, bundled_module("siege")?);
+    let tenant = Tenant::of(venue, "miser", Some(2 * QUOTA_BYTES))?;
+    let (module, mut harm) = (bundled_module("siege")?, Harm::default());
     tenant.ask("POST", "/publish", &module)?.success()?;
+    let mut shed = |allowed: u64| {
+        tenant.ask("DELETE", "", &[])?.success()?;
+        tenant.ask("POST", "/publish", &module)?.success()?;
+        let quota = tenant.ask("GET", "/status", &[])?.success()?["quota_bytes"].as_u64();
+        harm.breaches += u64::from(quota.is_none_or(|it| it > allowed));
+        anyhow::Ok(())
+    };
+    shed(2 * QUOTA_BYTES)?;
+
     let (cluster, path) = (
         &venue.cluster,
         format!("worlds/miser/quota?bytes={QUOTA_BYTES}"),
@@ -68,19 +80,13 @@ pub(super) fn shed_the_quota(venue: &Venue, _: Moment) -> Result<Harm> {
     cluster
         .http(0, "PUT", &path, &cluster.token, &[])?
         .success()?;
-
-    tenant.ask("DELETE", "", &[])?;
-    tenant.ask("POST", "/publish", &module)?;
-    let quota = tenant.ask("GET", "/status", &[])?.body["quota_bytes"].as_u64();
-    Ok(Harm {
-        refused: 0,
-        breaches: u64::from(quota > Some(QUOTA_BYTES)),
-    })
+    shed(QUOTA_BYTES)?;
+    Ok(harm)
 }
 
 /// Asks for the plans of two modules that are small to send and costly to compile.
 pub(super) fn exhaust_the_compiler(venue: &Venue, _: Moment) -> Result<Harm> {
-    let tenant = Tenant::of(venue, "tangle")?;
+    let tenant = Tenant::of(venue, "tangle", None)?;
     let indirect = "(call_indirect (type $plain) (local.get 0))".repeat(4600);
     let branches = "(br_if 0 (local.get 0))".repeat(95_000);
     for (body, functions) in [(indirect, 100), (branches, 1)] {
@@ -98,7 +104,10 @@ pub(super) fn exhaust_the_compiler(venue: &Venue, _: Moment) -> Result<Harm> {
 
 /// Again and again, publishes with a ceiling of ten seconds, starts a loop and deletes the world.
 pub(super) fn loop_in_deleted_worlds(venue: &Venue, _: Moment) -> Result<Harm> {
-    let (tenant, module) = (Tenant::of(venue, "squat")?, bundled_module("squatter")?);
+    let (tenant, module) = (
+        Tenant::of(venue, "squat", None)?,
+        bundled_module("squatter")?,
+    );
     scope(|scope| {
         for _ in 0..SQUATS {
             _ = tenant.ask("POST", "/publish?ceiling_us=10000000", &module);

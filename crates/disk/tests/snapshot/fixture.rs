@@ -78,7 +78,7 @@ fn a_snapshot_from_an_earlier_build_loads_to_the_same_hashes_and_plays_on() {
     assert_eq!(notes(&world), 600, "the first of those has a receipt");
 }
 
-/// It has a module, bases and patches, indexes, a session, both kinds of receipt, a tab and a quota.
+/// It has a module, bases and patches, indexes, a session, both kinds of receipt, and a quota.
 #[test]
 #[ignore = "it replaces the fixture"]
 fn write_the_fixture() {

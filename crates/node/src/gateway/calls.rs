@@ -37,6 +37,8 @@ struct Unanswered {
     sequence: Sequence,
     /// `None` for a withdrawal.
     invocation: Option<Invocation>,
+    /// The room that it took.
+    bytes: usize,
     payer: Payer,
     admitted_at: Moment,
 }
@@ -61,10 +63,18 @@ impl Calls {
         self.payer
     }
 
-    /// The client has given up on any of these calls that it has no answer to.
-    pub(super) fn acknowledge(&mut self, through: Sequence, venue: &mut Venue) {
+    /// The client has given up on any of these calls that it has no answer to. They may still be
+    /// on their way, so they become withdrawals, and keep their room until the world answers.
+    pub(super) fn acknowledge(&mut self, through: Sequence) {
+        let known = (self.unanswered).partition_point(|it| it.sequence <= self.acknowledged);
+        let calls = self.unanswered.range_mut(known..);
+        (calls.take_while(|it| it.sequence <= through)).for_each(|it| it.invocation = None);
         self.acknowledged = self.acknowledged.max(through);
-        while let Some(call) = self.unanswered.pop_front_if(|it| it.sequence <= through) {
+    }
+
+    /// The connection has closed.
+    pub(super) fn release_all(&mut self, venue: &mut Venue) {
+        while let Some(call) = self.unanswered.pop_front() {
             self.release(&call, venue);
         }
     }
@@ -78,12 +88,12 @@ impl Calls {
         tuning: &Tuning,
         now: Moment,
     ) -> Result<(), Error> {
-        let Err(place) = self.place_of(sequence) else {
-            return Ok(());
-        };
         if sequence <= self.acknowledged {
             return Err(ErrorCode::Malformed.because("that call has already been acknowledged"));
         }
+        let Err(place) = self.place_of(sequence) else {
+            return Ok(());
+        };
         if self.unanswered.len() as u64 >= MAX_UNSETTLED_CALLS {
             return Err(ErrorCode::Overloaded.because("the session has too many calls waiting"));
         }
@@ -117,6 +127,7 @@ impl Calls {
         let call = Unanswered {
             sequence,
             invocation,
+            bytes,
             payer,
             admitted_at: now,
         };
@@ -138,11 +149,11 @@ impl Calls {
     }
 
     fn release(&mut self, call: &Unanswered, venue: &mut Venue) {
-        self.unanswered_bytes -= bytes_of(&call.invocation);
-        venue.in_flight.remove(bytes_of(&call.invocation));
+        self.unanswered_bytes -= call.bytes;
+        venue.in_flight.remove(call.bytes);
     }
 
-    /// Returns whether the call was waiting for an answer. It may be given more than one.
+    /// Returns whether the client is waiting for this answer. A call may be given more than one.
     pub(super) fn settle(
         &mut self,
         sequence: Sequence,
@@ -167,7 +178,7 @@ impl Calls {
         }
         venue.on_answer(now.since(call.admitted_at));
         (self.stirred_at, self.retries) = (now, 0);
-        true
+        sequence > self.acknowledged
     }
 
     pub(super) fn is_overdue(&self, retry: Duration, now: Moment) -> bool {
@@ -205,11 +216,9 @@ impl Calls {
         let after = place
             .checked_sub(1)
             .map_or(Sequence(0), |before| self.unanswered[before].sequence);
-        let Self {
-            session,
-            acknowledged,
-            ..
-        } = *self;
+        // The world does not answer a call that has been acknowledged.
+        let answered = Sequence(self.unanswered[0].sequence.0 - 1);
+        let (session, acknowledged) = (self.session, self.acknowledged.min(answered));
         call.payer.propose(Input::Call(Call {
             session,
             sequence,
@@ -222,4 +231,41 @@ impl Calls {
 
 fn bytes_of(invocation: &Option<Invocation>) -> usize {
     invocation.as_ref().map_or(0, |it| it.arguments.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::Identity;
+
+    use super::*;
+
+    #[test]
+    fn a_call_that_is_given_up_keeps_its_room_until_the_world_answers() {
+        let (now, mut venue) = (Moment(0), Venue::default());
+        let mut calls = Calls::new(SessionId(1), Payer::new(Identity::guest(2), None), now);
+        let send = |calls: &mut Calls, venue: &mut Venue, number: u64| {
+            let invocation = Some(Invocation {
+                reducer: "say".to_owned(),
+                arguments: vec![0; MAX_SESSION_CALL_BYTES].into(),
+            });
+            calls.acknowledge(Sequence(number - 1));
+            calls.admit(Sequence(number), invocation, venue, &Tuning::default(), now)
+        };
+        send(&mut calls, &mut venue, 1).unwrap();
+        let refusal = send(&mut calls, &mut venue, 2).unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::Overloaded);
+
+        calls.propose_again(&mut venue, now);
+        let Input::Call(repeat) = venue.proposals.pop().unwrap().input else {
+            panic!("it is not a call");
+        };
+        assert_eq!(
+            (repeat.invocation, repeat.acknowledged),
+            (None, Sequence(0))
+        );
+
+        let answer = Answer::NeverRuns(ErrorCode::Superseded.because("it was withdrawn"));
+        assert!(!calls.settle(Sequence(1), &answer, &mut venue, now));
+        send(&mut calls, &mut venue, 3).unwrap();
+    }
 }

@@ -183,7 +183,7 @@ impl Gateway {
         } = self.connections[slot].player();
         let (world, tuning) = (*world, &self.process.config.tuning);
         let venue = self.venues.get(world);
-        calls.acknowledge(acknowledged, venue);
+        calls.acknowledge(acknowledged);
 
         let admitted = match *may_call || invocation.is_none() {
             true => calls.admit(sequence, invocation, venue, tuning, self.now),
@@ -315,7 +315,7 @@ impl Gateway {
                 ..
             } = *player;
             self.venues.get(world).traffic.left.add(1);
-            calls.acknowledge(Sequence(u64::MAX), self.venues.get(world));
+            calls.release_all(self.venues.get(world));
             self.end_view(world, (ticket, identity), view);
             // It follows the session's calls through the scheduler, so as not to cut them off.
             let payer = (self.venues.get(world)).for_hook(calls.payer(), Trigger::Disconnect);

@@ -159,10 +159,13 @@ impl Gateway {
         }
     }
 
-    /// The world has refused the claim, which leaves nothing to abandon.
+    /// The world has refused the claim, which leaves nothing to abandon. But a throttle is the
+    /// verdict on one attempt, and a repeat may be let in before or after it.
     pub(super) fn reject(&mut self, slot: usize, error: Error) {
-        if let Stage::Greeting(greeting) = &mut self.connections[slot].stage {
-            greeting.attach = None;
+        match (&mut self.connections[slot].stage, error.code) {
+            (Stage::Playing(_), ErrorCode::Throttled) => return,
+            (Stage::Playing(_), _) | (_, ErrorCode::Throttled) => {}
+            (Stage::Greeting(greeting), _) => greeting.attach = None,
         }
         self.close(slot, error);
     }

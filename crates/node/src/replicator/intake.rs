@@ -87,10 +87,15 @@ impl Intake {
         let mut ready = VecDeque::<Ready>::new();
         for Proposal { input, payer } in self.inputs.drain(..) {
             let bytes = payload_bytes(&input);
-            match payer {
-                Some(payer) => scheduling.scheduler.add(input, payer, bytes, turn.now()),
-                None => ready.push_back((input, None)),
-            }
+            // A parting is repeated only so often, so it must not be lost to its account's flood.
+            let is_parting = |it: &Input| matches!(it, Input::Detach { .. } | Input::Abandon(_));
+            let unscheduled = match payer {
+                Some(payer) => {
+                    (scheduling.scheduler.add(input, payer, bytes, turn.now())).filter(is_parting)
+                }
+                None => Some(input),
+            };
+            ready.extend(unscheduled.map(|input| (input, None)));
         }
         scheduling.decide(&mut ready, delivery, turn);
 

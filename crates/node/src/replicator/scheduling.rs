@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use reprise_types::input::{Action, Attempt, Input, Throttled};
 use reprise_types::{Epoch, LogIndex, Moment};
+use reprise_world::attempt_of;
 
 use super::Progress;
 use super::delivery::Delivery;
@@ -89,8 +90,8 @@ fn refusal(input: Input, payer: &Payer, wait: Duration) -> Input {
             Some(invocation) => (Attempt::Call(call), invocation.reducer),
             None => return Input::Call(call),
         },
-        Input::Keyed(keyed) => match keyed.action {
-            Action::Invoke(invocation) => (Attempt::Request(keyed.origin), invocation.reducer),
+        Input::Keyed(keyed) => match &keyed.action {
+            Action::Invoke(invocation) => (attempt_of(&keyed), invocation.reducer.clone()),
             _ => return Input::Keyed(keyed),
         },
         Input::Attach(attach) => (Attempt::Attach(attach.origin), String::new()),

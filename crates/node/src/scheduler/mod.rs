@@ -78,9 +78,9 @@ impl<T: PartialEq> Scheduler<T> {
         }
     }
 
-    /// Takes a call with so many bytes of arguments. One that there is no room for is dropped, as
-    /// is a repeat of the call that its account is waiting on.
-    pub(crate) fn add(&mut self, call: T, payer: Payer, bytes: usize, now: Moment) {
+    /// Takes a call with so many bytes of arguments. One that there is no room for is given back,
+    /// as is a repeat of the call that its account is waiting on.
+    pub(crate) fn add(&mut self, call: T, payer: Payer, bytes: usize, now: Moment) -> Option<T> {
         let id = payer.account();
         let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
         account.age(self.patience * HALF_LIFE_PATIENCES, now);
@@ -92,7 +92,7 @@ impl<T: PartialEq> Scheduler<T> {
             queued_before: account.queued_for(now),
         };
         if !account.has_room_for(&waiting, self.waiting_bytes < MAX_SCHEDULED_BYTES) {
-            return;
+            return Some(waiting.call);
         }
         self.waiting_bytes += waiting.size();
         account.push(waiting);
@@ -104,6 +104,7 @@ impl<T: PartialEq> Scheduler<T> {
             }
             Some(_) => {}
         }
+        None
     }
 
     /// Charges an admitted call. It has no timing if it was lost, or its copy skipped past it.
@@ -215,7 +216,7 @@ impl<T: PartialEq> Scheduler<T> {
     /// A caller's calls run in order. So one that has little hope must not hold up the next.
     fn give_way(&mut self, reducer: Reducer, place: Place, now: Moment) {
         let queue = self.queue(reducer, now);
-        if queue.has_overflowed(now) && queue.first() != Some(place) {
+        if queue.has_overflowed(now) && !queue.is_imminent(place, now) {
             reached("node: a waiting call gives way to its caller's next");
             self.refuse(reducer, place, now, |next| next.payer.reducer == reducer);
         }

@@ -7,7 +7,7 @@ use reprise_types::Moment;
 
 use super::account::AccountId;
 use super::usual_cost::UsualCost;
-use crate::limits::{CREDIT_BURST, MAX_USUAL_PATIENCES};
+use crate::limits::{CREDIT_BURST, MAX_HOLD_UP, MAX_USUAL_PATIENCES};
 
 /// An account's place in a queue. The least is first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +54,13 @@ impl Queue {
 
     pub(super) fn first(&self) -> Option<Place> {
         self.places.first().copied()
+    }
+
+    /// Whether it is first, and can be paid for in a moment.
+    pub(super) fn is_imminent(&mut self, place: Place, now: Moment) -> bool {
+        self.earn(now);
+        let price = self.usual_cost() + place.extra;
+        self.first() == Some(place) && price <= self.credit + MAX_HOLD_UP
     }
 
     /// A reducer that is untried, or has just been costly, has one call in flight at a time.

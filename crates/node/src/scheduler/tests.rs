@@ -38,6 +38,8 @@ struct Model {
     now: Moment,
     calls: u64,
     random: ChaCha12Rng,
+    /// Whether the honest players call in rotation, and not at random.
+    is_round_robin: bool,
     commit_time: Duration,
     /// With when each is committed, and when it will have run.
     log: VecDeque<(Call, Grant, Moment, Moment)>,
@@ -95,6 +97,7 @@ impl Model {
             now: Moment(0),
             calls: 0,
             random: ChaCha12Rng::seed_from_u64(0),
+            is_round_robin: false,
             commit_time: 4 * MILLISECOND,
             log: VecDeque::new(),
             honest: Tally::default(),
@@ -112,10 +115,13 @@ impl Model {
         self.scheduler.add(call, payer, call.bytes, self.now);
     }
 
-    /// From one of 1,000 honest players.
-    fn send_from_anyone(&mut self, reducer: u16, call: Call) {
-        let player = HONEST + self.random.random_range(0..1000);
-        self.send(payer(player, reducer), call);
+    /// From one of 1,000 honest players. In a rotation, `turn` says which.
+    fn send_from_anyone(&mut self, turn: u32, reducer: u16, call: Call) {
+        let player = match self.is_round_robin {
+            true => u128::from(turn % 1000),
+            false => self.random.random_range(0..1000),
+        };
+        self.send(payer(HONEST + player, reducer), call);
     }
 
     fn tally(&mut self, call: &Call) -> &mut Tally {
@@ -164,7 +170,7 @@ impl Model {
     /// 1,000 honest players call reducer 0 five times a second each, while `attack` does each step.
     fn play(&mut self, seconds: u32, mut attack: impl FnMut(&mut Self, u32)) {
         for step in 0..seconds * STEPS_PER_SECOND {
-            self.send_from_anyone(0, Call::honest(CHEAP));
+            self.send_from_anyone(step, 0, Call::honest(CHEAP));
             attack(self, step);
             self.step();
         }
@@ -294,16 +300,25 @@ fn a_few_accounts_that_loop_in_a_row_do_not_raise_the_price_for_the_rest() {
 
 #[test]
 fn a_reducer_that_loops_for_everyone_delays_no_other_call_and_recovers_by_itself() {
+    for is_round_robin in [true, false] {
+        for takes in [MILLISECOND, MILLISECOND * 5 / 2] {
+            loop_for_everyone(is_round_robin, takes);
+        }
+    }
+}
+
+fn loop_for_everyone(is_round_robin: bool, takes: Duration) {
     let mut model = Model::new();
+    model.is_round_robin = is_round_robin;
     let gather = |call| {
         move |model: &mut Model, step: u32| {
             if step.is_multiple_of(3) {
-                model.send_from_anyone(1, call);
+                model.send_from_anyone(step * 7, 1, call);
             }
         }
     };
     model.play(1, gather(Call::hostile(CHEAP)));
-    model.play(10, gather(Call::looping(MILLISECOND * 5 / 2)));
+    model.play(10, gather(Call::looping(takes)));
     model.assert_unharmed();
     assert!(model.hostile.time < Duration::from_secs(1));
 
@@ -360,6 +375,21 @@ fn whoever_has_used_least_goes_first() {
     assert!(model.honest.waits.last() < Some(&(50 * MILLISECOND)));
     assert_eq!(model.honest.refused, 0);
     assert!(model.hostile.refused > 0 && model.hostile.time > Duration::from_secs(5));
+}
+
+#[test]
+fn a_publish_forgives_a_debt() {
+    let mut model = Model::new();
+    model.send(payer(2, 0), Call::looping(60 * MILLISECOND));
+    model.wait(1);
+    model.send(payer(2, 0), Call::honest(CHEAP));
+    model.wait(1);
+    assert_eq!((model.honest.waits.len(), model.honest.refused), (0, 1));
+
+    model.scheduler.forgive();
+    model.send(payer(2, 0), Call::honest(CHEAP));
+    model.wait(1);
+    assert_eq!((model.honest.waits.len(), model.honest.refused), (1, 1));
 }
 
 #[test]

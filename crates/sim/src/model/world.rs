@@ -5,13 +5,13 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reprise_types::input::{Action, Attempt, Input, Invocation, Keyed, Origin};
+use reprise_types::input::{Action, Attempt, Input, Invocation, Keyed, Origin, Throttled};
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{
     Bytes, ErrorCode, FailureKind, Identity, Position, Reducer, ReducerId, Revision, Schema,
     Sequence, SessionId, Timestamp, Trigger, Type, Value,
 };
-use reprise_world::Pause;
+use reprise_world::{Pause, attempt_of};
 
 use super::sessions::Session;
 use super::upgrades::Modules;
@@ -166,7 +166,7 @@ impl Model {
                 let least = pledges.iter().map(|pledge| pledge.revision).min();
                 self.revision = self.revision.max(least.unwrap_or_default());
             }
-            Input::Throttled(ref throttled) => self.throttle(&throttled.attempt),
+            Input::Throttled(ref throttled) => self.throttle(throttled),
             Input::DefaultQuota(_) | Input::Compiled { .. } => {}
         }
         self.end_sessions();
@@ -211,14 +211,30 @@ impl Model {
         self.step.told.push((keyed.origin, Told::Answered(fate)));
     }
 
-    fn throttle(&mut self, attempt: &Attempt) {
+    fn throttle(&mut self, throttled: &Throttled) {
         let code = ErrorCode::Throttled;
-        match *attempt {
+        match throttled.attempt {
             Attempt::Call(ref call) => self.call(call, true),
-            Attempt::Request(to) => self
-                .step
-                .told
-                .push((to, Told::Answered(Fate::NotRun(code)))),
+            Attempt::Request { origin, key, .. } => {
+                let caller = throttled.caller;
+                let fate = self
+                    .receipts
+                    .get(&(caller, key))
+                    .map_or(Fate::NotRun(code), |it| {
+                        let action = it.action.clone();
+                        let first = Keyed {
+                            origin,
+                            caller,
+                            key,
+                            action,
+                        };
+                        match attempt_of(&first) == throttled.attempt {
+                            true => it.fate.clone(),
+                            false => Fate::NotRun(ErrorCode::KeyReused),
+                        }
+                    });
+                self.step.told.push((origin, Told::Answered(fate)));
+            }
             Attempt::Attach(to) => self.step.told.push((to, Told::Rejected(code))),
         }
     }

@@ -1,8 +1,8 @@
 //! Requests outside any session: each runs once for its caller and key.
 
 use reprise_sandbox::HostFault;
-use reprise_types::input::{Action, Keyed};
-use reprise_types::{Answer, ErrorCode, probe, wire};
+use reprise_types::input::{Action, Attempt, Keyed};
+use reprise_types::{Answer, ErrorCode, Identity, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::keys::KeyedReceipt;
@@ -11,15 +11,8 @@ use crate::{NoticeBody, Output, World};
 impl World {
     pub(super) fn keyed(&mut self, keyed: &Keyed, out: &mut Output) -> Result<(), HostFault> {
         let action = hash(&keyed.action);
-        let answer = match self.keys.get(keyed.caller, keyed.key) {
-            Some(receipt) if receipt.action == action => {
-                probe::reached("world: a keyed retry got its receipt");
-                receipt.answer
-            }
-            Some(_) => {
-                let problem = "this key was first used for a different request; choose a new one";
-                Answer::NeverRuns(ErrorCode::KeyReused.because(problem))
-            }
+        let answer = match self.first_answer(keyed.caller, keyed.key, action) {
+            Some(answer) => answer,
             // With no room for a receipt nothing can be promised: a repeat may yet find room.
             None if self.keys.is_full() && !keyed.caller.is_owner() => {
                 let problem = "the world has no room for more receipts; retry with the same key";
@@ -40,6 +33,17 @@ impl World {
         };
         out.tell(keyed.origin, NoticeBody::Answered(answer));
         Ok(())
+    }
+
+    /// What a request is told if its key has been used before.
+    pub(super) fn first_answer(&self, caller: Identity, key: u128, action: u128) -> Option<Answer> {
+        let receipt = self.keys.get(caller, key)?;
+        if receipt.action != action {
+            let problem = "this key was first used for a different request; choose a new one";
+            return Some(Answer::NeverRuns(ErrorCode::KeyReused.because(problem)));
+        }
+        probe::reached("world: a keyed retry got its receipt");
+        Some(receipt.answer)
     }
 
     fn act(&mut self, keyed: &Keyed, out: &mut Output) -> Result<Answer, HostFault> {
@@ -66,6 +70,15 @@ impl World {
             Action::SetQuota(bytes) => Ok(game.set_quota(bytes, clock)),
             Action::Import(ref import) => Ok(game.import(import, clock, out)),
         }
+    }
+}
+
+/// What is logged of a request that is throttled: enough to find its receipt.
+pub fn attempt_of(keyed: &Keyed) -> Attempt {
+    Attempt::Request {
+        origin: keyed.origin,
+        key: keyed.key,
+        action: hash(&keyed.action),
     }
 }
 

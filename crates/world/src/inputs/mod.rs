@@ -8,6 +8,8 @@ mod revise;
 mod throttled;
 mod tick;
 
+pub use self::keyed::attempt_of;
+
 use reprise_sandbox::HostFault;
 use reprise_types::input::Input;
 

@@ -29,7 +29,17 @@ impl World {
         match input.attempt {
             Attempt::Call(ref call) => self.settle(call, Some(&error), out)?,
             // A receipt would refuse the very retry that the caller is told to make.
-            Attempt::Request(to) => out.tell(to, NoticeBody::Answered(Answer::Refused(error))),
+            Attempt::Request {
+                origin,
+                key,
+                action,
+            } => {
+                let first = self.first_answer(input.caller, key, action);
+                out.tell(
+                    origin,
+                    NoticeBody::Answered(first.unwrap_or(Answer::Refused(error))),
+                );
+            }
             Attempt::Attach(to) => out.tell(to, NoticeBody::Rejected(error)),
         }
         Ok(())

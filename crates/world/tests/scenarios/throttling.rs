@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_types::input::{Attempt, Call, Input, Throttled};
 use reprise_types::{Answer, Error, ErrorCode, Identity, SessionId};
-use reprise_world::{NoticeBody, World};
+use reprise_world::{NoticeBody, World, attempt_of};
 
 use crate::stage::*;
 
@@ -85,12 +85,29 @@ fn a_throttled_request_runs_when_it_is_repeated_with_its_key() {
     let Input::Keyed(keyed) = &request else {
         unreachable!()
     };
+    let refused = throttled(attempt_of(keyed));
 
-    let Answer::Refused(error) = stage.answer(throttled(Attempt::Request(keyed.origin))) else {
+    let Answer::Refused(error) = stage.answer(refused) else {
         panic!("it was not refused");
     };
     assert_throttled(&error);
     assert!(matches!(stage.answer(request), Answer::Ran(_)));
+}
+
+#[test]
+fn a_request_that_has_run_keeps_its_outcome_though_its_retry_is_throttled() {
+    let mut stage = mischief();
+    let request = |for_ever: bool| keyed(Identity(2), 9, invoke("dither", for_ever));
+    let refused = |request| match request {
+        Input::Keyed(keyed) => throttled(attempt_of(&keyed)),
+        _ => unreachable!(),
+    };
+
+    let answer = stage.answer(request(false));
+    assert!(matches!(answer, Answer::Ran(_)));
+    assert_eq!(stage.answer(refused(request(false))), answer);
+    let other = stage.answer(refused(request(true)));
+    assert!(matches!(other, Answer::NeverRuns(it) if it.code == ErrorCode::KeyReused));
 }
 
 #[test]

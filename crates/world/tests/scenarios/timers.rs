@@ -117,4 +117,14 @@ fn costly_timers_starve_neither_calls_nor_disconnects() {
     assert_eq!(stage.ran(), ["disconnect(3)", "act(7)"]);
     let pause = Duration::from_micros(1000 * reprise_world::limits::TIMER_PAUSE_FACTOR);
     assert_eq!(stage.world.next_due(), Some(stage.now + pause));
+
+    // The pause outlasts a snapshot, and what was held back fires once it is over.
+    let now = stage.now;
+    let restored = reprise_world::World::restore(runtime(), stage.world.freeze()).unwrap();
+    let mut stage = Stage::over(restored);
+    for (now, left) in [(now + pause / 2, 4), (now + pause, 3)] {
+        stage.now = now;
+        stage.apply([Input::Tick]);
+        assert_eq!(stage.rows::<TimerRow>(ALARMS).len(), left);
+    }
 }

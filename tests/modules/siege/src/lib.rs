@@ -69,11 +69,12 @@ pub fn petition(_: &mut Tx, text: String) -> Result {
     Ok(())
 }
 
-/// Has the caller turned away from now on.
+/// Throws the caller out, and has them turned away from now on.
 #[reducer]
 pub fn break_the_law(tx: &mut Tx) -> Result {
     let who = tx.caller();
     tx.outlaw().upsert(&Outlaw { who })?;
+    tx.end_sessions(who, "you are an outlaw");
     Ok(())
 }
 
