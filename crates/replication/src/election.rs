@@ -115,10 +115,9 @@ impl Group {
             self.admit_learners();
             self.sparing_learners(Some(node), |group| group.raft.ping());
         } else if node != self.life.node {
-            let commit = self.log().at(self.commit());
             let hello = Hello {
                 primary: self.primary(),
-                commit: commit.expect("what is committed is in the log"),
+                commit: self.last_committed(),
                 last: self.log().last(),
                 obstacle: self.obstacle(host),
                 declared_lost: host.declared_lost().to_vec(),

@@ -121,6 +121,11 @@ impl Group {
         self.commit
     }
 
+    pub(crate) fn last_committed(&self) -> EntryId {
+        let entry = self.log().at(self.commit);
+        entry.expect("what is committed is in the log")
+    }
+
     /// The last entry, even if it has only just been proposed.
     pub fn last_index(&self) -> LogIndex {
         LogIndex(self.raft.raft.raft_log.last_index())
@@ -220,6 +225,7 @@ impl Group {
         );
         (self.hard_state, self.commit) = ((hard_state, write), index);
         self.saved_commit = index;
+        self.on_configuration_applied();
         self.unflushed = VecDeque::from([Unflushed {
             write,
             ..Unflushed::default()
@@ -248,7 +254,7 @@ impl Group {
     }
 
     fn on_raft_message(&mut self, from: Life, mut message: eraftpb::Message, host: &mut impl Host) {
-        if message.to != self.life.id() && !planted("answer-for-any-life") {
+        if message.to != self.life.id() {
             reached("replication: a message is for another life");
             return self.introduce_to(from.node, host);
         }

@@ -3,7 +3,7 @@
 use raft::eraftpb::{self, MessageType};
 use reprise_disk::Entry;
 use reprise_types::membership::{EntryId, Life};
-use reprise_types::{Bytes, Epoch, NodeId};
+use reprise_types::{Bytes, Epoch, LogIndex, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Obstacle;
@@ -87,6 +87,24 @@ impl Message {
             },
             Body::Trimmed { epoch, .. } => Some(*epoch),
             Body::Hello(_) | Body::Transfer(_) => None,
+        }
+    }
+
+    /// The last entry up to `index` that it shows the primary's log to have.
+    pub(crate) fn last_entry_through(&self, index: LogIndex) -> Option<EntryId> {
+        match &self.body {
+            Body::Raft(append)
+                if KINDS.get(usize::from(append.kind)) == Some(&MessageType::MsgAppend) =>
+            {
+                let count = (index.0.checked_sub(append.index)?).min(append.entries.len() as u64);
+                let last = append.entries[..count as usize].last();
+                Some(EntryId {
+                    epoch: last.map_or(Epoch(append.log_term), |it| it.epoch),
+                    index: LogIndex(append.index + count),
+                })
+            }
+            Body::Trimmed { base, .. } => Some(*base).filter(|it| it.index <= index),
+            _ => None,
         }
     }
 

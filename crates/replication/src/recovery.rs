@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use raft::eraftpb::{self, MessageType};
 use raft::{CAMPAIGN_ELECTION, INVALID_ID, StateRole};
 use reprise_types::membership::{EntryId, Life};
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::reached;
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId};
 
 use crate::message::{Hello, asks_for_vote};
@@ -105,7 +105,7 @@ impl Group {
     fn losses<'a>(&self, disks: &'a [DiskId]) -> Losses<'a> {
         Losses {
             disks,
-            is_accepted: self.recovery.accepts_loss || planted("trust-two-harmed-copies"),
+            is_accepted: self.recovery.accepts_loss,
         }
     }
 
@@ -187,7 +187,7 @@ impl Group {
 
     /// An entry from before a loss was accepted may be one of those that were given up.
     pub(crate) fn floor(&self) -> EntryId {
-        let is_void = era(self.recovery.floor.epoch) < era(self.epoch()) || planted("ignore-floor");
+        let is_void = era(self.recovery.floor.epoch) < era(self.epoch());
         if is_void {
             EntryId::default()
         } else {
@@ -257,11 +257,26 @@ impl Group {
         self.recovery.accepts_loss &= self.configuration.is_joint() || !is_of_this_era;
     }
 
-    /// Whether the world has a primary again, after a loss that this copy had no part in accepting.
+    /// Whether the world has a primary again after a loss, and may have given up entries that this copy has.
     pub(crate) fn is_left_behind_by(&self, message: &Message) -> bool {
-        message
-            .leads()
-            .is_some_and(|epoch| self.has_missed_loss(epoch))
+        message.leads().is_some_and(|epoch| {
+            self.has_missed_loss(epoch)
+                || epoch >= self.epoch() && self.is_overruled(epoch, message)
+        })
+    }
+
+    /// A copy may hear of a loss and yet not be asked for its vote. Raft would never notice, since it does
+    /// not compare entries that it takes to be committed.
+    fn is_overruled(&self, epoch: Epoch, message: &Message) -> bool {
+        let log = self.log();
+        let differs = |theirs: EntryId| match log.at(theirs.index) {
+            Some(ours) => ours != theirs,
+            None => theirs.epoch > log.base().epoch,
+        };
+        era(epoch) > era(self.last_committed().epoch)
+            && message
+                .last_entry_through(self.commit())
+                .is_some_and(differs)
     }
 
     fn has_missed_loss(&self, epoch: Epoch) -> bool {

@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use reprise_disk::{Entry, WorldLog};
-use reprise_replication::{Group, Obstacle};
+use reprise_replication::{Group, Message, Obstacle};
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId};
 
@@ -20,11 +20,12 @@ pub(crate) struct Cluster {
     machines: BTreeMap<char, Machine>,
     founding: Configuration,
     /// The voters, as the directory has them.
-    listed: String,
+    pub listed: String,
     /// Those in one string can talk. Any other machine is off.
     sides: Vec<String>,
     /// Pairs whose messages are lost, from the first to the second, though their link is up.
     pub lossy: BTreeSet<(char, char)>,
+    undelivered: Vec<(char, NodeId, Message)>,
     /// The machine and process that each machine last met under each name.
     met: BTreeMap<(char, NodeId), u64>,
     processes: BTreeMap<char, u64>,
@@ -34,6 +35,8 @@ pub(crate) struct Cluster {
     committed: Vec<Entry>,
     /// Copies in an earlier epoch may hold entries that have been given up.
     era: Epoch,
+    /// So may this one, which has reached that epoch and was not asked for its vote.
+    pub outvoted: Option<char>,
     pub messages_sent: usize,
 }
 
@@ -146,6 +149,15 @@ impl Cluster {
         panic!("it never came about");
     }
 
+    /// Lets time pass, and checks that something is not so even for a moment.
+    #[track_caller]
+    pub(crate) fn assert_never(&mut self, holds: impl Fn(&Self) -> bool) {
+        for _ in 0..LONG_ENOUGH {
+            self.step();
+            assert!(!holds(self), "it came about");
+        }
+    }
+
     /// A millisecond: each machine flushes, takes a turn, and has its messages delivered.
     pub(crate) fn step(&mut self) {
         self.now = self.now + Duration::from_millis(1);
@@ -154,15 +166,25 @@ impl Cluster {
         for name in running {
             self[name].take_turn();
             self.check(name);
-            for (to, message) in std::mem::take(&mut self[name].node.outbox) {
+            for (addressee, message) in std::mem::take(&mut self[name].node.outbox) {
                 self.messages_sent += 1;
-                let to = self.neighbours(name).into_iter().find(|&it| node(it) == to);
-                if let Some(to) = to.filter(|&to| !self.lossy.contains(&(name, to))) {
-                    let machine = &mut self[to];
-                    let need = machine.group.on_message(message, &mut machine.node);
-                    machine.need = need.or(machine.need);
+                let to = self
+                    .neighbours(name)
+                    .into_iter()
+                    .find(|&it| node(it) == addressee);
+                match to.filter(|&to| !self.lossy.contains(&(name, to))) {
+                    Some(to) => self[to].receive(message),
+                    None => self.undelivered.push((name, addressee, message)),
                 }
             }
+        }
+    }
+
+    /// Delivers, however late, all that one machine has sent to another's node in vain.
+    pub(crate) fn deliver_late(&mut self, from: char, to: char) {
+        let is_theirs = |it: &mut (char, NodeId, Message)| (it.0, it.1) == (from, node(to));
+        for (.., message) in Vec::from_iter(self.undelivered.extract_if(.., is_theirs)) {
+            self[to].receive(message);
         }
     }
 
@@ -184,7 +206,9 @@ impl Cluster {
         self[name].node.stalled_peers = stalled.map(|&it| node(it)).collect();
         self[name].node.peers = peers.into_iter().map(node).collect();
         self[name].node.likely_voters = self.listed.chars().map(node).collect();
-        self[name].node.now = self.now;
+        if !self[name].has_stopped_clock {
+            self[name].node.now = self.now;
+        }
     }
 
     fn check(&mut self, name: char) {
@@ -198,7 +222,7 @@ impl Cluster {
                 group.epoch()
             );
         }
-        if group.epoch() < self.era {
+        if group.epoch() < self.era || self.outvoted == Some(name) {
             return;
         }
         let base = group.log().base().index;

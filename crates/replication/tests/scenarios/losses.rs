@@ -108,3 +108,28 @@ fn a_survivor_from_before_a_move_does_not_wait_for_the_leaver() {
     cluster.run();
     assert!(cluster['c'].group.is_primary() && cluster.has_committed('a', "ore"));
 }
+
+#[test]
+fn a_copy_that_accepts_a_loss_but_misses_the_election_does_not_keep_what_was_given_up() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abd");
+    cluster.commit("gem");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    cluster.give_up_history_beyond('c');
+    assert!(accept_loss(&mut cluster, 'a'));
+
+    // Node d hears of it from a, and by its own listing it may be a voter.
+    (cluster.listed, cluster.outvoted) = ("abd".to_owned(), Some('d'));
+    cluster.lossy.insert(('d', 'a'));
+    cluster.connect("ad");
+    assert_eq!(cluster['d'].group.epoch(), cluster['a'].group.epoch());
+    cluster.lossy.clear();
+    cluster.listed = "abc".to_owned();
+    cluster.connect("abc");
+    cluster.commit("ore");
+
+    cluster.split("abcd");
+    cluster.run_until(|it| it['d'].need == Some(Need::FreshStart));
+}

@@ -20,6 +20,8 @@ pub(crate) struct Machine {
     pub group: Group,
     pub node: Node,
     pub is_willing: bool,
+    /// Nothing times out while this holds.
+    pub has_stopped_clock: bool,
     pub need: Option<Need>,
 }
 
@@ -50,8 +52,14 @@ impl Machine {
                 ..Node::default()
             },
             is_willing: true,
+            has_stopped_clock: false,
             need: None,
         }
+    }
+
+    pub(crate) fn receive(&mut self, message: Message) {
+        let need = self.group.on_message(message, &mut self.node);
+        self.need = need.or(self.need);
     }
 
     pub(crate) fn take_turn(&mut self) {

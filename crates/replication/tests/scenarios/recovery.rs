@@ -30,6 +30,37 @@ fn with_c_left_behind(c_leads: bool) -> (Cluster, [reprise_disk::WorldLog; 2]) {
     (cluster, images)
 }
 
+/// The same, but `c` had begun to stand. Its requests wait for its disk, and it never gives up.
+fn with_a_candidate_left_behind() -> (Cluster, [reprise_disk::WorldLog; 2]) {
+    let mut cluster = Cluster::founded_by("abc");
+    let images = ['a', 'b'].map(|name| cluster.image(name));
+    let epoch = cluster['c'].group.epoch();
+    cluster.restart('a');
+    (cluster['a'].is_willing, cluster['b'].is_willing) = (false, false);
+    cluster.run_until(|it| it['c'].group.epoch() > epoch);
+    (cluster['c'].node.is_stalled, cluster['c'].has_stopped_clock) = (true, true);
+
+    (cluster['a'].is_willing, cluster['b'].is_willing) = (true, true);
+    cluster.wipe('d');
+    cluster.connect("abd");
+    cluster.change("abd");
+    cluster.commit("ore");
+    (cluster, images)
+}
+
+/// A copy is rolled back, votes for that candidate, and is then repaired by the real voters.
+fn vote_for_c_while_rolled_back(cluster: &mut Cluster, name: char, image: reprise_disk::WorldLog) {
+    cluster.roll_back(name, image);
+    cluster.connect(&format!("{name}c"));
+    cluster['c'].node.is_stalled = false;
+    cluster.run();
+    let vote = cluster.image(name).hard_state.vote;
+    assert_eq!(vote, Some(cluster['c'].group.life().id()));
+
+    cluster.connect("abd");
+    cluster.assert_seated("abd");
+}
+
 #[test]
 fn after_a_power_cut_the_best_log_is_adopted_though_one_disk_is_old() {
     let (mut cluster, yesterday) = with_c_behind();
@@ -88,6 +119,27 @@ fn an_old_primary_does_not_add_up_one_rolled_back_copy_after_another() {
     cluster.lossy = [('a', 'c'), ('c', 'a')].into();
     cluster.connect("ac bc");
     assert!(!cluster.has_committed('c', "gem"));
+}
+
+#[test]
+fn an_old_candidate_does_not_add_up_one_rolled_back_vote_after_another() {
+    let (mut cluster, [old_a, old_b]) = with_a_candidate_left_behind();
+    vote_for_c_while_rolled_back(&mut cluster, 'a', old_a);
+
+    cluster.roll_back('b', old_b);
+    cluster.connect("bc");
+    cluster.deliver_late('c', 'b');
+    cluster.assert_never(|it| it['c'].group.is_primary());
+}
+
+#[test]
+fn an_operators_word_that_comes_after_the_vote_elects_no_old_candidate() {
+    let (mut cluster, [_, old_b]) = with_a_candidate_left_behind();
+    vote_for_c_while_rolled_back(&mut cluster, 'b', old_b);
+
+    cluster.declare_lost('a', "bc");
+    cluster.split("bc");
+    cluster.assert_never(|it| it['c'].group.is_primary());
 }
 
 #[test]
