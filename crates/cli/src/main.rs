@@ -75,6 +75,8 @@ enum Command {
     Failover(requests::Failover),
     /// Revive worlds that have stopped because two of their copies were harmed
     Recover(recover::Recover),
+    /// Take a world back to just before an input that no copy can run, and pause it for a publish
+    Rewind(backup::Rewind),
     /// Replay a stopped node's data folder, and check it against the hashes in its log
     Verify(verify::Verify),
     /// List past transactions, with their arguments, outcomes and changes
@@ -125,6 +127,7 @@ impl Command {
             Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),
             Self::Recover(recover) => recover.run(output),
+            Self::Rewind(rewind) => rewind.run(output),
             Self::Verify(verify) => verify.run(output),
             Self::World(command) => command.run(output),
             Self::History(history) => history.run(output),

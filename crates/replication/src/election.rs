@@ -115,9 +115,11 @@ impl Group {
             self.admit_learners();
             self.sparing_learners(Some(node), |group| group.raft.ping());
         } else if node != self.life.node {
+            let commit = self.log().at(self.commit());
             let hello = Hello {
                 primary: self.primary(),
-                commit: self.last_committed(),
+                commit: commit.expect("what is committed is in the log"),
+                has_seat: self.configuration.names(self.life.node),
                 last: self.log().last(),
                 obstacle: self.obstacle(host),
                 declared_lost: host.declared_lost().to_vec(),

@@ -121,11 +121,6 @@ impl Group {
         self.commit
     }
 
-    pub(crate) fn last_committed(&self) -> EntryId {
-        let entry = self.log().at(self.commit);
-        entry.expect("what is committed is in the log")
-    }
-
     /// The last entry, even if it has only just been proposed.
     pub fn last_index(&self) -> LogIndex {
         LogIndex(self.raft.raft.raft_log.last_index())
@@ -225,7 +220,6 @@ impl Group {
         );
         (self.hard_state, self.commit) = ((hard_state, write), index);
         self.saved_commit = index;
-        self.on_configuration_applied();
         self.unflushed = VecDeque::from([Unflushed {
             write,
             ..Unflushed::default()

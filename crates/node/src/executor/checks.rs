@@ -10,7 +10,7 @@ use reprise_types::input::{Attestation, Check};
 use reprise_types::membership::{Configuration, Seats};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
-use reprise_world::{Footprint, World};
+use reprise_world::{Footprint, Hashes, World};
 
 use crate::limits::{MAX_OPEN_ROUNDS, MAX_TRAIL};
 use crate::listing::Listing;
@@ -98,6 +98,19 @@ impl Checks {
         self.jury.configuration
     }
 
+    /// Whether a majority has attested these very hashes at this very position.
+    pub(super) fn bears_out(&self, position: Position, hashes: Hashes) -> bool {
+        let rounds = self.rounds.iter().filter(|it| it.position == position);
+        let mut verdicts = rounds.filter_map(|round| round.majority(&self.jury));
+        verdicts.any(|it| (it.state, it.receipts) == (hashes.state, hashes.receipts))
+            || planted("prove-by-later-round") && Some(position) <= self.agreed
+    }
+
+    /// Where the latest round was.
+    pub(super) fn checked(&self) -> Option<Position> {
+        self.rounds.back().map(|round| round.position)
+    }
+
     pub(super) fn follow(&mut self, footprints: &mut Vec<Footprint>) {
         let room = MAX_TRAIL.saturating_sub(self.trail.len());
         self.trail.extend(footprints.drain(..).take(room));
@@ -113,7 +126,6 @@ impl Checks {
         match check {
             Check::Round => self.open_round(index, world),
             Check::Attest(attestation) => self.hear(attestation, world)?,
-            Check::Ruling(_) => {}
             Check::Configuration(configuration) => self.jury.configuration = *configuration,
         }
         Ok(())
@@ -131,8 +143,8 @@ impl Checks {
             return Ok(());
         };
         round.testimony.insert(attestation.node, attestation);
-        // A wrong step may be overwritten, so a snapshot that a later round bore out can be wrong on
-        // the way there. Its borrower and its lender must not outvote a copy that was right all along.
+        // A wrong step may be overwritten, so an unproven snapshot can be wrong on the way to a round that
+        // agrees. Its borrower and its lender must not outvote a copy that was right all along.
         if Some(round.position) < self.agreed {
             return Ok(());
         }
@@ -217,7 +229,7 @@ impl Checks {
             .filter(|&it| it != node && seats.of(node).is_some());
         let held = others.map(|node| self.attested.get(&node).copied().unwrap_or_default());
         CheckProgress {
-            checked: latest.map(|round| round.position),
+            checked: self.checked(),
             agreed: self.agreed,
             agreed_listing: self.agreed_listing.clone(),
             owed: latest.filter(is_owed).map(|round| round.own.clone()),

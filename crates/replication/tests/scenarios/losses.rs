@@ -110,6 +110,22 @@ fn a_survivor_from_before_a_move_does_not_wait_for_the_leaver() {
 }
 
 #[test]
+fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
+    let mut cluster = Cluster::founded_by("abc");
+    "de".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abcde");
+    cluster.change("adc");
+    cluster.change("ade");
+    cluster.commit("ore");
+    "ad".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("ade");
+
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.run();
+    assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
+}
+
+#[test]
 fn a_copy_that_accepts_a_loss_but_misses_the_election_does_not_keep_what_was_given_up() {
     let mut cluster = Cluster::founded_by("abc");
     cluster.wipe('d');

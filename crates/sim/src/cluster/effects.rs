@@ -6,7 +6,7 @@ use reprise_types::{ErrorCode, NodeId, WorldId, json};
 use super::{Address, Internal, Mail};
 use crate::backups::is_restorers;
 use crate::checks::{Checked, Promise, require};
-use crate::faults::Cue;
+use crate::faults::{Cue, is_rewinders};
 use crate::fleet::OPERATOR;
 use crate::simulation::Simulation;
 use crate::trace::Phase;
@@ -74,6 +74,10 @@ impl Simulation {
             Effect::Respond(request, answer) if is_restorers(request) => {
                 self.step_answered(request, answer)?
             }
+            Effect::Redirect(request, _) if is_rewinders(request) => {}
+            Effect::Respond(request, answer) if is_rewinders(request) => {
+                self.rewinder_answered(request, answer)?
+            }
             Effect::Respond(OPERATOR, Ok(_)) => {}
             Effect::Respond(OPERATOR, Err(error)) => self.order_refused(&error)?,
             Effect::Redirect(request, url) => {
@@ -123,6 +127,8 @@ impl Simulation {
 
         let before = self.checker.history(world)?.position();
         self.checker.committed(node, world, *first, entries)?;
+        let ages = &mut self.checker.history_mut(world)?.receipt_ages;
+        ages.watch(*first, entries, self.settings.tuning.receipt_lifetime, now)?;
         self.watch_rises(world)?;
         let position = self.checker.history(world)?.position();
         if position > before {
@@ -144,6 +150,13 @@ impl Simulation {
                 self.cut_off_requests(node);
             }
         }
+    }
+
+    /// A link that is up at one end shows that the other has met this process, unless either has a twin.
+    fn watch_link(&mut self, node: NodeId, peer: &str) {
+        let peer = self.settings.node_ids().find(|it| it.to_string() == peer);
+        let peer = peer.filter(|&it| !self.has_twin(self.name_of(node)) && !self.has_twin(it));
+        peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
     }
 
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
@@ -182,21 +195,14 @@ impl Simulation {
                 return self.watch_refusal(node, world, shortfall);
             }
             Report::SnapshotFailed { .. } => {
-                require!(
-                    Promise::NoBreakdown,
-                    self.storm.may_spoil_snapshots() || self.stray.is_some(),
-                    "{text}"
-                );
+                let is_spoiled = self.storm.may_spoil_snapshots() || self.rot.is_on(node);
+                let has_cause = is_spoiled || self.stray.is_some();
+                require!(Promise::NoBreakdown, has_cause, "{text}");
             }
             Report::Saved {
                 world, position, ..
-            } => _ = self.checker.history_mut(world)?.proven.insert(position),
-            Report::Link { ref peer, up: true } => {
-                let peer = self.settings.node_ids().find(|it| it.to_string() == *peer);
-                let name = self.name_of(node);
-                let peer = peer.filter(|&it| !self.has_twin(name) && !self.has_twin(it));
-                peer.inspect(|&peer| self.checker.ledger.has_met(peer, node));
-            }
+            } => _ = self.checker.history_mut(world)?.claimed.insert(position),
+            Report::Link { ref peer, up: true } => self.watch_link(node, peer),
             Report::Ordered { .. } => {
                 self.trace.note(at, &[node], text);
                 self.cue(Cue::Ordered, node);
@@ -214,7 +220,6 @@ impl Simulation {
                 self.think_better_of(self.name_of(node), world)?;
                 self.cue(Cue::Cleared, node);
             }
-
             _ => {}
         }
         self.trace.detail(at, || text);

@@ -5,6 +5,7 @@
 //! does, except for one that may last for ever.
 
 mod binaries;
+mod clocks;
 mod harm;
 mod kinds;
 mod lasting;
@@ -16,8 +17,10 @@ mod overstep;
 mod plots;
 mod poison;
 mod remedies;
+mod rewind;
 mod rot;
 mod scenarios;
+mod snapshot_rot;
 mod twins;
 
 use std::collections::BTreeSet;
@@ -31,7 +34,9 @@ pub(crate) use self::kinds::Fault;
 use self::lasting::NEVER;
 pub(crate) use self::memory::Stray;
 pub(crate) use self::poison::{Crumbs, Poison};
+pub(crate) use self::rewind::is_rewinders;
 pub use self::scenarios::{SCENARIOS, Scenario};
+pub(crate) use self::snapshot_rot::Rot;
 pub(crate) use self::twins::Twin;
 use crate::checks::Checked;
 use crate::cluster::Ending;
@@ -179,7 +184,7 @@ impl Simulation {
             FaultEvent::Last(node) => self.inflict_for_good(node),
             FaultEvent::Overstep(world, survivor) => self.overstep(world, survivor),
             FaultEvent::Reroute => self.reroute(),
-            FaultEvent::Operator => self.treat_poison(),
+            FaultEvent::Operator => return self.treat_poison(),
             _ if self.is_calm() => {}
             FaultEvent::Room(node) => self.machine(node).disk.set_full(false),
             FaultEvent::Install => self.install(),
@@ -273,6 +278,9 @@ impl Simulation {
             Fault::Poison => self.brew_poison(),
             Fault::ClockJump => self.jump_clock(node),
             Fault::EveryClockLeaps => self.leap_clocks(),
+            Fault::TwoClocksJump => self.jump_two_clocks(node, until),
+            Fault::ClockIsSet => self.set_clock(node),
+            Fault::LongOutage => self.long_outage(until),
             Fault::Isolate => self.isolate(node, until),
             Fault::OneWayCut => self.cut_one_way(node, until),
             Fault::PartialCut => self.cut_one_link(node, until),

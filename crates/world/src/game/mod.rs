@@ -35,8 +35,6 @@ use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
 use crate::tabs::Tabs;
 use crate::{Cost, Footprint, Output, Run, Transaction, directory};
 
-const CONDEMNED: &str = "it tripped a fault in the server, and an operator had it fail unrun";
-
 pub(crate) struct Game {
     runtime: Arc<Runtime>,
     store: Store,
@@ -63,6 +61,8 @@ struct Live {
     terms: Terms,
     /// Covers `wasm`, and so the schema, and `terms`.
     hash: u128,
+    /// Whether no reducer runs until the next publish. It is hashed with the receipts.
+    is_paused: bool,
 }
 
 /// What a module runs under.
@@ -79,6 +79,7 @@ pub(crate) enum FrozenRules {
     Directory,
     Module(Terms),
     Restoring(Terms),
+    Paused(Terms),
 }
 
 impl Live {
@@ -124,6 +125,21 @@ impl Game {
         !matches!(self.rules, Rules::Unpublished | Rules::Restoring(_))
     }
 
+    pub(crate) fn is_paused(&self) -> bool {
+        matches!(&self.rules, Rules::Module(live) if live.is_paused)
+    }
+
+    /// Whether reducers may run: the world has rules, and is not paused.
+    pub(crate) fn check_running(&self) -> Result<(), Error> {
+        match &self.rules {
+            Rules::Unpublished | Rules::Restoring(_) => Err(unpublished()),
+            Rules::Module(live) if live.is_paused => {
+                Err(ErrorCode::Unavailable.because("the world is paused until its next publish"))
+            }
+            Rules::Module(_) | Rules::Directory => Ok(()),
+        }
+    }
+
     pub(crate) fn is_directory(&self) -> bool {
         matches!(self.rules, Rules::Directory)
     }
@@ -160,9 +176,6 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
-        if clock.is_condemned() {
-            return Ok(condemned());
-        }
         let reducer = match self.resolve(invocation, caller) {
             Ok(reducer) => reducer,
             Err(error) => return Ok(never_runs(error)),
@@ -199,9 +212,7 @@ impl Game {
     /// The node has checked all this too, but a publish may have come in between.
     #[inline]
     fn resolve(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
-        if !self.is_published() {
-            return Err(unpublished());
-        }
+        self.check_running()?;
         let schema = self.tables().schema();
         let id = schema.callable(&invocation.reducer, caller)?;
         schema.reducer(id).check_arguments(&invocation.arguments)?;
@@ -219,10 +230,6 @@ impl Game {
     ) -> Result<Finished, HostFault> {
         clock.begin_transaction();
         let finished = match &mut self.rules {
-            _ if clock.is_condemned() => without_work(Err(Failure {
-                kind: FailureKind::Trap,
-                message: CONDEMNED.to_owned(),
-            })),
             Rules::Module(live) => {
                 #[cfg(debug_assertions)]
                 let altered = sabotage::strike(arguments);
@@ -320,12 +327,8 @@ impl Game {
     }
 }
 
-pub(crate) fn unpublished() -> Error {
+fn unpublished() -> Error {
     ErrorCode::UnknownWorld.because("nothing has been published to this world")
-}
-
-fn condemned() -> Answer {
-    Answer::NeverRuns(ErrorCode::Condemned.because(CONDEMNED))
 }
 
 /// A refusal that is short enough to keep, though it may quote a type of any size.

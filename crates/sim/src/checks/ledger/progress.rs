@@ -53,7 +53,7 @@ impl Ledger {
             machines,
             &WriteOffs {
                 disks,
-                is_loss_accepted: false,
+                accepted_in: None,
             },
         )
     }
@@ -65,6 +65,10 @@ impl Ledger {
         (groups.chain([&mut self.lost])).for_each(|it| it.disks.extend(&disks));
     }
 
+    pub(crate) fn has_declared_a_loss(&self) -> bool {
+        !self.lost.disks.is_empty()
+    }
+
     /// An operator tells a world to go on with what these machines have. Returns whether it is forfeit,
     /// because none of those that have a seat has every committed entry.
     pub(crate) fn accept_loss(&mut self, world: WorldId, machines: &[NodeId]) -> bool {
@@ -72,7 +76,8 @@ impl Ledger {
         let is_forfeit =
             self.has_committed(world) && !self.lasting_voters(world).iter().any(is_whole);
         let group = self.groups.get_mut(&world).expect("it has been listed");
-        group.write_offs.is_loss_accepted = true;
+        let latest = *group.configuration();
+        group.write_offs.accepted_in.get_or_insert(latest);
         if is_forfeit {
             group.is_deleted = true;
             group.forfeit_after = group.primaries.keys().next_back().copied();
