@@ -220,6 +220,7 @@ impl Group {
         );
         (self.hard_state, self.commit) = ((hard_state, write), index);
         self.saved_commit = index;
+        self.on_configuration_applied();
         self.unflushed = VecDeque::from([Unflushed {
             write,
             ..Unflushed::default()

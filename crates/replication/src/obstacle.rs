@@ -24,6 +24,9 @@ impl Group {
         if self.primary().is_some() || self.configuration.voters.is_empty() {
             return None;
         }
+        if let Some(node) = self.better_voter(host).filter(|&node| !host.is_up(node)) {
+            return Some(Obstacle::Absent(node));
+        }
         let present = self.copies().filter(|&node| host.is_up(node));
         let best = present
             .filter_map(|node| self.hello_from(node))

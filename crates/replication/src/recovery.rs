@@ -53,20 +53,20 @@ impl Group {
         self.configuration.names(self.life.node)
             && self.log().reaches(self.floor())
             && self.reaches_quorum(host)
-            && (!self.accepts_loss() || self.is_primary() || self.has_best_log(host))
+            && (self.is_primary() || self.better_voter(host).is_none())
     }
 
     /// Once a loss is accepted, an old configuration may need few votes, or none. So a copy leaves it to any
-    /// voter that has a better log, and waits to hear whether one does.
-    fn has_best_log(&self, host: &impl Host) -> bool {
-        let is_no_better = |node| {
-            (self.hello_from(node)).is_some_and(|it| !it.has_seat || it.last <= self.log().last())
+    /// voter that has a better log, even if that has gone out of reach, and waits to hear whether one does.
+    pub(crate) fn better_voter(&self, host: &impl Host) -> Option<NodeId> {
+        let may_be_better = |&node: &NodeId| match self.hello_from(node) {
+            _ if node == self.life.node => false,
+            _ if !host.is_up(node) && host.declared_lost().contains(&node) => false,
+            Some(hello) => hello.has_seat && hello.last > self.log().last(),
+            None => host.is_up(node),
         };
-        let mut others = host
-            .likely_voters()
-            .into_iter()
-            .filter(|&it| it != self.life.node && host.is_up(it));
-        others.all(is_no_better)
+        let voters = self.accepts_loss().then(|| host.likely_voters())?;
+        voters.into_iter().find(may_be_better)
     }
 
     fn reaches_quorum(&self, host: &impl Host) -> bool {

@@ -109,8 +109,8 @@ fn a_survivor_from_before_a_move_does_not_wait_for_the_leaver() {
     assert!(cluster['c'].group.is_primary() && cluster.has_committed('a', "ore"));
 }
 
-#[test]
-fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
+/// Of the voters `a`, `d` and `e`, only `e` has the log. To the others, the founders still have the seats.
+fn with_one_survivor_of_two_moves() -> Cluster {
     let mut cluster = Cluster::founded_by("abc");
     "de".chars().for_each(|name| cluster.wipe(name));
     cluster.connect("abcde");
@@ -119,7 +119,12 @@ fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
     cluster.commit("ore");
     "ad".chars().for_each(|name| cluster.wipe(name));
     cluster.connect("ade");
+    cluster
+}
 
+#[test]
+fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
+    let mut cluster = with_one_survivor_of_two_moves();
     assert!(accept_loss(&mut cluster, 'a'));
     cluster.run();
     assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
@@ -148,4 +153,56 @@ fn a_copy_that_accepts_a_loss_but_misses_the_election_does_not_keep_what_was_giv
 
     cluster.split("abcd");
     cluster.run_until(|it| it['d'].need == Some(Need::FreshStart));
+}
+
+#[test]
+fn an_accepted_loss_waits_for_the_best_log_though_it_goes_out_of_reach() {
+    let mut cluster = with_one_survivor_of_two_moves();
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.connect("ad e");
+    assert_eq!(cluster.primary(), None);
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Absent(node('e'))));
+
+    cluster.connect("ade");
+    assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
+}
+
+#[test]
+fn an_accepted_loss_does_not_wait_for_a_better_log_that_is_declared_lost() {
+    let mut cluster = with_one_survivor_of_two_moves();
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.give_up_history_beyond('a');
+    cluster.declare_lost('e', "ad");
+    cluster.split("ad");
+    cluster.run_until(|it| it['a'].group.is_primary());
+}
+
+#[test]
+fn a_copy_that_catches_up_by_snapshot_accepts_no_second_loss() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.run_until(|it| it['b'].group.configuration().is_joint());
+    cluster.run_until(|it| it['b'].group.last_index() > it['b'].group.configuration().at.index);
+    cluster.lossy.insert(('c', 'b'));
+    cluster.run();
+    cluster.commit("gem");
+    cluster.lossy.clear();
+
+    let (base, configuration) = (
+        cluster['c'].group.log().last(),
+        *cluster['c'].group.configuration(),
+    );
+    let b = &mut cluster['b'];
+    assert!(b.group.configuration().is_joint() && !configuration.is_joint());
+    assert!(
+        b.group
+            .install_snapshot(base, configuration, &mut b.node)
+            .is_some()
+    );
+    "ac".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    assert_eq!(cluster.primary(), None);
 }

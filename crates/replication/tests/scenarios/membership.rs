@@ -70,9 +70,11 @@ fn a_change_that_a_deposed_primary_began_alone_comes_to_nothing() {
 fn one_change_ends_before_the_next_begins() {
     let mut cluster = with_learner();
     assert!(cluster.begin_change("abd"));
-    while cluster['a'].group.settled_configuration().is_none() {
-        assert!(!cluster.begin_change("adc"));
-        cluster.step();
+    for _ in 0..100 {
+        if cluster['a'].group.settled_configuration().is_none() {
+            assert!(!cluster.begin_change("adc"));
+            cluster.step();
+        }
     }
     assert!(cluster.begin_change("adc"));
 }
