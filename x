@@ -12,6 +12,7 @@ Usage: ./x COMMAND
   test          Check formatting and lints, and run every test
   planted       Switch on each planted bug in turn, and see the simulator catch it
   model         Check the model of replication, and see each broken variant fail
+  mutants       Break each line of replication in turn, and list what its scenarios miss
   chaos         Fail real nodes under load, and check every promise (--seconds N --seed S)
   fuzz [T] [S]  Run the fuzz target T, or `all`, for S seconds each (60)
   demo          Run Lanternfall on three nodes, and play it in a browser (--seconds N ends it)
@@ -195,6 +196,14 @@ model() {
     exec cargo run --locked -p reprise-model -- "$@"
 }
 
+# Each job builds in a copy of the tree, so none may be sent to a shared target folder.
+mutants() {
+    have cargo-mutants || cargo install --locked cargo-mutants
+    mkdir -p "$target"
+    exec env -u CARGO_TARGET_DIR cargo mutants --package reprise-replication --profile mutants \
+        --gitignore true --jobs 4 --timeout 60 --output "$target" "$@"
+}
+
 prepare_fuzzing() {
     prepare_fuzz_targets
     if ! cargo +nightly --version &>/dev/null; then
@@ -225,6 +234,7 @@ case $command in
     test) prepare; check "$@" ;;
     planted) prepare; planted "$@" ;;
     model) prepare; model "$@" ;;
+    mutants) prepare; mutants "$@" ;;
     chaos) prepare; chaos "$@" ;;
     fuzz) prepare; fuzz "$@" ;;
     demo) prepare; bench demo "$@" ;;

@@ -46,7 +46,10 @@ impl Replicator {
         effects: &mut Vec<Effect>,
     ) -> Result<Vec<WorldId>, Error> {
         let (peers, listing) = (&self.host.peers, &self.host.listing);
-        if peers.is_up(node) {
+        // Most nodes of a fleet have no link to it, and go by the directory for as long as that answers.
+        let is_listed_as_up =
+            !peers.has_link(node) && self.directory().is_serving() && listing.is_up(node);
+        if peers.is_up(node) || is_listed_as_up {
             let name = listing.name(node, &self.host.process.config);
             return Err(
                 ErrorCode::Malformed.because(format!("node `{name}` is running; stop it first"))

@@ -131,3 +131,87 @@ fn an_idle_world_sends_nothing() {
     cluster.run();
     assert_eq!(cluster.messages_sent, before);
 }
+
+#[test]
+fn a_read_costs_the_learners_nothing() {
+    let cost_of_reads = |names| {
+        let mut cluster = Cluster::founded_by("abc");
+        cluster.wipe('d');
+        cluster.connect(names);
+        let before = cluster.messages_sent;
+        for name in ['a', 'b'] {
+            cluster[name].group.read_index(vec![name as u8]);
+            cluster.run();
+            assert_eq!(cluster[name].group.take_read_answers().len(), 1);
+        }
+        cluster.messages_sent - before
+    };
+    assert_eq!(cost_of_reads("abcd"), cost_of_reads("abc"));
+}
+
+#[test]
+fn an_entry_that_was_lost_on_its_way_is_sent_again() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.lossy.extend([('a', 'b'), ('a', 'c')]);
+    cluster.propose('a', "ore");
+    moment(&mut cluster);
+    cluster.lossy.clear();
+    cluster.run();
+    assert!(cluster.has_committed('c', "ore"));
+}
+
+#[test]
+fn a_replica_that_missed_only_the_commit_is_told_again() {
+    let mut cluster = Cluster::founded_by("abc");
+    let index = cluster.propose('a', "ore");
+    cluster.run_until(|it| it['c'].group.last_index() == index);
+    cluster.lossy.insert(('a', 'c'));
+    moment(&mut cluster);
+    assert!(!cluster.has_committed('c', "ore"));
+
+    cluster.lossy.clear();
+    cluster.run();
+    assert!(cluster.has_committed('c', "ore"));
+}
+
+#[test]
+fn the_primary_knows_how_much_its_learners_have() {
+    let mut cluster = Cluster::founded_by("abc");
+    let held = |it: &Cluster, name: char| it[name].group.held_by_learners(&it[name].node);
+    assert_eq!(held(&cluster, 'a'), LogIndex(u64::MAX));
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    let before = cluster['a'].group.last_index();
+
+    cluster['d'].node.is_stalled = true;
+    cluster.commit("ore");
+    assert_eq!(
+        (held(&cluster, 'a'), held(&cluster, 'b')),
+        (before, LogIndex(u64::MAX))
+    );
+}
+
+#[test]
+fn only_a_learner_that_is_far_behind_is_sent_a_little_at_a_time() {
+    // The most entries that a copy takes at once, when it has missed so many that each fill a message.
+    let largest_step = |name, missed| {
+        let mut cluster = Cluster::founded_by("abc");
+        cluster.wipe('d');
+        cluster.connect("abcd");
+        cluster.lossy.insert(('a', name));
+        (0..missed).for_each(|_| _ = cluster.propose('a', &"ore".repeat(400)));
+        cluster.run();
+        cluster.lossy.clear();
+
+        let before = cluster[name].group.last_index();
+        cluster.run_until(|it| it[name].group.last_index() > before);
+        let steps = (0..10).map(|_| {
+            let before = cluster[name].group.last_index();
+            cluster.step();
+            cluster[name].group.last_index().0 - before.0
+        });
+        steps.max().unwrap()
+    };
+    assert_eq!(largest_step('d', 200), 4);
+    assert!(largest_step('d', 20) > 4 && largest_step('c', 200) > 4);
+}

@@ -75,3 +75,50 @@ fn a_learner_that_misses_a_resignation_asks_again() {
     cluster.connect("abcd");
     assert_eq!(cluster['d'].group.primary(), cluster.primary().map(node));
 }
+
+#[test]
+fn a_vote_outlives_a_restart() {
+    let mut cluster = Cluster::founded_by("abc");
+    let epoch = cluster['a'].group.epoch();
+    cluster.restart('b');
+    cluster.run();
+    let hard_state = cluster.image('b').hard_state;
+    assert_eq!(
+        (hard_state.epoch, hard_state.vote),
+        (epoch, Some(cluster['a'].group.life().id()))
+    );
+}
+
+#[test]
+fn a_voter_whose_disk_has_stalled_casts_no_vote() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster['c'].node.is_stalled = true;
+    cluster.split("bc");
+    cluster.assert_never(|it| it.primary().is_some());
+}
+
+#[test]
+fn a_primary_that_is_cut_off_steps_down() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.reboot('b');
+    cluster.connect("ab");
+    assert_eq!(cluster.primary(), None);
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Absent(node('c'))));
+}
+
+#[test]
+fn only_the_primary_acts_on_a_request_to_hand_over() {
+    let mut cluster = Cluster::founded_by("abc");
+    let c = &mut cluster['c'];
+    c.group.transfer(Some(node('c')), &mut c.node);
+    cluster.lossy.insert(('c', 'a'));
+    cluster.step();
+    cluster.lossy.clear();
+    let a = &mut cluster['a'];
+    a.group.transfer(Some(node('b')), &mut a.node);
+    cluster.run();
+
+    cluster.deliver_late('c', 'a');
+    cluster.run();
+    assert_eq!(cluster.primary(), Some('b'));
+}

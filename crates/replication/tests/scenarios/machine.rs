@@ -32,6 +32,7 @@ pub(crate) struct Node {
     pub now: Moment,
     pub disk: WorldLog,
     pub is_stalled: bool,
+    pub is_backlogged: bool,
     pub peers: Vec<NodeId>,
     pub likely_voters: Vec<NodeId>,
     pub stalled_peers: Vec<NodeId>,
@@ -124,7 +125,7 @@ impl Host for Node {
     }
 
     fn is_disk_backlogged(&self) -> bool {
-        false
+        self.is_backlogged
     }
 
     fn is_disk_stalled(&self) -> bool {

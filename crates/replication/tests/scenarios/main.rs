@@ -3,7 +3,9 @@
 mod cluster;
 mod commits;
 mod elections;
+mod logs;
 mod losses;
 mod machine;
 mod membership;
 mod recovery;
+mod rules;

@@ -114,3 +114,36 @@ fn a_second_machine_under_one_name_gives_no_second_majority() {
     assert_eq!(cluster.obstacle('b'), Some(Obstacle::Absent(node('a'))));
     assert!(!cluster['b'].group.is_primary() && !cluster['c'].group.is_primary());
 }
+
+#[test]
+fn a_restart_or_a_new_learner_adds_nothing_to_the_log() {
+    let mut cluster = Cluster::founded_by("abc");
+    let before = cluster['a'].group.last_index();
+    cluster.restart('b');
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    assert_eq!(cluster['a'].group.last_index(), before);
+}
+
+#[test]
+fn no_change_begins_that_the_new_voters_could_not_finish() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.connect("ac");
+    assert!(!cluster.begin_change("ab"));
+
+    cluster.wipe('b');
+    cluster['b'].node.is_stalled = true;
+    cluster.connect("abc");
+    assert!(!cluster.begin_change("ab"));
+    assert!(cluster.begin_change("ac"));
+}
+
+#[test]
+fn a_change_is_settled_only_once_a_majority_would_remember_it() {
+    let mut cluster = with_learner();
+    assert!(cluster.begin_change("abd"));
+    cluster.run_until(|it| it['a'].group.settled_configuration().is_some());
+    let settled = *cluster['a'].group.configuration();
+    let remembers = |name: &char| cluster.image(*name).commit >= settled.at.index;
+    assert!("abd".chars().filter(remembers).count() >= 2);
+}

@@ -1,0 +1,161 @@
+//! What a copy keeps on its disk, and what it makes of a log that has been trimmed or damaged.
+
+use reprise_replication::Host;
+use reprise_types::LogIndex;
+
+use crate::cluster::{Cluster, node};
+use crate::machine::Machine;
+
+fn trim_all(cluster: &mut Cluster, name: char) -> bool {
+    let machine = &mut cluster[name];
+    machine.group.trim(LogIndex(u64::MAX), &mut machine.node)
+}
+
+#[test]
+fn a_group_asks_for_a_turn_after_the_flush_of_what_it_has_written() {
+    let mut cluster = Cluster::founded_by("abc");
+    assert!(!cluster['a'].group.awaits_flush());
+    cluster.propose('a', "ore");
+    cluster.step();
+    assert!(cluster['a'].group.awaits_flush());
+}
+
+#[test]
+fn a_replica_whose_disk_is_backlogged_takes_no_entries_until_it_has_room() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster['b'].node.is_backlogged = true;
+    cluster.commit("ore");
+    assert!(cluster['b'].group.last_index() < cluster['a'].group.last_index());
+
+    cluster['b'].node.is_backlogged = false;
+    cluster.run();
+    assert!(cluster.has_committed('b', "ore"));
+}
+
+#[test]
+fn entries_that_were_trimmed_can_be_put_back() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    assert!(trim_all(&mut cluster, 'b') && !trim_all(&mut cluster, 'b'));
+    let base = cluster['b'].group.log().base();
+    let (after, entries) = cluster['a'].group.log().ending_at(base, 1000).unwrap();
+
+    let b = &mut cluster['b'];
+    assert_eq!(
+        b.group.prepend(after, entries[1..].to_vec(), &mut b.node),
+        None
+    );
+    let write = b.group.prepend(after, entries, &mut b.node).unwrap();
+    assert!(!b.node.is_flushed(write));
+    cluster.run();
+    cluster.restart('b');
+    assert!(cluster.has_committed('b', "ore"));
+}
+
+#[test]
+fn a_copy_that_has_all_that_the_primary_has_trimmed_needs_no_snapshot() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    let image = cluster.image('d');
+    trim_all(&mut cluster, 'a');
+
+    // The primary takes a life that has refused an append to lack whatever it has trimmed.
+    cluster.connect("abc");
+    cluster.commit("gem");
+    cluster.roll_back('d', image);
+    cluster.connect("abcd");
+    assert!(cluster['d'].need.is_none() && cluster.has_committed('d', "gem"));
+}
+
+#[test]
+fn a_copy_that_goes_on_from_a_snapshot_says_so_only_after_its_flush() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.connect("ab");
+    cluster.commit("ore");
+    let (base, configuration) = (
+        cluster['a'].group.log().last(),
+        *cluster['a'].group.configuration(),
+    );
+    cluster.connect("abc");
+    cluster.wipe('d');
+    let d = &mut cluster['d'];
+    d.node.is_stalled = true;
+    d.group.install_snapshot(base, configuration, &mut d.node);
+    cluster.connect("abcd");
+    assert!(!cluster.begin_change("abd"));
+
+    cluster['d'].node.is_stalled = false;
+    cluster.run();
+    cluster.change("abd");
+}
+
+#[test]
+fn an_old_snapshot_does_not_bring_back_old_voters() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    let (base, old) = (
+        cluster['a'].group.log().last(),
+        *cluster['a'].group.configuration(),
+    );
+    cluster.change("ab");
+    let mut damaged = cluster.image('b');
+    (damaged.entries, damaged.commit) = (Vec::new(), LogIndex(0));
+    cluster.roll_back('b', damaged);
+
+    let b = &mut cluster['b'];
+    assert!(b.group.install_snapshot(base, old, &mut b.node).is_some());
+    assert!(!b.group.configuration().names(node('c')));
+}
+
+#[test]
+fn a_log_that_damage_has_cut_short_keeps_its_voters_while_it_is_filled_again() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.change("abd");
+    cluster.commit(&"ore".repeat(1000));
+    cluster.change("abc");
+    let mut damaged = cluster.image('d');
+    let voters = damaged.configuration;
+    assert_eq!(voters, *cluster['a'].group.configuration());
+    (damaged.entries, damaged.commit) = (Vec::new(), LogIndex(0));
+    cluster.roll_back('d', damaged);
+
+    cluster.assert_never(|it| {
+        *it['d'].group.configuration() != voters || it.image('d').configuration != voters
+    });
+    assert_eq!(cluster['d'].group.commit(), cluster['a'].group.commit());
+}
+
+#[test]
+fn a_restart_finds_the_last_committed_configuration_in_the_log() {
+    let mut cluster = Cluster::founded_by("abc");
+    let founding = *cluster['b'].group.configuration();
+    cluster.commit("ore");
+    trim_all(&mut cluster, 'b');
+    let base = cluster['b'].group.commit();
+    cluster.change("ab");
+    let present = *cluster['b'].group.configuration();
+
+    for (commit, expected) in [(present.at.index, present), (base, founding)] {
+        let mut image = cluster.image('b');
+        (image.configuration, image.commit) = (founding, commit);
+        let group = Machine::start(cluster['b'].node.life, image).group;
+        assert_eq!(*group.configuration(), expected);
+    }
+}
+
+#[test]
+fn a_node_that_knows_no_voters_learns_them_from_the_log() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.reboot('b');
+    cluster.run();
+    cluster.wipe('d');
+    cluster.roll_back('d', Default::default());
+    cluster.connect("abcd");
+    cluster.change("abd");
+    cluster.connect("bd");
+    cluster.commit("ore");
+}
