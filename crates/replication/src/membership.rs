@@ -43,13 +43,11 @@ impl Group {
             self.disbelieve();
         }
         // Its disk may have gone with it, so what is not committed yet must be acknowledged again.
-        if self.is_primary() && !planted("trust-old-acknowledgements") {
-            let seats = self.configuration.lives().filter(|it| it.node == node);
-            for life in seats.chain(self.peers.get(&node).copied()) {
-                self.forget_acknowledgements(life);
-            }
+        if let Some(life) = self.peers.remove(&node)
+            && !planted("trust-old-acknowledgements")
+        {
+            self.forget_acknowledgements(life);
         }
-        self.peers.remove(&node);
         self.leadership.has_admitted_all = false;
     }
 

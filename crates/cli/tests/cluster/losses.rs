@@ -153,3 +153,21 @@ fn founders_that_have_been_replaced_do_not_serve_the_past() {
     stage.restart_all(&[3, 4, 5]);
     acknowledged.assert_kept_by(&stage, &[3, 4, 5]);
 }
+
+#[test]
+fn a_node_with_no_link_to_a_running_one_does_not_take_it_for_lost() {
+    let stage = Stage::fleet(6, &[], &[], 3_600_000);
+    wait_until("every node to be up", || {
+        stage.nodes().iter().all(|node| node["up"] == true)
+    });
+    // Two nodes outside the directory have a link only if they share a world.
+    let nodes = stage.nodes();
+    for (asked, name) in [(3, "e"), (4, "f"), (5, "d")] {
+        let url = nodes[asked]["url"].as_str().unwrap();
+        stage.order(&format!("node list --url {url}"));
+        assert_says(
+            complaint(&stage, &format!("node lost {name} --url {url}")),
+            "is running",
+        );
+    }
+}

@@ -79,7 +79,7 @@ impl Cluster {
         }
     }
 
-    fn start(&mut self, name: char, life: Life, disk: WorldLog) {
+    pub(crate) fn start(&mut self, name: char, life: Life, disk: WorldLog) {
         self.serial += 100;
         self.processes.insert(name, self.serial);
         self.machines.insert(name, Machine::start(life, disk));

@@ -145,6 +145,12 @@ fn a_restart_finds_the_last_committed_configuration_in_the_log() {
         let group = Machine::start(cluster['b'].node.life, image).group;
         assert_eq!(*group.configuration(), expected);
     }
+
+    // The configuration's own record shows how much is committed, if damage has taken the other.
+    let mut image = cluster.image('b');
+    image.commit = base;
+    cluster.roll_back('b', image);
+    assert_eq!(cluster['b'].group.commit(), present.at.index);
 }
 
 #[test]

@@ -206,3 +206,81 @@ fn a_copy_that_catches_up_by_snapshot_accepts_no_second_loss() {
     cluster.connect("abc");
     assert_eq!(cluster.primary(), None);
 }
+
+#[test]
+fn a_learner_neither_accepts_a_loss_nor_is_drawn_into_one() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.run();
+    let epoch = cluster['d'].group.epoch();
+    assert_eq!(cluster.obstacle('d'), Some(Obstacle::Incomplete));
+    assert!(!accept_loss(&mut cluster, 'd'));
+
+    assert!(accept_loss(&mut cluster, 'a') && !accept_loss(&mut cluster, 'a'));
+    cluster.run();
+    assert_eq!(
+        (cluster['d'].group.epoch(), cluster['d'].need),
+        (epoch, Some(Need::FreshStart))
+    );
+    assert!("abc".chars().all(|name| cluster[name].need.is_none()));
+}
+
+#[test]
+fn voters_that_have_a_primary_are_not_drawn_into_a_loss() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    let epoch = cluster['a'].group.epoch();
+
+    // Three empty machines under the same names are told to go on without the log.
+    "ABC".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc ABC");
+    assert!(accept_loss(&mut cluster, 'C'));
+    cluster.connect("abC");
+    assert_eq!(
+        (cluster.primary(), cluster['b'].group.epoch()),
+        (Some('a'), epoch)
+    );
+    assert!(cluster['b'].need.is_none());
+}
+
+#[test]
+fn a_world_can_accept_a_second_loss() {
+    let mut cluster = Cluster::founded_by("abc");
+    for (era, text) in [(1, "ore"), (2, "gem")] {
+        cluster.commit(text);
+        "ab".chars().for_each(|name| cluster.wipe(name));
+        cluster.run();
+        assert!(accept_loss(&mut cluster, 'c'));
+        cluster.run();
+        cluster.assert_seated("abc");
+        assert_eq!(cluster['a'].group.epoch().0 >> 32, era);
+    }
+    // A copy that has entries of this era goes on after a restart, under any primary.
+    cluster.restart('a');
+    cluster.connect("ab");
+    cluster.connect("abc");
+    assert!(
+        "abc"
+            .chars()
+            .all(|it| cluster[it].need.is_none() && cluster.has_committed(it, "gem"))
+    );
+}
+
+#[test]
+fn a_stand_in_that_has_only_gossip_of_a_lost_machine_does_not_lead() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.connect("ac");
+    cluster.commit("ore");
+    cluster.reboot('a');
+    cluster.declare_lost('c', "b");
+    cluster.split("ab");
+    cluster.assert_never(|it| it.primary().is_some());
+
+    // A seated life needs only the gossip.
+    cluster.restart('b');
+    cluster.declare_lost('c', "a");
+    cluster.run();
+    assert!(cluster.has_committed('b', "ore"));
+}

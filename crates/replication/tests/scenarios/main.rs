@@ -7,5 +7,6 @@ mod logs;
 mod losses;
 mod machine;
 mod membership;
+mod obstacles;
 mod recovery;
 mod rules;

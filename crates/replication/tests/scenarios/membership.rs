@@ -147,3 +147,22 @@ fn a_change_is_settled_only_once_a_majority_would_remember_it() {
     let remembers = |name: &char| cluster.image(*name).commit >= settled.at.index;
     assert!("abd".chars().filter(remembers).count() >= 2);
 }
+
+#[test]
+fn a_change_goes_on_after_a_restart_of_all_while_it_is_joint() {
+    let mut cluster = with_learner();
+    assert!(cluster.begin_change("abd"));
+    cluster.run_until(|it| it.image('b').configuration.is_joint());
+    "abcd".chars().for_each(|name| cluster.restart(name));
+    cluster.run();
+    cluster.assert_seated("abd");
+
+    let (configuration, log) = (
+        cluster['b'].group.configuration(),
+        cluster.image('b').entries,
+    );
+    assert_eq!(
+        log[configuration.at.index.0 as usize - 1].data,
+        configuration.to_entry()
+    );
+}

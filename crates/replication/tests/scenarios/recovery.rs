@@ -155,3 +155,25 @@ fn a_learner_that_knows_better_stops_two_copies_that_were_rolled_back() {
     cluster.connect("abcd");
     assert_eq!(cluster.primary(), None);
 }
+
+#[test]
+fn stand_ins_that_refuse_are_not_counted() {
+    let (mut cluster, _) = with_c_behind();
+    "abc".chars().for_each(|name| cluster.reboot(name));
+    (cluster['a'].is_willing, cluster['b'].is_willing) = (false, false);
+    cluster.split("abc");
+    cluster.run_until(|it| it.primary().is_some());
+    assert_ne!(cluster.primary(), Some('c'));
+}
+
+#[test]
+fn a_copy_neither_stands_nor_votes_for_a_log_that_ends_before_its_floor() {
+    let (mut cluster, _) = with_c_behind();
+    let floor = cluster['a'].group.log().last();
+    let life = cluster['b'].node.life;
+    let mut image = cluster.image('c');
+    image.floor = floor;
+    cluster.start('b', life, image);
+    cluster.split("bc");
+    cluster.assert_never(|it| it.primary().is_some());
+}
