@@ -39,7 +39,7 @@ pub struct Command {
     workload: Option<String>,
     /// Play your own module (a folder or a .wasm), with made-up calls and its invariant reducers
     #[arg(long, value_name = "PATH", conflicts_with = "workload")]
-    module: Option<PathBuf>,
+    pub module: Option<PathBuf>,
     /// Play this directed scenario, instead of a storm
     #[arg(long, value_name = "NAME", value_parser = scenario_names(), hide_possible_values = true)]
     scenario: Option<String>,

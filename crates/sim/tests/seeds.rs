@@ -40,7 +40,8 @@ fn the_fixed_seeds_keep_every_promise() {
     for path in [
         "client: call repeated",
         "replication: a log starts again from a snapshot",
-        "node: a seat has changed hands",
+        "node: a silent client is disconnected",
+        "replication: a new life is given its node's seat",
         "sim: an operator declares a machine lost",
         "sim: a fault never heals",
         "sim: an idle snapshot rots",
@@ -54,6 +55,8 @@ fn the_fixed_seeds_keep_every_promise() {
         "sim: a power cut loses part of a write",
         "sim: a scrub mends a log",
         "sim: three logs lose different entries",
+        "sim: the game turns a reader away",
+        "world: a keyed call was turned away by the game",
     ] {
         assert!(summary.reached.contains_key(path), "no seed reached {path}");
     }

@@ -7,13 +7,15 @@ use reprise_store::Tables;
 use reprise_types::input::Batch;
 use reprise_types::ration::Ration;
 use reprise_types::upgrade::Standing;
-use reprise_types::{BootId, Digest, NodeId, Position, SessionId, Timestamp, whereabouts};
+use reprise_types::{
+    BootId, Digest, Identity, NodeId, Position, SessionId, Timestamp, whereabouts,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Output;
 use crate::clock::Clock;
 use crate::game::Room;
-use crate::game::{Candidate, Game};
+use crate::game::{Admission, Candidate, Game};
 use crate::keys::Keys;
 use crate::sessions::{LOOK_AHEAD, Sessions};
 
@@ -72,6 +74,12 @@ impl World {
         (batch.inputs.chunks(LOOK_AHEAD)).try_for_each(|inputs| self.apply_inputs(inputs, out))?;
         whereabouts::move_to(None);
         Ok(())
+    }
+
+    /// Whether the game would let a player in at `now`. It changes nothing, even after a fault, so
+    /// one copy may ask without the others.
+    pub fn admit(&mut self, player: Identity, now: Timestamp) -> Result<Admission, HostFault> {
+        (self.game).admit_reader(player, now.max(self.clock.time), &self.clock)
     }
 
     /// How far the world has come.

@@ -17,6 +17,7 @@ use reprise_types::{
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
+use super::admissions::Admissions;
 use super::receipts::ReceiptAges;
 use super::tables::Comparison;
 use super::{Checked, Promise, require};
@@ -49,6 +50,7 @@ pub(crate) struct History {
     /// The nodes that have logged the right hashes for each position.
     attesters: BTreeMap<Position, BTreeSet<NodeId>>,
     pub(crate) receipt_ages: ReceiptAges,
+    pub(crate) admissions: Admissions,
 }
 
 struct Checkpoint {
@@ -86,6 +88,7 @@ impl History {
             claimed: BTreeSet::new(),
             attesters: BTreeMap::new(),
             receipt_ages: ReceiptAges::default(),
+            admissions: Admissions::default(),
         }
     }
 
@@ -286,6 +289,7 @@ impl History {
         let step = model.apply(input, batch.time, batch.seed, hints);
         model.follow_upgrade(self.replay.upgrade().map(|it| &**it))?;
         model.game.inspect(&model.state)?;
+        self.admissions.ask(model);
 
         let is_repeat = step.runs.is_empty() && matches!(input, Input::Call(_) | Input::Keyed(_));
         require!(
@@ -345,7 +349,7 @@ impl History {
         match run.source {
             Source::Call(session, call) => drop(self.calls.insert((session, call), run.position)),
             Source::Key(key) => self.positions_of(run.caller, key).push(run.position),
-            Source::World => {}
+            Source::Hook(_) | Source::World => {}
         }
         self.runs.insert(run.position, run);
     }

@@ -9,6 +9,7 @@
 //! | `receipts.rs` | How old a receipt truly is when it is dropped | 8 |
 //! | `views.rs` | Each client's cache and events | 5, 9 |
 
+mod admissions;
 mod answers;
 mod history;
 mod ledger;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use reprise_node::{GatewayEvent, GatewayId, Request, RequestKind, Until};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, NodeId, Position, RequestId, probe};
 use serde_json::Value as Json;
 
 use super::errands::Errand;
@@ -139,6 +139,14 @@ impl Caller {
         let answer = match response {
             Ok(answer) => Some(answer),
             Err(error) if error.code == ErrorCode::ReducerFailed => None,
+            Err(error)
+                if error.code == ErrorCode::Forbidden
+                    && matches!(&task.errand, Errand::Query(asked)
+                        if history.admissions.may_refuse(identity, asked.earliest())) =>
+            {
+                probe::reached("sim: the game turns a reader away");
+                return Ok(true);
+            }
             Err(error) => return self.refused(task, &error, history),
         };
 
@@ -157,9 +165,18 @@ impl Caller {
             (Errand::SignUp, Some(answer)) => {
                 let identity = answer["identity"].as_str().and_then(Identity::parse);
                 self.credentials = identity.zip(answer["token"].as_str().map(str::to_owned));
+                identity.inspect(|&it| history.admissions.follow(it));
             }
             (Errand::Publish(..), _) => self.has_published = true,
-            (Errand::Query(asked), Some(answer)) => asked.answered_in_json(answer, history)?,
+            (Errand::Query(asked), Some(answer)) => {
+                require!(
+                    Promise::SerialOrder,
+                    history.admissions.may_admit(identity, asked.earliest()),
+                    "{identity} reads {} over HTTP, though its `connect` turns them away",
+                    history.name
+                );
+                asked.answered_in_json(answer, history)?
+            }
             _ => return Ok(true),
         }
         history.seen = history

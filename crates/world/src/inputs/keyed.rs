@@ -48,6 +48,10 @@ impl World {
         let (game, clock) = (&mut self.game, &mut self.clock);
         match keyed.action {
             Action::Invoke(ref invocation) => {
+                if let Err(error) = game.admit_caller(keyed.caller, clock, out)? {
+                    probe::reached("world: a keyed call was turned away by the game");
+                    return Ok(Answer::NeverRuns(error));
+                }
                 game.invoke(invocation, keyed.caller, None, clock, out)
             }
             _ if !keyed.caller.is_owner() => {

@@ -72,11 +72,18 @@ impl Sessions {
         self.by_process.get(&(node, boot))?.first().copied()
     }
 
-    /// The identity of each session that the game has seen arrive and not leave, in order.
-    pub(crate) fn present(&self) -> Vec<Identity> {
+    /// The sessions in which a player's calls run.
+    pub(crate) fn open_to(&self, player: Identity) -> impl Iterator<Item = SessionId> {
+        let theirs = self.by_opening.range((player, 0)..=(player, u64::MAX));
+        let sessions = theirs.filter_map(|(_, id)| self.get(*id));
+        sessions.filter(|it| it.presence.is_open()).map(|it| it.id)
+    }
+
+    /// Each session that the game has seen arrive and not leave, in order.
+    pub(crate) fn present(&self) -> Vec<(Identity, SessionId)> {
         let sessions = self.by_opening.values().filter_map(|id| self.get(*id));
         let present = sessions.filter(|it| it.presence.is_present());
-        present.map(|it| it.identity).collect()
+        present.map(|it| (it.identity, it.id)).collect()
     }
 
     /// The session whose player the game will next see leave, and when.
@@ -99,7 +106,9 @@ impl Sessions {
                 let process = self.by_process.entry((origin.node, origin.boot));
                 process.or_default().insert(id)
             }
-            Presence::Awaited { until } => self.by_departure.insert((until, id)),
+            Presence::Awaited { until } | Presence::Ended { at: until } => {
+                self.by_departure.insert((until, id))
+            }
             Presence::Absent { until } => self.by_expiry.insert((until, id)),
         };
 
@@ -125,7 +134,9 @@ impl Sessions {
         self.by_opening.remove(&(session.identity, session.nonce));
         match session.presence {
             Presence::Attached(origin) => self.leave_process((origin.node, origin.boot), id),
-            Presence::Awaited { until } => _ = self.by_departure.remove(&(until, id)),
+            Presence::Awaited { until } | Presence::Ended { at: until } => {
+                _ = self.by_departure.remove(&(until, id))
+            }
             Presence::Absent { until } => _ = self.by_expiry.remove(&(until, id)),
         }
         Arc::unwrap_or_clone(session)
@@ -151,14 +162,14 @@ impl Sessions {
         }
     }
 
-    /// Lets `work` change the receipts of a session, if it exists and is present.
+    /// Lets `work` change the receipts of a session, if it exists and is open.
     #[inline]
     pub(crate) fn with_receipts<T>(
         &mut self,
         id: SessionId,
         work: impl FnOnce(Identity, Presence, &mut Receipts, &mut Trails) -> T,
     ) -> Option<T> {
-        let slot = (self.by_id.get_mut(&id)).filter(|it| it.session.presence.is_present())?;
+        let slot = (self.by_id.get_mut(&id)).filter(|it| it.session.presence.is_open())?;
         let session = Arc::make_mut(&mut slot.session);
         let result = work(
             session.identity,
