@@ -215,3 +215,29 @@ fn only_a_learner_that_is_far_behind_is_sent_a_little_at_a_time() {
     assert_eq!(largest_step('d', 200), 4);
     assert!(largest_step('d', 20) > 4 && largest_step('c', 200) > 4);
 }
+
+#[test]
+fn a_voter_that_is_away_and_an_entry_that_arrives_cost_no_heartbeats() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.connect("ab");
+    let before = cluster.messages_sent;
+    cluster.commit("ore");
+    // The entry and its commit go to each replica, and one of them answers.
+    assert_eq!(cluster.messages_sent - before, 6);
+}
+
+#[test]
+fn the_primary_knows_when_it_has_trimmed_what_a_copy_needs() {
+    let mut cluster = Cluster::founded_by("abc");
+    let has_trimmed_past =
+        |it: &Cluster, name: char| it[name].group.has_trimmed_past_a_copy(&it[name].node);
+    for name in ['a', 'b'] {
+        let machine = &mut cluster[name];
+        assert!(machine.group.trim(LogIndex(u64::MAX), &mut machine.node));
+    }
+    assert!(!has_trimmed_past(&cluster, 'a'));
+
+    cluster.wipe('c');
+    cluster.run();
+    assert!(has_trimmed_past(&cluster, 'a') && !has_trimmed_past(&cluster, 'b'));
+}

@@ -1,6 +1,8 @@
 //! What needs an operator.
 
+use reprise_disk::WorldLog;
 use reprise_replication::{Need, Obstacle};
+use reprise_types::membership::{Configuration, Life};
 
 use crate::cluster::{Cluster, node};
 
@@ -283,4 +285,41 @@ fn a_stand_in_that_has_only_gossip_of_a_lost_machine_does_not_lead() {
     cluster.declare_lost('c', "a");
     cluster.run();
     assert!(cluster.has_committed('b', "ore"));
+}
+
+#[test]
+fn an_empty_founder_of_the_directory_does_not_take_founders_that_it_never_met_to_have_left() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    let configuration = Configuration::founding("abc".chars().map(node).map(Life::unknown));
+    for name in ['a', 'b'] {
+        cluster.wipe(name);
+        cluster.roll_back(
+            name,
+            WorldLog {
+                configuration,
+                ..WorldLog::default()
+            },
+        );
+    }
+    cluster.listed.clear();
+    cluster.run();
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.connect("ab");
+    assert_eq!(cluster.primary(), None);
+
+    cluster.connect("abc");
+    assert!(cluster.has_committed('a', "ore"));
+}
+
+#[test]
+fn hearing_again_of_a_loss_does_not_put_the_epoch_back() {
+    let mut cluster = Cluster::founded_by("abc");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.run();
+    assert!(accept_loss(&mut cluster, 'c'));
+    cluster.run_until(|it| it['c'].group.is_primary());
+    let epoch = cluster['c'].group.epoch();
+    cluster.restart('c');
+    cluster.assert_never(|it| it['c'].group.epoch() < epoch);
 }

@@ -166,3 +166,27 @@ fn a_change_goes_on_after_a_restart_of_all_while_it_is_joint() {
         configuration.to_entry()
     );
 }
+
+#[test]
+fn what_was_acknowledged_in_an_earlier_epoch_is_not_counted() {
+    for is_late in [false, true] {
+        // Only the learner gets these entries, and the next primary replaces them.
+        let mut cluster = with_learner();
+        cluster.lossy.extend([('a', 'b'), ('a', 'c')]);
+        cluster.lossy.extend(is_late.then_some(('d', 'a')));
+        (0..10).for_each(|_| _ = cluster.propose('a', "ore"));
+        cluster.run();
+        cluster.lossy.clear();
+        cluster.connect("bc");
+        cluster.connect("abc");
+        let a = &mut cluster['a'];
+        a.group.transfer(Some(node('a')), &mut a.node);
+        cluster.run();
+        assert_eq!(cluster.primary(), Some('a'));
+
+        cluster['d'].node.is_stalled = true;
+        cluster.connect("abcd");
+        cluster.deliver_late('d', 'a');
+        assert!(!cluster.begin_change("abd"));
+    }
+}

@@ -95,4 +95,12 @@ fn logs_that_all_lack_their_floor_are_incomplete() {
 
     cluster.connect("ab");
     assert_eq!(cluster.obstacle('a'), Some(Obstacle::Absent(node('c'))));
+
+    // No log is better than another, so none waits for another.
+    cluster.connect("abc");
+    cluster.give_up_history_beyond('a');
+    let a = &mut cluster['a'];
+    assert!(a.group.accept_loss(&a.node));
+    cluster.run();
+    cluster.commit("ore");
 }

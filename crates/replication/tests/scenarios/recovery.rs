@@ -177,3 +177,22 @@ fn a_copy_neither_stands_nor_votes_for_a_log_that_ends_before_its_floor() {
     cluster.split("bc");
     cluster.assert_never(|it| it.primary().is_some());
 }
+
+#[test]
+fn a_copy_that_lacks_its_floor_still_raises_it() {
+    let mut cluster = Cluster::founded_by("abc");
+    let mut old_b = cluster.image('b');
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.commit("ore");
+    let old_c = cluster.image('c');
+    old_b.floor = cluster['c'].group.log().last();
+    cluster.commit("gem");
+
+    // Only the learner knows of "gem", and only b hears it.
+    cluster.start('b', cluster['b'].node.life, old_b);
+    cluster.start('c', cluster['c'].node.life, old_c);
+    cluster.connect("bd");
+    cluster.split("bc");
+    cluster.assert_never(|it| it.primary().is_some());
+}
