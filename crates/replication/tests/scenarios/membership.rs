@@ -70,9 +70,11 @@ fn a_change_that_a_deposed_primary_began_alone_comes_to_nothing() {
 fn one_change_ends_before_the_next_begins() {
     let mut cluster = with_learner();
     assert!(cluster.begin_change("abd"));
-    while cluster['a'].group.settled_configuration().is_none() {
-        assert!(!cluster.begin_change("adc"));
-        cluster.step();
+    for _ in 0..100 {
+        if cluster['a'].group.settled_configuration().is_none() {
+            assert!(!cluster.begin_change("adc"));
+            cluster.step();
+        }
     }
     assert!(cluster.begin_change("adc"));
 }
@@ -111,4 +113,80 @@ fn a_second_machine_under_one_name_gives_no_second_majority() {
     cluster.commit("ore");
     assert_eq!(cluster.obstacle('b'), Some(Obstacle::Absent(node('a'))));
     assert!(!cluster['b'].group.is_primary() && !cluster['c'].group.is_primary());
+}
+
+#[test]
+fn a_restart_or_a_new_learner_adds_nothing_to_the_log() {
+    let mut cluster = Cluster::founded_by("abc");
+    let before = cluster['a'].group.last_index();
+    cluster.restart('b');
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    assert_eq!(cluster['a'].group.last_index(), before);
+}
+
+#[test]
+fn no_change_begins_that_the_new_voters_could_not_finish() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.connect("ac");
+    assert!(!cluster.begin_change("ab"));
+
+    cluster.wipe('b');
+    cluster['b'].node.is_stalled = true;
+    cluster.connect("abc");
+    assert!(!cluster.begin_change("ab"));
+    assert!(cluster.begin_change("ac"));
+}
+
+#[test]
+fn a_change_is_settled_only_once_a_majority_would_remember_it() {
+    let mut cluster = with_learner();
+    assert!(cluster.begin_change("abd"));
+    cluster.run_until(|it| it['a'].group.settled_configuration().is_some());
+    let settled = *cluster['a'].group.configuration();
+    let remembers = |name: &char| cluster.image(*name).commit >= settled.at.index;
+    assert!("abd".chars().filter(remembers).count() >= 2);
+}
+
+#[test]
+fn a_change_goes_on_after_a_restart_of_all_while_it_is_joint() {
+    let mut cluster = with_learner();
+    assert!(cluster.begin_change("abd"));
+    cluster.run_until(|it| it.image('b').configuration.is_joint());
+    "abcd".chars().for_each(|name| cluster.restart(name));
+    cluster.run();
+    cluster.assert_seated("abd");
+
+    let (configuration, log) = (
+        cluster['b'].group.configuration(),
+        cluster.image('b').entries,
+    );
+    assert_eq!(
+        log[configuration.at.index.0 as usize - 1].data,
+        configuration.to_entry()
+    );
+}
+
+#[test]
+fn what_was_acknowledged_in_an_earlier_epoch_is_not_counted() {
+    for is_late in [false, true] {
+        // Only the learner gets these entries, and the next primary replaces them.
+        let mut cluster = with_learner();
+        cluster.lossy.extend([('a', 'b'), ('a', 'c')]);
+        cluster.lossy.extend(is_late.then_some(('d', 'a')));
+        (0..10).for_each(|_| _ = cluster.propose('a', "ore"));
+        cluster.run();
+        cluster.lossy.clear();
+        cluster.connect("bc");
+        cluster.connect("abc");
+        let a = &mut cluster['a'];
+        a.group.transfer(Some(node('a')), &mut a.node);
+        cluster.run();
+        assert_eq!(cluster.primary(), Some('a'));
+
+        cluster['d'].node.is_stalled = true;
+        cluster.connect("abcd");
+        cluster.deliver_late('d', 'a');
+        assert!(!cluster.begin_change("abd"));
+    }
 }
