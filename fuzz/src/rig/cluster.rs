@@ -76,7 +76,12 @@ impl Cluster {
     pub(crate) fn request(&mut self, token: &str, kind: RequestKind) -> RequestId {
         self.requests.0 += 1;
         let (id, world, token) = (self.requests, WORLD.into(), Some(token.into()));
-        let request = Box::new(Request { world, token, address: None, kind });
+        let request = Box::new(Request {
+            world,
+            token,
+            address: None,
+            kind,
+        });
         self.tell_gateway(GatewayEvent::Request { id, request });
         id
     }

@@ -113,8 +113,11 @@ impl Clients {
         let connection = *self.sockets.entry(socket % SOCKETS).or_insert_with(|| {
             let (connection, world) = (ConnectionId(self.positions.len() as u64), WORLD.into());
             self.positions.push(Position(0));
-            self.cluster
-                .tell_gateway(GatewayEvent::Opened { connection, world, address: None });
+            self.cluster.tell_gateway(GatewayEvent::Opened {
+                connection,
+                world,
+                address: None,
+            });
             connection
         });
         self.cluster.tell_gateway(event(connection));

@@ -141,7 +141,11 @@ fn record(plan: Vec<Step>) -> Vec<Step> {
                 let (connection, bytes) = (ConnectionId(link.0.into()), frame.into());
                 if opened.insert(link) {
                     let world = WORLD.into();
-                    cluster.tell_gateway(GatewayEvent::Opened { connection, world, address: None });
+                    cluster.tell_gateway(GatewayEvent::Opened {
+                        connection,
+                        world,
+                        address: None,
+                    });
                 }
                 cluster.tell_gateway(GatewayEvent::Frame { connection, bytes });
             }
