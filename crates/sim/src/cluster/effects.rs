@@ -1,6 +1,6 @@
 //! Carrying out what the actors ask for, with the checks looking on.
 
-use reprise_node::{ArchiveNews, Effect, ExecutorEvent, Report, Role};
+use reprise_node::{ArchiveNews, Effect, Executor, ExecutorEvent, Report, Role};
 use reprise_types::{ErrorCode, NodeId, WorldId, json};
 
 use super::stopwatch::Skewed;
@@ -32,11 +32,7 @@ impl Simulation {
                 let generation = self.process(node).generation(world);
                 self.pass(node, sender, Mail::Executor(world, generation, event));
             }
-            Effect::StartExecutor(world, mut executor) => {
-                executor.set_stopwatch(Box::new(Skewed::new(self.dice.fork())));
-                self.process(node).start_executor(world, *executor);
-                self.wake(node, Address::Executor(world));
-            }
+            Effect::StartExecutor(world, executor) => self.start_executor(node, world, *executor),
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);
                 if let Some((world, epoch)) = reprise_node::leadership_claimed(&message) {
@@ -92,6 +88,12 @@ impl Simulation {
             Effect::Report(report) => self.hear(node, &report)?,
         }
         Ok(())
+    }
+
+    fn start_executor(&mut self, node: NodeId, world: WorldId, mut executor: Executor) {
+        executor.set_stopwatch(Box::new(Skewed::new(self.dice.fork())));
+        self.process(node).start_executor(world, executor);
+        self.wake(node, Address::Executor(world));
     }
 
     /// A message needs a connection, which either end may have made.
