@@ -78,6 +78,16 @@ The first advice to operators was wrong too. Nodes that start together were each
 other lost, and an empty copy, judging by the world's founding configuration, could advise accepting a loss during an
 ordinary election. Now only the copy with the best log judges, and it waits two seconds before it names a node.
 
+## Accepting a loss took four tries
+
+`--accept-loss` waives the bound on harmed stand-ins. That was not enough, since the best log that is left may be from before
+a move, and then waits for a node that has dropped its copy. We first skipped any seat that the directory did not list. The
+simulator then had an empty founder elect itself, alone, beside a voter that had everything; and when the directory was the
+one behind, it skipped a present voter. Now a seat is skipped only if its node says that it has no copy, or is away and not
+listed, and no copy stands while a listed voter has told it of a better log. A copy keeps its log only if it voted for the
+winner. This is the least tidy part of the protocol, and the model does not cover the skipping. If it needs another patch, it
+should become one forced configuration of the copies that answer.
+
 ## A notice that could be lost
 
 A primary that stepped down told its read copies once. If that was lost, an idle view stood still. Repeating the notice
@@ -86,4 +96,24 @@ primary says hello until it is answered.
 
 ## Should the survivors drop a long-absent voter?
 
-DROP_ABSENT
+If two voters give up the seat of a third that has been away for long, either of them can reboot and need no operator. But
+if one of them then dies, the third can no longer stand in for it. We built both. It is one condition in `moves.rs`, and
+`reprise sim --drop-absent-after MS` turns it on. A storm lasts up to 20 simulated seconds, so the waits here are short.
+
+| The seat is given up | Seeds | Needed an operator, in 1,000 | Failed, in 1,000 |
+|---|---|---|---|
+| Never | 10,000 | 63.5 | 3.2 |
+| After 3 s | 10,000 | 63.3 | 4.0 |
+| After 1 s | 10,000 | 62.8 | 18.5 |
+| After 0.2 s | 8,769 | 54.7 | 46.0 |
+
+The failures in the first row had other causes, which were being mended at the time. We did not diagnose the extra ones seed
+by seed. Most are worlds that stayed down, and a fifth are drains that were refused. So for each call on an operator that
+dropping saves, it adds about five or more failures. **A seat is given up only after `node lost`**, when the absent
+machine could never have stood in anyway.
+
+That leaves the target of 30 in 1,000 missed. The simulator ends a fifth of its storms with a power cut on every machine, and
+then often takes one machine away for good. Three new lives of which one never answers look exactly like a rolled-back disk
+beside a stale one, so no protocol that assumes one unnoticed harm can go on unasked. One case is worse than before: a
+stand-in's vote must be flushed, so a disk that stalls or fills for good, beside a reboot, now needs an operator too. That
+was 49 of 131 calls in 2,000 seeds. What has changed is the call itself: one command, with no restart.

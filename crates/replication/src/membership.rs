@@ -37,7 +37,7 @@ impl Group {
         (self.configuration.nodes()).chain(learners.filter(|&it| !self.configuration.names(it)))
     }
 
-    /// A node has no copy any more, or has a new process, whose copy may have a new life.
+    /// A node has a new process, whose copy may have a new life.
     pub fn forget(&mut self, node: NodeId) {
         if self.primary() == Some(node) {
             self.disbelieve();
@@ -52,6 +52,7 @@ impl Group {
     }
 
     pub(crate) fn meet(&mut self, life: Life) {
+        self.recovery.without_copy.remove(&life.node);
         self.leadership.has_admitted_all &= self.peers.insert(life.node, life) == Some(life);
     }
 
@@ -131,10 +132,8 @@ impl Group {
         let seats = self.next_seats(nodes.iter().copied(), host);
         let seats = seats.filter(|seats| {
             // The joint entry is committed by the old seats alone, and nothing after it is.
-            let present = seats
-                .lives()
-                .filter(|&it| host.is_up(it.node) && self.life_of(it.node) == Some(it));
-            self.settled_configuration().is_some() && present.count() >= seats.majority()
+            self.settled_configuration().is_some()
+                && self.count_present(seats, host) >= seats.majority()
         });
         seats.is_some_and(|seats| self.propose_change(seats, self.configuration.voters, order))
     }
@@ -147,12 +146,37 @@ impl Group {
         let Configuration { voters, order, .. } = self.configuration;
         if self.configuration.is_joint() {
             self.propose_change(voters, Seats::default(), order);
+        } else if self.accepts_loss() {
+            self.end_accepted_loss(host);
         } else if let Some(seats) = self.next_seats(voters.nodes(), host)
-            && (seats != voters || self.accepts_loss())
+            && seats != voters
         {
             reached("replication: a new life is given its node's seat");
             self.propose_change(seats, voters, order);
         }
+    }
+
+    /// Seats lives that need no operator's word to make a quorum, in place of any whose nodes have left.
+    fn end_accepted_loss(&mut self, host: &impl Host) {
+        let Configuration { voters, order, .. } = self.configuration;
+        let staying = voters.lives().filter(|&seat| !self.has_left(seat, host));
+        let newcomers = (host.likely_voters().into_iter())
+            .filter(|&it| voters.of(it).is_none() && host.is_up(it));
+        let nodes = staying
+            .map(|seat| seat.node)
+            .chain(newcomers)
+            .take(voters.len());
+        if let Some(seats) = self.next_seats(nodes, host)
+            && self.count_present(&seats, host) >= voters.majority()
+        {
+            self.propose_change(seats, voters, order);
+        }
+    }
+
+    fn count_present(&self, seats: &Seats, host: &impl Host) -> usize {
+        let is_present =
+            |&life: &Life| host.is_up(life.node) && self.life_of(life.node) == Some(life);
+        seats.lives().filter(is_present).count()
     }
 
     fn may_change(&self) -> bool {

@@ -4,7 +4,7 @@
 //! crate ignores them, since they have no seats. Here they are counted again, as stand-ins, by
 //! [`rules::is_quorum`]. The primary that they elect then seats them like any other learner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb::{self, MessageType};
 use raft::{CAMPAIGN_ELECTION, INVALID_ID, StateRole};
@@ -28,6 +28,8 @@ pub(crate) struct Recovery {
     votes: BTreeMap<NodeId, Life>,
     /// The latest from each node, and the life that said it.
     hellos: BTreeMap<NodeId, (Life, Hello)>,
+    /// The nodes that have said that they have no copy, and nothing since.
+    pub without_copy: BTreeSet<NodeId>,
     /// An operator has said to go on even if entries are missing, and the world has not yet.
     accepts_loss: bool,
     /// The latest era whose primary is known to have all that this copy has committed.
@@ -41,6 +43,7 @@ impl Recovery {
             ballot: Default::default(),
             votes: BTreeMap::new(),
             hellos: BTreeMap::new(),
+            without_copy: BTreeSet::new(),
             accepts_loss: false,
             followed_era: 0,
         }
@@ -97,16 +100,10 @@ impl Group {
                 (self.hello_from(life.node)).is_some_and(|it| it.declared_lost.contains(&lost))
             }
         };
-        // Nor does a world that has accepted a loss wait for a node that it has since moved from.
-        let voters = self.accepts_loss().then(|| host.likely_voters());
-        let has_left = |seat: &Life| {
-            let is_known = seat.node != self.life.node && *seat != Life::unknown(seat.node);
-            is_known && voters.as_ref().is_some_and(|it| !it.contains(&seat.node))
-        };
         let is_lost = |seat: &Life| {
             let present = |other: Life| self.life_of(other.node).filter(|&it| it != other);
             let others = self.configuration.lives().filter(|it| it.node != seat.node);
-            has_left(seat)
+            self.accepts_loss() && self.has_left(*seat, host)
                 || host.lost_disks().contains(&seat.disk)
                     && others
                         .filter_map(present)
@@ -117,6 +114,22 @@ impl Group {
             .filter(is_lost)
             .map(|seat| seat.disk)
             .collect()
+    }
+
+    /// Whether a seat's node says that it has no copy, or is away and no longer meant to have one. The best log
+    /// that is left may be from before a move, and a world that has accepted a loss does not wait for the leaver.
+    pub(crate) fn has_left(&self, seat: Life, host: &impl Host) -> bool {
+        let has_no_copy = match host.is_up(seat.node) {
+            true => self.recovery.without_copy.contains(&seat.node),
+            false => !host.likely_voters().contains(&seat.node),
+        };
+        has_no_copy && seat != Life::unknown(seat.node)
+    }
+
+    /// A node has answered that it has no copy.
+    pub fn on_no_copy(&mut self, node: NodeId) {
+        self.forget(node);
+        self.recovery.without_copy.insert(node);
     }
 
     fn losses<'a>(&self, disks: &'a [DiskId]) -> Losses<'a> {

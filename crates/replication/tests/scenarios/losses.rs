@@ -104,6 +104,7 @@ fn a_survivor_from_before_a_move_does_not_wait_for_the_leaver() {
         .lossy
         .extend("acd".chars().flat_map(|it| [('b', it), (it, 'b')]));
     cluster.connect("abcd");
+    cluster['c'].group.on_no_copy(node('b'));
     assert_eq!(cluster.obstacle('c'), Some(Obstacle::Incomplete));
     cluster.give_up_history_beyond('c');
     assert!(accept_loss(&mut cluster, 'c'));

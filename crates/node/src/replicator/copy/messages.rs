@@ -17,7 +17,7 @@ impl WorldCopy {
     ) {
         match message {
             Message::Replication(message) => self.on_replication(from, message, turn),
-            Message::NoCopy => self.group.forget(from),
+            Message::NoCopy => self.group.on_no_copy(from),
             Message::Forward { inputs, checks } if self.group.is_primary() => {
                 self.intake.add(inputs, checks);
             }
