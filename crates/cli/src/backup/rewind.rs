@@ -143,7 +143,7 @@ impl Rewind {
         let steps = world
             .paused_restoration(STEP_BYTES)
             .context("the world had no module")?;
-        let usual = world.ration().map(|ration| ration.quota_bytes);
+        let usual = world.default_quota_bytes();
         Ok(Saved {
             position: world.position(),
             spare: format!("rewind-{}-{}", rewind.stop.world.0, world.position().0),

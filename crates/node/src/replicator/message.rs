@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Proof;
-use reprise_types::input::{Check, Input};
+use reprise_types::input::Check;
 use reprise_types::membership::{EntryId, Life};
 use reprise_types::{
     BootId, Bytes, DiskId, Epoch, LogIndex, NodeId, Revision, Timestamp, WorldId, wire,
@@ -86,7 +86,7 @@ pub(super) enum Message {
     NoCopy,
     /// Inputs for the primary to log.
     Forward {
-        inputs: Vec<Input>,
+        inputs: Vec<crate::proposal::Proposal>,
         checks: Vec<Check>,
     },
     Snapshot(SnapshotMessage),

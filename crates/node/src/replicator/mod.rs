@@ -22,6 +22,7 @@ mod placement;
 mod poison;
 mod reads;
 mod revisions;
+mod scheduling;
 mod service;
 mod steward;
 mod time;
@@ -309,7 +310,8 @@ impl Replicator {
     fn take_turns(&mut self, now: Now, effects: &mut Vec<Effect>) {
         loop {
             if !self.host.directory_calls.is_empty() {
-                let calls = ToReplicator::Propose(std::mem::take(&mut self.host.directory_calls));
+                let calls = self.host.directory_calls.drain(..).map(Into::into);
+                let calls = ToReplicator::Propose(calls.collect());
                 self.with_copy(WorldId::DIRECTORY, now, effects, |copy, turn| {
                     copy.on_local(calls, turn)
                 });
