@@ -115,6 +115,7 @@ fn a_copy_that_is_behind_a_trimmed_log_goes_on_from_a_snapshot() {
             .is_none()
     );
     cluster.run();
+    assert!(cluster.has_committed('d', "gem"));
     cluster.restart('d');
     cluster.run();
     assert!(cluster.has_committed('d', "gem"));

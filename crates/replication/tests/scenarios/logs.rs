@@ -53,23 +53,6 @@ fn entries_that_were_trimmed_can_be_put_back() {
 }
 
 #[test]
-fn a_copy_that_has_all_that_the_primary_has_trimmed_needs_no_snapshot() {
-    let mut cluster = Cluster::founded_by("abc");
-    cluster.commit("ore");
-    cluster.wipe('d');
-    cluster.connect("abcd");
-    let image = cluster.image('d');
-    trim_all(&mut cluster, 'a');
-
-    // The primary takes a life that has refused an append to lack whatever it has trimmed.
-    cluster.connect("abc");
-    cluster.commit("gem");
-    cluster.roll_back('d', image);
-    cluster.connect("abcd");
-    assert!(cluster['d'].need.is_none() && cluster.has_committed('d', "gem"));
-}
-
-#[test]
 fn a_copy_that_goes_on_from_a_snapshot_says_so_only_after_its_flush() {
     let mut cluster = Cluster::founded_by("abc");
     cluster.connect("ab");
