@@ -3,7 +3,7 @@
 use reprise_replication::Need;
 use reprise_types::LogIndex;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, node};
 
 /// Too short for anyone to give up on a stalled disk.
 fn moment(cluster: &mut Cluster) {
@@ -241,4 +241,38 @@ fn the_primary_knows_when_it_has_trimmed_what_a_copy_needs() {
     cluster.wipe('c');
     cluster.run();
     assert!(has_trimmed_past(&cluster, 'a') && !has_trimmed_past(&cluster, 'b'));
+}
+
+#[test]
+fn a_flush_acknowledges_only_what_it_holds() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.connect("ab");
+    cluster['b'].node.is_stalled = true;
+    cluster.propose('a', "ore");
+    moment(&mut cluster);
+    cluster['b'].node.begin_flush();
+    cluster.propose('a', "gem");
+    moment(&mut cluster);
+
+    cluster['b'].node.flush();
+    moment(&mut cluster);
+    assert!(cluster.has_committed('a', "ore") && !cluster.has_committed('a', "gem"));
+}
+
+#[test]
+fn each_primary_gets_one_acknowledgement_of_its_own_from_a_flush() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster['d'].node.is_stalled = true;
+    cluster.commit("ore");
+    let a = &mut cluster['a'];
+    a.group.transfer(Some(node('b')), &mut a.node);
+    cluster.run();
+
+    let d = &mut cluster['d'];
+    d.node.flush();
+    d.group.advance(&mut d.node);
+    let addressees = Vec::from_iter(d.node.outbox.iter().map(|it| it.0));
+    assert_eq!(addressees, [node('a'), node('b')]);
 }

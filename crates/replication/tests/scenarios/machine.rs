@@ -40,6 +40,8 @@ pub(crate) struct Node {
     pub lost_disks: Vec<DiskId>,
     pub declared_lost: Vec<NodeId>,
     unflushed: Vec<RecordBody>,
+    /// A write that has begun, which later records are too late for.
+    flushing: Option<Vec<RecordBody>>,
     flushed: u64,
 }
 
@@ -74,10 +76,15 @@ impl Machine {
 }
 
 impl Node {
-    fn flush(&mut self) {
+    pub(crate) fn begin_flush(&mut self) {
+        self.flushing = Some(std::mem::take(&mut self.unflushed));
+    }
+
+    pub(crate) fn flush(&mut self) {
         self.flushed += 1;
+        let records = self.flushing.take();
         let log = &mut self.disk;
-        for record in self.unflushed.drain(..) {
+        for record in records.unwrap_or_else(|| std::mem::take(&mut self.unflushed)) {
             let count = |through: LogIndex| (through.0 - log.base.0.0) as usize;
             match record {
                 RecordBody::Entries { first, entries } => {
@@ -117,7 +124,7 @@ impl Host for Node {
 
     fn write(&mut self, record: RecordBody) -> u64 {
         self.unflushed.push(record);
-        self.flushed + 1
+        self.flushed + 1 + u64::from(self.flushing.is_some())
     }
 
     fn is_flushed(&self, write: u64) -> bool {

@@ -196,3 +196,14 @@ fn a_copy_that_lacks_its_floor_still_raises_it() {
     cluster.split("bc");
     cluster.assert_never(|it| it.primary().is_some());
 }
+
+#[test]
+fn the_vote_of_a_process_that_has_gone_is_not_added_to_a_lost_seat() {
+    let (mut cluster, [_, old_b]) = with_a_candidate_left_behind();
+    vote_for_c_while_rolled_back(&mut cluster, 'b', old_b);
+
+    cluster['c'].group.forget(node('b'));
+    cluster.declare_lost('a', "");
+    cluster.split("c");
+    cluster.assert_never(|it| it['c'].group.is_primary());
+}
