@@ -201,7 +201,7 @@ impl Process {
         };
         let life = Life {
             node,
-            disk: DiskId(node.0.into()),
+            disk: DiskId(node.0),
             nonce: 1,
             incarnation: 0,
         };
