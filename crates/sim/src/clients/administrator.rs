@@ -124,14 +124,26 @@ impl Simulation {
         self.deliver(node, Mail::Gateway(gateway, event));
     }
 
-    pub(crate) fn administered(&mut self, id: RequestId, answer: Result<Json, Error>) -> Checked {
-        let worlds = directory::worlds(self.directory());
-        let created = worlds.filter(|it| it.name.starts_with(TENANT)).count();
+    /// Ids only rise, so a game with a lower one was there when the last tenant's world was created.
+    fn tokens_keep_to_their_grant(&self) -> Checked {
+        let (worlds, game) = (
+            || directory::worlds(self.directory()),
+            &self.checker.histories[1].name,
+        );
+        let tenants = || worlds().filter(|it| it.name.starts_with(TENANT));
+        let newest = tenants().map(|it| it.id).max();
+        let earlier = worlds().filter(|it| it.name == *game && Some(it.id) < newest);
+        let covered = tenants().count() + earlier.count();
         require!(
             Promise::Grants,
-            created <= MAX_WORLDS as usize,
-            "the tokens have created {created} worlds"
+            covered <= MAX_WORLDS as usize,
+            "the tokens have created worlds until they cover {covered}"
         );
+        Ok(())
+    }
+
+    pub(crate) fn administered(&mut self, id: RequestId, answer: Result<Json, Error>) -> Checked {
+        self.tokens_keep_to_their_grant()?;
 
         let Administrator { tokens, asked } = &mut self.administrator;
         let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();

@@ -71,6 +71,11 @@ impl Log {
         Some(EntryId { epoch, index })
     }
 
+    /// Whether it has that very entry, or begins after its place.
+    pub(super) fn covers(&self, entry: EntryId) -> bool {
+        entry.index <= self.base || self.entry(entry.index) == Some(entry)
+    }
+
     /// Its entries that come after an index.
     pub(super) fn after(&self, index: LogIndex) -> impl Iterator<Item = EntryId> {
         (index.max(self.base).0 + 1..).map_while(|index| self.entry(LogIndex(index)))

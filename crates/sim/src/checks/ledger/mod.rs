@@ -52,6 +52,16 @@ struct Copy {
     has_had_entries: bool,
 }
 
+impl Copy {
+    /// The last entry that it has synced, unless a write that is not synced may have replaced that. A
+    /// primary may count it at any time, so it must outlive a crash even if it is not committed yet.
+    fn last_acknowledged(&self) -> Option<EntryId> {
+        let last = self.synced.entry(self.synced.last())?;
+        let has_one_primary = self.written.hard_state.epoch == self.synced.hard_state.epoch;
+        (has_one_primary && self.written.entry(last.index) == Some(last)).then_some(last)
+    }
+}
+
 impl Ledger {
     /// A node asks for these to be logged. Returns the configurations among them that no one had yet.
     pub(crate) fn appended(
@@ -93,6 +103,15 @@ impl Ledger {
             RecordBody::Configuration(ref it) => self.adopt(node, world, it),
             RecordBody::Reset { index, epoch } => {
                 self.relies_on(node, world, EntryId { epoch, index })
+            }
+            RecordBody::Earlier { base, ref entries } => {
+                let epochs = [base.1]
+                    .into_iter()
+                    .chain(entries.iter().map(|it| it.epoch));
+                let mut ids = epochs.zip((base.0.0..).map(LogIndex));
+                ids.try_for_each(|(epoch, index)| {
+                    self.relies_on(node, world, EntryId { epoch, index })
+                })
             }
             RecordBody::Create { floor } => {
                 self.relies_on(node, world, floor)?;

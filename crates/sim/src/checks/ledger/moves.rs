@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use reprise_disk::Entry;
 use reprise_types::membership::{Configuration, EntryId, Life, Seats};
-use reprise_types::{LogIndex, NodeId, WorldId};
+use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
 
 use super::Ledger;
 use super::group::Group;
@@ -95,7 +95,10 @@ impl Ledger {
 
     pub(super) fn may_drop(&self, node: NodeId, world: WorldId) -> Checked {
         // A copy that missed the decision may hold entries that were given up.
-        if self.group(world)?.write_offs.accepted_in.is_some() {
+        let (group, own) = (self.group(world)?, &self.copies[&(node, world)].written);
+        let era = |epoch: &Epoch| epoch.0 >> 32;
+        let has_missed = (group.primaries.keys()).any(|it| era(it) > era(&own.hard_state.epoch));
+        if group.write_offs.accepted_in.is_some() && has_missed {
             return Ok(());
         }
         let name = self.life(node, world).node;
@@ -184,8 +187,9 @@ impl Ledger {
             "in world {world}, {old} is followed by {new}"
         );
 
-        // A primary that has been deposed knows no better, and what it logs is never committed.
-        let is_deposed = self.group(world)?.primaries.keys().next_back() > Some(&next.at.epoch);
+        // Once a later epoch has committed, what an earlier primary logs never will be. A mere
+        // election is not enough, since that primary may yet win the next.
+        let is_deposed = self.committed(world).last() > Some(&next.at.epoch);
         let mut newcomers = (next.voters.lives()).filter(|it| !set(before.voters).contains(it));
         newcomers.try_for_each(|life| match is_deposed {
             true => Ok(()),

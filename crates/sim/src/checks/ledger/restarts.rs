@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use reprise_disk::Recovered;
+use reprise_disk::{Recovered, WorldLog};
+use reprise_types::membership::EntryId;
 use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
 
 use super::Ledger;
@@ -31,6 +32,7 @@ impl Ledger {
         for (&world, log) in &recovered.worlds {
             let copy = self.copy_mut(node, world);
             (copy.written, copy.synced) = (Log::recovered(log), Log::recovered(log));
+            self.is_truly_committed(node, world, log)?;
             if log.is_held {
                 self.begin_life(node, world)?;
             }
@@ -38,6 +40,20 @@ impl Ledger {
             self.count_entries(node, world, LogIndex(0))?;
         }
         Ok(())
+    }
+
+    /// Whatever has happened to a disk, what it gives as committed is so, on both sides of any hole.
+    fn is_truly_committed(&self, node: NodeId, world: WorldId, log: &WorldLog) -> Checked {
+        let earlier = log.earlier.iter().map(|run| (run.base, &run.entries));
+        let mut runs = earlier.chain([(log.base, &log.entries)]);
+        if self.is_forfeit(world) {
+            return Ok(());
+        }
+        runs.try_for_each(|((base, epoch), entries)| {
+            let epochs = [epoch].into_iter().chain(entries.iter().map(|it| it.epoch));
+            let mut ids = epochs.zip((base.0..=log.commit.0).map(LogIndex));
+            ids.try_for_each(|(epoch, index)| self.relies_on(node, world, EntryId { epoch, index }))
+        })
     }
 
     /// Promise 10 rests on this: a life goes on only if it has forgotten nothing, and is never had twice.
@@ -74,7 +90,7 @@ impl Ledger {
         }
     }
 
-    /// A committed entry, an epoch or a vote that was synced and has not been found.
+    /// An entry, an epoch or a vote that was synced and has not been found.
     fn forgotten(
         &self,
         node: NodeId,
@@ -97,8 +113,14 @@ impl Ledger {
             }
             let incarnations = copy.synced.incarnation + 1..=copy.written.incarnation;
             let is_dropped = incarnations.contains(&kept.incarnation);
+            if is_dropped || may_lose_entries(world) {
+                return None;
+            }
+            if let Some(last) = copy.last_acknowledged().filter(|&it| !kept.covers(it)) {
+                return Some(format!("world {world} had synced {last:?}, which is gone"));
+            }
             let (synced, kept) = (copy.synced.agreement(committed), kept.agreement(committed));
-            (kept < synced && !is_dropped && !may_lose_entries(world)).then(|| {
+            (kept < synced).then(|| {
                 format!(
                     "world {world} was synced through entry {synced}, and the disk holds it only \
                      through {kept}"
