@@ -22,7 +22,7 @@ mod runtime;
 mod verdict;
 
 pub use error::{HostFault, LoadError};
-pub use instance::{CallContext, Emitted, Event, Finished, Instance};
+pub use instance::{CallContext, Emitted, Ending, Event, Finished, Instance};
 pub use interrupt::Interrupt;
 pub use limits::{DEFAULT_BUDGET_US, DEFAULT_CEILING_US, THREAD_STACK_BYTES};
 pub use module::Module;

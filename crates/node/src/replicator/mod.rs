@@ -24,6 +24,7 @@ mod reads;
 mod revisions;
 mod service;
 mod steward;
+mod time;
 mod turn;
 mod upgrades;
 mod writes;
@@ -192,6 +193,7 @@ impl Replicator {
                 directory_calls: Vec::new(),
                 next_trim_at: now.steady,
                 jobs: BTreeMap::new(),
+                world_clocks: BTreeMap::new(),
                 backlog: Arc::default(),
             },
             recovered: Some(recovered),

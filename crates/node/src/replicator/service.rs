@@ -13,6 +13,7 @@ use super::delivery::Delivery;
 use super::keeper::Keeper;
 use super::lifecycle::Lifecycle;
 use super::pace::Pace;
+use super::poison;
 use super::reads::Reads;
 use super::turn::Turn;
 use crate::gateway::ToGateway;
@@ -53,6 +54,7 @@ impl Service {
             lifecycle,
             archivist,
         } = parts;
+        let stop = poison::stop(keeper, group, turn);
         let cut_off = self
             .cut_off(group, turn)
             .filter(|_| lifecycle.is_following());
@@ -65,7 +67,10 @@ impl Service {
             None => Role::Replica,
         };
         let trouble = match (stopped, keeper.explain()) {
-            (Some(reason), _) => Some(format!("this copy has stopped: {reason}")),
+            (Some(reason), _) => {
+                let advice = poison::advice(stop, turn);
+                Some(format!("this copy has stopped: {reason}{advice}"))
+            }
             (_, Some(reason)) if role != Role::Recovering => Some(reason.to_owned()),
             _ if turn.host.is_leaving => Some("this node is shutting down".to_owned()),
             _ if cut_off.is_some() => cut_off.clone(),
@@ -100,7 +105,7 @@ impl Service {
             revision: delivery.revision(),
             is_out_of_room: turn.is_out_of_room(),
             votes: turn.votes(),
-            stopped_at: keeper.stopped_at(),
+            stop,
             is_outrun: pace.is_outrun(turn),
             archive: archivist.status().map(Box::new),
         };
@@ -189,6 +194,13 @@ impl Service {
             turn.report(Report::Serving { world, refusal });
         }
 
+        if status.refusal.is_none() {
+            turn.host
+                .process
+                .breadcrumbs
+                .reach(world)
+                .note_serving(world);
+        }
         self.meter(turn).on_status(&status);
         let news = || ToGateway::Status(status.clone());
         turn.host.process.tell_gateways(world, turn.effects, news);

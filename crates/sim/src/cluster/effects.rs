@@ -6,7 +6,7 @@ use reprise_types::{ErrorCode, NodeId, WorldId, json};
 use super::{Address, Internal, Mail};
 use crate::backups::is_restorers;
 use crate::checks::{Checked, Promise, require};
-use crate::faults::Cue;
+use crate::faults::{Cue, is_rewinders};
 use crate::fleet::OPERATOR;
 use crate::simulation::Simulation;
 use crate::trace::Phase;
@@ -59,6 +59,7 @@ impl Simulation {
             Effect::SendClient(connection, frame) => {
                 self.send_to_player(node, connection, frame)?
             }
+            Effect::PingClient(connection) => self.ping_player(connection),
             Effect::CloseClient(connection) => self.close_from_node(connection),
             Effect::Found(request, rows) => {
                 let rows = json::from_rows(&rows).expect("a query's rows fit its columns");
@@ -73,6 +74,10 @@ impl Simulation {
             Effect::Redirect(request, _) if is_restorers(request) => {}
             Effect::Respond(request, answer) if is_restorers(request) => {
                 self.step_answered(request, answer)?
+            }
+            Effect::Redirect(request, _) if is_rewinders(request) => {}
+            Effect::Respond(request, answer) if is_rewinders(request) => {
+                self.rewinder_answered(request, answer)?
             }
             Effect::Respond(OPERATOR, Ok(_)) => {}
             Effect::Respond(OPERATOR, Err(error)) => self.order_refused(&error)?,
@@ -123,6 +128,8 @@ impl Simulation {
 
         let before = self.checker.history(world)?.position();
         self.checker.committed(node, world, *first, entries)?;
+        let ages = &mut self.checker.history_mut(world)?.receipt_ages;
+        ages.watch(*first, entries, self.settings.tuning.receipt_lifetime, now)?;
         self.watch_rises(world)?;
         let position = self.checker.history(world)?.position();
         if position > before {
@@ -189,15 +196,13 @@ impl Simulation {
                 return self.watch_refusal(node, world, shortfall);
             }
             Report::SnapshotFailed { .. } => {
-                require!(
-                    Promise::NoBreakdown,
-                    self.storm.may_spoil_snapshots() || self.stray.is_some(),
-                    "{text}"
-                );
+                let is_spoiled = self.storm.may_spoil_snapshots() || self.rot.is_on(node);
+                let has_cause = is_spoiled || self.stray.is_some();
+                require!(Promise::NoBreakdown, has_cause, "{text}");
             }
             Report::Saved {
                 world, position, ..
-            } => _ = self.checker.history_mut(world)?.proven.insert(position),
+            } => _ = self.checker.history_mut(world)?.claimed.insert(position),
             Report::Link { ref peer, up: true } => self.watch_link(node, peer),
             Report::Ordered { .. } => {
                 self.trace.note(at, &[node], text);
@@ -216,7 +221,6 @@ impl Simulation {
                 self.think_better_of(self.name_of(node), world)?;
                 self.cue(Cue::Cleared, node);
             }
-
             _ => {}
         }
         self.trace.detail(at, || text);

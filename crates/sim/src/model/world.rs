@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::limits::RECEIPT_LIFETIME;
@@ -25,7 +26,7 @@ pub(crate) struct Model {
     pub(crate) position: Position,
     /// How many times a publish has changed the schema since the first.
     pub(crate) upgrades: u32,
-    /// Those whom the game has ever refused to let in.
+    /// Those whom the game has ever refused to let in, or closed a connection of.
     pub(crate) turned_away: BTreeSet<Identity>,
     pub(super) time: Timestamp,
     pub(super) sessions: BTreeMap<SessionId, Session>,
@@ -58,6 +59,8 @@ pub(crate) struct Hints {
 pub(crate) struct Step {
     pub(crate) runs: Vec<Run>,
     pub(crate) told: Vec<(Origin, Told)>,
+    /// The players whose sessions are to end, each with one that is spared.
+    pub(super) endings: Vec<(Identity, Option<SessionId>)>,
 }
 
 /// One transaction.
@@ -77,6 +80,8 @@ pub(crate) struct Run {
 pub(crate) enum Source {
     Call(SessionId, Sequence),
     Key(u128),
+    /// A session arrived or left.
+    Hook(SessionId),
     World,
 }
 
@@ -160,12 +165,10 @@ impl Model {
                 attachment,
                 for_good,
             } => self.detach(session, attachment, for_good),
+            Input::Abandon(ref attach) => self.abandon(attach),
             Input::NodeLost { node, boot } => self.lose_process(node, boot),
-            Input::Tick => {
-                self.fire_timers(hints.timers_fired.max(1));
-                self.expire_sessions(hints.end);
-                (self.receipts).retain(|_, receipt| receipt.expires > self.time);
-            }
+            Input::Tick => self.tick(self.time, hints.timers_fired, hints.end),
+            Input::TickExpiring(cutoff) => self.tick(cutoff, hints.timers_fired, hints.end),
             Input::Upgrade { upgrade, .. } => {
                 hints
                     .schema
@@ -178,7 +181,14 @@ impl Model {
             }
             Input::Ration(_) | Input::Compiled { .. } => {}
         }
+        self.end_sessions();
         mem::take(&mut self.step)
+    }
+
+    fn tick(&mut self, cutoff: Timestamp, timers_fired: u32, end: Position) {
+        self.fire_timers(timers_fired.max(1));
+        self.expire_sessions(cutoff, end);
+        (self.receipts).retain(|_, receipt| receipt.expires > cutoff);
     }
 
     /// When a receipt that is kept from now on may go: on the second.
@@ -193,7 +203,15 @@ impl Model {
             Some(_) => Fate::NotRun(ErrorCode::KeyReused),
             None => {
                 let fate = match &keyed.action {
-                    Action::Invoke(it) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
+                    Action::Invoke(it) => {
+                        let fate = match self.admit_caller(keyed.caller) {
+                            Ok(()) => self.invoke(it, keyed.caller, Source::Key(keyed.key)),
+                            Err(code) => Fate::NotRun(code),
+                        };
+                        // `connect` may have been costly, even if nothing ran after it.
+                        self.bars.raise(self.position);
+                        fate
+                    }
                     Action::Publish { module, .. } => self.publish(module, schema),
                     &Action::SetQuota(bytes) => self.set_quota(bytes),
                     Action::Restore(_) | Action::Import(_) => unreachable!("no client asks for it"),
@@ -253,20 +271,66 @@ impl Model {
         Fate::Ran(self.position, result)
     }
 
-    /// Asks the game to let a player in.
-    pub(super) fn connect(&mut self, caller: Identity) -> Result<(), ErrorCode> {
+    fn admit_caller(&mut self, caller: Identity) -> Result<(), ErrorCode> {
+        if caller.is_owner() || self.condemned == Some(self.position) {
+            return Ok(());
+        }
         let reducer = self.state.schema().reducer_for(Trigger::Connect);
         if reducer.is_some_and(|it| self.bars.stops(it, caller, self.time)) {
             return Err(ErrorCode::Throttled);
         }
-        (self.hook(Trigger::Connect, caller).then_some(())).ok_or(ErrorCode::Forbidden)
+        (self.admits(caller, Duration::ZERO).then_some(())).ok_or(ErrorCode::Forbidden)
+    }
+
+    /// Whether the game would let in a player who has no session, if nothing happened for a while.
+    /// Asking leaves no trace.
+    pub(crate) fn admits(&mut self, caller: Identity, after: Duration) -> bool {
+        let schema = self.state.schema().clone();
+        let hook = schema
+            .reducers
+            .iter()
+            .find(|it| it.trigger == Trigger::Connect);
+        let mut trial = Transaction {
+            is_trial: true,
+            time: self.time + after,
+            seed: [0; 16],
+            ..self.begin(caller, None)
+        };
+        caller.is_owner() || hook.is_none_or(|it| self.game.run(&mut trial, it, &[]).is_ok())
+    }
+
+    fn begin(&self, caller: Identity, session: Option<SessionId>) -> Transaction {
+        Transaction {
+            state: self.state.clone(),
+            events: Vec::new(),
+            caller,
+            session,
+            endings: Vec::new(),
+            is_trial: false,
+            time: self.time,
+            seed: self.seed,
+            position: self.position,
+            revision: self.revision,
+        }
+    }
+
+    /// Asks the game to let a player in.
+    pub(super) fn connect(&mut self, caller: Identity, id: SessionId) -> Result<(), ErrorCode> {
+        let reducer = self.state.schema().reducer_for(Trigger::Connect);
+        if reducer.is_some_and(|it| self.bars.stops(it, caller, self.time)) {
+            return Err(ErrorCode::Throttled);
+        }
+        (self
+            .hook(Trigger::Connect, caller, Source::Hook(id))
+            .then_some(()))
+        .ok_or(ErrorCode::Forbidden)
     }
 
     /// Runs the reducer for a trigger, if there is one, and says whether all went well.
-    pub(super) fn hook(&mut self, trigger: Trigger, caller: Identity) -> bool {
+    pub(super) fn hook(&mut self, trigger: Trigger, caller: Identity, source: Source) -> bool {
         let schema = self.state.schema().clone();
         let reducer = schema.reducers.iter().find(|it| it.trigger == trigger);
-        let is_well = reducer.is_none_or(|it| self.run(it, &[], caller, Source::World).is_ok());
+        let is_well = reducer.is_none_or(|it| self.run(it, &[], caller, source).is_ok());
         (self.turned_away).extend((trigger == Trigger::Connect && !is_well).then_some(caller));
         is_well
     }
@@ -285,15 +349,11 @@ impl Model {
     ) -> Result<Bytes, FailureKind> {
         self.position = self.next_position();
         self.bars.raise(self.position);
-        let mut transaction = Transaction {
-            state: self.state.clone(),
-            events: Vec::new(),
-            caller,
-            time: self.time,
-            seed: self.seed,
-            position: self.position,
-            revision: self.revision,
+        let session = match source {
+            Source::Call(id, _) | Source::Hook(id) => Some(id),
+            Source::Key(_) | Source::World => None,
         };
+        let mut transaction = self.begin(caller, session);
         let result = self.game.run(&mut transaction, reducer, arguments);
         let result = match result {
             Ok(_) if self.outgrows_quota(reducer, &transaction.state) => {
@@ -304,7 +364,11 @@ impl Model {
         };
         let result = result.map(|value| pack_all([&reducer.returns], &[value]).into());
         match result {
-            Ok(_) => self.state = transaction.state,
+            Ok(_) => {
+                self.state = transaction.state;
+                let spared = session.filter(|_| reducer.trigger == Trigger::Connect);
+                (self.step.endings).extend(transaction.endings.iter().map(|&it| (it, spared)));
+            }
             Err(_) => transaction.events.clear(),
         }
 

@@ -60,9 +60,9 @@ impl Game {
         self.keep(out);
 
         if probe::planted("timer-fires-twice") && clock.position.0.is_multiple_of(4) {
-            self.run(reducer, &row, Identity::WORLD, clock, out)?;
+            self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
         }
-        let finished = self.run(reducer, &row, Identity::WORLD, clock, out)?;
+        let finished = self.run(reducer, &row, (Identity::WORLD, None), clock, out)?;
         let has_bred = backlog.is_some_and(|before| self.count_timers() > before);
         self.charge_timers(reducer, &finished, has_bred, clock, out);
         Ok(Some(finished))
@@ -99,7 +99,8 @@ impl Game {
     /// Each table's least by due time, and then by primary key.
     fn first_timers(&self) -> impl Iterator<Item = Timer<'_>> {
         let tables = self.tables();
-        let running = (tables.schema().tables.iter()).take_while(|_| self.is_published());
+        let is_running = self.is_published() && !self.is_paused();
+        let running = (tables.schema().tables.iter()).take_while(move |_| is_running);
         let firsts = (0..).map(TableId).zip(running);
         firsts.filter_map(move |(id, table)| {
             let TableKind::Timers {

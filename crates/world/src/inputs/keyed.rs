@@ -27,7 +27,9 @@ impl World {
             }
             None => match self.act(keyed, out)? {
                 // A receipt would refuse the very retry that the caller is told to make.
-                Answer::NeverRuns(error) if error.code == ErrorCode::Throttled => {
+                Answer::NeverRuns(error)
+                    if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable) =>
+                {
                     Answer::Refused(error)
                 }
                 answer => {
@@ -46,6 +48,10 @@ impl World {
         let (game, clock) = (&mut self.game, &mut self.clock);
         match keyed.action {
             Action::Invoke(ref invocation) => {
+                if let Err(error) = game.admit_caller(keyed.caller, clock, out)? {
+                    probe::reached("world: a keyed call was turned away by the game");
+                    return Ok(Answer::NeverRuns(error));
+                }
                 game.invoke(invocation, keyed.caller, None, clock, out)
             }
             _ if !keyed.caller.is_owner() => {

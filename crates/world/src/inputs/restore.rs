@@ -1,6 +1,8 @@
 //! A restore, as the new world sees it: a few inputs in its own log. So it needs nothing of
 //! replication that a call does not, and every copy checks the hash for itself.
 
+use std::collections::BTreeMap;
+
 use reprise_sandbox::{HostFault, LoadError};
 use reprise_types::input::Restoration;
 use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, SessionId, probe};
@@ -16,15 +18,31 @@ impl World {
         self.game.restoration(self.sessions.present(), step_bytes)
     }
 
+    /// The same, but the new world runs no reducer until its next publish.
+    pub fn paused_restoration(
+        &self,
+        step_bytes: usize,
+    ) -> Option<impl Iterator<Item = Restoration>> {
+        Some(self.restoration(step_bytes)?.map(|step| match step {
+            Restoration::Open {
+                counters,
+                present,
+                state,
+            } => Restoration::OpenPaused {
+                counters,
+                present,
+                state,
+            },
+            step => step,
+        }))
+    }
+
     pub(super) fn take_restoration(
         &mut self,
         step: &Restoration,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
         let refuse = |code: ErrorCode, problem: &str| Ok(Answer::NeverRuns(code.because(problem)));
-        if self.clock.is_condemned() {
-            return refuse(ErrorCode::Condemned, "an operator had it fail unrun");
-        }
         if self.is_published() && !probe::planted("restore-over-live-world") {
             let problem =
                 "that world is live, and a restore never overwrites one; choose a new name";
@@ -46,7 +64,15 @@ impl World {
                 counters,
                 present,
                 state,
-            } => (self.game.open(counters, *state)).map(|()| self.reopen(present, out)),
+            }
+            | Restoration::OpenPaused {
+                counters,
+                present,
+                state,
+            } => {
+                let is_paused = matches!(step, Restoration::OpenPaused { .. });
+                (self.game.open(counters, *state, is_paused)).map(|()| self.reopen(present, out))
+            }
         };
         if let Err(problem) = taken {
             return refuse(ErrorCode::BadArguments, &problem);
@@ -56,20 +82,25 @@ impl World {
     }
 
     /// No session outlives a restore, since its calls may have been undone. But the game must still
-    /// see its players leave, so each gets a session that has already run out of time.
-    fn reopen(&mut self, present: &[Identity], out: &mut Output) {
+    /// see its players leave, so each comes back as one that has ended.
+    fn reopen(&mut self, present: &[(Identity, SessionId)], out: &mut Output) {
         out.published = true;
         self.clock.leap();
-        for &identity in present.iter().take(MAX_SESSIONS) {
-            self.clock.begin_input();
-            let id = SessionId(self.clock.position.0);
+        self.clock.begin_input();
+        // The list is the caller's word, and no session may share an id with another, now or later.
+        let sessions = present
+            .iter()
+            .take(MAX_SESSIONS)
+            .map(|&(who, id)| (id, who));
+        let sessions: BTreeMap<_, _> = sessions.collect();
+        for (&id, &identity) in sessions.range(..SessionId(self.clock.position.0)) {
             self.sessions.insert(Session {
                 id,
                 identity,
                 nonce: id.0,
                 attachment: u32::MAX,
-                presence: Presence::Awaited {
-                    until: self.clock.time,
+                presence: Presence::Ended {
+                    at: self.clock.time,
                 },
                 receipts: Receipts::default(),
             });

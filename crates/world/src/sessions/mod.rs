@@ -28,7 +28,8 @@ pub(crate) struct Sessions {
     by_id: FxHashMap<SessionId, Slot>,
     by_opening: BTreeMap<(Identity, u64), SessionId>,
     by_process: BTreeMap<(NodeId, BootId), BTreeSet<SessionId>>,
-    by_deadline: BTreeSet<(Timestamp, SessionId)>,
+    by_departure: BTreeSet<(Timestamp, SessionId)>,
+    by_expiry: BTreeSet<(Timestamp, SessionId)>,
     /// The sum of the sessions' hashes.
     hash: u128,
 }
@@ -71,16 +72,28 @@ impl Sessions {
         self.by_process.get(&(node, boot))?.first().copied()
     }
 
-    /// The identity of each session that the game has seen arrive and not leave, in order.
-    pub(crate) fn present(&self) -> Vec<Identity> {
-        let sessions = self.by_opening.values().filter_map(|id| self.get(*id));
-        let present = sessions.filter(|it| it.presence.is_present());
-        present.map(|it| it.identity).collect()
+    /// The sessions in which a player's calls run.
+    pub(crate) fn open_to(&self, player: Identity) -> impl Iterator<Item = SessionId> {
+        let theirs = self.by_opening.range((player, 0)..=(player, u64::MAX));
+        let sessions = theirs.filter_map(|(_, id)| self.get(*id));
+        sessions.filter(|it| it.presence.is_open()).map(|it| it.id)
     }
 
-    /// The session that time will next move on, and when.
-    pub(crate) fn next_deadline(&self) -> Option<(Timestamp, SessionId)> {
-        self.by_deadline.first().copied()
+    /// Each session that the game has seen arrive and not leave, in order.
+    pub(crate) fn present(&self) -> Vec<(Identity, SessionId)> {
+        let sessions = self.by_opening.values().filter_map(|id| self.get(*id));
+        let present = sessions.filter(|it| it.presence.is_present());
+        present.map(|it| (it.identity, it.id)).collect()
+    }
+
+    /// The session whose player the game will next see leave, and when.
+    pub(crate) fn next_departure(&self) -> Option<(Timestamp, SessionId)> {
+        self.by_departure.first().copied()
+    }
+
+    /// The abandoned session that will next expire, and its expiry.
+    pub(crate) fn next_expiry(&self) -> Option<(Timestamp, SessionId)> {
+        self.by_expiry.first().copied()
     }
 
     /// Adds a session whose id is not in use.
@@ -93,9 +106,10 @@ impl Sessions {
                 let process = self.by_process.entry((origin.node, origin.boot));
                 process.or_default().insert(id)
             }
-            Presence::Awaited { until } | Presence::Absent { until } => {
-                self.by_deadline.insert((until, id))
+            Presence::Awaited { until } | Presence::Ended { at: until } => {
+                self.by_departure.insert((until, id))
             }
+            Presence::Absent { until } => self.by_expiry.insert((until, id)),
         };
 
         let hash = session.hash();
@@ -120,9 +134,10 @@ impl Sessions {
         self.by_opening.remove(&(session.identity, session.nonce));
         match session.presence {
             Presence::Attached(origin) => self.leave_process((origin.node, origin.boot), id),
-            Presence::Awaited { until } | Presence::Absent { until } => {
-                self.by_deadline.remove(&(until, id));
+            Presence::Awaited { until } | Presence::Ended { at: until } => {
+                _ = self.by_departure.remove(&(until, id))
             }
+            Presence::Absent { until } => _ = self.by_expiry.remove(&(until, id)),
         }
         Arc::unwrap_or_clone(session)
     }
@@ -147,14 +162,14 @@ impl Sessions {
         }
     }
 
-    /// Lets `work` change the receipts of a session, if it exists and is present.
+    /// Lets `work` change the receipts of a session, if it exists and is open.
     #[inline]
     pub(crate) fn with_receipts<T>(
         &mut self,
         id: SessionId,
         work: impl FnOnce(Identity, Presence, &mut Receipts, &mut Trails) -> T,
     ) -> Option<T> {
-        let slot = (self.by_id.get_mut(&id)).filter(|it| it.session.presence.is_present())?;
+        let slot = (self.by_id.get_mut(&id)).filter(|it| it.session.presence.is_open())?;
         let session = Arc::make_mut(&mut slot.session);
         let result = work(
             session.identity,
