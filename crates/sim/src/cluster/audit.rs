@@ -76,17 +76,17 @@ impl Simulation {
         let history = self.checker.history(world)?;
         require!(
             Promise::SameHash,
-            self.checker.ledger.is_forfeit(world) || self.may_be_proven(history, index),
+            self.checker.ledger.is_forfeit(world) || self.may_be_proven(world, history, index),
             "node {node} takes a snapshot of {} at entry {index} that no majority has borne out",
             history.name
         );
         Ok(())
     }
 
-    /// Once a machine has been declared lost, a copy's own word may have to stand for a majority's.
-    fn may_be_proven(&self, history: &History, index: LogIndex) -> bool {
+    /// Once a voter has been declared lost, a copy's own word may have to stand for a majority's.
+    fn may_be_proven(&self, world: WorldId, history: &History, index: LogIndex) -> bool {
         history.claimed.contains(&history.position_after(index))
-            && (history.is_attested(index) || self.checker.ledger.has_declared_a_loss())
+            && (history.is_attested(index) || self.checker.ledger.has_lost_a_voter(world))
     }
 
     /// Whatever a disk calls proven has the right hashes, and a majority's word for them.
@@ -98,7 +98,7 @@ impl Simulation {
                 && history.hashes_at(position) == Some(snapshot.hashes());
             require!(
                 Promise::SameHash,
-                is_right && self.may_be_proven(history, index),
+                is_right && self.may_be_proven(world, history, index),
                 "node {node} has a proven snapshot of {} at entry {index} that is {}",
                 history.name,
                 if is_right {

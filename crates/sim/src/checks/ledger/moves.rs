@@ -94,11 +94,12 @@ impl Ledger {
     }
 
     pub(super) fn may_drop(&self, node: NodeId, world: WorldId) -> Checked {
-        // A copy that missed the decision may hold entries that were given up.
+        // After an accepted loss, a log from before it may hold entries that were given up.
         let (group, own) = (self.group(world)?, &self.copies[&(node, world)].written);
-        let era = |epoch: &Epoch| epoch.0 >> 32;
-        let has_missed = (group.primaries.keys()).any(|it| era(it) > era(&own.hard_state.epoch));
-        if group.write_offs.accepted_in.is_some() && has_missed {
+        let era = |epoch: Epoch| epoch.0 >> 32;
+        let own_era = own.entry(own.last()).map_or(0, |it| era(it.epoch));
+        let is_from_before = group.primaries.keys().any(|&it| era(it) > own_era);
+        if group.write_offs.accepted_in.is_some() && is_from_before {
             return Ok(());
         }
         let name = self.life(node, world).node;

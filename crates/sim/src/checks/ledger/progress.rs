@@ -67,8 +67,10 @@ impl Ledger {
         (groups.chain([&mut self.lost])).for_each(|it| it.disks.extend(&disks));
     }
 
-    pub(crate) fn has_declared_a_loss(&self) -> bool {
-        !self.lost.disks.is_empty()
+    /// Whether a machine that has ever had a seat in a world has been declared lost.
+    pub(crate) fn has_lost_a_voter(&self, world: WorldId) -> bool {
+        let mut lost = self.lost.disks.iter();
+        lost.any(|(node, _)| self.past_voters(world).contains(node))
     }
 
     /// An operator tells a world to go on with what these machines have. Returns whether it is forfeit,
