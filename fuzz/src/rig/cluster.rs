@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use reprise_disk::{Record, Recovered};
 use reprise_node::*;
+use reprise_types::membership::Life;
 use reprise_types::whereabouts::Place;
-use reprise_types::{ClusterId, Error, Moment, NodeId, RequestId, Revision, WorldId};
+use reprise_types::{ClusterId, DiskId, Error, Moment, NodeId, RequestId, Revision, WorldId};
 use serde_json::Value as Json;
 
 use super::folder::Memory;
@@ -194,8 +194,17 @@ impl Process {
             archiving: None,
             tuning,
         };
-        let (worlds, doubt) = Default::default();
-        let (recovered, folder) = (Recovered { worlds, doubt }, Arc::new(Memory::default()));
+        let life = Life {
+            node,
+            disk: DiskId(node.0),
+            nonce: node.0,
+            incarnation: 0,
+        };
+        let recovered = Recovered {
+            life,
+            ..Recovered::default()
+        };
+        let folder = Arc::new(Memory::default());
         let (seed, now) = ([node.0 as u8; 32], clocks(Moment(0)));
         let (runtime, past) = (RUNTIME.clone(), Arc::new(NoPast::default()));
         let mut node = Node::start(config, recovered, runtime, folder, past, seed, now);
@@ -221,14 +230,14 @@ impl Process {
 }
 
 #[derive(Default)]
-struct NoPast(AtomicU64);
+struct NoPast(Reach);
 
 impl Breadcrumbs for NoPast {
     fn aborts(&self) -> &[(WorldId, Place)] {
         &[]
     }
 
-    fn reach(&self, _: WorldId) -> &AtomicU64 {
+    fn reach(&self, _: WorldId) -> &Reach {
         &self.0
     }
 }
