@@ -120,6 +120,7 @@ impl Group {
                 primary: self.primary(),
                 commit: commit.expect("what is committed is in the log"),
                 has_seat: self.configuration.names(self.life.node),
+                names_addressee: self.configuration.names(node),
                 last: self.log().last(),
                 obstacle: self.obstacle(host),
                 declared_lost: host.declared_lost().to_vec(),

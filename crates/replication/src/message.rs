@@ -38,6 +38,8 @@ pub(crate) struct Hello {
     pub commit: EntryId,
     /// Whether its own configuration names its node.
     pub has_seat: bool,
+    /// Whether that names the addressee, whose own may be too old to.
+    pub names_addressee: bool,
     /// Where its log ends.
     pub last: EntryId,
     /// What stands in the way of a primary, as far as it can see.

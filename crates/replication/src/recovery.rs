@@ -97,11 +97,18 @@ impl Group {
                 (self.hello_from(life.node)).is_some_and(|it| it.declared_lost.contains(&lost))
             }
         };
-        // Nor does a world that has accepted a loss wait for a node that it has since moved from.
+        // Nor does a world that has accepted a loss wait for a node that it has since moved from. One that
+        // could vote is asked all the same, since it may only have forgotten that it has a seat.
+        let could_vote = |node| {
+            let hello = self.hello_from(node).filter(|_| host.is_up(node));
+            hello.is_some_and(|it| it.last <= self.log().last())
+        };
         let voters = self.accepts_loss().then(|| host.likely_voters());
         let has_left = |seat: &Life| {
             let is_known = seat.node != self.life.node && *seat != Life::unknown(seat.node);
-            is_known && voters.as_ref().is_some_and(|it| !it.contains(&seat.node))
+            is_known
+                && voters.as_ref().is_some_and(|it| !it.contains(&seat.node))
+                && !could_vote(seat.node)
         };
         let is_lost = |seat: &Life| {
             let present = |other: Life| self.life_of(other.node).filter(|&it| it != other);
@@ -216,7 +223,7 @@ impl Group {
         if let Some(epoch) = hello.accepts_loss
             && era(epoch) > era(self.epoch())
             && self.primary().is_none()
-            && self.may_be_voter(host)
+            && (hello.names_addressee || self.may_be_voter(host))
         {
             self.enter_era(era(epoch));
         }

@@ -20,7 +20,7 @@ pub(crate) struct Cluster {
     machines: BTreeMap<char, Machine>,
     founding: Configuration,
     /// The voters, as the directory has them.
-    listed: String,
+    pub listed: String,
     /// Those in one string can talk. Any other machine is off.
     sides: Vec<String>,
     /// Pairs whose messages are lost, from the first to the second, though their link is up.

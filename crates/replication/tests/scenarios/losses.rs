@@ -124,3 +124,28 @@ fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
     cluster.run();
     assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
 }
+
+/// Only its voters can say who votes in the directory, so one that has forgotten seems to have left.
+#[test]
+fn a_voter_that_has_forgotten_its_seat_is_still_asked_after_a_loss() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.commit("ore");
+    let unseated = cluster.image('d');
+    cluster.change("abd");
+    "ad".chars().for_each(|name| cluster.wipe(name));
+    cluster.roll_back('d', unseated);
+    cluster.listed = "ab".into();
+    cluster.connect("abd");
+
+    assert!(accept_loss(&mut cluster, 'b'));
+    cluster['d'].node.is_stalled = true;
+    cluster.run();
+    assert_eq!(cluster.primary(), None);
+
+    cluster['d'].node.is_stalled = false;
+    cluster.run();
+    cluster.assert_seated("abd");
+    assert_eq!(cluster['d'].need, None);
+}
