@@ -3,7 +3,10 @@
 mod cluster;
 mod commits;
 mod elections;
+mod logs;
 mod losses;
 mod machine;
 mod membership;
+mod obstacles;
 mod recovery;
+mod rules;
