@@ -86,3 +86,30 @@ lasting faults. The count says more about the storm than about practice: a fifth
 a fifth of the clusters keep no marks, and the lasting fault strikes in that very instant, before anyone could have
 dropped a seat. In 49 of 131 such seeds the machine was still running, but could not write or be heard. The extra
 failures with two seats were mostly worlds that stayed down, and were not diagnosed.
+
+## A second reading
+
+Someone who wrote none of these checks compared each with what it replaced. The question was whether it is as strict, or
+else gives way only outside the fault model.
+
+| Change | Verdict |
+|---|---|
+| The ledger counts lives | As strict. One vote an epoch is now asked of a life and not of a node, but an unharmed disk must keep its vote across lives. Promise 10 is judged when a life is seated, since stand-ins vote by design |
+| An ordinary entry may be committed under the configuration before the latest | Sound. The entry that leaves a joint configuration needs both halves, and so carries every earlier one |
+| A deposed primary may seat anyone | Too lax, since an election deposes no one for good. It now needs a commit in a later epoch |
+| Any copy may be dropped once a loss is accepted | Too lax. Now only one whose log is from before the loss |
+| A copy whose incarnation rose through damage may lose entries | Sound. It is another life, its node must have been harmed, and it must keep its epoch and vote |
+| Holed nodes skip the snapshot audit, further losses and lasting faults wait for them, and `EveryLogRots` takes only committed entries that others keep | Outside the fault model, which allows one damaged copy. Any damage to one node is still dealt as `Damage`, with lasting faults beside it |
+| A seat founded on a stale sighting counts as harm | **A narrowing.** No copy of that world had been harmed, and one wipe then stops it until the loss is accepted. It costs availability and no data. `docs/REPLICATION.md` now states it as a limit |
+| A full or stalled disk may need `node lost` | **Weaker than before**, when a full disk never needed an operator. It follows from the design, in which a stand-in's vote is durable. Each such call is counted |
+| `can_find_directory` compares nodes and not rosters | Stricter, since it asks more retired nodes to exit |
+| The five excuses | Two are gone, and a third is now outside the fault model. **The archive's gap and the retired node remain, inside it** |
+| A snapshot's attestations are waived once a machine is declared lost | Too lax. Now only in a world where that machine has had a seat |
+| Tokens may write, and `Grants` bounds their worlds | Revocation is checked as before. The bound was loose by one, since it left out the game that the tokens also cover. An off-by-one in the product now fails 43 of 250 seeds |
+
+Three checks were missing. A life that goes on had to keep only its *committed* entries, though a primary may count any
+that it has synced. What a recovered log calls committed was not compared with the truth, nor was what is put back into a
+hole. With them, a log that is cut without a new incarnation fails 1 of 250 seeds.
+
+Running the checks found one bug. After an accepted loss, the directory's best log took a voter that had forgotten its
+seat to have left, and was elected without it (3 of 1,000 seeds). Such a voter is now told that it has a seat, and is asked.

@@ -229,7 +229,7 @@ impl Group {
         if let Some(epoch) = hello.accepts_loss
             && era(epoch) > era(self.epoch())
             && self.primary().is_none()
-            && self.may_be_voter(host)
+            && (hello.names_addressee || self.may_be_voter(host))
         {
             self.enter_era(era(epoch));
         }

@@ -202,16 +202,12 @@ impl Process {
         let life = Life {
             node,
             disk: DiskId(node.0),
-            nonce: 1,
+            nonce: node.0,
             incarnation: 0,
         };
-        let (worlds, doubt, damage, lost) = Default::default();
         let recovered = Recovered {
-            worlds,
-            doubt,
-            damage,
             life,
-            lost,
+            ..Recovered::default()
         };
         let folder = Arc::new(Memory::default());
         let (seed, now) = ([node.0 as u8; 32], clocks(Moment(0)));
