@@ -1,8 +1,8 @@
 # Voters are lives
 
 **The problem.** Membership and recovery lost acknowledged data. **The choice.** Raft's ids are lives, which cannot
-forget, and recovery is Raft's own election with one more way to count. **The figure.** The protocol went from SIZE_BEFORE
-lines to SIZE_AFTER, and from 38 kinds of message to MESSAGES. [docs/REPLICATION.md](../docs/REPLICATION.md) describes it. This
+forget, and recovery is Raft's own election with one more way to count. **The figure.** 38 kinds of message became
+29, but the code [did not shrink](#it-is-not-smaller). [docs/REPLICATION.md](../docs/REPLICATION.md) describes it. This
 entry supersedes [old disks](old-disks.md) and [changing voters](changing-voters.md).
 
 ## How we knew
@@ -117,3 +117,21 @@ then often takes one machine away for good. Three new lives of which one never a
 beside a stale one, so no protocol that assumes one unnoticed harm can go on unasked. One case is worse than before: a
 stand-in's vote must be flushed, so a disk that stalls or fills for good, beside a reboot, now needs an operator too. That
 was 49 of 131 calls in 2,000 seeds. What has changed is the call itself: one command, with no restart.
+
+## It is not smaller
+
+We expected the successor to be far smaller than 8,772 lines. It is larger.
+
+| Lines | d455708 | Now |
+|---|---|---|
+| The protocol: elections, recovery, membership and the log | 2,497 | 2,426, in `crates/replication` |
+| Snapshots, the archive and placement across the fleet | 2,644 | 2,760 |
+| The world's time and receipts, with their tests | in other files | 419 |
+| The rest of the replicator, which joins these to a node | 3,631 | 3,927 |
+| All | 8,772 | 9,532 |
+
+The second way of fetching logs, the roster's phases, the tombstones and the vote on an input are gone. In their place came
+things that the old code did not do: repairing an entry from a peer, scrubbing, `node lost`, accepting a loss, saying what
+stands in a world's way, and handing over from a stuck executor. Most of the 8,772 lines were never the protocol, and we
+had not counted before we guessed. What did change is that the protocol is a crate with no node in it, so a scenario for
+it is twenty lines and runs in milliseconds. Of the 29 kinds of message, 11 are Raft's own and 3 more are the protocol's.
