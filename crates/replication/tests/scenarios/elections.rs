@@ -79,6 +79,7 @@ fn a_learner_that_misses_a_resignation_asks_again() {
 #[test]
 fn a_vote_outlives_a_restart() {
     let mut cluster = Cluster::founded_by("abc");
+    cluster.change("ab");
     let epoch = cluster['a'].group.epoch();
     cluster.restart('b');
     cluster.run();

@@ -148,3 +148,29 @@ fn a_node_that_knows_no_voters_learns_them_from_the_log() {
     cluster.connect("bd");
     cluster.commit("ore");
 }
+
+#[test]
+fn a_new_copy_starts_in_the_epoch_of_its_floor() {
+    let mut cluster = Cluster::founded_by("abc");
+    let floor = cluster['a'].group.log().last();
+    cluster.create('d', floor);
+    assert_eq!(cluster['d'].group.epoch(), floor.epoch);
+}
+
+#[test]
+fn a_primary_logs_only_so_much_that_is_not_committed() {
+    let mut cluster = Cluster::founded_by("abc");
+    let taken = (0..9).filter(|_| cluster['a'].group.propose(vec![0xff; 1 << 18]));
+    assert_eq!(taken.count(), 4);
+}
+
+#[test]
+fn a_copy_that_is_behind_gets_many_small_entries_in_one_message() {
+    let mut cluster = Cluster::founded_by("abc");
+    (0..100).for_each(|_| _ = cluster.propose('a', "ore"));
+    cluster.run();
+    cluster.wipe('d');
+    let before = cluster.messages_sent;
+    cluster.connect("abcd");
+    assert!(cluster.has_committed('d', "ore") && cluster.messages_sent - before < 50);
+}
