@@ -130,10 +130,10 @@ fn a_restart_finds_the_last_committed_configuration_in_the_log() {
     }
 
     // The configuration's own record shows how much is committed, if damage has taken the other.
-    let mut image = cluster.image('b');
+    let mut image = cluster.image('a');
     image.commit = base;
-    cluster.roll_back('b', image);
-    assert_eq!(cluster['b'].group.commit(), present.at.index);
+    cluster.roll_back('a', image);
+    assert_eq!(cluster['a'].group.commit(), present.at.index);
 }
 
 #[test]

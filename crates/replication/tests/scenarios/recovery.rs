@@ -176,6 +176,9 @@ fn a_copy_neither_stands_nor_votes_for_a_log_that_ends_before_its_floor() {
     cluster.start('b', life, image);
     cluster.split("bc");
     cluster.assert_never(|it| it.primary().is_some());
+
+    // To declare the absent node lost would not help, and would shut out the only whole log.
+    assert_eq!(cluster.obstacle('b'), None);
 }
 
 #[test]
