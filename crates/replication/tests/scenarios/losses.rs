@@ -320,6 +320,8 @@ fn hearing_again_of_a_loss_does_not_put_the_epoch_back() {
     assert!(accept_loss(&mut cluster, 'c'));
     cluster.run_until(|it| it['c'].group.is_primary());
     let epoch = cluster['c'].group.epoch();
+    cluster.connect("ab");
     cluster.restart('c');
+    cluster.split("ac");
     cluster.assert_never(|it| it['c'].group.epoch() < epoch);
 }
