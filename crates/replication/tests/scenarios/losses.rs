@@ -259,6 +259,10 @@ fn a_world_can_accept_a_second_loss() {
         cluster.assert_seated("abc");
         assert_eq!(cluster['a'].group.epoch().0 >> 32, era);
     }
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    assert!(cluster.has_committed('d', "gem"));
+
     // A copy that has entries of this era goes on after a restart, under any primary.
     cluster.restart('a');
     cluster.connect("ab");
