@@ -47,7 +47,6 @@ mod tests {
     use reprise_sandbox::{Compilation, Runtime};
     use reprise_types::input::{Attestation, Batch, Check, Input};
     use reprise_types::membership::{Configuration, Life};
-    use reprise_types::ration::Ration;
     use reprise_types::{Epoch, LogIndex, NodeId, Position, Timestamp, WorldId};
     use reprise_world::Output;
 
@@ -85,11 +84,7 @@ mod tests {
 
         /// Overwrites one value of the state, has a round, and returns this copy's word on it.
         fn write(&mut self, quota_bytes: u64) -> Attestation {
-            let ration = Ration {
-                quota_bytes,
-                ..Ration::default()
-            };
-            let inputs = vec![Input::Ration(Box::new(ration))];
+            let inputs = vec![Input::DefaultQuota(quota_bytes)];
             let batch = Batch::new(Timestamp(0), [0; 16], inputs);
             self.world.apply(&batch, &mut Output::default()).unwrap();
             self.hear(Check::Round);

@@ -3,23 +3,29 @@
 //! The claim to a session goes through the log. So by the time that it is welcomed, this copy has
 //! executed everything that the client can have seen elsewhere (promise 5).
 
+use std::net::IpAddr;
+
 use rand::Rng;
 use reprise_types::input::{Attach, Claim, Input};
 use reprise_types::protocol::{ServerMessage, Welcome};
-use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, WorldId};
+use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};
 use reprise_world::directory;
 
 use super::calls::Calls;
 use super::connection::{Player, Stage};
+use super::venue::Venue;
 use super::view::View;
 use super::{Gateway, unknown_world};
 use crate::Bearer;
 use crate::access::{Need, revoked};
 use crate::listing::Listing;
+use crate::proposal::Proposal;
 use crate::replicator::ToReplicator;
+use crate::scheduler::Payer;
 
 pub(super) struct Greeting {
     name: String,
+    address: Option<IpAddr>,
     pub opened_at: Moment,
     /// `None` until the client has said hello.
     attach: Option<Attach>,
@@ -32,9 +38,10 @@ pub(super) struct Greeting {
 }
 
 impl Greeting {
-    pub(super) fn new(name: String, now: Moment) -> Self {
+    pub(super) fn new(name: String, address: Option<IpAddr>, now: Moment) -> Self {
         Self {
             name,
+            address,
             opened_at: now,
             attach: None,
             bearer: None,
@@ -54,14 +61,19 @@ impl Greeting {
 
     /// Gives up the claim, if it is on its way. This copy may never execute it, as when its disk is
     /// full, so the gateway cannot wait to hear which session to detach.
-    pub(super) fn abandon(&mut self) -> Option<(WorldId, Input)> {
-        Some((self.world?, Input::Abandon(Box::new(self.attach.take()?))))
+    pub(super) fn abandon(&mut self) -> Option<(WorldId, Proposal)> {
+        let (world, attach) = (self.world?, self.attach.take()?);
+        // It follows the claim through the scheduler.
+        let payer = Payer::new(attach.identity, self.address);
+        Some((world, payer.propose(Input::Abandon(Box::new(attach)))))
     }
 
-    pub(super) fn input(&self) -> Option<Input> {
-        self.attach
-            .clone()
-            .map(|attach| Input::Attach(Box::new(attach)))
+    pub(super) fn propose(&self, venue: &mut Venue) {
+        if let Some(attach) = self.attach.clone() {
+            let payer = Payer::new(attach.identity, self.address);
+            let payer = venue.for_hook(payer, Trigger::Connect);
+            (venue.proposals).push(payer.propose(Input::Attach(Box::new(attach))));
+        }
     }
 }
 
@@ -132,7 +144,7 @@ impl Gateway {
             };
         }
         (greeting.world, greeting.proposed_at) = (Some(world), self.now);
-        venue.proposals.extend(greeting.input());
+        greeting.propose(venue);
     }
 
     /// Closes the connections of the administrators whom the directory has just ceased to list.
@@ -147,10 +159,13 @@ impl Gateway {
         }
     }
 
-    /// The world has refused the claim, which leaves nothing to abandon.
+    /// The world has refused the claim, which leaves nothing to abandon. But a throttle is the
+    /// verdict on one attempt, and a repeat may be let in before or after it.
     pub(super) fn reject(&mut self, slot: usize, error: Error) {
-        if let Stage::Greeting(greeting) = &mut self.connections[slot].stage {
-            greeting.attach = None;
+        match (&mut self.connections[slot].stage, error.code) {
+            (Stage::Playing(_), ErrorCode::Throttled) => return,
+            (Stage::Playing(_), _) | (_, ErrorCode::Throttled) => {}
+            (Stage::Greeting(greeting), _) => greeting.attach = None,
         }
         self.close(slot, error);
     }
@@ -192,7 +207,7 @@ impl Gateway {
             session,
             attachment,
             may_call: greeting.may_call,
-            calls: Calls::new(session, identity),
+            calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
             view: View::default(),
             queries_in_flight: 0,
         }));

@@ -2,17 +2,16 @@
 
 use std::sync::Arc;
 
-use reprise_types::input::Input;
-use reprise_types::ration::Ration;
 use reprise_types::upgrade::Standing;
 use reprise_types::whereabouts::Place;
 use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_world::Candidate;
 
 use super::Loss;
-use crate::executor::{CheckProgress, Divergence, Incarnation};
+use crate::executor::{CheckProgress, Divergence, Edition, Incarnation, Timings};
 use crate::gateway::Ticket;
 use crate::listing::Listing;
+use crate::proposal::Proposal;
 
 /// An event for the [`Replicator`](super::Replicator).
 pub enum ReplicatorEvent {
@@ -46,7 +45,7 @@ pub enum ReplicatorEvent {
 /// From a gateway or an executor.
 pub enum ToReplicator {
     /// Logs these, or loses them.
-    Propose(Vec<Input>),
+    Propose(Vec<Proposal>),
     /// Tells the ticket's gateway when this copy has executed all that was committed before now.
     Sync(Ticket),
     /// Makes another copy the primary, if this one is.
@@ -73,7 +72,10 @@ pub struct Progress {
     pub(crate) time: Timestamp,
     pub(crate) next_timer: Option<Timestamp>,
     pub(crate) next_expiry: Option<Timestamp>,
-    pub(crate) ration: Option<Ration>,
+    pub(crate) default_quota_bytes: Option<u64>,
+    pub(crate) edition: Edition,
+    /// Of the inputs since the last report.
+    pub(crate) timings: Timings,
     /// The processes that have sessions attached.
     pub(crate) processes: Vec<(NodeId, BootId)>,
     /// The upgrade that is under way.

@@ -188,7 +188,12 @@ impl Simulation {
         let id = RequestId(FIRST_REQUEST + self.rewinder().requests);
         self.rewinder().requests += 1;
         let (world, token) = (world.to_owned(), Some(ADMIN_TOKEN.into()));
-        let request = Box::new(Request { world, token, kind });
+        let request = Box::new(Request {
+            address: None,
+            world,
+            token,
+            kind,
+        });
         let event = GatewayEvent::Request { id, request };
         self.deliver(node, Mail::Gateway(GatewayId(0), event));
         id

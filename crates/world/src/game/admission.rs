@@ -38,7 +38,7 @@ impl Game {
         })
     }
 
-    /// For a call in the log. It is throttled and charged like the `connect` of a socket.
+    /// For a call in the log. Its time is charged with that call's.
     pub(crate) fn admit_caller(
         &mut self,
         caller: Identity,
@@ -48,12 +48,9 @@ impl Game {
         let Some(reducer) = self.connect_for(caller) else {
             return Ok(Ok(()));
         };
-        let ran = self.rationed(reducer, (caller, None), clock, out, |game, clock, out| {
-            let finished = game.run_and_roll_back(reducer, caller, clock.time, clock)?;
-            out.costs.extend(cost(reducer, caller, &finished));
-            Ok(finished)
-        })?;
-        Ok(ran.and_then(verdict))
+        let finished = self.run_and_roll_back(reducer, caller, clock.time, clock)?;
+        out.costs.extend(cost(reducer, caller, &finished));
+        Ok(verdict(finished))
     }
 
     /// Administrators are always let in, so that no module can lock them out.

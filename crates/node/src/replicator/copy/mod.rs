@@ -90,7 +90,10 @@ impl WorldCopy {
             _ if !self.is_held() => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
             ToReplicator::Failover => self.group.transfer(None, turn),
-            ToReplicator::Executed(progress) => self.delivery.on_executed(*progress),
+            ToReplicator::Executed(progress) => {
+                self.intake.on_executed(&progress, turn);
+                self.delivery.on_executed(*progress);
+            }
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
                 self.keeper.on_fault(*fault, &mut self.delivery, turn);
             }
@@ -245,7 +248,7 @@ impl WorldCopy {
 
         self.chores
             .propose(group, &self.delivery, &mut self.intake, turn);
-        self.intake.submit(group, turn);
+        self.intake.submit(group, &self.delivery, turn);
         self.reads.ask(group, turn);
         group.advance(turn);
         if self.moves.lead(group, turn) {
