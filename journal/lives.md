@@ -117,3 +117,34 @@ then often takes one machine away for good. Three new lives of which one never a
 beside a stale one, so no protocol that assumes one unnoticed harm can go on unasked. One case is worse than before: a
 stand-in's vote must be flushed, so a disk that stalls or fills for good, beside a reboot, now needs an operator too. That
 was 49 of 131 calls in 2,000 seeds. What has changed is the call itself: one command, with no restart.
+
+## What the scenarios would miss
+
+`./x mutants` breaks one line at a time and runs the crate's scenarios. We ran cargo-mutants over the six files that
+decide (`rules`, `recovery`, `membership`, `primary`, `group` and `obstacle`), wrote a scenario for each survivor that
+mattered, and tried the survivors again. The scenarios went from 32 to 88. The other files have not had a run.
+
+Of 486 mutants, 22 do not compile, 441 are caught (7 of them by hanging), 2 were in a guard that we deleted, and 21 are missed:
+
+| Missed | Why we left it |
+|---|---|
+| `>` as `>=` between configurations, twice, and between floors | Equal values replace each other |
+| A vote's field in `write`, the window in `start_raft`, and the epoch of a message that we hand to Raft ourselves, twice | Something else sets the same value, or the message says only what is already committed or checked |
+| `<=` in `write` | It guards only a coverage mark |
+| `meet`, the early return before counting stand-ins, `<=` in `take_ready` and in `count_held_acknowledgements`, and `applied` at the start | More work, with the same result |
+| Where a new follower's probe begins, twice; one more empty entry; the threshold for pacing a learner | One entry more or less is sent |
+| A rejection waits for a flush | It is only later |
+| A vote from an epoch that has passed is sent | The disk holds a later epoch by then, so no second vote can be cast. The simulator's ledger is stricter |
+| The index and commit of the empty append | Not safety. They matter only to a copy that holds the primary's base without knowing it to be committed, and **no scenario has that yet** |
+
+Some survivors had been serious: an acknowledgement that left with an earlier flush, one from an earlier epoch that was
+counted, one merged into another primary's, and a vote forgotten at a restart. The code was right, and nothing showed it.
+The tool does not delete a whole condition, so we took out ten by hand. One of them, that a vote counts only while its
+process is the one that we know, looked needless and is not: without it a forgotten stand-in needs no operator's word.
+
+Reading for the scenarios found three faults in accepting a loss. A copy that heard of it, and was not asked to vote, kept
+the old history and acknowledged the new, because the crate never compares entries below its commit index. A copy that
+caught up by snapshot went on accepting losses for ever. And an empty copy elected itself if the best log went out of reach
+for a moment, after which that log was wiped. It also found that `node lost` fenced a healthy node if it was given to one
+that had no link to it. One fault is left: if two seats of the best log's configuration have since been moved from, the
+world has no quorum once the accepted loss ends.
