@@ -146,5 +146,5 @@ Reading for the scenarios found three faults in accepting a loss. A copy that he
 the old history and acknowledged the new, because the crate never compares entries below its commit index. A copy that
 caught up by snapshot went on accepting losses for ever. And an empty copy elected itself if the best log went out of reach
 for a moment, after which that log was wiped. It also found that `node lost` fenced a healthy node if it was given to one
-that had no link to it. One fault is left: if two seats of the best log's configuration have since been moved from, the
-world has no quorum once the accepted loss ends.
+that had no link to it. And if two seats of the best log's configuration had since been moved from, the
+world had no quorum once the accepted loss ended. All five are fixed.
