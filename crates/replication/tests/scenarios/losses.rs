@@ -285,6 +285,10 @@ fn a_world_can_accept_a_second_loss() {
         cluster.assert_seated("abc");
         assert_eq!(cluster['a'].group.epoch().0 >> 32, era);
     }
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    assert!(cluster.has_committed('d', "gem"));
+
     // A copy that has entries of this era goes on after a restart, under any primary.
     cluster.restart('a');
     cluster.connect("ab");
@@ -346,6 +350,8 @@ fn hearing_again_of_a_loss_does_not_put_the_epoch_back() {
     assert!(accept_loss(&mut cluster, 'c'));
     cluster.run_until(|it| it['c'].group.is_primary());
     let epoch = cluster['c'].group.epoch();
+    cluster.connect("ab");
     cluster.restart('c');
+    cluster.split("ac");
     cluster.assert_never(|it| it['c'].group.epoch() < epoch);
 }
