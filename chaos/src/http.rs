@@ -23,6 +23,15 @@ pub(crate) struct Target {
     pub token: String,
     /// Whether each world is on just three of the nodes, and may move.
     pub is_fleet: bool,
+    /// Where a node's old machine may answer, if machines are replaced and lost.
+    pub twin: Option<String>,
+}
+
+impl Target {
+    /// Whether a node may be without some world, as one is that has a lost machine's name.
+    pub(crate) fn may_lack_copies(&self) -> bool {
+        self.is_fleet || self.twin.is_some()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -147,6 +156,11 @@ impl Http {
         (0..self.nodes()).filter(is_whole).count() >= owed
     }
 
+    /// Whether every node says what an operator is told to wait for.
+    pub(crate) fn are_all_ready(&self) -> bool {
+        (0..self.nodes()).all(|node| self.ask_cluster("GET", node, "ready").done().is_some())
+    }
+
     fn request(&self, method: &str, node: usize, path: &str) -> Builder {
         self.request_to(method, node, &format!("worlds/{}/{path}", self.world))
     }
@@ -173,7 +187,7 @@ impl Http {
             (200, Ok(body)) => Response::Done(body),
             (422, Ok(_)) => Response::Failed,
             (429 | 503, Ok(_)) => Response::Refused,
-            (307, _) if self.target.is_fleet => Response::Refused,
+            (307, _) if self.target.may_lack_copies() => Response::Refused,
             (404, Ok(body)) if body["error"]["code"] == "unknown_world" => Response::Refused,
             (504, Ok(_)) => Response::Unknown,
             _ => Response::Nonsense(format!("{status}: {}", String::from_utf8_lossy(&body))),

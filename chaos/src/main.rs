@@ -82,6 +82,9 @@ struct Run {
     /// Meanwhile, have an operator change schemas, restore worlds from an archive and revoke tokens
     #[arg(long)]
     operator: bool,
+    /// Also reboot machines in turn, run two under one name, lose one for good, and damage every log
+    #[arg(long)]
+    machines: bool,
     /// Cut links with a proxy, even where nftables could
     #[arg(long)]
     proxy: bool,
@@ -125,6 +128,7 @@ fn main() -> Result<ExitCode> {
                 urls,
                 token,
                 is_fleet: work.fleet,
+                twin: None,
             },
             archive,
             &out,
@@ -176,6 +180,7 @@ fn run(mut run: Run) -> Result<bool> {
         &folder.join("nodes"),
         network,
         recorder,
+        run.machines,
     )?;
     let load = Load::start(&nodes.target, &module, tools, &folder, work.rate, work.seed)?;
     let mut nemesis = Nemesis::new(nodes, &load.worlds, &module, work.seed);

@@ -83,7 +83,7 @@ pub(crate) enum Note {
         node: usize,
         since: Time,
     },
-    /// The node is about to start from an empty or old folder.
+    /// The node is about to start from an empty, old or damaged folder, or without its mark.
     Amnesia {
         node: usize,
     },
@@ -92,7 +92,7 @@ pub(crate) enum Note {
         node: usize,
         complaint: Option<String>,
     },
-    /// Two of the voters of a fleet's world, which is named by its folder's number, could not flush.
+    /// Two voters of a world, which is named by its folder's number, could not flush or had no seat.
     Blackout {
         world: usize,
         span: Range<Time>,

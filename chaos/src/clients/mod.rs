@@ -165,6 +165,27 @@ impl Load {
                 )?;
             }
         }
+        // These also go to the twin, which is recorded as one more node.
+        if let Some(url) = &target.twin {
+            let node = target.urls.len();
+            let with_twin = |work: fn(Seat, usize)| {
+                let url = url.clone();
+                Box::new(move |mut seat: Seat| {
+                    seat.target.urls.push(url);
+                    work(seat, node);
+                })
+            };
+            let status = with_twin(inspector::poll_status);
+            seat(&mut self.inspectors, "status-twin".into(), status)?;
+            let players = [
+                ("reader-twin", with_twin(inspector::query)),
+                ("caller-twin", with_twin(|seat, _| caller::play(seat))),
+                ("raw-twin", with_twin(|seat, _| raw::play(seat, true))),
+            ];
+            for (name, player) in players.into_iter().filter(|_| is_busy) {
+                seat(&mut self.players, name.into(), player)?;
+            }
+        }
         // The first world is restored but never upgraded, so that its views live long.
         if let Some(tools) = self.tools.as_ref().filter(|_| index <= BUSY_WORLDS) {
             let [one, other] = [tools.clone(), tools.clone()];

@@ -147,6 +147,7 @@ pub(super) fn roll_back(it: &mut Nemesis<'_>) -> Result<()> {
 fn flip_bits(it: &mut Nemesis<'_>) -> Result<()> {
     let node = it.victim();
     it.kill_or_reboot(node)?;
+    it.nodes.recorder.note(Note::Amnesia { node });
     Ok(folders::flip_bits(&it.nodes.data(node), &mut it.random)?)
 }
 
@@ -267,7 +268,11 @@ fn storm(it: &mut Nemesis<'_>) -> Result<()> {
 impl Nemesis<'_> {
     pub(super) fn reboot(&mut self, nodes: &[usize]) -> Result<()> {
         self.nodes.kill(nodes)?;
-        Ok((nodes.iter()).try_for_each(|node| folders::erase(&self.nodes.memory(*node)))?)
+        for &node in nodes {
+            folders::erase(&self.nodes.memory(node))?;
+            self.nodes.recorder.note(Note::Amnesia { node });
+        }
+        Ok(())
     }
 
     pub(super) fn kill_or_reboot(&mut self, node: usize) -> Result<()> {
@@ -289,7 +294,7 @@ impl Nemesis<'_> {
     }
 
     /// Puts an image, or nothing, in place of a dead node's folder.
-    fn replace_data(&mut self, node: usize, image: Option<PathBuf>) -> Result<()> {
+    pub(super) fn replace_data(&mut self, node: usize, image: Option<PathBuf>) -> Result<()> {
         let data = self.nodes.data(node);
         folders::erase(&data)?;
         if let Some(image) = image {

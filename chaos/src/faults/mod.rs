@@ -7,6 +7,7 @@
 mod directory;
 mod episodes;
 mod folders;
+mod machines;
 mod network;
 mod nodes;
 mod proxy;
@@ -26,6 +27,7 @@ use crate::http::{Http, PATIENCE};
 use crate::limits::{PROGRESS, RECOVERY};
 use crate::record::{Note, Role, now};
 use episodes::EPISODES;
+use machines::MACHINES;
 pub(crate) use network::{Links, Network};
 pub(crate) use nodes::Nodes;
 use upheavals::UPHEAVALS;
@@ -64,7 +66,9 @@ impl<'a> Nemesis<'a> {
         } else {
             EPISODES
         };
-        let mut deck: Vec<_> = episodes.iter().filter(|it| it.0.contains(only)).collect();
+        let more = MACHINES.iter().filter(|_| self.nodes.target.twin.is_some());
+        let mut deck = Vec::from_iter(episodes.iter().chain(more));
+        deck.retain(|it| it.0.contains(only));
         anyhow::ensure!(!deck.is_empty(), "no episode's name contains `{only}`");
         loop {
             deck.shuffle(&mut dealer);
@@ -88,7 +92,7 @@ impl<'a> Nemesis<'a> {
         self.nodes.kill(&Vec::from_iter(0..self.nodes.count()))
     }
 
-    /// Mends everything, and returns whether every copy then caught up.
+    /// Mends everything, and returns whether every copy then caught up, and every node was ready.
     fn recover(&mut self) -> Result<bool> {
         self.nodes.network.heal()?;
         (0..self.nodes.count()).try_for_each(|node| self.nodes.revive(node))?;
@@ -99,7 +103,7 @@ impl<'a> Nemesis<'a> {
                 .is_none_or(|it| it.is_at_rest())
                 .then_some(())?;
             let position = world.forget(rand::random_range(0..world.nodes()), 0)?;
-            let is_whole = || world.is_whole_at(position).then_some(());
+            let is_whole = || (world.is_whole_at(position) && world.are_all_ready()).then_some(());
             wait_for("the copies", PATIENCE, is_whole).ok()
         });
         self.nodes.bury_the_dead()?;
@@ -108,6 +112,13 @@ impl<'a> Nemesis<'a> {
 
     /// Two sound copies can talk, so every world must commit, and then the fault lasts a while.
     fn endure(&mut self, faulty: usize) {
+        self.await_commits(faulty);
+        // Now and then, for long enough that the node's players are taken to have left.
+        let is_long = self.random.random_ratio(1, 10);
+        self.hold(if is_long { 5000..8000 } else { 0..1500 });
+    }
+
+    fn await_commits(&mut self, faulty: usize) -> bool {
         let count = self.nodes.count();
         let sound: Vec<_> = (1..count).map(|step| (faulty + step) % count).collect();
         self.await_each("a commit during", PROGRESS, |world| {
@@ -115,10 +126,7 @@ impl<'a> Nemesis<'a> {
                 .iter()
                 .find_map(|node| world.forget(*node, 0))
                 .map(drop)
-        });
-        // Now and then, for long enough that the node's players are taken to have left.
-        let is_long = self.random.random_ratio(1, 10);
-        self.hold(if is_long { 5000..8000 } else { 0..1500 });
+        })
     }
 
     fn await_each(

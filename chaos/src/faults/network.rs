@@ -22,6 +22,8 @@ pub(super) const CLIENTS: usize = FLEET;
 /// Below the ports that the system hands out, so that none is taken while its node is down.
 const PUBLIC_PORT: u16 = 17_001;
 const PEER_PORT: u16 = 17_101;
+/// From those, for a twin.
+const TWIN_OFFSET: u16 = 50;
 
 pub(crate) struct Network {
     /// Makes the addresses differ from those of any other run.
@@ -50,8 +52,9 @@ impl Network {
             cuts: Cuts::default(),
         };
         if network.links == Links::Proxied {
-            let earlier = |from: usize| (0..from.min(FOUNDERS)).map(move |to| (from, to));
-            for (from, to) in (0..FOUNDERS).chain([CLIENTS]).flat_map(earlier) {
+            let links = |from: usize| (0..FOUNDERS).map(move |to| (from, to));
+            let all = (0..FOUNDERS).chain([CLIENTS]).flat_map(links);
+            for (from, to) in all.filter(|(from, to)| from != to) {
                 let (front, back) = (network.dialled(from, to), network.listening(from, to));
                 proxy::start(front, back, (from, to), &network.cuts)?;
             }
@@ -95,13 +98,20 @@ impl Network {
         (host, self.dialled(from, to).port()).into()
     }
 
+    /// Where a twin listens for clients, and for peers. No peer knows that, so the twin must dial.
+    pub(super) fn twin(&self) -> [SocketAddr; 2] {
+        [PUBLIC_PORT, PEER_PORT].map(|port| (self.host(1), port + TWIN_OFFSET).into())
+    }
+
     /// Loses what `from` sends to `to`.
     pub(super) fn cut(&self, from: usize, to: usize) -> Result<()> {
         self.cuts.add(from, to);
-        // The later end dials the earlier.
-        let link = self.dialled(from.max(to), from.min(to)).ip();
-        let field = if from > to { "daddr" } else { "saddr" };
-        self.nft(&format!("add rule ip chaos cuts ip {field} {link} drop"))
+        // Either end may have dialled.
+        let (out, back) = (self.dialled(from, to).ip(), self.dialled(to, from).ip());
+        let rule = "add rule ip chaos cuts ip";
+        self.nft(&format!(
+            "{rule} daddr {out} drop\n{rule} saddr {back} drop"
+        ))
     }
 
     pub(super) fn heal(&self) -> Result<()> {

@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::directory::Directory;
 use super::network::{CLIENTS, Network};
-use super::{FLEET, FOUNDERS};
+use super::{FLEET, FOUNDERS, folders};
 use crate::http::Target;
 use crate::limits::RECOVERY;
 use crate::record::{Note, Recorder, Time, now};
@@ -34,7 +34,10 @@ pub(crate) struct Nodes {
     arguments: Vec<String>,
     folder: PathBuf,
     disk: SlowDisk,
+    /// The last is the twin.
     nodes: Vec<Node>,
+    /// Whose old machine the twin is.
+    twin_of: Option<usize>,
 }
 
 #[derive(Default)]
@@ -53,6 +56,7 @@ impl Nodes {
         folder: &Path,
         network: Network,
         recorder: Recorder,
+        may_have_twin: bool,
     ) -> Result<Self> {
         fs::create_dir(folder)?;
         let folder = folder.canonicalize()?;
@@ -66,6 +70,7 @@ impl Nodes {
             target: Target {
                 is_fleet: network.is_for_fleet(),
                 urls: (0..count).map(|node| url(&network, node)).collect(),
+                twin: may_have_twin.then(|| format!("http://{}", network.twin()[0])),
                 token: make_secrets(binary, &folder.join("secrets.json"))?,
             },
             network,
@@ -73,7 +78,8 @@ impl Nodes {
             arguments,
             disk: SlowDisk::build(&folder, STANDARD_FLUSH)?,
             folder,
-            nodes: (0..count).map(|_| Node::default()).collect(),
+            nodes: (0..=count).map(|_| Node::default()).collect(),
+            twin_of: None,
         };
         (0..FOUNDERS).try_for_each(|node| nodes.revive(node))?;
         for node in FOUNDERS..count {
@@ -86,11 +92,17 @@ impl Nodes {
     }
 
     pub(super) fn count(&self) -> usize {
-        self.nodes.len()
+        self.target.urls.len()
+    }
+
+    /// The number by which a twin is started, paused and recorded.
+    pub(super) fn twin(&self) -> usize {
+        self.count()
     }
 
     pub(super) fn data(&self, node: usize) -> PathBuf {
-        self.folder.join(NAMES[node])
+        let is_twin = node == self.twin();
+        self.folder.join(if is_twin { "twin" } else { NAMES[node] })
     }
 
     /// Stands for the machine's shared memory.
@@ -155,12 +167,9 @@ impl Nodes {
 
     /// Starts, resumes or unstalls a node: whichever it needs.
     pub(super) fn revive(&mut self, node: usize) -> Result<()> {
-        // In a fleet an outage does not say which worlds it stops.
-        if let Some(since) = self.nodes[node]
-            .out_since
-            .take()
-            .filter(|_| !self.target.is_fleet)
-        {
+        // In a fleet an outage does not say which worlds it stops, nor does it beside a twin.
+        let is_telling = !self.target.is_fleet && self.twin_of.is_none();
+        if let Some(since) = self.nodes[node].out_since.take().filter(|_| is_telling) {
             self.recorder.note(Note::Outage { node, since });
         }
         self.unstall(node)?;
@@ -173,9 +182,65 @@ impl Nodes {
         Ok(())
     }
 
+    /// Kills a node and makes its machine the twin, so that it next starts on a new one.
+    pub(super) fn set_aside(&mut self, node: usize) -> Result<()> {
+        self.kill(&[node])?;
+        self.twin_of = Some(node);
+        self.move_machine(node, self.twin())
+    }
+
+    /// Scraps a dead node's machine, and puts the twin back in its place.
+    pub(super) fn bring_back(&mut self, node: usize) -> Result<()> {
+        self.twin_of = None;
+        self.move_machine(self.twin(), node)
+    }
+
+    pub(super) fn scrap_twin(&mut self) -> Result<()> {
+        self.twin_of = None;
+        self.kill(&[self.twin()])
+    }
+
+    fn move_machine(&mut self, from: usize, to: usize) -> Result<()> {
+        for part in [Self::data, Self::memory] {
+            folders::erase(&part(self, to))?;
+            fs::rename(part(self, from), part(self, to))?;
+        }
+        // Of the two, only the node's place is filled by a machine that lacks something.
+        let node = from.min(to);
+        self.recorder.note(Note::Amnesia { node });
+        Ok(())
+    }
+
+    /// Gives `reprise node lost`, once.
+    pub(super) fn declare_lost(&mut self, node: usize) -> Result<()> {
+        let (since, target) = (now(), &self.target);
+        let mut command = Command::new(&self.binary);
+        command.args(["node", "lost", NAMES[node], "--url", &target.urls.join(",")]);
+        let output = command.env("REPRISE_TOKEN", &target.token).output()?;
+        let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        let what = format!("`node lost` to succeed, which said: {said}");
+        self.recorder.awaited(what, since, output.status.success());
+        Ok(())
+    }
+
+    /// A node is to end by itself, and its log is to say why.
+    pub(super) fn await_exit(&mut self, node: usize, reason: &str) -> Result<()> {
+        let since = now();
+        let process = (self.nodes[node].process.as_mut()).context("it is not running")?;
+        let has_ended = wait_for("an exit", RECOVERY, || process.try_wait().ok()?).is_ok();
+        if has_ended {
+            self.note_end(node, None);
+        }
+        let log = fs::read_to_string(self.data(node).with_extension("log"))?;
+        let has_said = log.lines().rev().take(20).any(|it| it.contains(reason));
+        let what = format!("node {node} to say that it {reason}, and exit");
+        self.recorder.awaited(what, since, has_ended && has_said);
+        Ok(())
+    }
+
     /// Notes the nodes that have ended without being told to.
     pub(super) fn bury_the_dead(&mut self) -> Result<()> {
-        for node in 0..self.count() {
+        for node in 0..self.nodes.len() {
             if let Some(process) = &mut self.nodes[node].process
                 && let Some(status) = process.try_wait()?
             {
@@ -238,22 +303,21 @@ impl Nodes {
     }
 
     fn command(&self, node: usize) -> Result<Command> {
+        let listening = |from| self.network.listening(from, node);
+        let (named, [public, peer]) = match self.twin_of {
+            Some(named) if node == self.twin() => (named, self.network.twin()),
+            _ => (node, [CLIENTS, node].map(listening)),
+        };
         let mut command = Command::new(&self.binary);
-        command.args(["node", "--insecure", "--name", NAMES[node]]);
+        command.args(["node", "--insecure", "--name", NAMES[named]]);
         command.arg("--data").arg(self.data(node));
         command.arg("--mark-dir").arg(self.memory(node));
         command
             .arg("--secrets")
             .arg(self.folder.join("secrets.json"));
-        command.arg(format!(
-            "--listen={}",
-            self.network.listening(CLIENTS, node)
-        ));
-        command.arg(format!(
-            "--peer-listen={}",
-            self.network.listening(node, node)
-        ));
-        command.args(self.introduction(node));
+        command.arg(format!("--listen={public}"));
+        command.arg(format!("--peer-listen={peer}"));
+        command.args(self.introduction(named));
         command.args(HASTY_UPKEEP.iter().filter(|_| self.target.is_fleet));
         command.envs(FREQUENT_SNAPSHOTS).args(&self.arguments);
 

@@ -158,7 +158,7 @@ impl Nemesis<'_> {
     }
 
     /// A few short faults that lose no data, on any node but one that is to stay down.
-    fn harass(&mut self, spared: Option<usize>) -> Result<()> {
+    pub(super) fn harass(&mut self, spared: Option<usize>) -> Result<()> {
         for _ in 0..self.random.random_range(1..=3) {
             let node = self.any_node();
             if Some(node) == spared {
@@ -191,7 +191,7 @@ impl Nemesis<'_> {
         let _ = reprise_harness::wait_for("a move", PROGRESS / 2, is_moving);
     }
 
-    fn await_emptied(&mut self, node: usize, what: &str) -> bool {
+    pub(super) fn await_emptied(&mut self, node: usize, what: &str) -> bool {
         let directory = self.directory();
         let what = format!("the end of {what} in");
         self.await_each(&what, RECOVERY, |_| {
