@@ -72,6 +72,14 @@ impl Directory {
         self.machines().is_some_and(|all| all.iter().all(is_empty))
     }
 
+    /// With three nodes a lost one is never emptied, since its worlds have nowhere else to go.
+    pub(super) fn has_unseated(&self, node: usize) -> bool {
+        let is_out = |it: &Machine| it.node() != node || !it.directory;
+        let is_without = |it: &Placement| !it.voters().contains(&node);
+        self.machines().is_some_and(|all| all.iter().all(is_out))
+            && (self.placements()).is_some_and(|all| all.iter().all(is_without))
+    }
+
     pub(super) fn set_draining(&self, node: usize, is_on: bool) -> Result<()> {
         let method = if is_on { "PUT" } else { "DELETE" };
         self.insist(method, &format!("nodes/{}/drain", NAMES[node]))

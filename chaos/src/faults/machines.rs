@@ -114,8 +114,11 @@ fn lose_for_good(it: &mut Nemesis<'_>) -> Result<()> {
     it.note_standstill(since);
 
     it.nodes.declare_lost(lost)?;
-    let is_cured =
-        it.await_commits(lost) && it.await_emptied(lost, "a loss") && it.await_ready(rebooted);
+    let directory = it.directory();
+    let is_unseated = |_: &_| directory.has_unseated(lost).then_some(());
+    let is_cured = it.await_commits(lost)
+        && it.await_each("a seat to be given up in", RECOVERY, is_unseated)
+        && it.await_ready(rebooted);
     if is_cured {
         // The seat has been given up, so no reboot needs the lost machine any more.
         it.reboot(&[other])?;

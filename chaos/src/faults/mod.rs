@@ -97,14 +97,17 @@ impl<'a> Nemesis<'a> {
         self.nodes.network.heal()?;
         (0..self.nodes.count()).try_for_each(|node| self.nodes.revive(node))?;
         let directory = self.nodes.target.is_fleet.then(|| self.directory());
+        let last = self.worlds.last().map(|it| it.name().to_owned());
         let came = self.await_each("every copy to catch up after", RECOVERY, |world| {
             directory
                 .as_ref()
                 .is_none_or(|it| it.is_at_rest())
                 .then_some(())?;
             let position = world.forget(rand::random_range(0..world.nodes()), 0)?;
-            let is_whole = || (world.is_whole_at(position) && world.are_all_ready()).then_some(());
-            wait_for("the copies", PATIENCE, is_whole).ok()
+            let is_whole = || world.is_whole_at(position).then_some(());
+            wait_for("the copies", PATIENCE, is_whole).ok()?;
+            // This is about whole nodes, so it is asked once, at the end.
+            (Some(world.name()) != last.as_deref() || world.are_all_ready()).then_some(())
         });
         self.nodes.bury_the_dead()?;
         Ok(came)

@@ -191,7 +191,7 @@ impl Nemesis<'_> {
         let _ = reprise_harness::wait_for("a move", PROGRESS / 2, is_moving);
     }
 
-    pub(super) fn await_emptied(&mut self, node: usize, what: &str) -> bool {
+    fn await_emptied(&mut self, node: usize, what: &str) -> bool {
         let directory = self.directory();
         let what = format!("the end of {what} in");
         self.await_each(&what, RECOVERY, |_| {
