@@ -128,6 +128,7 @@ check() {
     "$target/debug/reprise-chaos" --seconds 30 --seed 1 --rate 1000
     "$target/debug/reprise-chaos" --seconds 20 --seed 1 --rate 300 --fleet
     "$target/debug/reprise-chaos" --seconds 20 --seed 2 --rate 300 --operator
+    "$target/debug/reprise-chaos" --seconds 45 --seed 1 --rate 300 --machines --only machines
 }
 
 # No one build keeps every core busy. A pipeline fails if any part does, and Ctrl-C ends them all.
