@@ -340,7 +340,8 @@ impl LocalCluster {
         Ok(fs::write(self.mark(node)?, mark)?)
     }
 
-    fn mark(&self, node: usize) -> Result<&Path> {
+    /// Where an ended node keeps its mark.
+    pub fn mark(&self, node: usize) -> Result<&Path> {
         (self.ended(node)?.mark.as_deref()).context("the node keeps no mark")
     }
 

@@ -2,6 +2,7 @@
 
 mod api;
 mod backup;
+mod build;
 mod cluster;
 mod completions;
 mod fleet;
@@ -55,6 +56,8 @@ enum Command {
     /// Start or stop a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Build a module, and write it to a file
+    Build(build::Build),
     /// Build a module, and create a world with it or upgrade worlds that are being played
     Publish(publish::Publish),
     /// Write typed bindings for a module, and the client that they need
@@ -75,6 +78,8 @@ enum Command {
     Failover(requests::Failover),
     /// Revive worlds that have stopped because two of their copies were harmed
     Recover(recover::Recover),
+    /// Take a world back to just before an input that no copy can run, and pause it for a publish
+    Rewind(backup::Rewind),
     /// Replay a stopped node's data folder, and check it against the hashes in its log
     Verify(verify::Verify),
     /// List past transactions, with their arguments, outcomes and changes
@@ -115,6 +120,7 @@ impl Command {
             Self::Dev(dev) => dev.run(output),
             Self::Node(node) => node.run(output),
             Self::Cluster(command) => command.run(output),
+            Self::Build(build) => build.run(output),
             Self::Publish(publish) => publish.run(output),
             Self::Generate(generate) => generate.run(output),
             Self::Call(call) => call.run(output),
@@ -125,6 +131,7 @@ impl Command {
             Self::Quota(failover) => failover.run(output),
             Self::Failover(failover) => failover.run(output),
             Self::Recover(recover) => recover.run(output),
+            Self::Rewind(rewind) => rewind.run(output),
             Self::Verify(verify) => verify.run(output),
             Self::World(command) => command.run(output),
             Self::History(history) => history.run(output),
@@ -137,7 +144,10 @@ impl Command {
             Self::Import(import) => import.run(output),
             Self::Copy(command) => command.run(output),
             Self::Token(command) => command.run(output),
-            Self::Sim(sim) => sim.run(output.json),
+            Self::Sim(sim) => {
+                sim.module.as_deref().map_or(Ok(()), project::refresh_sdk)?;
+                sim.run(output.json)
+            }
             Self::Completions(completions) => completions.run(Arguments::command()),
         }
     }

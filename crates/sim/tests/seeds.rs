@@ -39,10 +39,15 @@ fn the_fixed_seeds_keep_every_promise() {
     assert_all_pass(&summary);
     for path in [
         "client: call repeated",
-        "node: a log starts again from a snapshot",
+        "replication: a log starts again from a snapshot",
+        "node: a silent client is disconnected",
         "node: a seat has changed hands",
         "sim: an operator declares a machine lost",
         "sim: a fault never heals",
+        "sim: an idle snapshot rots",
+        "sim: an outage lasts for minutes",
+        "sim: receipts have lived out their lifetime",
+        "sim: two calendars are wrong",
         "sim: two machines have one name",
         "sim: two nodes are harmed, in different worlds",
         "sim: two copies of one world are harmed",
@@ -50,6 +55,8 @@ fn the_fixed_seeds_keep_every_promise() {
         "sim: a power cut loses part of a write",
         "sim: a scrub mends a log",
         "sim: three logs lose different entries",
+        "sim: the game turns a reader away",
+        "world: a keyed call was turned away by the game",
     ] {
         assert!(summary.reached.contains_key(path), "no seed reached {path}");
     }

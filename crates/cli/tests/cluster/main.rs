@@ -7,6 +7,8 @@ mod backups;
 mod bad_input;
 mod browser;
 mod calls;
+#[cfg(debug_assertions)]
+mod clocks;
 mod commands;
 mod configuration;
 mod conformance;
@@ -24,11 +26,15 @@ mod monitoring;
 mod neighbours;
 #[cfg(debug_assertions)]
 mod poison;
+mod presence;
+mod projects;
 mod psql;
 mod read_copies;
+mod rejoining;
 mod revisions;
 mod rig;
 mod runaways;
+mod scrubbing;
 mod security;
 mod snapshots;
 mod tenants;

@@ -10,14 +10,15 @@ use std::sync::Arc;
 use reprise_disk::Entry;
 use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
-use reprise_types::input::{Batch, Input, Origin};
-use reprise_types::limits::RECEIPT_LIFETIME;
+use reprise_types::input::{Attestation, Batch, Check, Input, Origin};
 use reprise_types::{
     Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp, wire,
 };
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
 
 use super::Promise::{NoBreakdown, NoTrace, RunOnce, SameHash, SerialOrder, Survival};
+use super::admissions::Admissions;
+use super::receipts::ReceiptAges;
 use super::tables::Comparison;
 use super::{Checked, Promise, require};
 use crate::model::{Fate, Hints, Model, Run, Source, State, Told};
@@ -44,8 +45,12 @@ pub(crate) struct History {
     pub(crate) rises: Vec<(Revision, Vec<NodeId>)>,
     /// The highest position that has reached any client.
     pub(crate) seen: Position,
-    /// Where a majority has borne out some copy's snapshot.
-    pub(crate) proven: BTreeSet<Position>,
+    /// Where some copy has reported a proven snapshot.
+    pub(crate) claimed: BTreeSet<Position>,
+    /// The nodes that have logged the right hashes for each position.
+    attesters: BTreeMap<Position, BTreeSet<NodeId>>,
+    pub(crate) receipt_ages: ReceiptAges,
+    pub(crate) admissions: Admissions,
 }
 
 struct Checkpoint {
@@ -80,7 +85,10 @@ impl History {
             unread: Vec::new(),
             rises: Vec::new(),
             seen: Position(0),
-            proven: BTreeSet::new(),
+            claimed: BTreeSet::new(),
+            attesters: BTreeMap::new(),
+            receipt_ages: ReceiptAges::default(),
+            admissions: Admissions::default(),
         }
     }
 
@@ -97,6 +105,10 @@ impl History {
         self.replay.position()
     }
 
+    pub(crate) fn is_open(&self) -> bool {
+        self.replay.is_published()
+    }
+
     pub(crate) fn revision(&self) -> Revision {
         self.replay.revision()
     }
@@ -109,8 +121,8 @@ impl History {
         self.replay.time()
     }
 
-    pub(crate) fn next_due(&self) -> Option<Timestamp> {
-        self.replay.next_due()
+    pub(crate) fn next_timer(&self) -> Option<Timestamp> {
+        self.replay.next_timer()
     }
 
     pub(crate) fn tables(&self) -> &Tables {
@@ -127,14 +139,17 @@ impl History {
         Some(self.checkpoints.get(&position)?.hashes)
     }
 
-    /// Whether the receipt of its first request may have expired.
-    pub(crate) fn has_outlived_receipts(&self) -> bool {
-        let mut batches = self
-            .entries
-            .iter()
-            .map(|(it, _)| wire::decode::<Batch>(&it.data));
-        let first = batches.find_map(|batch| batch.ok().filter(|it| !it.inputs.is_empty()));
-        first.is_some_and(|first| self.time().since(first.time) >= RECEIPT_LIFETIME)
+    /// Whether the log has two nodes' word for the right hashes after this very entry.
+    pub(crate) fn is_attested(&self, index: LogIndex) -> bool {
+        let attesters = self.attesters.get(&self.position_after(index));
+        attesters.is_some_and(|nodes| nodes.len() >= 2)
+    }
+
+    fn note_attestation(&mut self, it: &Attestation) {
+        let (position, state, receipts) = (self.position_after(it.round), it.state, it.receipts);
+        if self.hashes_at(position) == Some(Hashes { state, receipts }) {
+            self.attesters.entry(position).or_default().insert(it.node);
+        }
     }
 
     pub(crate) fn is_published_at(&self, position: Position) -> bool {
@@ -203,20 +218,10 @@ impl History {
         Ok(())
     }
 
-    /// Whether a world that stands after the entry `index` is right, or comes right as the rest of
-    /// the log is replayed on it.
-    pub(crate) fn is_reached_from(&self, mut world: World, index: LogIndex) -> bool {
-        let rest = self.entries.iter().skip(index.0 as usize);
-        let mut batches = rest.filter_map(|(entry, _)| wire::decode::<Batch>(&entry.data).ok());
-        while self.checkpoints.get(&world.position()).map(|it| it.hashes) != Some(world.hashes()) {
-            let applied = batches
-                .next()
-                .map(|it| world.apply(&it, &mut Output::default()));
-            if !matches!(applied, Some(Ok(()))) {
-                return false;
-            }
-        }
-        true
+    /// Whether a world is just what the log leads to after the entry `index`.
+    pub(crate) fn is_right(&self, world: &World, index: LogIndex) -> bool {
+        let position = self.position_after(index);
+        world.position() == position && self.hashes_at(position) == Some(world.hashes())
     }
 
     /// Replays the next committed entry.
@@ -224,12 +229,20 @@ impl History {
         if !entry.data.is_empty() {
             let batch = wire::decode::<Batch>(&entry.data);
             let Batch {
-                time, seed, inputs, ..
+                time,
+                seed,
+                inputs,
+                checks,
             } = batch
                 .map_err(|problem| Survival.broken(format!("an entry is garbled: {problem}")))?;
             for input in inputs {
                 let inputs = vec![input];
                 self.replay_one(&Batch::new(time, seed, inputs))?;
+            }
+            for check in &checks {
+                if let Check::Attest(attestation) = check {
+                    self.note_attestation(attestation);
+                }
             }
         }
         self.entries.push((entry.clone(), self.position()));
@@ -276,6 +289,7 @@ impl History {
         let step = model.apply(input, batch.time, batch.seed, hints);
         model.follow_upgrade(self.replay.upgrade().map(|it| &**it))?;
         model.game.inspect(&model.state)?;
+        self.admissions.ask(model);
 
         let is_repeat = step.runs.is_empty() && matches!(input, Input::Call(_) | Input::Keyed(_));
         require!(
@@ -310,7 +324,7 @@ impl History {
             let detail = format!("at position {position} of {name}, {}", problem.detail);
             problem.promise.broken(detail)
         })?;
-        if !matches!(input, Input::Tick) && !output.published {
+        if !matches!(input, Input::Tick | Input::TickExpiring(_)) && !output.published {
             self.failure_leaves_no_trace(&step.runs)?;
         }
         step.runs.into_iter().for_each(|run| self.record(run));
@@ -335,7 +349,7 @@ impl History {
         match run.source {
             Source::Call(session, call) => drop(self.calls.insert((session, call), run.position)),
             Source::Key(key) => self.positions_of(run.caller, key).push(run.position),
-            Source::World => {}
+            Source::Hook(_) | Source::World => {}
         }
         self.runs.insert(run.position, run);
     }

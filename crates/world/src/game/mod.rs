@@ -1,6 +1,7 @@
 //! The half of a world that the game can see: its tables, and the rules that change them one
 //! transaction at a time.
 
+mod admission;
 mod import;
 mod publish;
 mod quota;
@@ -14,8 +15,8 @@ mod upgrade;
 use std::sync::Arc;
 
 use reprise_sandbox::{
-    CallContext, DEFAULT_BUDGET_US, DEFAULT_CEILING_US, Emitted, Finished, HostFault, Instance,
-    Runtime,
+    CallContext, DEFAULT_BUDGET_US, DEFAULT_CEILING_US, Emitted, Ending, Finished, HostFault,
+    Instance, Runtime,
 };
 use reprise_store::{Store, Tables, Trail};
 use reprise_types::input::Invocation;
@@ -25,6 +26,7 @@ use reprise_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::admission::Admission;
 pub use self::quota::Room;
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;
@@ -35,8 +37,6 @@ use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
 use crate::tabs::Tabs;
 use crate::{Cost, Footprint, Output, Run, Transaction, directory};
 
-const CONDEMNED: &str = "it tripped a fault in the server, and an operator had it fail unrun";
-
 pub(crate) struct Game {
     runtime: Arc<Runtime>,
     store: Store,
@@ -46,6 +46,8 @@ pub(crate) struct Game {
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) tabs: Tabs,
     pub(crate) upgrades: Upgrades,
+    /// What the present input's transactions have ordered, each with a session that it spares.
+    pub(crate) endings: Vec<(Ending, Option<SessionId>)>,
 }
 
 enum Rules {
@@ -63,6 +65,8 @@ struct Live {
     terms: Terms,
     /// Covers `wasm`, and so the schema, and `terms`.
     hash: u128,
+    /// Whether no reducer runs until the next publish. It is hashed with the receipts.
+    is_paused: bool,
 }
 
 /// What a module runs under.
@@ -79,6 +83,7 @@ pub(crate) enum FrozenRules {
     Directory,
     Module(Terms),
     Restoring(Terms),
+    Paused(Terms),
 }
 
 impl Live {
@@ -105,6 +110,7 @@ impl Game {
             emitted: Emitted::default(),
             tabs: Tabs::default(),
             upgrades: Upgrades::default(),
+            endings: Vec::new(),
         }
     }
 
@@ -122,6 +128,21 @@ impl Game {
 
     pub(crate) fn is_published(&self) -> bool {
         !matches!(self.rules, Rules::Unpublished | Rules::Restoring(_))
+    }
+
+    pub(crate) fn is_paused(&self) -> bool {
+        matches!(&self.rules, Rules::Module(live) if live.is_paused)
+    }
+
+    /// Whether reducers may run: the world has rules, and is not paused.
+    pub(crate) fn check_running(&self) -> Result<(), Error> {
+        match &self.rules {
+            Rules::Unpublished | Rules::Restoring(_) => Err(unpublished()),
+            Rules::Module(live) if live.is_paused => {
+                Err(ErrorCode::Unavailable.because("the world is paused until its next publish"))
+            }
+            Rules::Module(_) | Rules::Directory => Ok(()),
+        }
     }
 
     pub(crate) fn is_directory(&self) -> bool {
@@ -160,9 +181,6 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
-        if clock.is_condemned() {
-            return Ok(condemned());
-        }
         let reducer = match self.resolve(invocation, caller) {
             Ok(reducer) => reducer,
             Err(error) => return Ok(never_runs(error)),
@@ -186,7 +204,7 @@ impl Game {
     pub(crate) fn hook(
         &mut self,
         trigger: Trigger,
-        caller: Identity,
+        caller: (Identity, Option<SessionId>),
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Finished, HostFault> {
@@ -199,9 +217,7 @@ impl Game {
     /// The node has checked all this too, but a publish may have come in between.
     #[inline]
     fn resolve(&self, invocation: &Invocation, caller: Identity) -> Result<ReducerId, Error> {
-        if !self.is_published() {
-            return Err(unpublished());
-        }
+        self.check_running()?;
         let schema = self.tables().schema();
         let id = schema.callable(&invocation.reducer, caller)?;
         schema.reducer(id).check_arguments(&invocation.arguments)?;
@@ -213,16 +229,12 @@ impl Game {
         &mut self,
         reducer: ReducerId,
         arguments: &[u8],
-        caller: Identity,
+        (caller, session): (Identity, Option<SessionId>),
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Finished, HostFault> {
         clock.begin_transaction();
         let finished = match &mut self.rules {
-            _ if clock.is_condemned() => without_work(Err(Failure {
-                kind: FailureKind::Trap,
-                message: CONDEMNED.to_owned(),
-            })),
             Rules::Module(live) => {
                 #[cfg(debug_assertions)]
                 let altered = sabotage::strike(arguments);
@@ -233,6 +245,7 @@ impl Game {
                     reducer,
                     arguments,
                     caller,
+                    session,
                     time: clock.time,
                     position: clock.position,
                     seed: clock.seed,
@@ -249,8 +262,12 @@ impl Game {
         out.events.append(&mut self.emitted.events);
         out.logs.append(&mut self.emitted.logs);
         match &finished.result {
-            Ok(_) => self.commit(clock, out),
+            Ok(_) => {
+                self.commit(clock, out);
+                self.keep_endings(reducer, session);
+            }
             Err(failure) => {
+                self.emitted.endings.clear();
                 self.store.rollback();
                 out.logs.extend(self.obituary(reducer, failure, clock));
             }
@@ -288,6 +305,15 @@ impl Game {
         self.keep(out);
     }
 
+    #[inline]
+    fn keep_endings(&mut self, reducer: ReducerId, session: Option<SessionId>) {
+        for ending in self.emitted.endings.drain(..) {
+            let trigger = self.store.tables().schema().reducer(reducer).trigger;
+            let spared = session.filter(|_| trigger == Trigger::Connect);
+            self.endings.push((ending, spared));
+        }
+    }
+
     /// Every write to the game's tables must be kept this way, or an upgrade would miss it.
     #[inline]
     fn keep(&mut self, out: &mut Output) {
@@ -320,12 +346,8 @@ impl Game {
     }
 }
 
-pub(crate) fn unpublished() -> Error {
+fn unpublished() -> Error {
     ErrorCode::UnknownWorld.because("nothing has been published to this world")
-}
-
-fn condemned() -> Answer {
-    Answer::NeverRuns(ErrorCode::Condemned.because(CONDEMNED))
 }
 
 /// A refusal that is short enough to keep, though it may quote a type of any size.

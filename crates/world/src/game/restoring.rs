@@ -6,7 +6,7 @@ use std::sync::Arc;
 use reprise_sandbox::{LoadError, Runtime};
 use reprise_store::Store;
 use reprise_types::input::Restoration;
-use reprise_types::{Bytes, Digest, Identity, Schema, TableId};
+use reprise_types::{Bytes, Digest, Identity, Schema, SessionId, TableId};
 
 use super::publish::load;
 use super::{Game, Rules, Terms};
@@ -15,7 +15,7 @@ impl Game {
     /// The steps that make this game again, with about `step_bytes` of rows in each.
     pub(crate) fn restoration(
         &self,
-        present: Vec<Identity>,
+        present: Vec<(Identity, SessionId)>,
         step_bytes: usize,
     ) -> Option<impl Iterator<Item = Restoration>> {
         let Rules::Module(live) = &self.rules else {
@@ -77,7 +77,12 @@ impl Game {
         self.settle(allowed)
     }
 
-    pub(crate) fn open(&mut self, counters: &[u64], state: Digest) -> Result<(), String> {
+    pub(crate) fn open(
+        &mut self,
+        counters: &[u64],
+        state: Digest,
+        is_paused: bool,
+    ) -> Result<(), String> {
         if !matches!(self.rules, Rules::Restoring(_)) {
             return Err(NOT_BEGUN.to_owned());
         }
@@ -91,7 +96,8 @@ impl Game {
             false => Err(format!("its hash came out as {found}, and not as {state}")),
         })?;
 
-        if let Rules::Restoring(live) = std::mem::replace(&mut self.rules, Rules::Unpublished) {
+        if let Rules::Restoring(mut live) = std::mem::replace(&mut self.rules, Rules::Unpublished) {
+            live.is_paused = is_paused;
             self.rules = Rules::Module(live);
         }
         Ok(())

@@ -6,12 +6,12 @@
 use rand::Rng;
 use reprise_types::input::{Action, Invocation};
 use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId};
-use reprise_world::directory::{self, CopyRow, NodeRow, Placement, WorldRow, calls};
+use reprise_world::directory::{self, CopyRow, Newcomer, NodeRow, Placement, WorldRow, calls};
 use serde_json::{Value as Json, json};
 
 use super::steps::Stepped;
 use super::{Errand, Step, Wait};
-use crate::gateway::{FleetRequest, Gateway, Ticket, unknown_world};
+use crate::gateway::{FleetRequest, Gateway, RequestKind, Ticket, unknown_world};
 
 impl Gateway {
     pub(super) fn manage(
@@ -20,6 +20,9 @@ impl Gateway {
         errand: &Errand,
         request: &FleetRequest,
     ) -> Stepped {
+        if matches!(request, FleetRequest::Join(newcomer) if self.may_readmit(errand, newcomer)) {
+            return Ok(Step::Respond(self.list_nodes()));
+        }
         if !self.knows_the_fleet(errand) {
             return Ok(self.sync(WorldId::DIRECTORY, ticket));
         }
@@ -42,9 +45,29 @@ impl Gateway {
         }))
     }
 
+    /// A node that has lost its disk asks for its id again, and the directory may be waiting for that
+    /// very node. An id never changes, so any listing will do. A directory that serves is still asked,
+    /// since it would know if the node had just been retired.
+    fn may_readmit(&mut self, errand: &Errand, newcomer: &Newcomer) -> bool {
+        let listed = directory::find_node(self.listing.tables(), &newcomer.name);
+        listed.is_some_and(|row| (&row.url, &row.peer) == (&newcomer.url, &newcomer.peer))
+            && !matches!(errand.wait, Wait::Answer { .. })
+            && self.venues.get(WorldId::DIRECTORY).refusal().is_some()
+    }
+
     /// A new cluster's steward lists the founders a moment after it is elected.
     pub(super) fn knows_the_fleet(&self, errand: &Errand) -> bool {
         errand.synced.is_some() && directory::is_founded(self.listing.tables())
+    }
+
+    /// The directory has said no. If the world or the node has gone since the request was checked, the
+    /// answer is the one that it would have had a moment later.
+    pub(super) fn explain_refusal(&mut self, errand: &Errand, reason: String) -> Error {
+        let checked_again = match &errand.kind {
+            RequestKind::Fleet(request) => self.change_for(request, errand).err(),
+            _ => None,
+        };
+        checked_again.unwrap_or_else(|| ErrorCode::Malformed.because(reason))
     }
 
     fn change_for(

@@ -38,6 +38,8 @@ pub(super) struct Errand {
     caller: Identity,
     /// What the caller has yet to be allowed.
     unchecked: Option<(Bearer, Need)>,
+    /// Whether the game need not be asked, or has said that the caller may come in.
+    is_admitted: bool,
     name: String,
     /// `None` until the name has been looked up.
     world: Option<WorldId>,
@@ -154,6 +156,7 @@ impl Gateway {
             asker,
             caller,
             unchecked,
+            is_admitted: caller.is_owner() || matches!(asker, Asker::Client(..)),
             name,
             world,
             kind,
@@ -208,8 +211,14 @@ impl Gateway {
                 errand.compiled = Some(module);
                 self.proceed(ticket, errand);
             }
+            (Done::Admitted(Ok(())), _) => {
+                errand.is_admitted = true;
+                self.proceed(ticket, errand);
+            }
             (Done::Outdated, _) => self.proceed(ticket, errand),
-            (Done::Compiled(Err(error)), _) => self.fail(errand.asker, error),
+            (Done::Compiled(Err(error)) | Done::Admitted(Err(error)), _) => {
+                self.fail(errand.asker, error)
+            }
             (Done::Queried(rows), _) => self.respond_with_rows(errand.asker, rows),
             (Done::Inspected(position, hashes, room), _) => {
                 let status =
@@ -260,8 +269,11 @@ impl Gateway {
             return self.act_on(ticket, errand, stepped);
         }
         match (describe::answer(answer, returns), from) {
-            // The world keeps no receipt of throttling, so a repeat further on in the log may run.
-            (Err(error), _) if error.code == ErrorCode::Throttled && *is_repeated => {
+            // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
+            (Err(error), _)
+                if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable)
+                    && *is_repeated =>
+            {
                 let message = format!("{}; retry with the same idempotency key", error.message);
                 let code = ErrorCode::Unknown;
                 self.fail(
@@ -275,7 +287,8 @@ impl Gateway {
             }
             (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, errand),
             (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {
-                self.fail(errand.asker, ErrorCode::Malformed.because(error.message));
+                let refusal = self.explain_refusal(&errand, error.message);
+                self.fail(errand.asker, refusal);
             }
             (result, _) => self.respond(errand.asker, result),
         }

@@ -23,13 +23,15 @@ impl Ledger {
             && (is_seated || !known.names(node) && !self.members(world).contains(&node))
     }
 
-    /// The founders of a world whose disks had already been replaced, and that have had no seat since.
+    /// The founders of a world whose disks had already been replaced, and that have yet to catch up.
     pub(crate) fn stale_founders(&self, world: WorldId) -> impl Iterator<Item = NodeId> {
         let founders = self.groups[&world].configurations[0].voters.lives();
-        let is_stale = move |seat: &Life| {
-            *seat != Life::unknown(seat.node)
+        let is_stale = move |&seat: &Life| {
+            let known = self.configuration_on(seat.node, world);
+            seat != Life::unknown(seat.node)
                 && seat.disk != self.life(seat.node, world).disk
-                && self.configuration(world).lives().any(|it| it == *seat)
+                && self.votes_in(seat.node, world)
+                && (known.lives().any(|it| it == seat) || !self.holds(seat.node, world))
         };
         founders.filter(is_stale).map(|seat| seat.node)
     }
@@ -53,7 +55,7 @@ impl Ledger {
             machines,
             &WriteOffs {
                 disks,
-                is_loss_accepted: false,
+                accepted_in: None,
             },
         )
     }
@@ -65,6 +67,10 @@ impl Ledger {
         (groups.chain([&mut self.lost])).for_each(|it| it.disks.extend(&disks));
     }
 
+    pub(crate) fn has_declared_a_loss(&self) -> bool {
+        !self.lost.disks.is_empty()
+    }
+
     /// An operator tells a world to go on with what these machines have. Returns whether it is forfeit,
     /// because none of those that have a seat has every committed entry.
     pub(crate) fn accept_loss(&mut self, world: WorldId, machines: &[NodeId]) -> bool {
@@ -72,7 +78,8 @@ impl Ledger {
         let is_forfeit =
             self.has_committed(world) && !self.lasting_voters(world).iter().any(is_whole);
         let group = self.groups.get_mut(&world).expect("it has been listed");
-        group.write_offs.is_loss_accepted = true;
+        let latest = *group.configuration();
+        group.write_offs.accepted_in.get_or_insert(latest);
         if is_forfeit {
             group.is_deleted = true;
             group.forfeit_after = group.primaries.keys().next_back().copied();
