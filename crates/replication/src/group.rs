@@ -220,6 +220,7 @@ impl Group {
         );
         (self.hard_state, self.commit) = ((hard_state, write), index);
         self.saved_commit = index;
+        self.on_configuration_applied();
         self.unflushed = VecDeque::from([Unflushed {
             write,
             ..Unflushed::default()
@@ -248,7 +249,7 @@ impl Group {
     }
 
     fn on_raft_message(&mut self, from: Life, mut message: eraftpb::Message, host: &mut impl Host) {
-        if message.to != self.life.id() && !planted("answer-for-any-life") {
+        if message.to != self.life.id() {
             reached("replication: a message is for another life");
             return self.introduce_to(from.node, host);
         }

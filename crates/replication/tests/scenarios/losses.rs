@@ -1,6 +1,8 @@
 //! What needs an operator.
 
+use reprise_disk::WorldLog;
 use reprise_replication::{Need, Obstacle};
+use reprise_types::membership::{Configuration, Life};
 
 use crate::cluster::{Cluster, node};
 
@@ -109,8 +111,8 @@ fn a_survivor_from_before_a_move_does_not_wait_for_the_leaver() {
     assert!(cluster['c'].group.is_primary() && cluster.has_committed('a', "ore"));
 }
 
-#[test]
-fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
+/// Of the voters `a`, `d` and `e`, only `e` has the log. To the others, the founders still have the seats.
+fn with_one_survivor_of_two_moves() -> Cluster {
     let mut cluster = Cluster::founded_by("abc");
     "de".chars().for_each(|name| cluster.wipe(name));
     cluster.connect("abcde");
@@ -119,8 +121,205 @@ fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
     cluster.commit("ore");
     "ad".chars().for_each(|name| cluster.wipe(name));
     cluster.connect("ade");
+    cluster
+}
 
+#[test]
+fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
+    let mut cluster = with_one_survivor_of_two_moves();
     assert!(accept_loss(&mut cluster, 'a'));
     cluster.run();
     assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
+}
+
+#[test]
+fn a_copy_that_accepts_a_loss_but_misses_the_election_does_not_keep_what_was_given_up() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abd");
+    cluster.commit("gem");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    cluster.give_up_history_beyond('c');
+    assert!(accept_loss(&mut cluster, 'a'));
+
+    // Node d hears of it from a, and by its own listing it may be a voter.
+    (cluster.listed, cluster.outvoted) = ("abd".to_owned(), Some('d'));
+    cluster.lossy.insert(('d', 'a'));
+    cluster.connect("ad");
+    assert_eq!(cluster['d'].group.epoch(), cluster['a'].group.epoch());
+    cluster.lossy.clear();
+    cluster.listed = "abc".to_owned();
+    cluster.connect("abc");
+    cluster.commit("ore");
+
+    cluster.split("abcd");
+    cluster.run_until(|it| it['d'].need == Some(Need::FreshStart));
+}
+
+#[test]
+fn an_accepted_loss_waits_for_the_best_log_though_it_goes_out_of_reach() {
+    let mut cluster = with_one_survivor_of_two_moves();
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.connect("ad e");
+    assert_eq!(cluster.primary(), None);
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Absent(node('e'))));
+
+    cluster.connect("ade");
+    assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
+}
+
+#[test]
+fn an_accepted_loss_does_not_wait_for_a_better_log_that_is_declared_lost() {
+    let mut cluster = with_one_survivor_of_two_moves();
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.give_up_history_beyond('a');
+    cluster.declare_lost('e', "ad");
+    cluster.split("ad");
+    cluster.run_until(|it| it['a'].group.is_primary());
+}
+
+#[test]
+fn a_copy_that_catches_up_by_snapshot_accepts_no_second_loss() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.run_until(|it| it['b'].group.configuration().is_joint());
+    cluster.run_until(|it| it['b'].group.last_index() > it['b'].group.configuration().at.index);
+    cluster.lossy.insert(('c', 'b'));
+    cluster.run();
+    cluster.commit("gem");
+    cluster.lossy.clear();
+
+    let (base, configuration) = (
+        cluster['c'].group.log().last(),
+        *cluster['c'].group.configuration(),
+    );
+    let b = &mut cluster['b'];
+    assert!(b.group.configuration().is_joint() && !configuration.is_joint());
+    assert!(
+        b.group
+            .install_snapshot(base, configuration, &mut b.node)
+            .is_some()
+    );
+    "ac".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc");
+    assert_eq!(cluster.primary(), None);
+}
+
+#[test]
+fn a_learner_neither_accepts_a_loss_nor_is_drawn_into_one() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.run();
+    let epoch = cluster['d'].group.epoch();
+    assert_eq!(cluster.obstacle('d'), Some(Obstacle::Incomplete));
+    assert!(!accept_loss(&mut cluster, 'd'));
+
+    assert!(accept_loss(&mut cluster, 'a') && !accept_loss(&mut cluster, 'a'));
+    cluster.run();
+    assert_eq!(
+        (cluster['d'].group.epoch(), cluster['d'].need),
+        (epoch, Some(Need::FreshStart))
+    );
+    assert!("abc".chars().all(|name| cluster[name].need.is_none()));
+}
+
+#[test]
+fn voters_that_have_a_primary_are_not_drawn_into_a_loss() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    let epoch = cluster['a'].group.epoch();
+
+    // Three empty machines under the same names are told to go on without the log.
+    "ABC".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abc ABC");
+    assert!(accept_loss(&mut cluster, 'C'));
+    cluster.connect("abC");
+    assert_eq!(
+        (cluster.primary(), cluster['b'].group.epoch()),
+        (Some('a'), epoch)
+    );
+    assert!(cluster['b'].need.is_none());
+}
+
+#[test]
+fn a_world_can_accept_a_second_loss() {
+    let mut cluster = Cluster::founded_by("abc");
+    for (era, text) in [(1, "ore"), (2, "gem")] {
+        cluster.commit(text);
+        "ab".chars().for_each(|name| cluster.wipe(name));
+        cluster.run();
+        assert!(accept_loss(&mut cluster, 'c'));
+        cluster.run();
+        cluster.assert_seated("abc");
+        assert_eq!(cluster['a'].group.epoch().0 >> 32, era);
+    }
+    // A copy that has entries of this era goes on after a restart, under any primary.
+    cluster.restart('a');
+    cluster.connect("ab");
+    cluster.connect("abc");
+    assert!(
+        "abc"
+            .chars()
+            .all(|it| cluster[it].need.is_none() && cluster.has_committed(it, "gem"))
+    );
+}
+
+#[test]
+fn a_stand_in_that_has_only_gossip_of_a_lost_machine_does_not_lead() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.connect("ac");
+    cluster.commit("ore");
+    cluster.reboot('a');
+    cluster.declare_lost('c', "b");
+    cluster.split("ab");
+    cluster.assert_never(|it| it.primary().is_some());
+
+    // A seated life needs only the gossip.
+    cluster.restart('b');
+    cluster.declare_lost('c', "a");
+    cluster.run();
+    assert!(cluster.has_committed('b', "ore"));
+}
+
+#[test]
+fn an_empty_founder_of_the_directory_does_not_take_founders_that_it_never_met_to_have_left() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    let configuration = Configuration::founding("abc".chars().map(node).map(Life::unknown));
+    for name in ['a', 'b'] {
+        cluster.wipe(name);
+        cluster.roll_back(
+            name,
+            WorldLog {
+                configuration,
+                ..WorldLog::default()
+            },
+        );
+    }
+    cluster.listed.clear();
+    cluster.run();
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.connect("ab");
+    assert_eq!(cluster.primary(), None);
+
+    cluster.connect("abc");
+    assert!(cluster.has_committed('a', "ore"));
+}
+
+#[test]
+fn hearing_again_of_a_loss_does_not_put_the_epoch_back() {
+    let mut cluster = Cluster::founded_by("abc");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.run();
+    assert!(accept_loss(&mut cluster, 'c'));
+    cluster.run_until(|it| it['c'].group.is_primary());
+    let epoch = cluster['c'].group.epoch();
+    cluster.restart('c');
+    cluster.assert_never(|it| it['c'].group.epoch() < epoch);
 }

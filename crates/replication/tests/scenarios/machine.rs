@@ -20,6 +20,8 @@ pub(crate) struct Machine {
     pub group: Group,
     pub node: Node,
     pub is_willing: bool,
+    /// Nothing times out while this holds.
+    pub has_stopped_clock: bool,
     pub need: Option<Need>,
 }
 
@@ -30,6 +32,7 @@ pub(crate) struct Node {
     pub now: Moment,
     pub disk: WorldLog,
     pub is_stalled: bool,
+    pub is_backlogged: bool,
     pub peers: Vec<NodeId>,
     pub likely_voters: Vec<NodeId>,
     pub stalled_peers: Vec<NodeId>,
@@ -50,8 +53,14 @@ impl Machine {
                 ..Node::default()
             },
             is_willing: true,
+            has_stopped_clock: false,
             need: None,
         }
+    }
+
+    pub(crate) fn receive(&mut self, message: Message) {
+        let need = self.group.on_message(message, &mut self.node);
+        self.need = need.or(self.need);
     }
 
     pub(crate) fn take_turn(&mut self) {
@@ -116,7 +125,7 @@ impl Host for Node {
     }
 
     fn is_disk_backlogged(&self) -> bool {
-        false
+        self.is_backlogged
     }
 
     fn is_disk_stalled(&self) -> bool {
