@@ -179,3 +179,47 @@ besides three partitions and a replaced machine. Promises 1 and 10 have no check
 None of these runs found a bug in Reprise. The earlier commits had real ones that [the simulator](simulator-bugs.md) found
 meanwhile, one of which lost data. So this test shows that the real shell keeps the promises under common faults, and
 says little about rare ones.
+
+## After voters became lives
+
+[The new design](../docs/REPLICATION.md) promises things about whole machines, and this test dealt none of those faults. A
+reader who had written none of it added seven episodes, and made four things stricter.
+
+- **Caught up means `/v1/ready`.** The test went by each copy's status, which says nothing of the directory. It now waits for
+  both. The two rolling episodes wait for `/v1/ready` alone, as an operator would.
+- **A rebooted or damaged node is held to promise 10,** where only an empty or old one was.
+- **Both machines of one name are watched.** The old one has a number of its own in the record, or two primaries of one name
+  in one epoch would have passed.
+- **A cut now stays cut.** nftables dropped only the link that the later node dials. But either end may dial, so the earlier one
+  could get round the cut once the link had timed out, after about 1.1 s. This was found by reading, and was not measured. Runs by
+  proxy had no such way round. Earlier runs under nftables say little about longer cuts.
+
+**A flag, and not a larger deck.** Adding to the decks would have changed what every seed deals, so the episodes come with
+`--machines`.
+
+**The old machine listens elsewhere.** Two processes cannot share a port, and a frozen one keeps its own. Its peers still know only
+the name's address, so it reaches them by dialling. An outage does not show a blackout meanwhile, since either machine may have the seat.
+
+**Damage is aimed.** Three bits flipped at random may be beyond the fault model: at the end of two logs, or in one entry of all three.
+So the test notes where each log ends at a different moment, with a commit in every world between. On three nodes all nine flips of
+one run cost committed entries. On a busy fleet those commits took up to 90 s in all, by when the earlier places were probably
+behind a snapshot, so there the episode is weaker.
+
+**A wrong guess.** The episode for `node lost` first waited for the lost node to have no `votes` in the list of nodes, and failed. With
+three nodes that count stays, since it includes the places that a node is meant to fill. It now waits for the node to leave each
+world's `voters`, with the same limit.
+
+The one machine had a load average of 100 to 180, so it was given only 1,000 calls a second. The builds after the first two were not optimised.
+
+| Commit | Run | Seed | Seconds | Calls | Episodes | Longest wait | Result |
+|---|---|---|---|---|---|---|---|
+| `a6ae0f1` | `--machines --only machines` | 1 | 150 | 168,755 | 24 | 3.5 s | Held |
+| | The same with `--fleet` | 1 | 180 | 224,016 | 8 | 10.3 s | Held |
+| `1f62948` | `--machines` | 2 | 480 | 513,767 | 93 | 6.5 s | Held |
+| | `--machines --fleet` | 2 | 480 | 568,013 | 25 | 20.8 s | Held |
+| | A fleet on separate machines, at 4,000 calls a second | 1 | 330 | 1,292,195 | | 4.2 s | Held |
+
+The separate machines were six with two cores each, and a spare. All six lost power four times, once during a partition, and each
+lost it in turn, the next as soon as the last was ready. Every cut took the mark and what had not been synced. One machine was frozen,
+the spare took its name, and it woke, and later rebooted, beside the spare. Another was destroyed just before a power cut. Five worlds
+had a seat on it, and all ten committed within 0.4 s of one `reprise node lost`. A new machine then took its name.
