@@ -209,7 +209,7 @@ behind a snapshot, so there the episode is weaker.
 three nodes that count stays, since it includes the places that a node is meant to fill. It now waits for the node to leave each
 world's `voters`, with the same limit.
 
-The one machine had a load average of 100 to 180, so it was given only 1,000 calls a second. The builds after the first two were not optimised.
+The one machine had a load average of 100 to 180, so it was given only 1,000 calls a second. Only `a6ae0f1` was a release build.
 
 | Commit | Run | Seed | Seconds | Calls | Episodes | Longest wait | Result |
 |---|---|---|---|---|---|---|---|
@@ -219,7 +219,7 @@ The one machine had a load average of 100 to 180, so it was given only 1,000 cal
 | | `--machines --fleet` | 2 | 480 | 568,013 | 25 | 20.8 s | Held |
 | | A fleet on separate machines, at 4,000 calls a second | 1 | 330 | 1,292,195 | | 4.2 s | Held |
 
-The separate machines were six with two cores each, and a spare. All six lost power four times, once during a partition, and each
+The separate machines were six with two cores each, and a spare. All lost power together four times, once during a partition, and each
 lost it in turn, the next as soon as the last was ready. Every cut took the mark and what had not been synced. One machine was frozen,
 the spare took its name, and it woke, and later rebooted, beside the spare. Another was destroyed just before a power cut. Five worlds
 had a seat on it, and all ten committed within 0.4 s of one `reprise node lost`. A new machine then took its name.

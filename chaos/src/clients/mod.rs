@@ -43,6 +43,8 @@ const QUIET_PAUSE: Time = 4_000_000;
 /// A player with this many unsettled calls makes no more.
 const MAX_UNSETTLED: usize = 128;
 
+type Work = Box<dyn FnOnce(Seat) + Send>;
+
 /// Clients at work.
 pub(crate) struct Load {
     pub worlds: Vec<String>,
@@ -126,7 +128,7 @@ impl Load {
         let busy_pause = 1_000_000 * (BUSY_WORLDS * SOCKET_PLAYERS * 2) as u64 / rate;
 
         let mut seats = 0;
-        let mut seat = |group: &mut Group, name: String, work: Box<dyn FnOnce(Seat) + Send>| {
+        let mut seat = |group: &mut Group, name: String, work: Work| {
             seats += 1;
             let seat = Seat {
                 target: target.clone(),
@@ -165,26 +167,8 @@ impl Load {
                 )?;
             }
         }
-        // These also go to the twin, which is recorded as one more node.
-        if let Some(url) = &target.twin {
-            let node = target.urls.len();
-            let with_twin = |work: fn(Seat, usize)| {
-                let url = url.clone();
-                Box::new(move |mut seat: Seat| {
-                    seat.target.urls.push(url);
-                    work(seat, node);
-                })
-            };
-            let status = with_twin(inspector::poll_status);
-            seat(&mut self.inspectors, "status-twin".into(), status)?;
-            let players = [
-                ("reader-twin", with_twin(inspector::query)),
-                ("caller-twin", with_twin(|seat, _| caller::play(seat))),
-                ("raw-twin", with_twin(|seat, _| raw::play(seat, true))),
-            ];
-            for (name, player) in players.into_iter().filter(|_| is_busy) {
-                seat(&mut self.players, name.into(), player)?;
-            }
+        for (name, work) in twin_clients(target, is_busy) {
+            seat(&mut self.players, name.into(), work)?;
         }
         // The first world is restored but never upgraded, so that its views live long.
         if let Some(tools) = self.tools.as_ref().filter(|_| index <= BUSY_WORLDS) {
@@ -218,6 +202,29 @@ impl Load {
         }
         Ok(())
     }
+}
+
+/// Clients that also go to the twin, if there may be one. It is recorded as one more node.
+fn twin_clients(target: &Target, is_busy: bool) -> Vec<(&'static str, Work)> {
+    let Some(url) = &target.twin else {
+        return Vec::new();
+    };
+    let with_twin = |work: fn(Seat, usize)| -> Work {
+        let (url, node) = (url.clone(), target.urls.len());
+        Box::new(move |mut seat| {
+            seat.target.urls.push(url);
+            work(seat, node);
+        })
+    };
+    let mut clients = vec![("status-twin", with_twin(inspector::poll_status))];
+    if is_busy {
+        clients.extend([
+            ("reader-twin", with_twin(inspector::query)),
+            ("caller-twin", with_twin(|seat, _| caller::play(seat))),
+            ("raw-twin", with_twin(|seat, _| raw::play(seat, true))),
+        ]);
+    }
+    clients
 }
 
 fn publish(http: &Http, module: &[u8]) -> Result<()> {
