@@ -128,3 +128,21 @@ configuration has no variant, because the model's new copies know the founding o
 - The directory is a single sound row, even when the world is the directory's own.
 - Anything past the budgets, except at random. States are told apart by a 64-bit hash, and which walks are taken depends on the
   number of threads.
+
+## A second reading
+
+Someone who did not write the model read the changes that had made it pass.
+
+- **The count of harmed copies** is the fault model's. The two corrections each kept a second harm out that the model's
+  own rules forbid, and `two-rollbacks` shows that a second one still loses data.
+- **The fair schedule** skips a silent life and a change that could not be finished, as `next_seats` and `change_voters`
+  do in the product. It cannot hide a loss, since safety is checked on the single steps too.
+- **Twins left `two-harm-walks`** for a walk of their own with three seats, and the case with two is a scenario that must fail. So
+  the claim became narrower, as item 4 says, and nothing went unchecked.
+
+The broken variants use a copy of the rules, so three clauses were also broken in `rules.rs` itself: the bound on harmed
+stand-ins, a majority of lives and not of names, and the floor. The model lost a committed entry with each.
+
+It differs from the product in two more ways than are listed above. It has none of the rules for who stands and who is asked
+after an accepted loss, which is where the simulator has found most of its bugs. And its damage takes a whole log, where the
+product's may leave a hole, or a configuration that is later than the log's end.

@@ -34,6 +34,7 @@ mod rejoining;
 mod revisions;
 mod rig;
 mod runaways;
+mod scheduling;
 mod scrubbing;
 mod security;
 mod snapshots;
