@@ -223,3 +223,6 @@ The separate machines were six with two cores each, and a spare. All lost power 
 lost it in turn, the next as soon as the last was ready. Every cut took the mark and what had not been synced. One machine was frozen,
 the spare took its name, and it woke, and later rebooted, beside the spare. Another was destroyed just before a power cut. Five worlds
 had a seat on it, and all ten committed within 0.4 s of one `reprise node lost`. A new machine then took its name.
+
+The new episodes have not been shown to catch a planted bug. `vote-before-catching-up` passed 50 s of them, presumably because a copy
+here catches up before the next fault can strike. `trust-any-disk` no longer lets a cluster start.
