@@ -51,6 +51,8 @@ pub trait Host {
     fn is_willing_to_lead(&self, node: NodeId) -> bool;
     /// Where else to look for a primary, since a copy that has been away has an old configuration.
     fn likely_voters(&self) -> Vec<NodeId>;
+    /// Whether a peer is up, and is meant to have a copy, even if it has yet to make it.
+    fn has_copy(&self, node: NodeId) -> bool;
     /// The disks that an operator has declared gone for good.
     fn lost_disks(&self) -> &[DiskId];
     /// The nodes of which an operator has said so to this very process.

@@ -101,13 +101,23 @@ impl Group {
         let voters = self.accepts_loss().then(|| host.likely_voters());
         let has_left = |seat: &Life| {
             let is_known = seat.node != self.life.node && *seat != Life::unknown(seat.node);
-            is_known && voters.as_ref().is_some_and(|it| !it.contains(&seat.node))
+            // The directory may be behind the log, so a primary waits for any copy that it can bring up.
+            let will_follow = self.is_primary() && host.has_copy(seat.node);
+            is_known && !will_follow && voters.as_ref().is_some_and(|it| !it.contains(&seat.node))
+        };
+        // A founder that no one had met has no disk id to fence. All such seats share one that stands for none.
+        let is_written_off = |seat: &Life| {
+            let mut alike = self.configuration.lives().filter(|it| it.disk == seat.disk);
+            host.lost_disks().contains(&seat.disk)
+                || *seat == Life::unknown(seat.node)
+                    && host.declared_lost().contains(&seat.node)
+                    && alike.all(|it| it == *seat)
         };
         let is_lost = |seat: &Life| {
             let present = |other: Life| self.life_of(other.node).filter(|&it| it != other);
             let others = self.configuration.lives().filter(|it| it.node != seat.node);
             has_left(seat)
-                || host.lost_disks().contains(&seat.disk)
+                || is_written_off(seat)
                     && others
                         .filter_map(present)
                         .all(|it| has_heard(it, seat.node))
@@ -230,7 +240,21 @@ impl Group {
                 self.disbelieve();
             }
         }
+        self.learn_commit(hello.commit);
         self.recovery.hellos.insert(from.node, (from, hello));
+    }
+
+    /// A node that has left may be the only one to know that it has. It cannot lead, and if its log is the
+    /// longest it votes for no one, so the others must hear from it that they no longer need its vote.
+    fn learn_commit(&mut self, EntryId { epoch, index }: EntryId) {
+        if self.primary().is_none()
+            && era(epoch) == era(self.epoch())
+            && self.raft.raft.raft_log.maybe_commit(index.0, epoch.0)
+        {
+            reached("replication: a hello commits an entry");
+            // Any campaign was begun under a configuration that may be about to end.
+            self.disbelieve();
+        }
     }
 
     pub(crate) fn is_safe_to_heed(&self, message: &eraftpb::Message) -> bool {

@@ -120,7 +120,7 @@ impl Settings {
 
     /// The directory may list a node that no machine runs.
     pub(crate) fn has_machine(&self, node: NodeId) -> bool {
-        node.0 <= self.nodes
+        (1..=self.nodes).contains(&node.0)
     }
 
     pub(crate) fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {

@@ -207,9 +207,12 @@ impl Log {
     /// Has the next frames write a damaged segment's live entries again, from memory, and then remove it.
     /// Returns the file's name, unless it was on its way out already.
     pub fn rewrite(&mut self, Flaw(segment): Flaw) -> Option<String> {
-        (segment >= self.floor && segment > self.damaged).then(|| {
+        // One that is on its way out is still needed until the frame that says so is synced.
+        let is_news = segment > self.damaged;
+        self.damaged = self.damaged.max(segment);
+        (is_news && segment >= self.floor).then(|| {
             probe::reached("disk: a scrub finds damage");
-            (self.damaged, self.to_carry) = (segment, Carry::through(segment));
+            self.to_carry = Carry::through(segment);
             format::segment_name(segment)
         })
     }

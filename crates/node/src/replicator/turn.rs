@@ -288,6 +288,11 @@ impl reprise_replication::Host for Turn<'_> {
         self.host.likely_voters(self.world)
     }
 
+    fn has_copy(&self, node: NodeId) -> bool {
+        let listed = directory::copy(self.host.listing.tables(), self.world, node);
+        self.host.peers.is_up(node) && (self.world == WorldId::DIRECTORY || listed.is_some())
+    }
+
     fn lost_disks(&self) -> &[DiskId] {
         self.host.peers.lost()
     }

@@ -323,3 +323,44 @@ fn hearing_again_of_a_loss_does_not_put_the_epoch_back() {
     cluster.restart('c');
     cluster.assert_never(|it| it['c'].group.epoch() < epoch);
 }
+
+#[test]
+fn a_founder_that_no_one_ever_met_can_be_declared_lost() {
+    let mut cluster = Cluster::founded_by("abc");
+    let lives = [cluster['a'].node.life, cluster['b'].node.life];
+    let configuration = Configuration::founding([lives[0], lives[1], Life::unknown(node('c'))]);
+    for name in ['a', 'b'] {
+        let disk = WorldLog {
+            configuration,
+            hard_state: cluster.image(name).hard_state,
+            ..WorldLog::default()
+        };
+        let entries = cluster.image(name).entries;
+        cluster.roll_back(name, WorldLog { entries, ..disk });
+    }
+    cluster.connect("ab");
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Absent(node('c'))));
+
+    cluster.declare_lost('c', "ab");
+    cluster.run();
+    cluster.commit("ore");
+}
+
+#[test]
+fn after_a_loss_a_primary_waits_for_a_voter_that_the_directory_has_not_heard_of() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    "bc".chars().for_each(|name| cluster.wipe(name));
+    cluster.listed = "ab".into();
+    cluster['a'].node.listed_copies.push(node('c'));
+    cluster.run();
+    cluster.lossy.insert(('a', 'c'));
+    let commit = cluster['a'].group.commit();
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.run_until(|it| it['a'].group.is_primary());
+    cluster.assert_never(|it| it['a'].group.commit() > commit);
+
+    cluster.lossy.clear();
+    cluster.run();
+    cluster.assert_seated("abc");
+}

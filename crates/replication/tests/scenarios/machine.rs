@@ -35,6 +35,7 @@ pub(crate) struct Node {
     pub is_backlogged: bool,
     pub peers: Vec<NodeId>,
     pub likely_voters: Vec<NodeId>,
+    pub listed_copies: Vec<NodeId>,
     pub stalled_peers: Vec<NodeId>,
     pub outbox: Vec<(NodeId, Message)>,
     pub lost_disks: Vec<DiskId>,
@@ -142,6 +143,10 @@ impl Host for Node {
 
     fn is_willing_to_lead(&self, node: NodeId) -> bool {
         self.peers.contains(&node) && !self.stalled_peers.contains(&node)
+    }
+
+    fn has_copy(&self, node: NodeId) -> bool {
+        self.peers.contains(&node) && self.listed_copies.contains(&node)
     }
 
     fn likely_voters(&self) -> Vec<NodeId> {

@@ -190,3 +190,30 @@ fn what_was_acknowledged_in_an_earlier_epoch_is_not_counted() {
         assert!(!cluster.begin_change("abd"));
     }
 }
+
+#[test]
+fn a_leaver_with_the_longest_log_tells_the_others_that_it_has_left() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.connect("abd");
+    assert!(cluster.begin_change("abd"));
+    cluster.split("abcd");
+
+    // `b` logs the end of the change, and never hears that it is committed.
+    cluster.run_until(|it| {
+        let (group, at) = (&it['a'].group, it['a'].group.configuration().at);
+        group.configuration().is_joint() && group.last_index() > at.index
+    });
+    cluster.lossy.extend([('a', 'b'), ('a', 'd')]);
+    cluster.run();
+    assert!(cluster['b'].group.configuration().is_joint());
+    assert!(!cluster['c'].group.configuration().is_joint());
+    assert!(cluster['c'].group.last_index() > cluster['b'].group.last_index());
+
+    cluster.lossy.clear();
+    cluster.wipe('a');
+    "bd".chars().for_each(|name| cluster.reboot(name));
+    cluster.run();
+    cluster.assert_seated("abd");
+}

@@ -1,6 +1,8 @@
 //! An owner who issues tokens and revokes them in the middle of the storm, and their holders, who
 //! go on trying them at every node, and try to create more worlds than they were granted.
 
+use std::collections::BTreeMap;
+
 use reprise_node::{
     FleetRequest, GatewayEvent, GatewayId, Grant, Request, RequestKind, TokenRequest,
 };
@@ -25,6 +27,8 @@ pub(crate) struct Administrator {
     /// Those whose issue has been acknowledged.
     tokens: Vec<Token>,
     asked: Vec<Asked>,
+    /// The requests whose answers will be heard, and the nodes that have them.
+    open: BTreeMap<RequestId, NodeId>,
 }
 
 struct Token {
@@ -110,6 +114,9 @@ impl Simulation {
     fn ask_with(&mut self, token: String, node: NodeId, kind: RequestKind, asked: Asked) {
         let id = RequestId(FIRST_REQUEST + self.administrator.asked.len() as u64);
         self.administrator.asked.push(asked);
+        if !self.is_unreliable(node, 0) {
+            self.administrator.open.insert(id, node);
+        }
         let world = match kind {
             RequestKind::Fleet(_) => format!("{TENANT}{}", self.administrator.asked.len()),
             _ => self.checker.histories[1].name.clone(),
@@ -124,7 +131,17 @@ impl Simulation {
         self.deliver(node, Mail::Gateway(gateway, event));
     }
 
+    /// A wrong directory may let a request in, and have been rebuilt by the time of the answer.
+    pub(crate) fn cut_off_administrator(&mut self, node: NodeId) {
+        if self.is_unreliable(node, 0) {
+            self.administrator.open.retain(|_, it| *it != node);
+        }
+    }
+
     pub(crate) fn administered(&mut self, id: RequestId, answer: Result<Json, Error>) -> Checked {
+        if self.administrator.open.remove(&id).is_none() {
+            return Ok(());
+        }
         let worlds = directory::worlds(self.directory());
         let created = worlds.filter(|it| it.name.starts_with(TENANT)).count();
         require!(
@@ -133,7 +150,7 @@ impl Simulation {
             "the tokens have created {created} worlds"
         );
 
-        let Administrator { tokens, asked } = &mut self.administrator;
+        let Administrator { tokens, asked, .. } = &mut self.administrator;
         let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
         match (asked[(id.0 - FIRST_REQUEST) as usize], answer) {
             (Asked::Issue, Ok(answer)) => tokens.push(Token {

@@ -71,6 +71,10 @@ impl Simulation {
             Effect::Respond(request, answer) if self.administrator.has_sent(request) => {
                 self.administered(request, answer)?
             }
+            // A wrong directory may refuse anything. Whoever must have an answer asks again.
+            Effect::Respond(request, Err(_))
+                if (request == OPERATOR || is_restorers(request))
+                    && self.is_unreliable(node, 0) => {}
             Effect::Redirect(request, _) if is_restorers(request) => {}
             Effect::Respond(request, answer) if is_restorers(request) => {
                 self.step_answered(request, answer)?

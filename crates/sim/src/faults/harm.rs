@@ -107,7 +107,10 @@ impl Simulation {
 
     /// Notes that a node has caught up, if it was harmed and has.
     pub(crate) fn review_harm(&mut self, node: NodeId) {
+        // What a disk has lost is found out at the next start, and must still be excused then.
+        let is_yet_to_start = self.is_in_service(node) && self.life(node).is_none();
         if (self.checker.ledger.is_harmed(node) || self.storm.holed.contains(&node))
+            && !is_yet_to_start
             && self
                 .checker
                 .worlds()

@@ -176,7 +176,7 @@ impl Simulation {
 
     /// Promise 4, after each of an executor's turns.
     pub(crate) fn watch_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
-        if self.checker.ledger.is_forfeit(world) {
+        if self.checker.ledger.is_forfeit(world) || self.is_imagined(node, world) {
             return Ok(());
         }
         self.watch_revision(node, world)?;
@@ -196,6 +196,15 @@ impl Simulation {
             Some(verdict) => return verdict,
         }
         Ok(())
+    }
+
+    /// A wrong directory may list a world that does not exist. Its node may start an executor for that,
+    /// so long as it gives it no state. The ledger allows it no log.
+    fn is_imagined(&self, node: NodeId, world: WorldId) -> bool {
+        let stray = self.stray.as_ref().map(|it| (it.node, it.world));
+        stray == Some((node, WorldId::DIRECTORY))
+            && self.checker.history(world).is_err()
+            && self.copy(node, world).is_none()
     }
 
     /// Whether the node has a state that has been wrong, which excuses a panic.
@@ -226,6 +235,7 @@ impl Simulation {
         if (self.stray.as_mut()).is_some_and(|stray| stray.tainted.insert(node)) {
             self.cut_off_sockets(node);
             self.cut_off_requests(node);
+            self.cut_off_administrator(node);
         }
     }
 }

@@ -130,6 +130,8 @@ impl Ledger {
             .values()
             .flatten()
             .filter(move |it| it.node == node);
+        // It may have been given a seat without ever having started.
+        let lives = lives.copied().chain([Life::unknown(node)]);
         lives.map(|life| (life.node, life.disk))
     }
 }
