@@ -76,8 +76,9 @@ impl Running {
         effects.push(Effect::Replicator(ReplicatorEvent::Local(world, progress)));
     }
 
+    /// Even if the tables are as they were: a copy that is rebuilt must replace what its wrong state listed.
     fn list(&mut self, effects: &mut Vec<Effect>) {
-        let gist = (self.world.tables().hash(), self.world.revision());
+        let gist = (self.world.position(), self.world.revision());
         if self.listed.replace(gist) != Some(gist) {
             let (world, listing) = (WorldId::DIRECTORY, Listing::of(&self.world));
             self.process.metrics.on_listed(&listing);

@@ -13,7 +13,7 @@ use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
-use reprise_types::{Digest, LogIndex, LogLine, Moment, Revision, WorldId, whereabouts, wire};
+use reprise_types::{LogIndex, LogLine, Moment, Position, Revision, WorldId, whereabouts, wire};
 use reprise_world::{Frozen, Output, World};
 
 use self::editions::is_step_of_upgrade;
@@ -54,8 +54,8 @@ pub(super) struct Running {
     views_since: Edition,
     /// What the gateways were last told of it.
     upgrade: Option<Arc<Standing>>,
-    /// The hash of the tables, and the revision, when the directory last told the other actors.
-    listed: Option<(Digest, Revision)>,
+    /// The position and the revision when the directory last told the other actors.
+    listed: Option<(Position, Revision)>,
     logs: VecDeque<LogLine>,
     /// When the first of the entries after `announced` was handed over.
     waiting_since: Option<Moment>,

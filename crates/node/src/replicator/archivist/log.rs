@@ -19,6 +19,8 @@ pub(super) type Mark = (LogIndex, Position);
 pub(super) struct LogSender {
     /// The entries up to here are archived, or are past this copy's helping.
     settled: LogIndex,
+    /// Where the log was last seen to begin.
+    base: LogIndex,
     /// The archive was seen to lack the entries from there through this one.
     lacking: Option<LogIndex>,
     /// The latest that may be archived.
@@ -58,10 +60,15 @@ impl LogSender {
     }
 
     pub(super) fn note(&mut self, copy: &Holdings<'_>) {
+        if copy.log.base().index < self.base {
+            reached("node: entries that were lost can be archived after all");
+            *self = Self::default();
+        }
+        self.base = copy.log.base().index;
         self.cleared = copy
             .cleared()
             .map_or(self.cleared, |it| it.max(self.cleared));
-        self.forsake(copy.log.base().index);
+        self.forsake(self.base);
     }
 
     /// The entries up to here are gone, or are about to be.
