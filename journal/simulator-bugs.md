@@ -358,6 +358,35 @@ The new code for upgrades, restores, retention, moves, look-ups and fuel was rea
 checked as a published one is.** With a visibility rule that named no column, all three copies stopped as the world opened. It is now
 refused before a world is made for it, and a cluster test fails without that.
 
+## After voters became lives
+
+A sweep of 30,000 seeds left 24 rare failures, which were read one by one at the commit that had them. They play differently now,
+so a fix is shown by a scenario where there is one, and not by its seed. None had lost or shown a wrong transaction from a sound copy.
+
+| Seeds | In the system |
+|---|---|
+| 105998, 123602 | A node that had left was alone in knowing so, and had the longest log. It could not lead, and refused the vote that the others' joint configuration needed. A hello now commits the entry that it names |
+| 106268 | A world was founded on a node that had joined and never started. `node lost` had no disk id to fence, so it did nothing for that seat |
+| 101098, 101515, 104494, 127310, 103743, 114816, 101822 | After `--accept-loss`, a primary took a present voter to have left, and committed on two disks without it. Either the directory had not heard of a move, or a wiped voter of the directory did not know that it was one. A primary now waits for any seated node that is up and is meant to have a copy |
+| 103634 | A scrub ignored damage to a segment that was on its way out, so the log seemed mended one flush before it was |
+| 120532 | A voter gave up archiving entries that damage had taken, and did not think again when a peer sent them back |
+| From reading 103209 | A rebuilt directory announced itself only when its tables changed, so a wrong listing from a later position could outlive the rebuild |
+
+| Seeds | In the simulator |
+|---|---|
+| 115285 | A node that had lost its log was counted as healed while it was still down, so the loss was unexcused when it started |
+| 103209 | A wrong directory let a revoked token in, and was rebuilt before the answer left. Such requests are now cut off, as callers' always were |
+| 100145, 112799, 112812, 107278, 126976 | A wrong directory refused an order or a step of a restore. Its refusals are now kept from them, as from every other client |
+| 128090 | A wrong directory listed a world, and its node started an executor with no state and no log. That is now allowed, on that node alone |
+| 107536 | A wrong directory named node 0, and the network took that for a machine |
+| 106268 | The operator did not declare lost a machine that had never started |
+| 114695 | A second copy was harmed beside a stale founder. [That had been corrected](checking-lives.md) since the sweep |
+
+Two were left. In 127132 a machine was lost, and the primary that replaced it was wiped in the instant after the last step was committed.
+The hello of a copy that had heard should now save that seed, but if no copy has, the world stops and asks for `--accept-loss` although it lacks nothing.
+In 120942 a wiped voter was cut off for good from the directory's primary alone. It makes no copy without a fresh read of the directory,
+so a world whose other voters had rebooted waited for it, and said only that it knew of no primary.
+
 ## Still open
 
 Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read; it was later rebased as `252b478`), 9 at `edb7fe5`, and 1 at `590de58`.
