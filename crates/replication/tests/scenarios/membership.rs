@@ -213,7 +213,13 @@ fn a_leaver_with_the_longest_log_tells_the_others_that_it_has_left() {
 
     cluster.lossy.clear();
     cluster.wipe('a');
-    "bd".chars().for_each(|name| cluster.reboot(name));
+
+    // A refused vote would tell them too, but Raft ignores it once failed elections have raised their epoch.
+    for name in ['b', 'd'] {
+        let mut image = cluster.image(name);
+        image.hard_state.epoch.0 += 2;
+        cluster.roll_back(name, image);
+    }
     cluster.run();
     cluster.assert_seated("abd");
 }
