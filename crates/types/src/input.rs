@@ -8,7 +8,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Configuration;
-use crate::ration::Ration;
 use crate::{
     BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence, SessionId,
     TableId, Timestamp, wire,
@@ -111,8 +110,8 @@ pub enum Input {
     /// A [`TickExpiring`](Self::TickExpiring) with the batch's time. Nodes no longer log it, but older
     /// archives hold it.
     Tick,
-    /// Sets what the world throttles by. Until the first of these it throttles nothing.
-    Ration(Box<Ration>),
+    /// Sets the quota, in bytes, that holds unless the world has one of its own.
+    DefaultQuota(u64),
     /// A copy has compiled the module of an upgrade.
     Compiled {
         /// Where the upgrade began.
@@ -137,6 +136,39 @@ pub enum Input {
     /// A connection closed before its node had heard what came of this claim. If the claim got it a
     /// session, that is detached.
     Abandon(Box<Attach>),
+    /// The primary had no time for an input, and logged this in its place.
+    Throttled(Box<Throttled>),
+}
+
+/// An attempt that is answered with `throttled`, and runs nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Throttled {
+    /// Who awaits the answer.
+    pub attempt: Attempt,
+    /// Who made it.
+    pub caller: Identity,
+    /// The reducer that it named, if any.
+    pub reducer: String,
+    /// When another attempt might be let in.
+    pub retry_after_ms: u32,
+}
+
+/// What is left of an input that was [`Throttled`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attempt {
+    /// A session's call, without its invocation. The refusal settles it, unless it has already run.
+    Call(Call),
+    /// A [`Keyed`] request. The refusal leaves no receipt, but gives way to one that is there.
+    Request {
+        /// Who awaits the answer.
+        origin: Origin,
+        /// As in the request.
+        key: u128,
+        /// A hash of what was asked.
+        action: u128,
+    },
+    /// An [`Attach`].
+    Attach(Origin),
 }
 
 /// A reducer and its packed arguments.
@@ -200,7 +232,7 @@ pub enum Action {
     Restore(Restoration),
     /// Writes the owner's rows into a table, all or none.
     Import(Import),
-    /// Gives the world a quota of its own, in bytes, or with `None` goes back to its ration's.
+    /// Gives the world a quota of its own, in bytes, or with `None` goes back to the default.
     SetQuota(Option<u64>),
 }
 

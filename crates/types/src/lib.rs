@@ -17,7 +17,6 @@ mod outcome;
 mod packing;
 pub mod probe;
 pub mod protocol;
-pub mod ration;
 mod revision;
 pub mod row;
 mod schema;

@@ -104,6 +104,7 @@ fn a_survivor_from_before_a_move_does_not_wait_for_the_leaver() {
         .lossy
         .extend("acd".chars().flat_map(|it| [('b', it), (it, 'b')]));
     cluster.connect("abcd");
+    cluster['c'].group.on_no_copy(node('b'));
     assert_eq!(cluster.obstacle('c'), Some(Obstacle::Incomplete));
     cluster.give_up_history_beyond('c');
     assert!(accept_loss(&mut cluster, 'c'));
@@ -130,6 +131,31 @@ fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
     assert!(accept_loss(&mut cluster, 'a'));
     cluster.run();
     assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
+}
+
+/// Only its voters can say who votes in the directory, so one that has forgotten seems to have left.
+#[test]
+fn a_voter_that_has_forgotten_its_seat_is_still_asked_after_a_loss() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.commit("ore");
+    let unseated = cluster.image('d');
+    cluster.change("abd");
+    "ad".chars().for_each(|name| cluster.wipe(name));
+    cluster.roll_back('d', unseated);
+    cluster.listed = "ab".into();
+    cluster.connect("abd");
+
+    assert!(accept_loss(&mut cluster, 'b'));
+    cluster['d'].node.is_stalled = true;
+    cluster.run();
+    assert_eq!(cluster.primary(), None);
+
+    cluster['d'].node.is_stalled = false;
+    cluster.run();
+    cluster.assert_seated("abd");
+    assert_eq!(cluster['d'].need, None);
 }
 
 #[test]
@@ -347,17 +373,15 @@ fn a_founder_that_no_one_ever_met_can_be_declared_lost() {
 }
 
 #[test]
-fn after_a_loss_a_primary_waits_for_a_voter_that_the_directory_has_not_heard_of() {
+fn an_accepted_loss_waits_for_a_present_voter_that_the_directory_has_not_heard_of() {
     let mut cluster = Cluster::founded_by("abc");
     cluster.commit("ore");
     "bc".chars().for_each(|name| cluster.wipe(name));
     cluster.listed = "ab".into();
-    cluster['a'].node.listed_copies.push(node('c'));
     cluster.run();
     cluster.lossy.insert(('a', 'c'));
     let commit = cluster['a'].group.commit();
     assert!(accept_loss(&mut cluster, 'a'));
-    cluster.run_until(|it| it['a'].group.is_primary());
     cluster.assert_never(|it| it['a'].group.commit() > commit);
 
     cluster.lossy.clear();

@@ -35,12 +35,13 @@ pub(crate) struct Node {
     pub is_backlogged: bool,
     pub peers: Vec<NodeId>,
     pub likely_voters: Vec<NodeId>,
-    pub listed_copies: Vec<NodeId>,
     pub stalled_peers: Vec<NodeId>,
     pub outbox: Vec<(NodeId, Message)>,
     pub lost_disks: Vec<DiskId>,
     pub declared_lost: Vec<NodeId>,
     unflushed: Vec<RecordBody>,
+    /// A write that has begun, which later records are too late for.
+    flushing: Option<Vec<RecordBody>>,
     flushed: u64,
 }
 
@@ -75,10 +76,15 @@ impl Machine {
 }
 
 impl Node {
-    fn flush(&mut self) {
+    pub(crate) fn begin_flush(&mut self) {
+        self.flushing = Some(std::mem::take(&mut self.unflushed));
+    }
+
+    pub(crate) fn flush(&mut self) {
         self.flushed += 1;
+        let records = self.flushing.take();
         let log = &mut self.disk;
-        for record in self.unflushed.drain(..) {
+        for record in records.unwrap_or_else(|| std::mem::take(&mut self.unflushed)) {
             let count = |through: LogIndex| (through.0 - log.base.0.0) as usize;
             match record {
                 RecordBody::Entries { first, entries } => {
@@ -118,7 +124,7 @@ impl Host for Node {
 
     fn write(&mut self, record: RecordBody) -> u64 {
         self.unflushed.push(record);
-        self.flushed + 1
+        self.flushed + 1 + u64::from(self.flushing.is_some())
     }
 
     fn is_flushed(&self, write: u64) -> bool {
@@ -143,10 +149,6 @@ impl Host for Node {
 
     fn is_willing_to_lead(&self, node: NodeId) -> bool {
         self.peers.contains(&node) && !self.stalled_peers.contains(&node)
-    }
-
-    fn has_copy(&self, node: NodeId) -> bool {
-        self.peers.contains(&node) && self.listed_copies.contains(&node)
     }
 
     fn likely_voters(&self) -> Vec<NodeId> {

@@ -122,6 +122,7 @@ impl Simulation {
             _ => self.checker.histories[1].name.clone(),
         };
         let request = Box::new(Request {
+            address: None,
             world,
             token: Some(token),
             kind,
@@ -138,17 +139,29 @@ impl Simulation {
         }
     }
 
+    /// Ids only rise, so a game with a lower one was there when the last tenant's world was created.
+    fn tokens_keep_to_their_grant(&self) -> Checked {
+        let (worlds, game) = (
+            || directory::worlds(self.directory()),
+            &self.checker.histories[1].name,
+        );
+        let tenants = || worlds().filter(|it| it.name.starts_with(TENANT));
+        let newest = tenants().map(|it| it.id).max();
+        let earlier = worlds().filter(|it| it.name == *game && Some(it.id) < newest);
+        let covered = tenants().count() + earlier.count();
+        require!(
+            Promise::Grants,
+            covered <= MAX_WORLDS as usize,
+            "the tokens have created worlds until they cover {covered}"
+        );
+        Ok(())
+    }
+
     pub(crate) fn administered(&mut self, id: RequestId, answer: Result<Json, Error>) -> Checked {
+        self.tokens_keep_to_their_grant()?;
         if self.administrator.open.remove(&id).is_none() {
             return Ok(());
         }
-        let worlds = directory::worlds(self.directory());
-        let created = worlds.filter(|it| it.name.starts_with(TENANT)).count();
-        require!(
-            Promise::Grants,
-            created <= MAX_WORLDS as usize,
-            "the tokens have created {created} worlds"
-        );
 
         let Administrator { tokens, asked, .. } = &mut self.administrator;
         let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();

@@ -156,6 +156,7 @@ impl Simulation {
 
     pub(crate) fn ask_as_operator(&mut self, node: NodeId, kind: RequestKind, world: String) {
         let request = Box::new(Request {
+            address: None,
             world,
             token: Some(ADMIN_TOKEN.into()),
             kind,

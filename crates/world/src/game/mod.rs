@@ -3,9 +3,9 @@
 
 mod admission;
 mod import;
+mod limits;
 mod publish;
 mod quota;
-mod rationed;
 mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
@@ -27,6 +27,7 @@ use reprise_types::{
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::Admission;
+pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;
@@ -34,7 +35,6 @@ use self::upgrade::Upgrades;
 use crate::clock::Clock;
 use crate::fingerprint::Fingerprint;
 use crate::limits::{MAX_REFUSAL_BYTES, NOTABLE_WORK_US};
-use crate::tabs::Tabs;
 use crate::{Cost, Footprint, Output, Run, Transaction, directory};
 
 pub(crate) struct Game {
@@ -44,7 +44,7 @@ pub(crate) struct Game {
     /// Empty between transactions.
     emitted: Emitted,
     /// No reducer can see these, so they are hashed with the receipts.
-    pub(crate) tabs: Tabs,
+    pub(crate) limits: Limits,
     pub(crate) upgrades: Upgrades,
     /// What the present input's transactions have ordered, each with a session that it spares.
     pub(crate) endings: Vec<(Ending, Option<SessionId>)>,
@@ -108,7 +108,7 @@ impl Game {
             store,
             rules,
             emitted: Emitted::default(),
-            tabs: Tabs::default(),
+            limits: Limits::default(),
             upgrades: Upgrades::default(),
             endings: Vec::new(),
         }
@@ -185,7 +185,7 @@ impl Game {
             Ok(reducer) => reducer,
             Err(error) => return Ok(never_runs(error)),
         };
-        let ran = self.run_rationed(
+        let Finished { result, .. } = self.run(
             reducer,
             &invocation.arguments,
             (caller, session),
@@ -193,11 +193,7 @@ impl Game {
             out,
         )?;
         let position = clock.position;
-        Ok(
-            ran.map_or_else(Answer::NeverRuns, |Finished { result, .. }| {
-                Answer::Ran(Outcome { position, result })
-            }),
-        )
+        Ok(Answer::Ran(Outcome { position, result }))
     }
 
     /// Runs the module's reducer for `trigger`. Without one, it succeeds and takes no position.
