@@ -355,3 +355,42 @@ fn hearing_again_of_a_loss_does_not_put_the_epoch_back() {
     cluster.split("ac");
     cluster.assert_never(|it| it['c'].group.epoch() < epoch);
 }
+
+#[test]
+fn a_founder_that_no_one_ever_met_can_be_declared_lost() {
+    let mut cluster = Cluster::founded_by("abc");
+    let lives = [cluster['a'].node.life, cluster['b'].node.life];
+    let configuration = Configuration::founding([lives[0], lives[1], Life::unknown(node('c'))]);
+    for name in ['a', 'b'] {
+        let disk = WorldLog {
+            configuration,
+            hard_state: cluster.image(name).hard_state,
+            ..WorldLog::default()
+        };
+        let entries = cluster.image(name).entries;
+        cluster.roll_back(name, WorldLog { entries, ..disk });
+    }
+    cluster.connect("ab");
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Absent(node('c'))));
+
+    cluster.declare_lost('c', "ab");
+    cluster.run();
+    cluster.commit("ore");
+}
+
+#[test]
+fn an_accepted_loss_waits_for_a_present_voter_that_the_directory_has_not_heard_of() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    "bc".chars().for_each(|name| cluster.wipe(name));
+    cluster.listed = "ab".into();
+    cluster.run();
+    cluster.lossy.insert(('a', 'c'));
+    let commit = cluster['a'].group.commit();
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.assert_never(|it| it['a'].group.commit() > commit);
+
+    cluster.lossy.clear();
+    cluster.run();
+    cluster.assert_seated("abc");
+}
