@@ -96,7 +96,7 @@ impl Log {
         let (mut contents, damage) = found.replay()?;
         let marked = mark.as_ref().and_then(|it| Link::from_bytes(&it.load()?));
         let doubt = found.doubt(marked);
-        let doubt = doubt.filter(|_| !probe::planted("trust-any-disk"));
+        let doubt = doubt.filter(|it| *it == Doubt::Empty || !probe::planted("trust-any-disk"));
 
         // The mark is left as it is until the new segment, which names the new life, is durable.
         if let Some(doubt) = &doubt {

@@ -306,7 +306,7 @@ impl Peers {
     }
 
     pub(super) fn is_willing_to_lead(&self, peer: NodeId) -> bool {
-        self.is_up(peer) && self.links[&peer].health.willing_to_lead
+        self.is_up(peer) && (self.links.get(&peer)).is_some_and(|link| link.health.willing_to_lead)
     }
 
     /// Among the other voters that are within reach.
