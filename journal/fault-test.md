@@ -224,5 +224,9 @@ lost it in turn, the next as soon as the last was ready. Every cut took the mark
 the spare took its name, and it woke, and later rebooted, beside the spare. Another was destroyed just before a power cut. Five worlds
 had a seat on it, and all ten committed within 0.4 s of one `reprise node lost`. A new machine then took its name.
 
+**A real bug, at `50abefb`.** In a 45 s run of `--machines --only machines`, seed 1, an old machine and a lagging copy were waiting for
+the third node. When it came, with every entry, both said for a tenth of a second that the world had stopped, and advised
+`reprise recover --accept-loss`. Only one copy was harmed, so `no-crash` failed. Nothing was lost.
+
 The new episodes have not been shown to catch a planted bug. `vote-before-catching-up` passed 50 s of them, presumably because a copy
 here catches up before the next fault can strike. `trust-any-disk` no longer lets a cluster start.
