@@ -124,14 +124,18 @@ impl Group {
             .collect()
     }
 
-    /// Whether a seat's node says that it has no copy, or is away and no longer meant to have one. The best log
-    /// that is left may be from before a move, and a world that has accepted a loss does not wait for the leaver.
+    /// The best log that is left may be from before a move, and a world that has accepted a loss does not wait
+    /// for the leaver.
     pub(crate) fn has_left(&self, seat: Life, host: &impl Host) -> bool {
-        let has_no_copy = match host.is_up(seat.node) {
-            true => self.recovery.without_copy.contains(&seat.node),
-            false => !host.likely_voters().contains(&seat.node),
-        };
-        has_no_copy && seat != Life::unknown(seat.node)
+        self.has_no_copy(seat.node, host) && seat != Life::unknown(seat.node)
+    }
+
+    /// Whether a node says so, or is away and no longer meant to have one.
+    pub(crate) fn has_no_copy(&self, node: NodeId, host: &impl Host) -> bool {
+        match host.is_up(node) {
+            true => self.recovery.without_copy.contains(&node),
+            false => !host.likely_voters().contains(&node),
+        }
     }
 
     /// A node has answered that it has no copy.

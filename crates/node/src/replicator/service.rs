@@ -26,6 +26,7 @@ use crate::{Report, Role};
 pub(super) struct Service {
     status: Option<Status>,
     leaderless_since: Option<Moment>,
+    incomplete_since: Option<Moment>,
     disputed_since: Option<Moment>,
     /// Whether the dispute has lasted long enough to be reported.
     is_stopped: bool,
@@ -146,7 +147,10 @@ impl Service {
         let has_lasted = (self.leaderless_since).is_some_and(|it| turn.has_come(it + timeout));
 
         let obstacle = group.obstacle(turn);
-        let is_incomplete = has_lasted && obstacle == Some(Obstacle::Incomplete);
+        // The verdict rests on what peers last said, so they are given time to say otherwise.
+        self.incomplete_since = (obstacle == Some(Obstacle::Incomplete))
+            .then(|| self.incomplete_since.unwrap_or(turn.now()));
+        let is_incomplete = (self.incomplete_since).is_some_and(|it| turn.has_come(it + timeout));
         if !std::mem::replace(&mut self.is_incomplete, is_incomplete) && is_incomplete {
             turn.report(Report::Incomplete { world: turn.world });
         }

@@ -104,3 +104,15 @@ fn logs_that_all_lack_their_floor_are_incomplete() {
     cluster.run();
     cluster.commit("ore");
 }
+#[test]
+fn no_loss_is_advised_before_a_voter_that_has_just_come_back_has_spoken() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    cluster.wipe('a');
+    "bc".chars().for_each(|name| cluster.restart(name));
+    // The directory is behind the log.
+    cluster.listed = "ac".to_owned();
+    (cluster.lossy).extend("ac".chars().flat_map(|it| [('b', it), (it, 'b')]));
+    cluster.connect("abc");
+    assert_eq!(cluster.obstacle('c'), None);
+}
