@@ -220,3 +220,20 @@ fn a_segment_that_is_removed_during_a_scrub_is_not_taken_for_damage() {
     let names: Vec<_> = scrub.flatten().map(|flaw| log.rewrite(flaw)).collect();
     assert_eq!(names, [None]);
 }
+
+#[test]
+fn a_damaged_segment_that_is_on_its_way_out_counts_until_it_has_gone() {
+    let (disk, ..) = logged(200);
+    let (mut log, _) = open(&disk);
+    flip_in(&disk, 150);
+    let flaws: Vec<_> = log.scrub().flatten().collect();
+    for (world, body) in [(BUSY, RecordBody::Drop), (IDLE, RecordBody::Drop)] {
+        log.append(vec![Record { world, body }]);
+    }
+    log.write().unwrap();
+
+    assert_eq!(log.rewrite(flaws[0]), None);
+    assert!(log.is_rewriting());
+    log.sync().unwrap();
+    assert!(!log.is_rewriting() && disk.open(FIRST_SEGMENT).is_err());
+}

@@ -1,7 +1,8 @@
 //! Carrying out what the actors ask for, with the checks looking on.
 
 use reprise_node::{ArchiveNews, Effect, ExecutorEvent, Report, Role};
-use reprise_types::{ErrorCode, NodeId, WorldId, json};
+use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, json};
+use serde_json::Value as Json;
 
 use super::stopwatch::Skewed;
 use super::{Address, Internal, Mail};
@@ -67,35 +68,39 @@ impl Simulation {
                 let rows = json::from_rows(&rows).expect("a query's rows fit its columns");
                 self.carry_out(node, sender, Effect::Respond(request, Ok(rows)))?
             }
-            Effect::Redirect(request, _) if self.administrator.has_sent(request) => {}
-            Effect::Respond(request, _)
-                if self.administrator.has_sent(request) && self.is_unreliable(node, 0) => {}
-            Effect::Respond(request, answer) if self.administrator.has_sent(request) => {
-                self.administered(request, answer)?
-            }
-            // A wrong directory may refuse anything. Whoever must have an answer asks again.
-            Effect::Respond(request, Err(_))
-                if (request == OPERATOR || is_restorers(request))
-                    && self.is_unreliable(node, 0) => {}
-            Effect::Redirect(request, _) if is_restorers(request) => {}
-            Effect::Respond(request, answer) if is_restorers(request) => {
-                self.step_answered(request, answer)?
-            }
-            Effect::Redirect(request, _) if is_rewinders(request) => {}
-            Effect::Respond(request, answer) if is_rewinders(request) => {
-                self.rewinder_answered(request, answer)?
-            }
-            Effect::Respond(OPERATOR, Ok(_)) => {}
-            Effect::Respond(OPERATOR, Err(error)) => self.order_refused(&error)?,
+            Effect::Redirect(request, _)
+                if self.administrator.has_sent(request)
+                    || is_restorers(request)
+                    || is_rewinders(request) => {}
             Effect::Redirect(request, url) => {
                 // Like a refusal, it says that nothing ran.
                 self.redirect(request, &url);
                 self.respond(node, request, Err(ErrorCode::Unavailable.because(url)))?
             }
-            Effect::Respond(request, response) => self.respond(node, request, response)?,
+            Effect::Respond(request, answer) => self.hand_to_asker(node, request, answer)?,
             Effect::Report(report) => self.hear(node, &report)?,
         }
         Ok(())
+    }
+
+    fn hand_to_asker(
+        &mut self,
+        node: NodeId,
+        id: RequestId,
+        answer: Result<Json, Error>,
+    ) -> Checked {
+        let has_wrong_directory = self.is_unreliable(node, 0);
+        match answer {
+            _ if self.administrator.has_sent(id) && has_wrong_directory => Ok(()),
+            _ if self.administrator.has_sent(id) => self.administered(id, answer),
+            // A wrong directory may refuse anything. Whoever must have an answer asks again.
+            Err(_) if has_wrong_directory && (id == OPERATOR || is_restorers(id)) => Ok(()),
+            _ if is_restorers(id) => self.step_answered(id, answer),
+            _ if is_rewinders(id) => self.rewinder_answered(id, answer),
+            Ok(_) if id == OPERATOR => Ok(()),
+            Err(error) if id == OPERATOR => self.order_refused(&error),
+            _ => self.respond(node, id, answer),
+        }
     }
 
     /// A message needs a connection, which either end may have made.
