@@ -368,6 +368,7 @@ so a fix is shown by a scenario where there is one, and not by its seed. None ha
 | 105998, 123602 | A node that had left was alone in knowing so, and had the longest log. It could not lead, and refused the vote that the others' joint configuration needed. A hello now commits the entry that it names |
 | 106268 | A world was founded on a node that had joined and never started. `node lost` had no disk id to fence, so it did nothing for that seat |
 | 101098, 101515, 104494, 127310, 103743, 114816, 101822 | After `--accept-loss`, a primary took a present voter to have left, and committed on two disks without it. Either the directory had not heard of a move, or a wiped voter of the directory did not know that it was one. A node that is up has now left only if it says that it has no copy |
+| 212016, at a later commit | That was not enough: a wiped voter has no copy until the directory answers, and said so. It now also says whether it is meant to have none |
 | 103634 | A scrub ignored damage to a segment that was on its way out, so the log seemed mended one flush before it was |
 | 120532 | A voter gave up archiving entries that damage had taken, and did not think again when a peer sent them back |
 | From reading 103209 | A rebuilt directory announced itself only when its tables changed, so a wrong listing from a later position could outlive the rebuild |

@@ -119,7 +119,9 @@ impl Replicator {
                 copy.on_message(from, message, turn);
             });
         } else if let Message::Replication(_) = message {
-            (self.host.peers).send(from, Body::World(world, Message::NoCopy), effects);
+            let has_left = self.is_unwanted(world);
+            let answer = Body::World(world, Message::NoCopy { has_left });
+            self.host.peers.send(from, answer, effects);
         }
     }
 

@@ -83,7 +83,10 @@ pub(super) struct Health {
 pub(super) enum Message {
     Replication(reprise_replication::Message),
     /// The answer to that, from a node that has no copy.
-    NoCopy,
+    NoCopy {
+        /// It knows that it is meant to have none. A wiped voter has only not made its copy yet.
+        has_left: bool,
+    },
     /// Inputs for the primary to log.
     Forward {
         inputs: Vec<crate::proposal::Proposal>,

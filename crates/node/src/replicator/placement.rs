@@ -75,6 +75,12 @@ impl Replicator {
         }
     }
 
+    /// Whether this node is known to be meant to have no copy of a world.
+    pub(super) fn is_unwanted(&self, world: WorldId) -> bool {
+        let (listing, config) = (&self.host.agreed_listing, &self.host.process.config);
+        self.placement.is_fresh && !listing.is_here(world, config)
+    }
+
     /// They stay vacant until they are told that they are wanted.
     fn add_copies(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let (host, node) = (&self.host, self.host.process.config.node);

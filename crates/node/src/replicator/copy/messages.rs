@@ -17,7 +17,8 @@ impl WorldCopy {
     ) {
         match message {
             Message::Replication(message) => self.on_replication(from, message, turn),
-            Message::NoCopy => self.group.on_no_copy(from),
+            Message::NoCopy { has_left: true } => self.group.on_no_copy(from),
+            Message::NoCopy { has_left: false } => self.group.forget(from),
             Message::Forward { inputs, checks } if self.group.is_primary() => {
                 self.intake.add(inputs, checks);
             }
