@@ -371,6 +371,7 @@ so a fix is shown by a scenario where there is one, and not by its seed. None ha
 | 212016, at a later commit | That was not enough: a wiped voter has no copy until the directory answers, and said so. It now also says whether it is meant to have none |
 | 103634 | A scrub ignored damage to a segment that was on its way out, so the log seemed mended one flush before it was |
 | 120532 | A voter gave up archiving entries that damage had taken, and did not think again when a peer sent them back |
+| 212640, at a later commit | A node dropped its copy while the world had no primary, so its players were never detached. A primary now detaches those of a node that has no copy |
 | From reading 103209 | A rebuilt directory announced itself only when its tables changed, so a wrong listing from a later position could outlive the rebuild |
 
 | Seeds | In the simulator |

@@ -110,7 +110,10 @@ impl Chores {
             inputs.push(Input::DefaultQuota(quota_bytes));
         }
         for &(node, boot) in &progress.processes {
-            if is_lost(node, boot, self.reign_began, turn) {
+            // A node may have dropped its copy while there was no primary to tell of its players.
+            let has_left = !group.copies().any(|it| it == node)
+                && turn.has_come(self.reign_began + turn.tuning().node_lost);
+            if has_left || is_lost(node, boot, self.reign_began, turn) {
                 reached("node: a lost node's players are detached");
                 inputs.push(Input::NodeLost { node, boot });
             }
