@@ -389,6 +389,8 @@ The hello of a copy that had heard should now save that seed, but if no copy has
 In 120942 a wiped voter was cut off for good from the directory's primary alone. It makes no copy without a fresh read of the directory,
 so a world whose other voters had rebooted waited for it, and said only that it knew of no primary.
 
+Seed 231847 fails at `82e6e91`, and has not been diagnosed: a world is rewound past a poison input without `--accept-loss`, though copies had shown that input.
+
 ## Still open
 
 Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read; it was later rebased as `252b478`), 9 at `edb7fe5`, and 1 at `590de58`.
