@@ -95,6 +95,12 @@ pub(crate) const MAX_UNANSWERED_PINGS: u8 = 3;
 pub(crate) const HEARTBEAT_SLACK: Duration = Duration::from_millis(20);
 /// The clients that a gateway checks before it looks for calls and replies again.
 pub(crate) const HEARTBEATS_PER_POLL: usize = 16;
+/// The changes that may wait for one write to a client, before any more close its connection.
+pub(crate) const MAX_OUTBOX_CHANGE_BYTES: usize = 16 << 20;
+/// The same for what a gateway answers by itself, such as refusals.
+pub(crate) const MAX_OUTBOX_ANSWER_BYTES: usize = 4 << 20;
+/// The rows of one import, once they are packed. It is the largest input that is logged.
+pub(crate) const MAX_IMPORT_BYTES: usize = 20 << 20;
 /// How long a client may leave its socket full.
 pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
 

@@ -72,6 +72,9 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long it may take over a request's body.
 pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long it may leave an answer unread.
+#[cfg(target_os = "linux")]
+pub(crate) const UNREAD_TIMEOUT: Duration = Duration::from_secs(20);
 /// A request's headers.
 pub(crate) const MAX_HEADER_BYTES: usize = 64 << 10;
 /// A call's arguments, as JSON.
@@ -91,9 +94,15 @@ pub(crate) const MAX_HTTP_CONNECTIONS: usize = 8192;
 
 /// The rows that are turned into JSON on a thread that has other requests to serve.
 pub(crate) const MAX_INLINE_JSON_ROWS: usize = 256;
+pub(crate) const MAX_INLINE_JSON_BYTES: usize = 16 << 10;
+/// The JSON of a query's result may take this much, or so many times its packed rows if that is more.
+pub(crate) const JSON_RESULT_BYTES: usize = 64 << 20;
+pub(crate) const JSON_RESULT_GROWTH: usize = 8;
 
 /// The players who may be connected by PostgreSQL's protocol.
 pub(crate) const MAX_POSTGRES_CONNECTIONS: usize = 256;
+/// How many of those one player may have, or the guests of one address.
+pub(crate) const MAX_POSTGRES_CONNECTIONS_EACH: usize = 16;
 pub(crate) const MAX_POSTGRES_MESSAGE_BYTES: usize = 32 << 10;
 /// Of one connection. A portal holds the whole of a query's result.
 pub(crate) const MAX_POSTGRES_STATEMENTS: usize = 512;

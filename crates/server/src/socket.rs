@@ -45,6 +45,9 @@ impl Socket {
     pub(crate) fn limit_unsent(self) -> io::Result<Self> {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&self.stream).set_tcp_notsent_lowat(limits::CLIENT_UNSENT_BYTES)?;
+        // This was set for HTTP. A gateway deals with a slow reader by itself, and says why.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&self.stream).set_tcp_user_timeout(None)?;
         Ok(self)
     }
 

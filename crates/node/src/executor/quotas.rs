@@ -51,6 +51,8 @@ pub(crate) enum Purpose {
 #[derive(Clone)]
 pub(super) struct Permit {
     pub is_owners: bool,
+    /// Whether it is an administrator's who is not the cluster's owner.
+    pub is_for_issued_token: bool,
     rows: Arc<AtomicU64>,
     jobs: Arc<()>,
 }
@@ -80,6 +82,7 @@ impl Quotas {
         }
         Ok(Permit {
             is_owners,
+            is_for_issued_token: is_owners && viewer != Identity::OWNER,
             rows: debt.rows.clone(),
             jobs: self.jobs.clone(),
         })

@@ -75,6 +75,12 @@ impl Reader<'_> {
         permit.check_room_for_job()?;
         reached("node: a read moves to a frozen view");
         let (rows, bytes) = match permit.is_owners {
+            // A job cannot be stopped, and its thread is shared with other worlds. This is enough to
+            // read every row many times over, and not to pair each with every other.
+            true if permit.is_for_issued_token => (
+                MAX_QUERY_ROWS + self.tables.logical_bytes() as usize,
+                MAX_OWNER_QUERY_BYTES,
+            ),
             true => (MAX_OWNER_QUERY_ROWS, MAX_OWNER_QUERY_BYTES),
             false => (MAX_QUERY_ROWS, MAX_QUERY_BYTES),
         };

@@ -104,9 +104,14 @@ impl Gateway {
     pub(super) fn on_frame(&mut self, slot: usize, mut frame: &[u8]) {
         self.on_heard(slot);
         while !frame.is_empty() && self.connections.contains(slot) {
+            let waiting_bytes = self.connections[slot].outbox.len();
             let message = ClientMessage::take(&mut frame);
             if let Err(error) = message.and_then(|message| self.on_message(slot, message)) {
                 self.close(slot, error);
+            } else if let Some(connection) = self.connections.get_mut(slot)
+                && !connection.outbox.count_answers(waiting_bytes)
+            {
+                self.overflow(slot);
             }
         }
     }
@@ -267,6 +272,12 @@ impl Gateway {
         if outbox.len() > tuning.client_backlog_bytes {
             self.close(slot, too_slow());
         }
+    }
+
+    /// Closes a connection whose outbox is full. That may hold part of an update, so none of it goes.
+    pub(super) fn overflow(&mut self, slot: usize) {
+        self.connections[slot].outbox = Outbox::default();
+        self.close(slot, too_slow());
     }
 
     /// Tells the client why, and closes its socket.

@@ -1,5 +1,7 @@
 //! Handing out what a run of transactions did: first the changes, then the replies.
 
+use std::collections::BTreeSet;
+
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
 use reprise_types::{ErrorCode, Position, WorldId};
@@ -40,17 +42,21 @@ impl Gateway {
     fn share_changes(&mut self, world: WorldId, advance: &Advance) {
         let watchers = &self.venues.get(world).watchers;
         let delay = write_delay(&self.process.config.tuning, self.connections.len());
+        let mut full = BTreeSet::new();
 
         for (feed, operations) in advance.changes.iter() {
             for watcher in watchers.of(feed) {
                 let slot = watcher.slot as usize;
                 let outbox = &mut self.connections[slot].outbox;
-                if outbox.add(advance.position, watcher.query, operations) {
+                if !outbox.has_room_for_changes() {
+                    full.insert(slot);
+                } else if outbox.add(advance.position, watcher.query, operations) {
                     self.schedule
                         .soon(slot, outbox, advance.waiting_since, delay);
                 }
             }
         }
+        full.into_iter().for_each(|slot| self.overflow(slot));
     }
 
     /// A feed that has missed changes can no longer be shown to anyone. What it costs depends on

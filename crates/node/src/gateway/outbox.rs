@@ -11,7 +11,10 @@ use reprise_types::protocol::{ServerMessage, delta};
 use reprise_types::{Moment, Position, QueryId, wire};
 
 use crate::Tuning;
-use crate::limits::{CONNECTIONS_AT_FULL_PACE, QUIET_DELAYS, WRITE_SLACK};
+use crate::limits::{
+    CONNECTIONS_AT_FULL_PACE, MAX_OUTBOX_ANSWER_BYTES, MAX_OUTBOX_CHANGE_BYTES, QUIET_DELAYS,
+    WRITE_SLACK,
+};
 
 #[derive(Default)]
 pub(super) struct Outbox {
@@ -30,6 +33,8 @@ pub(super) struct Outbox {
     pub backlogged_since: Option<Moment>,
     /// The size that the changes were last merged down to.
     merged_bytes: usize,
+    /// What the gateway has answered by itself since the last write.
+    answer_bytes: usize,
 }
 
 /// The slots whose outboxes have something to write.
@@ -56,6 +61,19 @@ impl Outbox {
         self.position = position;
         delta::write_section(&mut self.delta, query, operations);
         self.due.is_none()
+    }
+
+    /// Each query gets its own copy of a change, so a view can multiply it a thousand times.
+    #[inline]
+    pub(super) fn has_room_for_changes(&self) -> bool {
+        self.delta.len() <= MAX_OUTBOX_CHANGE_BYTES
+    }
+
+    /// Counts what was added since the outbox had `earlier_len`, and says whether there is room for
+    /// more. A refusal can be far longer than the message that it answers.
+    pub(super) fn count_answers(&mut self, earlier_len: usize) -> bool {
+        self.answer_bytes += self.len().saturating_sub(earlier_len);
+        self.answer_bytes <= MAX_OUTBOX_ANSWER_BYTES
     }
 
     /// Notes that the view has had every change up to `position`.
@@ -101,6 +119,7 @@ impl Outbox {
         self.after.shrink_to(4096);
         self.due = None;
         self.last_write = now;
+        self.answer_bytes = 0;
         Some(std::mem::take(&mut self.before)).filter(|frame| !frame.is_empty())
     }
 

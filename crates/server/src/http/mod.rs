@@ -60,8 +60,8 @@ pub(crate) struct Front {
     door: Arc<RwLock<()>>,
     bodies: Arc<Bodies>,
     historian: Historian,
-    /// A permit for each player who has signed in by PostgreSQL's protocol.
-    pub(crate) postgres_places: Semaphore,
+    /// The players who have signed in by PostgreSQL's protocol.
+    pub(crate) postgres_places: postgres::Places,
 }
 
 impl Front {
@@ -80,7 +80,7 @@ impl Front {
             tls: settings.defences.public_tls.clone(),
             visitors: Visitors::new(settings.defences.addresses.clone(), sockets),
             door: Arc::default(),
-            postgres_places: Semaphore::new(limits::MAX_POSTGRES_CONNECTIONS),
+            postgres_places: postgres::Places::default(),
             bodies: Arc::default(),
             historian: Historian::default(),
         })
@@ -113,6 +113,9 @@ impl Front {
     async fn converse(self: Arc<Self>, stream: TcpStream, visit: Arc<Visit>) -> io::Result<()> {
         let (deadline, mut first) = (Instant::now() + limits::HANDSHAKE_TIMEOUT, [1]);
         stream.set_nodelay(true)?;
+        // Hyper would keep an answer for ever for a client that does not read it.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits::UNREAD_TIMEOUT))?;
         timeout_at(deadline, stream.peek(&mut first)).await??;
         let stream = match (first, &self.tls) {
             ([postgres::FIRST_BYTE], _) => {
@@ -183,7 +186,7 @@ impl Front {
         };
         Ok(match answer {
             Answer::Json(json) => respond(200, &json),
-            Answer::Rows(rows) => respond_with_rows(&rows),
+            Answer::Rows(rows) => respond_with_rows(&rows)?,
             Answer::Elsewhere(node) => redirect(&node, request.uri()),
         })
     }
@@ -254,18 +257,29 @@ fn stopping(code: ErrorCode) -> Error {
 }
 
 fn respond(status: u16, body: &Value) -> HttpResponse {
+    respond_with_text(status, body.to_string().into())
+}
+
+fn respond_with_text(status: u16, mut json: Vec<u8>) -> HttpResponse {
+    json.push(b'\n');
     let builder = hyper::Response::builder().status(status);
     let builder = builder.header(CONTENT_TYPE, "application/json");
-    let response = builder.body(format!("{body}\n").into());
+    let response = builder.body(json.into());
     response.expect("the status and the header are valid")
 }
 
-fn respond_with_rows(found: &Rows) -> HttpResponse {
+fn respond_with_rows(found: &Rows) -> Result<HttpResponse, Error> {
+    let packed_bytes: usize = found.rows.iter().map(Bytes::len).sum();
+    let limit = limits::JSON_RESULT_BYTES.max(packed_bytes * limits::JSON_RESULT_GROWTH);
     let write = || {
-        let json = reprise_types::json::from_rows(found);
-        respond(200, &json.expect("a query's rows fit its columns"))
+        Ok(respond_with_text(
+            200,
+            reprise_types::json::write_rows(found, limit)?,
+        ))
     };
-    match found.rows.len() <= limits::MAX_INLINE_JSON_ROWS {
+    match found.rows.len() <= limits::MAX_INLINE_JSON_ROWS
+        && packed_bytes <= limits::MAX_INLINE_JSON_BYTES
+    {
         true => write(),
         false => tokio::task::block_in_place(write),
     }

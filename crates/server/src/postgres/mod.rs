@@ -3,6 +3,7 @@
 //! The database is the world, and the password is a token. Each query goes to a gateway as one over
 //! HTTP does, token and all, so there are no rules of access here to get wrong.
 
+mod places;
 mod session;
 mod statement;
 mod values;
@@ -20,9 +21,10 @@ use pgwire::messages::{
 use reprise_node::RequestKind;
 use reprise_types::{Error, ErrorCode};
 use tokio::net::TcpStream;
-use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
+use self::places::Place;
+pub(crate) use self::places::Places;
 use self::session::Session;
 use self::statement::Reader;
 use self::wire::Wire;
@@ -131,7 +133,7 @@ async fn sign_in<'a>(
     front: &'a Front,
     visit: &Visit,
     claim: Claim,
-) -> Result<(Reader<'a>, Option<SemaphorePermit<'a>>), Error> {
+) -> Result<(Reader<'a>, Option<Place<'a>>), Error> {
     let (world, password) = claim?;
     let (bearer, token) = front.identify(Ok(&password), visit)?;
     let reader = Reader {
@@ -142,7 +144,7 @@ async fn sign_in<'a>(
     reader.ask(RequestKind::Schema).await?;
 
     // Guests cost nothing, and must not be able to shut an administrator out.
-    let place = (!bearer.identity.is_owner()).then(|| front.postgres_places.try_acquire());
-    let full = |_| ErrorCode::Overloaded.because("too many players are connected in this way");
-    Ok((reader, place.transpose().map_err(full)?))
+    let place = (!bearer.identity.is_owner())
+        .then(|| front.postgres_places.take(bearer.identity, visit.address()));
+    Ok((reader, place.transpose()?))
 }

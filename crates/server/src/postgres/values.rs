@@ -4,6 +4,8 @@ use bytes::{BufMut, BytesMut};
 use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 use reprise_types::{Error, ErrorCode, Field, Reader, Type, Value, json};
 
+use crate::limits::JSON_RESULT_BYTES;
+
 /// The types that we speak, by their numbers in `pg_type`.
 const BOOL: u32 = 16;
 const BYTEA: u32 = 17;
@@ -57,8 +59,22 @@ pub(super) fn write_row(
 ) -> Result<DataRow, Error> {
     let (mut reader, mut data) = (Reader::new(row), BytesMut::new());
     for (place, Field { ty, .. }) in columns.iter().enumerate() {
-        let value = Value::unpack(ty, &mut reader).expect("a query's rows fit its columns");
-        match write(&value, ty, formats.is_binary(place))? {
+        let packed = ty
+            .take(&mut reader)
+            .expect("a query's rows fit its columns");
+        let written = match (ty, type_of(ty)) {
+            (Type::Option(_), _) if packed == [0] => None,
+            (_, JSON) => Some(json::write_packed(
+                ty,
+                packed,
+                JSON_RESULT_BYTES.saturating_sub(data.len()),
+            )?),
+            _ => {
+                let value = Value::from_packed(ty, packed).expect("it was just checked");
+                write(&value, ty, formats.is_binary(place))?
+            }
+        };
+        match written {
             Some(bytes) => {
                 data.put_i32(bytes.len() as i32);
                 data.put_slice(&bytes);

@@ -6,15 +6,10 @@ use std::net::TcpStream;
 use reprise_builder::bundled_module;
 use serde_json::json;
 
-use super::{ask, tenant};
+use super::{guest, tenant};
 use crate::rig::{Stage, find};
 
 const DECLARED_BYTES: usize = 2 << 20;
-
-fn guest(stage: &Stage) -> String {
-    let guest = ask(stage, "", "POST guest", b"").success().unwrap();
-    guest["token"].as_str().unwrap().to_owned()
-}
 
 fn stall(stage: &Stage, token: &str, sent_bytes: usize) -> TcpStream {
     let mut stream = TcpStream::connect(stage.urls[0].trim_start_matches("http://")).unwrap();

@@ -1,7 +1,9 @@
 //! What one player, or the holder of one token, cannot do to the others.
 
+mod amplification;
 mod bodies;
 mod grants;
+mod holding;
 mod modules;
 mod reads;
 
@@ -15,6 +17,11 @@ fn tenant(stage: &Stage, name: &str, arguments: &[&str]) -> String {
     let mut command = stage.command();
     command.args(["token", "issue", name, "--write"]);
     output(command.args(arguments)).unwrap().trim().to_owned()
+}
+
+fn guest(stage: &Stage) -> String {
+    let guest = ask(stage, "", "POST guest", b"").success().unwrap();
+    guest["token"].as_str().unwrap().to_owned()
 }
 
 /// Sends a request such as `DELETE worlds/bank`, until the answer is final.
@@ -33,10 +40,16 @@ fn spinning_module(budget_us: u32, functions: &str) -> Vec<u8> {
         returns: Type::UNIT,
         budget_us: Some(budget_us),
     };
-    let schema = wire::encode(&Schema {
+    let schema = Schema {
         tables: Vec::new(),
         reducers: vec![spin],
-    });
+    };
+    module_with(&schema, functions)
+}
+
+/// A module that declares anything, and loops in every reducer.
+fn module_with(schema: &Schema, functions: &str) -> Vec<u8> {
+    let schema = wire::encode(schema);
     let length = schema.len();
     let schema = String::from_iter(schema.iter().map(|byte| format!("\\{byte:02x}")));
     let module = format!(

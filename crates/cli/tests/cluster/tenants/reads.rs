@@ -7,7 +7,7 @@ use reprise_client::Event;
 use reprise_types::ErrorCode;
 use serde_json::json;
 
-use super::peak_megabytes;
+use super::{peak_megabytes, tenant};
 use crate::rig::{Player, Stage, find, finish, wait_until};
 
 fn score(ticket: u32, level: u8, points: i32) -> Score {
@@ -97,6 +97,18 @@ fn a_join_that_is_too_costly_to_follow_is_closed_alone_and_comes_back() {
     });
     bystander.catch_up();
     assert!(!was_closed_as_costly(&bystander));
+}
+
+#[test]
+fn an_issued_token_reads_in_proportion_to_its_world_and_the_owner_reads_more() {
+    let stage = stage_with_scores(2000);
+    let studio = tenant(&stage, "studio", &["--worlds=mischief"]);
+    let pairs = b"SELECT COUNT(*) FROM score a JOIN score b ON a.level = b.level";
+
+    let refused = stage.post(0, "sql", &studio, pairs);
+    assert_eq!(refused.body["error"]["code"], "query_too_costly");
+    let counted = stage.post(0, "sql", &stage.token, pairs).success().unwrap();
+    assert_eq!(counted["rows"][0]["count"], 2000 * 2000 + 1);
 }
 
 #[test]

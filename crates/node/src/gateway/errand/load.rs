@@ -8,6 +8,7 @@ use serde_json::Value as Json;
 use super::Errand;
 use super::steps::Stepped;
 use crate::gateway::{Gateway, Ticket};
+use crate::limits::MAX_IMPORT_BYTES;
 
 impl Gateway {
     pub(super) fn import(
@@ -64,10 +65,18 @@ fn pack(table: &Table, rows: &[Json]) -> Result<Vec<Bytes>, Error> {
     let pack = |row: &Json| {
         let mut packed = Vec::new();
         (json::to_value(&ty, row)?.pack(&ty, &mut packed)).map_err(|it| it.to_string())?;
-        Ok::<_, String>(packed.into())
+        Ok::<Bytes, String>(packed.into())
     };
+    let mut total_bytes = 0;
     let numbered = |(number, row)| {
-        pack(row).map_err(|it| ErrorCode::BadArguments.because(format!("row {number}: {it}")))
+        let packed = pack(row)
+            .map_err(|it| ErrorCode::BadArguments.because(format!("row {number}: {it}")))?;
+        total_bytes += packed.len();
+        if total_bytes > MAX_IMPORT_BYTES {
+            let advice = format!("an import's rows may take {MAX_IMPORT_BYTES} bytes; send fewer");
+            return Err(ErrorCode::TooLarge.because(advice));
+        }
+        Ok(packed)
     };
     (1u64..).zip(rows).map(numbered).collect()
 }

@@ -3,13 +3,19 @@
 //! Bytes and identities are hexadecimal text, times are microseconds, an empty option is `null`,
 //! and a variant is its name, or `{"name": payload}` if it has one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde_json::{Map, Value as Json, json};
 
+use crate::limits::MAX_ROW_BYTES;
 use crate::protocol::Rows;
 use crate::{Error, Field, Identity, Malformed, Reducer, Timestamp, Type, Value, Variant};
+
+mod text;
+
+pub use self::text::{write_packed, write_rows};
 
 /// Shows a packed value.
 pub fn from_packed(ty: &Type, packed: &[u8]) -> Result<Json, Malformed> {
@@ -70,18 +76,28 @@ pub fn pack_arguments(reducer: &Reducer, arguments: &Json) -> Result<Bytes, Erro
 
 /// Reads a value of type `ty`, or says what is wrong and where.
 pub fn to_value(ty: &Type, json: &Json) -> Result<Value, String> {
+    read(ty, json, &mut { MAX_ROW_BYTES })
+}
+
+/// A field that is left out costs its sender nothing, and a byte when it is packed. So `room` counts
+/// those down from the most that any value could hold.
+fn read(ty: &Type, json: &Json, room: &mut usize) -> Result<Value, String> {
     let value = match (ty, json) {
         (Type::Option(_), Json::Null) => Some(Value::Option(None)),
-        (Type::Option(inner), _) => Some(Value::Option(Some(Box::new(to_value(inner, json)?)))),
+        (Type::Option(inner), _) => Some(Value::Option(Some(Box::new(read(inner, json, room)?)))),
         (Type::List(item), Json::Array(items)) => {
-            let values = items.iter().map(|json| to_value(item, json));
+            let values = items.iter().map(|json| read(item, json, room));
             Some(Value::List(values.collect::<Result<_, _>>()?))
         }
-        (Type::Struct(fields), Json::Object(object)) => Some(to_struct(fields, object)?),
-        (Type::Struct(fields), Json::Null) => Some(to_struct(fields, &Map::new())?),
-        (Type::Enum(variants), Json::String(name)) => to_variant(variants, name, &Json::Null)?,
+        (Type::Struct(fields), Json::Object(object)) => Some(to_struct(fields, object, room)?),
+        (Type::Struct(fields), Json::Null) => Some(to_struct(fields, &Map::new(), room)?),
+        (Type::Enum(variants), Json::String(name)) => {
+            to_variant(variants, name, &Json::Null, room)?
+        }
         (Type::Enum(variants), Json::Object(object)) => match object.iter().next() {
-            Some((name, payload)) if object.len() == 1 => to_variant(variants, name, payload)?,
+            Some((name, payload)) if object.len() == 1 => {
+                to_variant(variants, name, payload, room)?
+            }
             _ => None,
         },
         _ => to_scalar(ty, json),
@@ -105,27 +121,45 @@ fn to_scalar(ty: &Type, json: &Json) -> Option<Value> {
     value.pack(ty, &mut Vec::new()).is_ok().then_some(value)
 }
 
-fn to_struct(fields: &[Field], object: &Map<String, Json>) -> Result<Value, String> {
-    let is_unknown = |name: &&String| fields.iter().all(|field| field.name != **name);
-    if let Some(name) = object.keys().find(is_unknown) {
-        return Err(format!("`{name:.64}` is not expected"));
+fn to_struct(
+    fields: &[Field],
+    object: &Map<String, Json>,
+    room: &mut usize,
+) -> Result<Value, String> {
+    let given = fields
+        .iter()
+        .filter(|it| object.contains_key(&it.name))
+        .count();
+    if given < object.len() {
+        let names = BTreeSet::from_iter(fields.iter().map(|field| &field.name));
+        if let Some(name) = object.keys().find(|name| !names.contains(name)) {
+            return Err(format!("`{name:.64}` is not expected"));
+        }
     }
-    let read = |Field { name, ty }: &Field| match object.get(name) {
-        Some(json) => to_value(ty, json).map_err(|problem| format!("`{name}`: {problem}")),
+    *room = (room.checked_sub(fields.len() - given))
+        .ok_or_else(|| format!("it would take more than {MAX_ROW_BYTES} bytes"))?;
+
+    let read_field = |Field { name, ty }: &Field| match object.get(name) {
+        Some(json) => read(ty, json, room).map_err(|problem| format!("`{name}`: {problem}")),
         None if matches!(ty, Type::Option(_)) => Ok(Value::Option(None)),
         None => Err(format!("`{name}` is missing")),
     };
     fields
         .iter()
-        .map(read)
+        .map(read_field)
         .collect::<Result<_, _>>()
         .map(Value::Struct)
 }
 
-fn to_variant(variants: &[Variant], name: &str, payload: &Json) -> Result<Option<Value>, String> {
+fn to_variant(
+    variants: &[Variant],
+    name: &str,
+    payload: &Json,
+    room: &mut usize,
+) -> Result<Option<Value>, String> {
     let Some(tag) = variants.iter().position(|variant| variant.name == name) else {
         return Ok(None);
     };
-    let payload = to_value(&variants[tag].ty, payload)?;
+    let payload = read(&variants[tag].ty, payload, room)?;
     Ok(Some(Value::Enum(tag as u8, Box::new(payload))))
 }

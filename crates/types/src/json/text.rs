@@ -1,0 +1,154 @@
+//! Packed values written straight out as JSON, up to a limit.
+//!
+//! JSON repeats a field's name for every value, so one packed byte can become a thousand, and a tree
+//! of them takes several times more. A node therefore builds no tree of what a query found.
+
+use serde::Serialize;
+
+use super::from_value;
+use crate::protocol::Rows;
+use crate::ty::variant;
+use crate::{Data, Error, ErrorCode, Malformed, Reader, Type, Value};
+
+const TOO_LONG: Malformed = Malformed("as JSON the result is too long; select less");
+
+/// The text of [`from_packed`](super::from_packed), unless it is longer than `limit`.
+pub fn write_packed(ty: &Type, packed: &[u8], limit: usize) -> Result<Vec<u8>, Error> {
+    let mut text = Text::new(limit);
+    text.value(ty, &mut Reader::new(packed)).map_err(refusal)?;
+    Ok(text.bytes)
+}
+
+/// The text of [`from_rows`](super::from_rows), unless its rows are longer than `limit`.
+pub fn write_rows(found: &Rows, limit: usize) -> Result<Vec<u8>, Error> {
+    let (mut text, ty) = (Text::new(limit), Type::Struct(found.columns.clone()));
+    text.bytes.extend(br#"{"position":"#);
+    text.scalar(&found.position);
+    text.bytes.extend(br#","rows":"#);
+    let row = |text: &mut Text, row: &[u8]| text.value(&ty, &mut Reader::new(row));
+    let rows = found.rows.iter().map(|row| &row[..]);
+    text.sequence(*b"[]", rows, row).map_err(refusal)?;
+    text.bytes.push(b'}');
+    Ok(text.bytes)
+}
+
+fn refusal(problem: Malformed) -> Error {
+    match problem {
+        TOO_LONG => ErrorCode::QueryTooCostly.because(problem.0),
+        _ => ErrorCode::Malformed.because(problem.0),
+    }
+}
+
+type Written = Result<(), Malformed>;
+
+struct Text {
+    bytes: Vec<u8>,
+    limit: usize,
+}
+
+impl Text {
+    fn new(limit: usize) -> Self {
+        let bytes = Vec::new();
+        Self { bytes, limit }
+    }
+
+    fn value(&mut self, ty: &Type, reader: &mut Reader<'_>) -> Written {
+        match ty {
+            Type::Option(inner) => match bool::unpack(reader)? {
+                true => self.value(inner, reader)?,
+                false => self.scalar(&()),
+            },
+            Type::List(item) => {
+                self.sequence(*b"[]", 0..reader.count()?, |text, _| {
+                    text.value(item, reader)
+                })?;
+            }
+            Type::Struct(fields) if !fields.is_empty() => {
+                self.sequence(*b"{}", fields, |text, it| {
+                    text.entry(&it.name, &it.ty, reader)
+                })?;
+            }
+            Type::Enum(variants) => match variant(variants, reader.byte()?)? {
+                plain if plain.ty == Type::UNIT => self.scalar(&plain.name),
+                other => self.sequence(*b"{}", [other], |text, it| {
+                    text.entry(&it.name, &it.ty, reader)
+                })?,
+            },
+            _ => self.scalar(&from_value(ty, &Value::unpack(ty, reader)?)),
+        }
+        (self.bytes.len() <= self.limit)
+            .then_some(())
+            .ok_or(TOO_LONG)
+    }
+
+    fn entry(&mut self, name: &str, ty: &Type, reader: &mut Reader<'_>) -> Written {
+        self.scalar(&name);
+        self.bytes.push(b':');
+        self.value(ty, reader)
+    }
+
+    fn sequence<T>(
+        &mut self,
+        [open, close]: [u8; 2],
+        items: impl IntoIterator<Item = T>,
+        mut write: impl FnMut(&mut Self, T) -> Written,
+    ) -> Written {
+        self.bytes.push(open);
+        for (place, item) in items.into_iter().enumerate() {
+            self.bytes.extend((place > 0).then_some(b','));
+            write(self, item)?;
+        }
+        self.bytes.push(close);
+        Ok(())
+    }
+
+    fn scalar(&mut self, scalar: &impl Serialize) {
+        serde_json::to_writer(&mut self.bytes, scalar).expect("a scalar can be written to memory");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::json::{from_rows, to_value};
+    use crate::{Field, Position};
+
+    #[test]
+    fn the_text_is_that_of_the_tree() {
+        let point = Type::Struct(vec![Field::new("x", Type::F32), Field::new("y", Type::I64)]);
+        let shape = Type::Enum(vec![
+            Field::new("Empty", Type::UNIT),
+            Field::new("Dot", point),
+        ]);
+        let columns = vec![
+            Field::new("a \"name\"", Type::Option(Box::new(Type::String))),
+            Field::new("shapes", Type::List(Box::new(shape))),
+            Field::new("blob", Type::Bytes),
+        ];
+        let pack = |row| {
+            let (ty, mut packed) = (Type::Struct(columns.clone()), Vec::new());
+            to_value(&ty, &row).unwrap().pack(&ty, &mut packed).unwrap();
+            packed.into()
+        };
+        let rows = [
+            json!({"shapes": [], "blob": ""}),
+            json!({"a \"name\"": "\n", "shapes": ["Empty", {"Dot": {"x": "NaN", "y": -1}}], "blob": "ff"}),
+        ];
+        let rows = rows.map(pack).into();
+        let position = Position(7);
+        let found = Rows {
+            position,
+            columns,
+            rows,
+        };
+
+        let expected = from_rows(&found).unwrap().to_string().into_bytes();
+        assert_eq!(write_rows(&found, expected.len()), Ok(expected));
+        assert_eq!(
+            write_rows(&found, 100).unwrap_err().code,
+            ErrorCode::QueryTooCostly
+        );
+    }
+}
