@@ -1,8 +1,8 @@
 # Voters are lives
 
 **The problem.** Membership and recovery lost acknowledged data. **The choice.** Raft's ids are lives, which cannot
-forget, and recovery is Raft's own election with one more way to count. **The figure.** The protocol went from SIZE_BEFORE
-lines to SIZE_AFTER, and from 38 kinds of message to MESSAGES. [docs/REPLICATION.md](../docs/REPLICATION.md) describes it. This
+forget, and recovery is Raft's own election with one more way to count. **The figure.** 38 kinds of message became
+29, but the code [did not shrink](#it-is-not-smaller). [docs/REPLICATION.md](../docs/REPLICATION.md) describes it. This
 entry supersedes [old disks](old-disks.md) and [changing voters](changing-voters.md).
 
 ## How we knew
@@ -117,3 +117,52 @@ then often takes one machine away for good. Three new lives of which one never a
 beside a stale one, so no protocol that assumes one unnoticed harm can go on unasked. One case is worse than before: a
 stand-in's vote must be flushed, so a disk that stalls or fills for good, beside a reboot, now needs an operator too. That
 was 49 of 131 calls in 2,000 seeds. What has changed is the call itself: one command, with no restart.
+
+## It is not smaller
+
+We expected the successor to be far smaller than 8,772 lines. It is larger.
+
+| Lines | d455708 | Now |
+|---|---|---|
+| The protocol: elections, recovery, membership and the log | 2,497 | 2,426, in `crates/replication` |
+| Snapshots, the archive and placement across the fleet | 2,644 | 2,760 |
+| The world's time and receipts, with their tests | in other files | 419 |
+| The rest of the replicator, which joins these to a node | 3,631 | 3,927 |
+| All | 8,772 | 9,532 |
+
+The second way of fetching logs, the roster's phases, the tombstones and the vote on an input are gone. In their place came
+things that the old code did not do: repairing an entry from a peer, scrubbing, `node lost`, accepting a loss, saying what
+stands in a world's way, and handing over from a stuck executor. Most of the 8,772 lines were never the protocol, and we
+had not counted before we guessed. What did change is that the protocol is a crate with no node in it, so a scenario for
+it is twenty lines and runs in milliseconds. Of the 29 kinds of message, 11 are Raft's own and 3 more are the protocol's.
+
+## What the scenarios would miss
+
+`./x mutants` breaks one line at a time and runs the crate's scenarios. We ran cargo-mutants over the six files that
+decide (`rules`, `recovery`, `membership`, `primary`, `group` and `obstacle`), wrote a scenario for each survivor that
+mattered, and tried the survivors again. The scenarios went from 32 to 88. The other files have not had a run.
+
+Of 486 mutants, 22 do not compile, 441 are caught (7 of them by hanging), 2 were in a guard that we deleted, and 21 are missed:
+
+| Missed | Why we left it |
+|---|---|
+| `>` as `>=` between configurations, twice, and between floors | Equal values replace each other |
+| A vote's field in `write`, the window in `start_raft`, and the epoch of a message that we hand to Raft ourselves, twice | Something else sets the same value, or the message says only what is already committed or checked |
+| `<=` in `write` | It guards only a coverage mark |
+| `meet`, the early return before counting stand-ins, `<=` in `take_ready` and in `count_held_acknowledgements`, and `applied` at the start | More work, with the same result |
+| Where a new follower's probe begins, twice; one more empty entry; the threshold for pacing a learner | One entry more or less is sent |
+| A rejection waits for a flush | It is only later |
+| A vote from an epoch that has passed is sent | The disk holds a later epoch by then, so no second vote can be cast. The simulator's ledger is stricter |
+| The index and commit of the empty append | Not safety. They matter only to a copy that holds the primary's base without knowing it to be committed, and **no scenario has that yet** |
+
+Some survivors had been serious: an acknowledgement that left with an earlier flush, one from an earlier epoch that was
+counted, one merged into another primary's, and a vote forgotten at a restart. The code was right, and nothing showed it.
+The tool does not delete a whole condition, so we took out ten by hand. One of them, that a vote counts only while its
+process is the one that we know, looked needless and is not: without it a forgotten stand-in needs no operator's word.
+
+Reading for the scenarios found three faults in accepting a loss. A copy that heard of it, and was not asked to vote, kept
+the old history and acknowledged the new, because the crate never compares entries below its commit index. A copy that
+caught up by snapshot went on accepting losses for ever. And an empty copy elected itself if the best log went out of reach
+for a moment, after which that log was wiped. It also found that `node lost` fenced a healthy node if it was given to one
+that had no link to it. And if two seats of the best log's configuration had since been moved from, the
+world had no quorum once the accepted loss ended. All five are fixed.

@@ -133,6 +133,31 @@ fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
     assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
 }
 
+/// Only its voters can say who votes in the directory, so one that has forgotten seems to have left.
+#[test]
+fn a_voter_that_has_forgotten_its_seat_is_still_asked_after_a_loss() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.commit("ore");
+    let unseated = cluster.image('d');
+    cluster.change("abd");
+    "ad".chars().for_each(|name| cluster.wipe(name));
+    cluster.roll_back('d', unseated);
+    cluster.listed = "ab".into();
+    cluster.connect("abd");
+
+    assert!(accept_loss(&mut cluster, 'b'));
+    cluster['d'].node.is_stalled = true;
+    cluster.run();
+    assert_eq!(cluster.primary(), None);
+
+    cluster['d'].node.is_stalled = false;
+    cluster.run();
+    cluster.assert_seated("abd");
+    assert_eq!(cluster['d'].need, None);
+}
+
 #[test]
 fn a_copy_that_accepts_a_loss_but_misses_the_election_does_not_keep_what_was_given_up() {
     let mut cluster = Cluster::founded_by("abc");
@@ -260,6 +285,10 @@ fn a_world_can_accept_a_second_loss() {
         cluster.assert_seated("abc");
         assert_eq!(cluster['a'].group.epoch().0 >> 32, era);
     }
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    assert!(cluster.has_committed('d', "gem"));
+
     // A copy that has entries of this era goes on after a restart, under any primary.
     cluster.restart('a');
     cluster.connect("ab");
@@ -321,6 +350,47 @@ fn hearing_again_of_a_loss_does_not_put_the_epoch_back() {
     assert!(accept_loss(&mut cluster, 'c'));
     cluster.run_until(|it| it['c'].group.is_primary());
     let epoch = cluster['c'].group.epoch();
+    cluster.connect("ab");
     cluster.restart('c');
+    cluster.split("ac");
     cluster.assert_never(|it| it['c'].group.epoch() < epoch);
+}
+
+#[test]
+fn a_founder_that_no_one_ever_met_can_be_declared_lost() {
+    let mut cluster = Cluster::founded_by("abc");
+    let lives = [cluster['a'].node.life, cluster['b'].node.life];
+    let configuration = Configuration::founding([lives[0], lives[1], Life::unknown(node('c'))]);
+    for name in ['a', 'b'] {
+        let disk = WorldLog {
+            configuration,
+            hard_state: cluster.image(name).hard_state,
+            ..WorldLog::default()
+        };
+        let entries = cluster.image(name).entries;
+        cluster.roll_back(name, WorldLog { entries, ..disk });
+    }
+    cluster.connect("ab");
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Absent(node('c'))));
+
+    cluster.declare_lost('c', "ab");
+    cluster.run();
+    cluster.commit("ore");
+}
+
+#[test]
+fn an_accepted_loss_waits_for_a_present_voter_that_the_directory_has_not_heard_of() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    "bc".chars().for_each(|name| cluster.wipe(name));
+    cluster.listed = "ab".into();
+    cluster.run();
+    cluster.lossy.insert(('a', 'c'));
+    let commit = cluster['a'].group.commit();
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.assert_never(|it| it['a'].group.commit() > commit);
+
+    cluster.lossy.clear();
+    cluster.run();
+    cluster.assert_seated("abc");
 }
