@@ -50,12 +50,12 @@ fn spinning_module(budget_us: u32, functions: &str) -> Vec<u8> {
 /// A module that declares anything, and loops in every reducer.
 fn module_with(schema: &Schema, functions: &str) -> Vec<u8> {
     let schema = wire::encode(schema);
-    let length = schema.len();
+    let (length, pages) = (schema.len(), schema.len().div_ceil(64 << 10));
     let schema = String::from_iter(schema.iter().map(|byte| format!("\\{byte:02x}")));
     let module = format!(
         r#"(module
             (import "reprise_v1" "finish" (func $finish (param i32 i32 i32)))
-            (memory (export "memory") 1) (table 1 funcref) (data (i32.const 0) "{schema}")
+            (memory (export "memory") {pages}) (table 1 funcref) (data (i32.const 0) "{schema}")
             (func (export "reprise_describe")
                 (call $finish (i32.const 0) (i32.const 0) (i32.const {length})))
             (func (export "reprise_call") (param i32 i32)
