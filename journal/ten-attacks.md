@@ -1,0 +1,42 @@
+# Ten more attacks
+
+After [the first eleven](tenants.md) were closed, someone who had written none of the code devised ten others, and ran each against
+three real nodes on loopback, with the development profile. Eight worked. Memory is the attacked node's peak, from about 180 MB.
+The attacks were kept small on purpose; the first four would have grown until the node was killed.
+
+| | Who | Does what | Before | After |
+|---|---|---|---|---|
+| 1 | A player | Subscribes 1,024 times to one query, and causes an event of 200 kB | A frame of 205 MB; 882 MB | Closed with `too_slow`; 232 MB |
+| 2 | A player, in a tenant's world | Sends 1,000 bad calls in 7 kB. Each refusal quotes a signature of 560 kB | A frame of 560 MB; 2,140 MB | Closed with `too_slow`; 220 MB |
+| 3 | The same | Reads 128 kB of deeply nested structs with long names, over HTTP | 115 MB of JSON; 1,178 MB | Refused; 328 MB. **Open** for a reducer's result: 678 MB |
+| 4 | The same, and the tenant | Sends `{}` for a struct of 2,000 options: 15,000 in a call, and 40,000 in an import | 1,674 MB. The import packed to 80 MB, more than a message between nodes, and got 504 | Both refused; 312 MB |
+| 5 | A player | Opens 256 connections by PostgreSQL's protocol, and idles | Every other player is refused | Gets 16, and others get in |
+| 6 | A player | Asks for 40 answers of 14 MB over HTTP, and reads none | 920 MB, and all still held after a minute | Dropped after 20 s. Three such rounds reach 900 MB, since the memory is used again |
+| 7 | Tokens for `t*`, and guests | Try 20 paths with `..`, `%2f`, other worlds and others' rights, and another player's idempotency key | All refused, and the key is each player's own | |
+| 8 | A tenant | Forges a restore: out of order, no such table, junk, a row of 2 MB, over the quota, a false hash | All refused. The documents wrongly said that a restore may pass the quota | |
+| 9 | A player | Makes 5,000 HTTP calls that each return 65 kB, in a world with a quota of 2 MB | Every node grows by about 330 MB, and `used_bytes` stays 0 | **Open** |
+| 10 | A token for two worlds | Asks each for nine three-way self-joins of 5,000 rows, and hangs up | A third world's query gets no answer in 15 s, even after both are deleted | It is answered |
+
+The tests are `amplification.rs`, `holding.rs` and one in `reads.rs`, under `crates/cli/tests/cluster/tenants`. Each fails with the earlier binary.
+
+## The rules
+
+**A bound on what comes in says nothing about what it becomes** (1 to 4). So each place that expands something now counts as it
+goes: an outbox, the JSON that is written, and the fields that JSON leaves out. Refusing a repeated query would not have closed 1, since
+1,024 different ranges can match one row. Limits on a schema's width would have blunted 2 to 4, but they decide the outcome of a logged
+publish, and so need a new revision. None of the new bounds decides an outcome.
+
+**What a connection holds needs an owner and an end** (5 and 6). The HTTP library has no time limit on writing, and wrapping its stream would
+have complicated the hand-over of WebSockets. `TCP_USER_TIMEOUT` does it in one line, on Linux.
+
+**Work that cannot be stopped must be in proportion** (10). An issued token had the owner's 2³² rows for a query. It now has a player's two million,
+and one more for each byte of its world, which is enough to read everything many times.
+
+## What is still open
+
+[LIMITS.md](../docs/LIMITS.md#what-is-not-defended-against) states each of these.
+
+- Receipts (9). By the code, 2 GiB of them shut a world's players out of HTTP calls; the attack stopped short of that. The cure is an allowance
+  for each caller, which decides outcomes and needs a revision.
+- A reducer's result (3) is still built as a tree. The call has run by then, so it cannot be refused; the gateway would have to pass on packed bytes.
+- The bounds of 1, 2 and 6 are for each connection, with none for all together, and a query (10) still cannot be interrupted.
