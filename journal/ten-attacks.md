@@ -2,7 +2,7 @@
 
 After [the first eleven](tenants.md) were closed, someone who had written none of the code devised ten others, and ran each against
 three real nodes on loopback, with the development profile. Eight worked. Memory is the attacked node's peak, from about 180 MB.
-The attacks were kept small on purpose; the first four would have grown until the node was killed.
+The attacks were kept small on purpose; nothing in the code kept the first four from being far larger.
 
 | | Who | Does what | Before | After |
 |---|---|---|---|---|
