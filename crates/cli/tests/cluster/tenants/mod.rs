@@ -1,7 +1,9 @@
 //! What one player, or the holder of one token, cannot do to the others.
 
+mod amplification;
 mod bodies;
 mod grants;
+mod holding;
 mod modules;
 mod reads;
 
@@ -15,6 +17,11 @@ fn tenant(stage: &Stage, name: &str, arguments: &[&str]) -> String {
     let mut command = stage.command();
     command.args(["token", "issue", name, "--write"]);
     output(command.args(arguments)).unwrap().trim().to_owned()
+}
+
+fn guest(stage: &Stage) -> String {
+    let guest = ask(stage, "", "POST guest", b"").success().unwrap();
+    guest["token"].as_str().unwrap().to_owned()
 }
 
 /// Sends a request such as `DELETE worlds/bank`, until the answer is final.
@@ -33,16 +40,22 @@ fn spinning_module(budget_us: u32, functions: &str) -> Vec<u8> {
         returns: Type::UNIT,
         budget_us: Some(budget_us),
     };
-    let schema = wire::encode(&Schema {
+    let schema = Schema {
         tables: Vec::new(),
         reducers: vec![spin],
-    });
-    let length = schema.len();
+    };
+    module_with(&schema, functions)
+}
+
+/// A module that declares anything, and loops in every reducer.
+fn module_with(schema: &Schema, functions: &str) -> Vec<u8> {
+    let schema = wire::encode(schema);
+    let (length, pages) = (schema.len(), schema.len().div_ceil(64 << 10));
     let schema = String::from_iter(schema.iter().map(|byte| format!("\\{byte:02x}")));
     let module = format!(
         r#"(module
             (import "reprise_v1" "finish" (func $finish (param i32 i32 i32)))
-            (memory (export "memory") 1) (table 1 funcref) (data (i32.const 0) "{schema}")
+            (memory (export "memory") {pages}) (table 1 funcref) (data (i32.const 0) "{schema}")
             (func (export "reprise_describe")
                 (call $finish (i32.const 0) (i32.const 0) (i32.const {length})))
             (func (export "reprise_call") (param i32 i32)
