@@ -161,8 +161,17 @@ impl Simulation {
         };
         let options = LogOptions {
             segment_bytes: self.settings.segment_bytes,
-            nonce: self.trace.hash(),
+            nonce: self.new_nonce(),
         };
         Log::open(Arc::new(disk.clone()), mark, owner, options)
+    }
+
+    /// A real node's 64 random bits never meet another's, but two nodes can start at one hash of the trace.
+    fn new_nonce(&self) -> u64 {
+        let mut nonce = self.trace.hash();
+        while self.checker.ledger.knows_nonce(nonce) {
+            nonce = nonce.wrapping_add(1 << 48);
+        }
+        nonce
     }
 }

@@ -197,6 +197,10 @@ impl Ledger {
         Ok(())
     }
 
+    pub(crate) fn knows_nonce(&self, nonce: u64) -> bool {
+        self.lives.values().flatten().any(|it| it.nonce == nonce)
+    }
+
     /// The life that a machine's copy has, or would have if it were created now.
     fn life(&self, node: NodeId, world: WorldId) -> Life {
         let copy = self.copies.get(&(node, world));
