@@ -392,6 +392,11 @@ impl Group {
     /// A request for a vote goes to the life that a seat's node has now, so every stand-in that a candidate
     /// counts was there when it asked. Otherwise one harmed copy after another could add up to a quorum.
     fn send_raft(&self, mut message: eraftpb::Message, host: &mut impl Host) {
+        // It may have been queued before this copy stepped down. Sent after the hello that says so, it
+        // would make a follower believe again.
+        if claims_to_lead(&message) && !self.is_primary() {
+            return reached("replication: a deposed primary drops what it had yet to send");
+        }
         let present = self.find(message.to).and_then(|to| self.life_of(to.node));
         let Some(to) = present.filter(|it| it.node != self.life.node) else {
             return;
@@ -454,6 +459,14 @@ fn empty_append(primary: Life, epoch: Epoch, base: EntryId) -> eraftpb::Message 
         commit: base.index.0,
         ..Default::default()
     }
+}
+
+/// What makes its addressee take the sender for the primary.
+fn claims_to_lead(message: &eraftpb::Message) -> bool {
+    matches!(
+        message.msg_type,
+        MessageType::MsgAppend | MessageType::MsgHeartbeat
+    )
 }
 
 /// Votes and acknowledgements, which must not leave before what they promise is durable.
