@@ -13,7 +13,7 @@ use serde_json::Value as Json;
 
 use super::Promise::{OnlyForward, RunOnce, SerialOrder};
 use super::{Checked, History, require, unpack_rows};
-use crate::model::{Row, Run, pack_all};
+use crate::model::{Fate, Row, Run, pack_all};
 use crate::workloads::Question;
 
 /// Every call that one client has made. It is checked again at the end of the run, since "refused"
@@ -141,6 +141,23 @@ impl KeyedCalls {
             history.name
         );
         runs_after(runs[0], seen_before)
+    }
+
+    /// A call that was in doubt is refused for good. It may have run only if that receipt has lived out
+    /// its lifetime, and the world has since kept this very refusal under the same key.
+    pub(crate) fn refused_in_doubt(
+        &mut self,
+        caller: Identity,
+        invocation: &Invocation,
+        code: ErrorCode,
+        history: &History,
+    ) {
+        if let Some((key, positions)) = history.keys_of(caller).get(self.answered)
+            && history.run_at(positions[0]).invocation == *invocation
+            && history.model().receipt(caller, *key) == Some(&Fate::NotRun(code))
+        {
+            self.answered += 1;
+        }
     }
 
     pub(crate) fn nothing_else_ran(&self, caller: Identity, history: &History) -> Checked {

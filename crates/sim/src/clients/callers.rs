@@ -217,7 +217,10 @@ impl Caller {
             Errand::Call { .. } if may_lag => {
                 Ok(!task.is_in_doubt && self.opening.is_empty() && error.code.is_transient())
             }
-            Errand::Call { .. } => {
+            Errand::Call { invocation, .. } => {
+                if let Some((caller, _)) = self.credentials.as_ref().filter(|_| task.is_in_doubt) {
+                    (self.keyed).refused_in_doubt(*caller, invocation, error.code, history);
+                }
                 self.has_got_through |= task.began_in_calm;
                 Ok(true)
             }

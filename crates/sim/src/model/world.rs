@@ -211,6 +211,11 @@ impl Model {
         self.step.told.push((keyed.origin, Told::Answered(fate)));
     }
 
+    /// What a retry with this key would be told, while there is a receipt.
+    pub(crate) fn receipt(&self, caller: Identity, key: u128) -> Option<&Fate> {
+        self.receipts.get(&(caller, key)).map(|it| &it.fate)
+    }
+
     fn throttle(&mut self, throttled: &Throttled) {
         let code = ErrorCode::Throttled;
         match throttled.attempt {
