@@ -387,6 +387,16 @@ The hello of a copy that had heard should now save that seed, but if no copy has
 In 120942 a wiped voter was cut off for good from the directory's primary alone. It makes no copy without a fresh read of the directory,
 so a world whose other voters had rebooted waited for it, and said only that it knew of no primary.
 
+## Five seeds at `520c24d`
+
+| Seed | What happened | What was done |
+|---|---|---|
+| 26424 | A primary was deposed with a heartbeat still queued, which left after the hello that said so. A voter that could not hear the heir believed in the old primary again, and its views stood still | A copy that does not lead sends no entries or heartbeats. With that switched on for only that epoch, the voter stops serving 0.13 s later and the run passes |
+| 13988 | A keyed call ran, its answer was lost, and the retry came after the receipt's shortened lifetime. The game's `connect` refused it, and the simulated caller took that to mean that it had never run | The check was wrong: [HTTP.md](../docs/HTTP.md#errors) says that a refusal settles no call in doubt. Such a run is now counted, but only if the model holds that very refusal as the key's new receipt |
+| 27941 | The audit found a flipped bit in a directory, and the copy was given up. The gateway keeps its listing, a frozen view of the same memory, until the new copy has caught up, and it panicked on it | Open. The listing should go with the copy. An empty one will not do, since revoked tokens are found by comparing each listing with the last |
+| 14784 | A player's live query was too costly to follow at each of its attempts, in a world that ran over a thousand transactions a second. The node closed it each time, as [LIMITS.md](../docs/LIMITS.md) says | Open. The check owes every player a live view, even that one |
+| 18675 | A wiped voter was cut off for good from the directory's primary, so it made no copy, and a world waited for it | Open. It is 120942 again |
+
 ## Still open
 
 Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read; it was later rebased as `252b478`), 9 at `edb7fe5`, and 1 at `590de58`.
