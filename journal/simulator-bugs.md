@@ -394,7 +394,7 @@ so a world whose other voters had rebooted waited for it, and said only that it 
 | 26424 | A primary was deposed with a heartbeat still queued, which left after the hello that said so. A voter that could not hear the heir believed in the old primary again, and its views stood still | A copy that does not lead sends no entries or heartbeats. With that switched on for only that epoch, the voter stops serving 0.13 s later and the run passes |
 | 13988 | A keyed call ran, its answer was lost, and the retry came after the receipt's shortened lifetime. The game's `connect` refused it, and the simulated caller took that to mean that it had never run | The check was wrong: [HTTP.md](../docs/HTTP.md#errors) says that a refusal settles no call in doubt. Such a run is now counted, but only if the model holds that very refusal as the key's new receipt |
 | 27941 | The audit found a flipped bit in a directory, and the copy was given up. The gateway keeps its listing, a frozen view of the same memory, until the new copy has caught up, and it panicked on it | Open. The listing should go with the copy. An empty one will not do, since revoked tokens are found by comparing each listing with the last |
-| 14784 | A player's live query was too costly to follow at each of its attempts, in a world that ran over a thousand transactions a second. The node closed it each time, as [LIMITS.md](../docs/LIMITS.md) says | Open. The check owes every player a live view, even that one |
+| 14784 | A player's live query was too costly to follow at each of its attempts, in a world that ran over a thousand transactions a second. The node closed it each time, as [LIMITS.md](../docs/LIMITS.md) says | Open. The check owes every player a live view, even that one. The fix for 26424 reshuffles this seed, which now passes by chance |
 | 18675 | A wiped voter was cut off for good from the directory's primary, so it made no copy, and a world waited for it | Open. It is 120942 again |
 
 ## Still open
