@@ -383,6 +383,7 @@ so a fix is shown by a scenario where there is one, and not by its seed. None ha
 | 107536 | A wrong directory named node 0, and the network took that for a machine |
 | 106268 | The operator did not declare lost a machine that had never started |
 | 1688, 28812 at `520c24d` | Two nodes that started with nothing between them took one hash of the trace as their nonce, and so one id in Raft. A real node asks the kernel |
+| 656 at `e954853` | A machine lost power for good just after its snapshot had rotted, and was still expected to mend it |
 | 114695 | A second copy was harmed beside a stale founder. [That had been corrected](checking-lives.md) since the sweep |
 
 Two were left. In 127132 a machine was lost, and the primary that replaced it was wiped in the instant after the last step was committed.
@@ -391,6 +392,15 @@ In 120942 a wiped voter was cut off for good from the directory's primary alone.
 so a world whose other voters had rebooted waited for it, and said only that it knew of no primary.
 
 Seed 231847 fails at `82e6e91`, and has not been diagnosed: a world is rewound past a poison input without `--accept-loss`, though copies had shown that input.
+## Five seeds at `520c24d`
+
+| Seed | What happened | What was done |
+|---|---|---|
+| 26424 | A primary was deposed with a heartbeat still queued, which left after the hello that said so. A voter that could not hear the heir believed in the old primary again, and its views stood still | A copy that does not lead sends no entries or heartbeats. With that switched on for only that epoch, the voter stops serving 0.13 s later and the run passes |
+| 13988 | A keyed call ran, its answer was lost, and the retry came after the receipt's shortened lifetime. The game's `connect` refused it, and the simulated caller took that to mean that it had never run | The check was wrong: [HTTP.md](../docs/HTTP.md#errors) says that a refusal settles no call in doubt. Such a run is now counted, but only if the model holds that very refusal as the key's new receipt |
+| 27941 | The audit found a flipped bit in a directory, and the copy was given up. The gateway keeps its listing, a frozen view of the same memory, until the new copy has caught up, and it panicked on it | Open. The listing should go with the copy. An empty one will not do, since revoked tokens are found by comparing each listing with the last |
+| 14784 | A player's live query was too costly to follow at each of its attempts, in a world that ran over a thousand transactions a second. The node closed it each time, as [LIMITS.md](../docs/LIMITS.md) says | Open. The check owes every player a live view, even that one. The fix for 26424 reshuffles this seed, which now passes by chance |
+| 18675 | A wiped voter was cut off for good from the directory's primary, so it made no copy, and a world waited for it | Open. It is 120942 again |
 
 ## Still open
 

@@ -1,5 +1,6 @@
 //! One seed, from empty disks to the last check.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ pub(crate) struct Simulation {
     pub(crate) administrator: Administrator,
     pub(crate) checker: Checker,
     pub(crate) trace: Trace,
+    /// Every one that a node has been given at a start, even one that failed.
+    pub(crate) nonces: BTreeSet<u64>,
     /// Set while a fleet is being measured.
     pub(crate) meter: Option<Meter>,
     /// Once every client has been served: where each realm was then, which all must reach.
@@ -132,6 +135,7 @@ impl Simulation {
             administrator: Administrator::default(),
             meter: None,
             stray: None,
+            nonces: BTreeSet::new(),
             rot: Rot::default(),
             twin: None,
             backups,

@@ -49,11 +49,13 @@ impl Simulation {
     /// and a good snapshot for all that the log has dropped.
     pub(super) fn audit_disk(&mut self, node: NodeId) -> Checked {
         let disk = Disk::new(self.machine(node).disk.durable(), Dice::new(0));
-        let (_, recovered) = self.open_log(node, &disk, false).map_err(|error| {
-            Promise::Survival.broken(format!(
-                "node {node} could not survive a power cut: {error}"
-            ))
-        })?;
+        let (_, recovered) = self
+            .open_log(node, &disk, false, self.trace.hash())
+            .map_err(|error| {
+                Promise::Survival.broken(format!(
+                    "node {node} could not survive a power cut: {error}"
+                ))
+            })?;
         (self.checker.ledger).disk_keeps_what_it_synced(node, &recovered)?;
 
         let is_harmed = self.checker.ledger.is_harmed(node) || self.storm.holed.contains(&node);

@@ -43,7 +43,8 @@ impl Simulation {
         }
         disk.reset();
 
-        let (log, recovered) = match self.open_log(node, &disk, self.settings.has_marks) {
+        let nonce = self.new_nonce();
+        let (log, recovered) = match self.open_log(node, &disk, self.settings.has_marks, nonce) {
             Ok(opened) if !disk.has_blown() => opened,
             failure => return self.fail_to_start(node, &disk, failure.err()),
         };
@@ -153,6 +154,7 @@ impl Simulation {
         node: NodeId,
         disk: &Disk,
         has_mark: bool,
+        nonce: u64,
     ) -> Result<(Log, Recovered), OpenError> {
         let mark = has_mark.then(|| Arc::new(disk.clone()) as Arc<dyn Mark>);
         let owner = Owner {
@@ -161,15 +163,15 @@ impl Simulation {
         };
         let options = LogOptions {
             segment_bytes: self.settings.segment_bytes,
-            nonce: self.new_nonce(),
+            nonce,
         };
         Log::open(Arc::new(disk.clone()), mark, owner, options)
     }
 
     /// A real node's 64 random bits never meet another's, but two nodes can start at one hash of the trace.
-    fn new_nonce(&self) -> u64 {
+    fn new_nonce(&mut self) -> u64 {
         let mut nonce = self.trace.hash();
-        while self.checker.ledger.knows_nonce(nonce) {
+        while !self.nonces.insert(nonce) {
             nonce = nonce.wrapping_add(1 << 48);
         }
         nonce
