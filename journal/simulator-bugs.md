@@ -387,6 +387,12 @@ The hello of a copy that had heard should now save that seed, but if no copy has
 In 120942 a wiped voter was cut off for good from the directory's primary alone. It makes no copy without a fresh read of the directory,
 so a world whose other voters had rebooted waited for it, and said only that it knew of no primary.
 
+## A sweep at `520c24d`
+
+**The simulated operator asked too few copies before a rewind** (in the simulator; 29462, 17753). It asked the voters and the read copies.
+A copy that was joining (29462) or leaving (17753) had a fixed binary, and had served beyond the poison input. `reprise rewind` asks every copy
+that the directory lists, and would have wanted `--accept-loss`. The simulated operator now asks the same copies. The check is unchanged.
+
 ## Still open
 
 Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read; it was later rebased as `252b478`), 9 at `edb7fe5`, and 1 at `590de58`.

@@ -11,7 +11,7 @@ use reprise_past::{KeptLog, Rewind, Word};
 use reprise_types::input::Restoration;
 use reprise_types::probe::reached;
 use reprise_types::{Digest, Error, ErrorCode, NodeId, Position, RequestId, WorldId};
-use reprise_world::World;
+use reprise_world::{World, directory};
 use serde_json::Value as Json;
 
 use super::Poison;
@@ -95,10 +95,11 @@ impl Simulation {
         &mut self.poison.as_mut().expect("it is being cured").rewinder
     }
 
+    /// The command asks every copy that the directory lists, even one that is joining or leaving.
     fn ask_copies(&mut self, world: WorldId) -> Checked {
         let name = self.checker.history(world)?.name.clone();
         for node in self.settings.node_ids() {
-            if self.is_placed(node, world) {
+            if directory::copy(self.directory(), world, node).is_some() {
                 let id = self.request_for_rewind(node, &name, RequestKind::Status);
                 self.rewinder().survey.insert(id, (node, Word::Silent));
             }
