@@ -393,7 +393,16 @@ so a world whose other voters had rebooted waited for it, and said only that it 
 A copy that was joining (29462) or leaving (17753) had a fixed binary, and had served beyond the poison input. `reprise rewind` asks every copy
 that the directory lists, and would have wanted `--accept-loss`. The simulated operator now asks the same copies. The check is unchanged.
 
+**A heartbeat followed a resignation** (in the system; liveness; 26078). A primary of the directory queued a heartbeat and stepped down in one turn.
+Its hello left at once, and the heartbeat after it. A follower without a seat believed in it again, and the next primary had never heard of that
+follower. A copy that has said that it no longer leads now sends no append or heartbeat.
+
 ## Still open
+
+**The best log is with a node that knows it has left** (liveness; 19219 at `520c24d`). A move from 1, 2, 3 to 4, 2, 3 had just ended when every node
+lost power, and then 2 and 3 lost their copies. They were made again with the old configuration, and 4 had not yet received the change. After
+`--accept-loss`, 2 and 3 need the vote of 1, which refuses their shorter logs. Neither 1 nor 4 may stand, since neither has a seat in its own
+configuration. The world stays stopped, and 1 keeps its log. Letting such a copy stand should cure it, but that changes who may lead, so it needs the model first.
 
 Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read; it was later rebased as `252b478`), 9 at `edb7fe5`, and 1 at `590de58`.
 Each change reshuffles the seeds, so each sweep was a new sample. The second still found a way to lose data, so a longer one may find more.

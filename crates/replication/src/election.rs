@@ -190,6 +190,16 @@ impl Group {
         raft.become_follower(raft.term, INVALID_ID);
     }
 
+    /// Whether Raft queued this as the primary, and the copy has since said that it no longer is. Sent after
+    /// that hello, it would make a follower believe in this copy again, and nothing would put it right.
+    pub(crate) fn is_outdated(&self, message: &eraftpb::Message) -> bool {
+        let claims_to_lead = matches!(
+            message.msg_type,
+            MessageType::MsgAppend | MessageType::MsgHeartbeat
+        );
+        claims_to_lead && !self.is_primary() && !self.election.has_led
+    }
+
     /// Whether a message should reach Raft.
     pub(crate) fn heeds(&self, message: &eraftpb::Message) -> bool {
         let is_timely = match message.msg_type {

@@ -396,7 +396,7 @@ impl Group {
         let Some(to) = present.filter(|it| it.node != self.life.node) else {
             return;
         };
-        if to.id() == message.to || asks_for_vote(&message) {
+        if !self.is_outdated(&message) && (to.id() == message.to || asks_for_vote(&message)) {
             message.to = to.id();
             self.send(to.node, Body::Raft(RaftMessage::new(message)), host);
         }
