@@ -403,6 +403,7 @@ follower. A copy that has said that it no longer leads now sends no append or he
 lost power, and then 2 and 3 lost their copies. They were made again with the old configuration, and 4 had not yet received the change. After
 `--accept-loss`, 2 and 3 need the vote of 1, which refuses their shorter logs. Neither 1 nor 4 may stand, since neither has a seat in its own
 configuration. The world stays stopped, and 1 keeps its log. Letting such a copy stand should cure it, but that changes who may lead, so it needs the model first.
+The seed passes since the fix for 26078, only because that changed its course.
 
 Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read; it was later rebased as `252b478`), 9 at `edb7fe5`, and 1 at `590de58`.
 Each change reshuffles the seeds, so each sweep was a new sample. The second still found a way to lose data, so a longer one may find more.
