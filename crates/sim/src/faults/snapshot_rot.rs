@@ -78,7 +78,7 @@ impl Simulation {
             newest.is_none() && !self.is_placed(node, world) && self.copy(node, world).is_none();
         let is_sound = newest.is_some_and(|it| self.load(&disk, world, it.label().index).is_ok());
         // The storm's one lasting fault can strike late, and a machine that is off for good mends nothing.
-        let is_dead = self.storm.is_casualty(node) && !self.is_running(node);
+        let is_dead = self.storm.is_casualty(node) && self.machine(node).process.is_none();
         if is_sound || is_gone || is_dead {
             self.rot = Rot::Mended(node);
             return Ok(true);
