@@ -397,7 +397,7 @@ Seed 231847 fails at `82e6e91`: a world is rewound past a poison input without `
 
 | Seed | What happened | What was done |
 |---|---|---|
-| 26424 | A primary was deposed with a heartbeat still queued, which left after the hello that said so. A voter that could not hear the heir believed in the old primary again, and its views stood still | A copy that does not lead sends no entries or heartbeats. With that switched on for only that epoch, the voter stops serving 0.13 s later and the run passes |
+| 26424 | A primary was deposed with a heartbeat still queued, which left after the hello that said so. A voter that could not hear the heir believed in the old primary again, and its views stood still | It is 26078, below |
 | 13988 | A keyed call ran, its answer was lost, and the retry came after the receipt's shortened lifetime. The game's `connect` refused it, and the simulated caller took that to mean that it had never run | The check was wrong: [HTTP.md](../docs/HTTP.md#errors) says that a refusal settles no call in doubt. Such a run is now counted, but only if the model holds that very refusal as the key's new receipt |
 | 27941 | The audit found a flipped bit in a directory, and the copy was given up. The gateway keeps its listing, a frozen view of the same memory, until the new copy has caught up, and it panicked on it | Open. The listing should go with the copy. An empty one will not do, since revoked tokens are found by comparing each listing with the last |
 | 14784 | A player's live query was too costly to follow at each of its attempts, in a world that ran over a thousand transactions a second. The node closed it each time, as [LIMITS.md](../docs/LIMITS.md) says | Open. The check owes every player a live view, even that one. The fix for 26424 reshuffles this seed, which now passes by chance |
@@ -424,14 +424,8 @@ The seed passes since the fix for 26078, only because that changed its course.
 Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read; it was later rebased as `252b478`), 9 at `edb7fe5`, and 1 at `590de58`.
 Each change reshuffles the seeds, so each sweep was a new sample. The second still found a way to lose data, so a longer one may find more.
 
-**Three sound suspects wait for a fourth that cannot speak** (liveness; 35264 at `590de58`, which still fails). A voter was wiped in the middle of
-a move, every node lost power, and its disk then stalled for good before it had loaded the directory. It may have lost a tombstone, so it says nothing
-of that world. The others say whom they are waiting for, and nothing is lost. By our reading `--vouch` ends the wait, as for a machine that is gone; the simulated
-operator does not try it. The askers could supply the directory's roster themselves, but only from a read that is known to be current. Neither that nor the check has been changed.
-
-**A proven snapshot can be wrong,** if a later write hid the error before the hashes were compared. Replay from it comes right, but time travel could show that state.
-
-**A deposed primary tells a voter so only once.** If that link is reset at the same moment, the voter's idle views may stand still. This is from reading.
+Three entries that stood here have gone with [the design that they belonged to](lives.md): suspects that waited for a tombstone, a snapshot that was
+proven by a later comparison, and a resignation that was sent only once.
 
 **No planted bug guards the latest fixes,** 9524's above all. Each needs a fault aimed at it.
 

@@ -107,8 +107,8 @@ pub enum Input {
         /// The run of its process.
         boot: BootId,
     },
-    /// A [`TickExpiring`](Self::TickExpiring) with the batch's time. Nodes no longer log it, but older
-    /// archives hold it.
+    /// A [`TickExpiring`](Self::TickExpiring) with the batch's time. Nodes do not log it, but tools that
+    /// drive a world without a primary do.
     Tick,
     /// Sets the quota, in bytes, that holds unless the world has one of its own.
     DefaultQuota(u64),

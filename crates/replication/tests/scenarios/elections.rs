@@ -99,6 +99,19 @@ fn a_voter_whose_disk_has_stalled_casts_no_vote() {
 }
 
 #[test]
+fn entries_that_were_queued_do_not_follow_a_resignation() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.commit("ore");
+    assert!(cluster['a'].group.propose(b"gem".to_vec()));
+    cluster.split("ad");
+    cluster.step();
+    assert!(!cluster['a'].group.is_primary());
+    assert_eq!(cluster['d'].group.primary(), None);
+}
+
+#[test]
 fn a_primary_that_is_cut_off_steps_down() {
     let mut cluster = Cluster::founded_by("abc");
     cluster.reboot('b');
