@@ -383,7 +383,7 @@ so a fix is shown by a scenario where there is one, and not by its seed. None ha
 | 107536 | A wrong directory named node 0, and the network took that for a machine |
 | 106268 | The operator did not declare lost a machine that had never started |
 | 1688, 28812 at `520c24d` | Two nodes that started with nothing between them took one hash of the trace as their nonce, and so one id in Raft. A real node asks the kernel |
-| 656 at `e954853` | A machine lost power for good just after its snapshot had rotted, and was still expected to mend it |
+| 656 at `e954853` | A machine lost power for good just after its snapshot had rotted, and was still expected to mend it. Excusing a dead machine only tripped the next check. The rot is meant to be a run's last fault, and now is |
 | 114695 | A second copy was harmed beside a stale founder. [That had been corrected](checking-lives.md) since the sweep |
 
 Two were left. In 127132 a machine was lost, and the primary that replaced it was wiped in the instant after the last step was committed.

@@ -181,6 +181,8 @@ impl Simulation {
         match event {
             FaultEvent::Calm => return self.calm_down(),
             FaultEvent::Inspect => self.write_off_what_holds_worlds_up(),
+            // But for the rot, which is to be the last fault, the run would have ended by now.
+            FaultEvent::Last(_) | FaultEvent::Overstep(..) if self.rot.has_begun() => {}
             FaultEvent::Last(node) => self.inflict_for_good(node),
             FaultEvent::Overstep(world, survivor) => self.overstep(world, survivor),
             FaultEvent::Reroute => self.reroute(),

@@ -26,6 +26,10 @@ pub(crate) enum Rot {
 }
 
 impl Rot {
+    pub(crate) fn has_begun(&self) -> bool {
+        !matches!(self, Self::NotYet)
+    }
+
     pub(crate) fn is_on(&self, node: NodeId) -> bool {
         matches!(*self, Self::Unmended(it, ..) | Self::Mended(it) if it == node)
     }
@@ -77,9 +81,7 @@ impl Simulation {
         let is_gone =
             newest.is_none() && !self.is_placed(node, world) && self.copy(node, world).is_none();
         let is_sound = newest.is_some_and(|it| self.load(&disk, world, it.label().index).is_ok());
-        // The storm's one lasting fault can strike late, and a machine that is off for good mends nothing.
-        let is_dead = self.storm.is_casualty(node) && self.machine(node).process.is_none();
-        if is_sound || is_gone || is_dead {
+        if is_sound || is_gone {
             self.rot = Rot::Mended(node);
             return Ok(true);
         }
