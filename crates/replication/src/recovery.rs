@@ -68,8 +68,10 @@ impl Group {
             Some(hello) => hello.has_seat && hello.last > self.log().last(),
             None => host.is_up(node),
         };
-        let voters = self.accepts_loss().then(|| host.likely_voters())?;
-        voters.into_iter().find(may_be_better)
+        // The directory may be behind, so whoever has said that it is a voter counts too.
+        let listed = self.accepts_loss().then(|| host.likely_voters())?;
+        let heard = (self.recovery.hellos.keys()).filter(|&&it| self.hello_from(it).is_some());
+        listed.into_iter().chain(heard.copied()).find(may_be_better)
     }
 
     fn reaches_quorum(&self, host: &impl Host) -> bool {

@@ -133,6 +133,22 @@ fn an_empty_founder_does_not_elect_itself_when_the_other_founders_have_left() {
     assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
 }
 
+#[test]
+fn empty_founders_leave_a_loss_to_a_better_log_that_the_directory_does_not_list() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.change("abd");
+    cluster.commit("ore");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.listed = "ab".into();
+    cluster.connect("abd");
+
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.run();
+    assert!("abd".chars().all(|name| cluster.has_committed(name, "ore")));
+}
+
 /// Only its voters can say who votes in the directory, so one that has forgotten seems to have left.
 #[test]
 fn a_voter_that_has_forgotten_its_seat_is_still_asked_after_a_loss() {
