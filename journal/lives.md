@@ -76,7 +76,9 @@ only when a majority has attested its hash, which costs a new world one round of
 
 The first advice to operators was wrong too. Nodes that start together were each told, for a millisecond, to declare the
 other lost, and an empty copy, judging by the world's founding configuration, could advise accepting a loss during an
-ordinary election. Now only the copy with the best log judges, and it waits two seconds before it names a node.
+ordinary election. Now only the copy with the best log judges, and it waits two seconds before it names a node. The fault
+test then caught the same advice once more, for a tenth of a second, as a node came back that a stale directory did not list. So a node
+that is within reach is ruled out only by its own word, and the verdict itself must last before anyone is told or can act on it.
 
 ## Accepting a loss took four tries
 
@@ -84,9 +86,9 @@ ordinary election. Now only the copy with the best log judges, and it waits two 
 a move, and then waits for a node that has dropped its copy. We first skipped any seat that the directory did not list. The
 simulator then had an empty founder elect itself, alone, beside a voter that had everything; and when the directory was the
 one behind, it skipped a present voter. Now a seat is skipped only if its node says that it has no copy, or is away and not
-listed, and no copy stands while a listed voter has told it of a better log. A copy keeps its log only if it voted for the
-winner. This is the least tidy part of the protocol, and the model does not cover the skipping. If it needs another patch, it
-should become one forced configuration of the copies that answer.
+listed, and no copy stands while any voter has told it of a better log. A copy keeps its log only if it voted for the
+winner. This is the least tidy part of the protocol, and the model does not cover the skipping. It has since
+[needed another patch](simulator-bugs.md#500000-seeds-at-b2f4cbd), so it should become one forced configuration of the copies that answer.
 
 ## A notice that could be lost
 

@@ -413,6 +413,31 @@ that the directory lists, and would have wanted `--accept-loss`. The simulated o
 Its hello left at once, and the heartbeat after it. A follower without a seat believed in it again, and the next primary had never heard of that
 follower. A copy that has said that it no longer leads now sends no append or heartbeat.
 
+## 500,000 seeds at `b2f4cbd`
+
+Of seeds 1,000,000 to 1,500,000, 98 failed and 33,646 needed an operator. 59 of the failures were liveness or upkeep. After the one fix below,
+18 of seeds 2,000,000 to 2,100,000 failed at `8cf43e3`, 12 of them liveness or upkeep. We did not run two million: they would only have repeated
+these. The table has the 39 others of the first sweep. Where it names a seed we read the trace, and the rest are sorted by their error and their faults.
+
+| How many | Seeds | What happens | State |
+|---|---|---|---|
+| 16 | 1127915, 1203732, 1163726, 1217471 | A bit flips in an *index* of one node's directory. The hash covers rows, so a majority attests a listing that this node then reads wrongly. It takes a wrong floor or another world's founders, refuses a world that exists, or exits as if retired | **Open**, and the commonest. It is within the limit on corrupted memory in [GUARANTEES.md](../docs/GUARANTEES.md#their-limits), but a wrong floor, configuration or order (1141264) is written to the log and outlives the rebuild. Placement should read rows in a way that the hash covers |
+| 6 | 1318216 | A wiped node's disk is stalled, so its new life never reaches the disk or the mark. It is then given back the disk that the mark still describes, and resumes that life | By our reading harmless: the life between could flush nothing, so it neither voted nor acknowledged. The check is unchanged |
+| 5 | 1459239, 1426781 | A node is given another binary after a rewind has asked the copies and before it deletes the world, and the world runs on | **Open.** [RECOVERY.md](../docs/RECOVERY.md#a-poison-input) warns against it, but what players did meanwhile is lost. The deletion should name the position, and be refused if the world has passed it |
+| 4 | 1055527, 1286032 | After `--accept-loss`, a primary is elected by fewer votes than the check allows. In 26219, at `e954853`, that was a rolled-back copy of a deleted world | Not diagnosed |
+| 1 | 1157452 | After `--accept-loss`, two empty founders elected one of themselves, although a voter that the directory did not yet list had told them of the whole log | Fixed: any better log that has been heard from is waited for |
+| 1 | 1061828 | All three voters of the directory were wiped, and `--accept-loss` started it empty although other nodes follow its log | **Open.** Only a voter's log is considered |
+| 1 | 1197260 | A copy was dropped and made again in one epoch, and its disk then held no vote | By our reading harmless, since it is a new life. It was meant to inherit the vote |
+| 2 | 1175833 | A query that the check calls good is refused as too costly | Not diagnosed |
+| 2 | 1471024 | An order is refused as malformed. In this one a directory had run a call differently | Not diagnosed |
+| 1 | 1087208 | A keyed call ran that its caller was never told of, as in 13988 | Not diagnosed |
+
+In the second sweep 2046627 is new: a proven snapshot's pack is missing, on a node whose snapshots had been made to vanish. It is not diagnosed.
+Nor are the liveness failures, one by one. Of seven that we looked at, five had a node gone or cut off for good, and a world that asked for `node lost`.
+
+With 1157452, accepting a loss has had five patches, and six of these seeds and 19219 are in it. It should now be redesigned, as
+[we said that it would be](lives.md#accepting-a-loss-took-four-tries): one forced configuration of the copies that answer, modelled first.
+
 ## Still open
 
 **The best log is with a node that knows it has left** (liveness; 19219 at `520c24d`). A move from 1, 2, 3 to 4, 2, 3 had just ended when every node
