@@ -417,7 +417,7 @@ follower. A copy that has said that it no longer leads now sends no append or he
 
 Of seeds 1,000,000 to 1,500,000, 98 failed and 33,646 needed an operator. 59 of the failures were liveness or upkeep. After the one fix below,
 18 of seeds 2,000,000 to 2,100,000 failed at `8cf43e3`, 12 of them liveness or upkeep. We did not run two million: they would only have repeated
-these. The table has the 39 others of the first sweep. Where it names a seed we read the trace, and the rest are sorted by their error and their faults.
+these. The table has the 39 others of the first sweep. They are sorted by their errors and their faults, and we read only a few of the traces closely.
 
 | How many | Seeds | What happens | State |
 |---|---|---|---|
