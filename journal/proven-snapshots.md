@@ -40,7 +40,8 @@ the third is away. The world now waits there and says so, and `--vouch` ends the
 Seed 46632 had been put down as the price of safety: "the sound one has no proven snapshot that will do". Its trace says
 otherwise. The sound copy had a proven one at entry 11. The suspect had first heard from the stalled copy, whose log began at
 12, and asked for 12 or later for ever. A copy that is behind now settles for either peer's base. At `cda2c12` with only that
-change, the run is the same to the byte until a second into the calm, and then heals. Planted as `insist-on-one-log`.
+change, the run is the same to the byte until a second into the calm, and then heals. It was planted as `insist-on-one-log`.
+Since a primary recalls entries for a peer that lags, 12,000 seeds no longer notice that bug, so a unit test keeps watch instead.
 
 Seed 9593 was not run again at its commit. Its cause was that a log could not be extended backwards. A new fault, which takes
 all of a node's snapshots and is often aimed at a voter during a poison input, needs just that: `never-recall-entries`.

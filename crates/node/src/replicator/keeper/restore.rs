@@ -91,7 +91,7 @@ impl Restore {
         };
         match &mut self.need.goal {
             // Following either peer's log will do, and one of them may be unable to lend.
-            Goal::CatchUp(first) if *first > base && !planted("insist-on-one-log") => {
+            Goal::CatchUp(first) if *first > base => {
                 reached("node: a copy that is behind settles for the other peer's snapshot");
                 *first = base;
                 true
@@ -300,4 +300,16 @@ fn assemble(
         let world = World::restore(runtime, frozen).map_err(|it| it.to_string())?;
         Ok((Box::new(world), snapshot))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_that_is_behind_settles_for_the_earlier_of_two_logs() {
+        let mut restore = Restore::new(Need::behind(LogIndex(12)));
+        assert!(restore.aim_at(LogIndex(11)));
+        assert!(restore.need.goal == Goal::CatchUp(LogIndex(11)));
+    }
 }
