@@ -178,6 +178,10 @@ impl Group {
                 true => CATCH_UP_MESSAGES.min(usual),
                 false => usual,
             };
+            // What is in flight may all be lost, and Raft would free only one place for each heartbeat.
+            if progress.ins.count() > window {
+                progress.become_probe();
+            }
             progress.ins.set_cap(window);
         }
     }
