@@ -193,6 +193,20 @@ fn the_primary_knows_how_much_its_learners_have() {
 }
 
 #[test]
+fn a_learner_does_not_wait_a_heartbeat_for_each_message_that_was_lost() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    cluster.lossy.insert(('a', 'd'));
+    for _ in 0..100 {
+        cluster.commit("ore");
+    }
+    cluster.lossy.clear();
+    (0..400).for_each(|_| cluster.step());
+    assert_eq!(cluster['d'].group.commit(), cluster['a'].group.commit());
+}
+
+#[test]
 fn only_a_learner_that_is_far_behind_is_sent_a_little_at_a_time() {
     // The most entries that a copy takes at once, when it has missed so many that each fill a message.
     let largest_step = |name, missed| {
