@@ -168,3 +168,25 @@ caught up by snapshot went on accepting losses for ever. And an empty copy elect
 for a moment, after which that log was wiped. It also found that `node lost` fenced a healthy node if it was given to one
 that had no link to it. And if two seats of the best log's configuration had since been moved from, the
 world had no quorum once the accepted loss ended. All five are fixed.
+
+## A window full of lost messages
+
+The 30-minute fault test with a fleet failed at `de1ddf9`, after 426 s. Nothing was lost, but a move did not end within its 30 s. A paused
+voter had been moved off a busy world, with some 2,000 messages to it in flight. As a learner that was far behind, its window was narrowed
+to four, and Raft frees one place for each heartbeat, which would have taken up to 82 s. The simulator's windows are at most 256, so there it
+was only a delay. A learner whose window narrows below what is in flight is now probed afresh, and a scenario fails without that.
+
+## What it costs
+
+Three alternating runs of `./x bench busy-world`, with three nodes on one 32-core machine and 2 ms flushes.
+
+| | d455708 | `bc9809e` |
+|---|---|---|
+| Reply p50, ms | 4.72, 4.72, 4.73 | 4.76, 4.81, 4.83 |
+| Reply p99, ms | 6.04, 5.93, 6.04 | 5.98, 6.16, 6.10 |
+| Longest stall, ms | 6.4, 9.6, 6.4 | 7.1, 19.6, 6.9 |
+| Server cores | 6.91, 6.85, 6.91 | 7.03, 7.22, 7.32 |
+| Memory, GB | 5.39, 5.50, 5.51 | 5.15, 5.19, 5.19 |
+
+The second column has the new scheduler too. Only one pair of full `failover` runs finished. d455708 had no misses and a worst gap of 516 ms.
+The new code had 62,030 misses, and a p99 of 55 ms before any fault. Its steal time was 0.59%, which is over the limit for a run to count.
