@@ -190,3 +190,7 @@ Three alternating runs of `./x bench busy-world`, with three nodes on one 32-cor
 
 The second column has the new scheduler too. Only one pair of full `failover` runs finished. d455708 had no misses and a worst gap of 516 ms.
 The new code had 62,030 misses, and a p99 of 55 ms before any fault. Its steal time was 0.59%, which is over the limit for a run to count.
+
+Short runs at `8cf43e3` with that run's seed (`--faults kill --repeats 1`) had no misses, and a p99 of 15.9, 6.6 and 6.1 ms before the faults; the
+first had 3.4% steal. But killing the primary left a gap of 352, 418 and 362 ms, where d455708's was 300 and 244, with a third run that timed out.
+So failover may be about 100 ms slower. We have not found out why, and the full comparison is still owed.
