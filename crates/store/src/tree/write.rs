@@ -310,6 +310,23 @@ fn adopt(
     if siblings.len() > 1 {
         probe::reached("store: a leaf split in three");
     }
+    // A leaf can split in more parts than a full branch has room for, so that is halved first.
+    if branch.children.len() + siblings.len() > branch.children.capacity() {
+        let half = branch.children.len() / 2;
+        let mut right = branch.split_off(half);
+        let (home, place) = match (&mut right.node, place.checked_sub(half)) {
+            (Node::Branch(second), Some(place)) => {
+                let second = Arc::make_mut(second);
+                second.written = branch.written;
+                (second, place)
+            }
+            _ => (branch, place),
+        };
+        for sibling in siblings.into_iter().rev() {
+            home.insert(place + 1, sibling);
+        }
+        return Request::Adopt(vec![right]);
+    }
     for sibling in siblings.into_iter().rev() {
         branch.insert(place + 1, sibling);
     }
