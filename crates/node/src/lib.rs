@@ -9,54 +9,32 @@
 //! The real server and the simulator are both shells around these. A shell hands each [`Actor`] its
 //! events, keeps the order of those from any one sender, and carries out the [`Effect`]s.
 
-mod access;
 mod alarms;
-mod breadcrumbs;
-mod config;
-mod effect;
-mod executor;
-mod gateway;
 mod limits;
-mod listing;
-pub mod metrics;
-mod pending;
-mod proposal;
-mod refusals;
 mod replicator;
-mod report;
 mod scheduler;
-mod status;
-mod verify;
 
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use reprise_actor::metrics::Metrics;
+use reprise_actor::{Process, Refusals};
 use reprise_disk::{Folder, Recovered};
 use reprise_sandbox::Runtime;
-use reprise_types::membership::Life;
-use reprise_types::{BootId, WorldId};
-use reprise_world::World;
+use reprise_types::BootId;
 
-use self::metrics::Metrics;
-use self::refusals::Refusals;
-
-pub use access::{Account, Bearer, Issuer, SignIn};
-pub use breadcrumbs::{Breadcrumbs, Reach};
-pub use config::{Config, Member, OtherSecrets, Tuning};
-pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
-pub use executor::{Executor, ExecutorEvent};
-pub use gateway::{
-    FleetRequest, Gateway, GatewayEvent, Publication, RecoveryRequest, Request, RequestKind,
-    TokenRequest, Until,
+pub use replicator::{Replicator, leadership_claimed};
+pub use reprise_actor::{
+    Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Config, ConnectionId, Effect,
+    ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Now, OtherSecrets,
+    Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
+    Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until, metrics,
 };
-pub use replicator::{Archiving, Replicator, ReplicatorEvent, leadership_claimed};
-pub use report::{ArchiveNews, Report, Severity, Shortfall};
+pub use reprise_executor::{Executor, Verified, Verifier};
+pub use reprise_gateway::Gateway;
 pub use reprise_query::Outline;
 pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
-pub use scheduler::Stopwatch;
-pub use status::Role;
-pub use verify::{Verified, Verifier};
 
 /// The actors that a node starts with. Executors follow as [`Effect::StartExecutor`].
 pub struct Node {
@@ -66,41 +44,6 @@ pub struct Node {
     pub gateways: Vec<Gateway>,
     /// Where they all leave their figures.
     pub metrics: Arc<Metrics>,
-}
-
-/// What all the actors of one process share. None of it changes but the counters.
-pub(crate) struct Process {
-    config: Config,
-    boot: BootId,
-    life: Life,
-    refusals: Refusals,
-    metrics: Arc<Metrics>,
-    runtime: Arc<Runtime>,
-    folder: Arc<dyn Folder>,
-    breadcrumbs: Arc<dyn Breadcrumbs>,
-}
-
-fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
-    match id {
-        WorldId::DIRECTORY => World::directory(runtime.clone()),
-        _ => World::new(runtime.clone()),
-    }
-}
-
-impl Process {
-    fn empty_listing(&self) -> listing::Listing {
-        listing::Listing::of(&empty_world(WorldId::DIRECTORY, &self.runtime))
-    }
-
-    fn tell_gateways(
-        &self,
-        world: WorldId,
-        effects: &mut Vec<Effect>,
-        news: impl Fn() -> gateway::ToGateway,
-    ) {
-        let tell = |id| Effect::Gateway(id, GatewayEvent::Local(world, news()));
-        effects.extend(self.config.gateway_ids().map(tell));
-    }
 }
 
 impl Node {

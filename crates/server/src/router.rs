@@ -70,7 +70,8 @@ impl Router {
             Effect::Gateway(gateway, event) => {
                 self.to_gateways[usize::from(gateway.0)].push(Mail::Event(event));
             }
-            Effect::StartExecutor(world, executor) => {
+            Effect::StartExecutor(world, setup) => {
+                let executor = Box::new(reprise_node::Executor::new(world, setup));
                 self.flush_executors();
                 let addresses = self.addresses.clone();
                 self.addresses.executors.start(world, executor, addresses);

@@ -1,12 +1,12 @@
 //! What a copy has logged on the world's own behalf: its revision, quota, timers, the loss of a node,
 //! upgrades and hash checks.
 
+use reprise_actor::Progress;
 use reprise_replication::Group;
 use reprise_types::input::{Check, Input};
 use reprise_types::probe::reached;
 use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 
-use super::Progress;
 use super::delivery::Delivery;
 use super::intake::{Intake, stamp};
 use super::revisions::Reviser;

@@ -2,16 +2,14 @@
 
 use std::collections::VecDeque;
 
+use reprise_actor::{Divergence, Effect, ExecutorEvent, Incarnation, Progress, State};
 use reprise_disk::snapshot::Label;
 use reprise_replication::Log;
 use reprise_types::{LogIndex, Moment, Revision};
 use reprise_world::World;
 
-use super::Progress;
 use super::turn::Turn;
-use crate::executor::{Divergence, Incarnation, State};
 use crate::limits::{MAX_DELIVERY_BYTES, MAX_UNEXECUTED_ENTRIES};
-use crate::{Effect, ExecutorEvent};
 
 #[derive(Default)]
 pub(super) struct Delivery {

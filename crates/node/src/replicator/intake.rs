@@ -7,18 +7,17 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
+use reprise_actor::{Progress, Proposal};
 use reprise_replication::Group;
 use reprise_types::input::{Action, Batch, Check, Import, Input, Restoration};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, WorldId, wire};
 
-use super::Progress;
 use super::delivery::Delivery;
 use super::message::Message;
 use super::scheduling::{Ready, Scheduling};
 use super::turn::Turn;
 use crate::limits::{BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, MAX_WAITING_INPUTS};
-use crate::proposal::Proposal;
 
 #[derive(Default)]
 pub(super) struct Intake {

@@ -4,14 +4,13 @@
 //! the HTTP requests that it has taken must have been answered. Then it drops its state, its log
 //! and, last, its snapshots. A log that says it is not held says that only those may be left.
 
+use reprise_actor::limits::MAX_RETRY_WAIT;
+use reprise_actor::{Pending, Report};
 use reprise_disk::RecordBody;
 use reprise_disk::snapshot::{self, SnapshotError};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::Report;
-use crate::limits::MAX_RETRY_WAIT;
-use crate::pending::Pending;
 use crate::replicator::turn::Turn;
 
 pub(super) struct Lifecycle {

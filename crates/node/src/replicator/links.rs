@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use reprise_actor::{Effect, Now, Report};
 use reprise_types::{NodeId, WorldId, wire};
 use reprise_world::directory;
 
 use super::Replicator;
 use super::message::{Body, Envelope, Message};
 use super::turn::Host;
-use crate::{Effect, Now, Report};
 
 impl Replicator {
     /// A node keeps links to the voters of its worlds. The directory's voters keep one to every

@@ -1,5 +1,6 @@
 //! What an operator can say about machines and data that are gone. None of it needs the directory.
 
+use reprise_actor::{Effect, Loss, Now, Report};
 use reprise_disk::RecordBody;
 use reprise_types::membership::Life;
 use reprise_types::probe::reached;
@@ -7,15 +8,6 @@ use reprise_types::{DiskId, Error, ErrorCode, NodeId, WorldId};
 use reprise_world::directory;
 
 use super::Replicator;
-use crate::{Effect, Now, Report};
-
-/// An operator's word, as a gateway passes it on.
-pub enum Loss {
-    /// This machine is gone for good.
-    Node(NodeId),
-    /// This world, or every one, is to go on even if it lacks acknowledged entries.
-    Accepted(Option<WorldId>),
-}
 
 impl Replicator {
     /// Returns the worlds that it concerns on this node.

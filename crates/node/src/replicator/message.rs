@@ -89,7 +89,7 @@ pub(super) enum Message {
     },
     /// Inputs for the primary to log.
     Forward {
-        inputs: Vec<crate::proposal::Proposal>,
+        inputs: Vec<reprise_actor::Proposal>,
         checks: Vec<Check>,
     },
     Snapshot(SnapshotMessage),

@@ -8,7 +8,6 @@ mod archivist;
 mod chores;
 mod copy;
 mod delivery;
-mod event;
 mod intake;
 mod keeper;
 mod lifecycle;
@@ -34,16 +33,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
+use reprise_actor::{Actor, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator};
 use reprise_disk::{Recovered, WorldLog};
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, WorldId};
 
-pub use self::archivist::Archiving;
 use self::copy::WorldCopy;
-pub use self::event::ReplicatorEvent;
-pub(crate) use self::event::{Effort, Fault, Progress, ToReplicator};
 use self::lifecycle::Lifecycle;
-pub(crate) use self::losses::Loss;
 use self::message::Health;
 pub use self::message::leadership_claimed;
 use self::peers::Peers;
@@ -52,8 +48,6 @@ use self::steward::Steward;
 use self::turn::{Host, Turn};
 use self::writes::Writes;
 use crate::alarms::Alarms;
-use crate::gateway::Done;
-use crate::{Actor, Effect, Now, Process, Report};
 
 /// Replicates every world of one node.
 pub struct Replicator {

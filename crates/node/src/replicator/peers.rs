@@ -12,12 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use reprise_actor::{Effect, Now, Process};
 use reprise_types::membership::{Configuration, Life};
 use reprise_types::probe::reached;
 use reprise_types::{BootId, DiskId, Moment, NodeId, Revision, Timestamp, wire};
 
 use super::message::{Body, Envelope, Health, Ping};
-use crate::{Effect, Now, Process};
 
 pub(super) struct Peers {
     process: Arc<Process>,

@@ -4,6 +4,7 @@
 //! could bring back a copy that the node has dropped, with no memory of why. One that no majority's hashes
 //! have borne out could come from corrupted memory, and found a world with voters of its own.
 
+use reprise_actor::{Effect, Listing, Now, Pending, Report};
 use reprise_disk::{WorldLog, snapshot};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Position, WorldId};
@@ -12,9 +13,6 @@ use reprise_world::directory;
 use super::Replicator;
 use super::copy::WorldCopy;
 use super::lifecycle::Lifecycle;
-use crate::listing::Listing;
-use crate::pending::Pending;
-use crate::{Effect, Now, Report};
 
 #[derive(Default)]
 pub(super) struct Placement {

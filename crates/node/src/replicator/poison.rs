@@ -1,6 +1,7 @@
 //! A copy's part in dealing with an input that trips a fault in our own code. One that has taken the
 //! process down is not tried again by the same binary, and a copy that has stopped says what to do.
 
+use reprise_actor::quarantines;
 use reprise_replication::Group;
 use reprise_types::probe::{planted, reached};
 use reprise_types::whereabouts::{Place, Stop};
@@ -9,7 +10,6 @@ use reprise_types::{LogIndex, WorldId};
 use super::delivery::Delivery;
 use super::keeper::Keeper;
 use super::turn::Turn;
-use crate::breadcrumbs::quarantines;
 
 pub(super) struct Poison {
     quarantines: Vec<Place>,

@@ -6,14 +6,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use reprise_actor::{Ticket, ToExecutor};
 use reprise_replication::Group;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{BootId, LogIndex, Moment, wire};
 
 use super::delivery::Delivery;
 use super::turn::Turn;
-use crate::executor::ToExecutor;
-use crate::gateway::Ticket;
 use crate::limits::MAX_WAITING_READS;
 
 enum Reader {

@@ -4,16 +4,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use reprise_actor::{Edition, Payer, Progress};
 use reprise_types::input::{Action, Attempt, Input, Throttled};
 use reprise_types::{Epoch, LogIndex, Moment};
 use reprise_world::attempt_of;
 
-use super::Progress;
 use super::delivery::Delivery;
 use super::turn::Turn;
-use crate::executor::Edition;
 use crate::limits::MAX_SCHEDULED_LAG;
-use crate::scheduler::{Decision, Grant, Payer, Scheduler};
+use crate::scheduler::{Decision, Grant, Scheduler};
 
 /// An input that is ready for the log.
 pub(super) type Ready = (Input, Option<Grant>);

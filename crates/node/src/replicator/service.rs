@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use reprise_actor::metrics::{CopyMeter, Headway};
+use reprise_actor::{INCOMPLETE, Report, Role, Status, ToGateway};
 use reprise_replication::{Group, Obstacle};
 use reprise_types::{ErrorCode, Moment};
 
@@ -16,11 +18,6 @@ use super::pace::Pace;
 use super::poison;
 use super::reads::Reads;
 use super::turn::Turn;
-use crate::gateway::ToGateway;
-use crate::metrics::{CopyMeter, Headway};
-use crate::report::INCOMPLETE;
-use crate::status::Status;
-use crate::{Report, Role};
 
 #[derive(Default)]
 pub(super) struct Service {

@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand_chacha::ChaCha12Rng;
+use reprise_actor::{
+    Config, Effect, ExecutorEvent, Listing, Now, Pending, Process, Report, ToExecutor, Tuning,
+};
 use reprise_disk::{Folder, RecordBody};
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
 use reprise_types::membership::Configuration;
@@ -17,11 +20,7 @@ use super::message::{Body, Message};
 use super::peers::Peers;
 use super::time::{Calendars, WorldClock};
 use super::writes::Writes;
-use crate::executor::ToExecutor;
 use crate::limits::MAX_UNFLUSHED_BYTES;
-use crate::listing::Listing;
-use crate::pending::Pending;
-use crate::{Config, Effect, ExecutorEvent, Now, Process, Report, Tuning};
 
 /// What a node's copies share.
 pub(super) struct Host {

@@ -3,6 +3,7 @@
 //!
 //! None of this bears on safety. A copy that meets the first step unprepared compiles on the spot.
 
+use reprise_actor::{Pending, Progress};
 use reprise_replication::Group;
 use reprise_types::input::Input;
 use reprise_types::probe::reached;
@@ -10,10 +11,8 @@ use reprise_types::upgrade::{Stage, Standing};
 use reprise_types::{Epoch, LogIndex, Moment, Position};
 use reprise_world::Candidate;
 
-use super::Progress;
 use super::intake::{Intake, stamp};
 use super::turn::Turn;
-use crate::pending::Pending;
 
 /// This copy's part in the upgrade that is under way.
 pub(super) struct Upgrade {

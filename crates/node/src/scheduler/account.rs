@@ -4,27 +4,17 @@ use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::time::Duration;
 
+use reprise_actor::Payer;
+use reprise_actor::limits::SMALL_CALL_BYTES;
 use reprise_types::{Identity, Moment};
-use serde::{Deserialize, Serialize};
 
 use super::Reducer;
 use super::cost::{self, Cost};
 use super::queue::Place;
 use crate::limits::{
     COSTLY_CALL, DEBT_RELIEF_ONE_IN, IDLE_HALF_LIVES, MAX_ACCOUNT_BYTES, MAX_OWNER_WINDOW_US,
-    MAX_WINDOW_US, SMALL_CALL_BYTES, WAITING_CALL_BYTES,
+    MAX_WINDOW_US, WAITING_CALL_BYTES,
 };
-
-/// Who pays for an input, and for what. Its gateway says, since the log does not.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Payer {
-    pub(crate) caller: Identity,
-    /// Identities are free, so a guest who is new shares the account of their address.
-    pub(crate) address: Option<IpAddr>,
-    pub(crate) reducer: Reducer,
-    /// The most metered work that the input can do.
-    pub(crate) budget_us: u32,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum AccountId {
@@ -63,9 +53,9 @@ pub(super) struct Waiting<T> {
     pub queued_before: Duration,
 }
 
-impl Payer {
-    pub(super) fn account(&self) -> AccountId {
-        (self.address).map_or(AccountId::Identity(self.caller), AccountId::Address)
+impl AccountId {
+    pub(super) fn of(payer: &Payer) -> Self {
+        (payer.address).map_or(Self::Identity(payer.caller), Self::Address)
     }
 }
 
@@ -172,7 +162,7 @@ impl<T: PartialEq> Account<T> {
         let place = Place {
             rank: self.used + extra,
             since: first.since,
-            account: first.payer.account(),
+            account: AccountId::of(&first.payer),
             extra,
         };
         Some((first.payer.reducer, place))

@@ -20,14 +20,12 @@ mod usual_cost;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use reprise_actor::{Payer, Timing};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, ReducerId};
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::account::Payer;
 use self::account::{Account, AccountId, Waiting};
-pub use self::cost::Stopwatch;
-pub(crate) use self::cost::Timing;
 use self::queue::{Place, Queue};
 use crate::limits::{
     COSTLY_CALL, HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES,
@@ -81,7 +79,7 @@ impl<T: PartialEq> Scheduler<T> {
     /// Takes a call with so many bytes of arguments. One that there is no room for is given back,
     /// as is a repeat of the call that its account is waiting on.
     pub(crate) fn add(&mut self, call: T, payer: Payer, bytes: usize, now: Moment) -> Option<T> {
-        let id = payer.account();
+        let id = AccountId::of(&payer);
         let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
         account.age(self.patience * HALF_LIFE_PATIENCES, now);
         let waiting = Waiting {
@@ -110,7 +108,10 @@ impl<T: PartialEq> Scheduler<T> {
     /// Charges an admitted call. It has no timing if it was lost, or its copy skipped past it.
     pub(crate) fn settle(&mut self, grant: Grant, timing: Option<Timing>, now: Moment) {
         let (Grant { payer, prepaid }, patience) = (grant, self.patience);
-        let (id, cost) = (payer.account(), timing.unwrap_or_default().cost(&payer));
+        let (id, cost) = (
+            AccountId::of(&payer),
+            cost::of_time(timing.unwrap_or_default(), &payer),
+        );
         let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
         self.queue(payer.reducer, now).on_settled(id, sample);
 

@@ -33,7 +33,9 @@ impl Simulation {
                 let generation = self.process(node).generation(world);
                 self.pass(node, sender, Mail::Executor(world, generation, event));
             }
-            Effect::StartExecutor(world, executor) => self.start_executor(node, world, *executor),
+            Effect::StartExecutor(world, setup) => {
+                self.start_executor(node, world, Executor::new(world, setup))
+            }
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);
                 if let Some((world, epoch)) = reprise_node::leadership_claimed(&message) {

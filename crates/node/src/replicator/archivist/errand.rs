@@ -1,12 +1,11 @@
 //! One job at a time that goes to the archive, and what went wrong with the last.
 
+use reprise_actor::{Effect, Pending};
 use reprise_archive::ArchiveError;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::Effect;
 use crate::limits::ARCHIVE_PATIENCE;
-use crate::pending::Pending;
 use crate::replicator::turn::Turn;
 
 pub(super) type Outcome<T> = Result<T, ArchiveError>;

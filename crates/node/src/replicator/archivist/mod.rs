@@ -10,10 +10,8 @@ mod errand;
 mod log;
 mod snapshots;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use reprise_archive::{Archive, Bucket, Policy};
+use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
+use reprise_archive::Archive;
 use reprise_disk::snapshot::Snapshot;
 use reprise_replication::Log;
 use reprise_types::probe::{planted, reached};
@@ -23,28 +21,7 @@ pub(super) use self::backlog::Backlog;
 use self::backlog::Share;
 use self::log::{LogSender, Mark};
 use self::snapshots::SnapshotSender;
-use super::Progress;
 use super::turn::Turn;
-use crate::status::ArchiveStatus;
-use crate::{ArchiveNews, Report};
-
-/// Where a node archives its worlds, and how. It should be the same on every node.
-#[derive(Clone)]
-pub struct Archiving {
-    /// Only jobs touch it.
-    pub bucket: Arc<dyn Bucket>,
-    /// How long a primary lets committed entries gather. It is what losing the whole cluster costs.
-    pub interval: Duration,
-    /// What is kept.
-    pub policy: Policy,
-    /// The logs that wait for the archive, of all the node's worlds, may take this much memory and
-    /// disk. Beyond it they are trimmed all the same, and the archive gets a gap.
-    pub backlog_bytes: u64,
-    /// The entries that a copy gathers in one turn.
-    pub entries_per_turn: usize,
-    /// The pieces of a snapshot that one job sends.
-    pub pieces_per_job: usize,
-}
 
 #[derive(Default)]
 pub(super) struct Archivist {

@@ -5,6 +5,7 @@ mod messages;
 mod seat;
 
 use rand::Rng;
+use reprise_actor::{Effect, Fault, Setup, ToReplicator};
 use reprise_disk::WorldLog;
 use reprise_replication::Group;
 use reprise_types::probe::reached;
@@ -14,7 +15,6 @@ use reprise_types::{LogIndex, NodeId};
 use super::archivist::{Archivist, Holdings};
 use super::chores::Chores;
 use super::delivery::Delivery;
-use super::event::{Fault, ToReplicator};
 use super::intake::Intake;
 use super::keeper::{Keeper, Sources};
 use super::lifecycle::{Lifecycle, Transition};
@@ -26,7 +26,6 @@ use super::service::{Parts, Service};
 use super::steward::Scale;
 use super::turn::Turn;
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
-use crate::{Effect, Executor};
 
 pub(super) struct WorldCopy {
     group: Group,
@@ -277,11 +276,9 @@ impl WorldCopy {
 }
 
 fn start_executor(turn: &mut Turn<'_>) {
-    let executor = Executor::new(
-        turn.world,
-        turn.host.process.clone(),
-        turn.host.random.random(),
-    );
-    turn.effects
-        .push(Effect::StartExecutor(turn.world, Box::new(executor)));
+    let setup = Setup {
+        process: turn.host.process.clone(),
+        seed: turn.host.random.random(),
+    };
+    turn.effects.push(Effect::StartExecutor(turn.world, setup));
 }

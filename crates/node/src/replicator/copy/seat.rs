@@ -1,12 +1,12 @@
 //! A copy as the rest of the fleet sees it: who it takes the voters to be, what it costs, and what
 //! it is fit to take on.
 
+use reprise_actor::Listing;
 use reprise_types::membership::Configuration;
 use reprise_types::{Moment, NodeId, Position};
 use reprise_world::directory::{Placement, Weight};
 
 use super::WorldCopy;
-use crate::listing::Listing;
 use crate::replicator::peers::Peers;
 use crate::replicator::turn::Turn;
 

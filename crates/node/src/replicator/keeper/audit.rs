@@ -3,13 +3,12 @@
 //! The hash that copies compare is kept up to date by each write, so a bit that flips in a row
 //! which no one writes would never change it.
 
+use reprise_actor::{Pending, ToExecutor};
 use reprise_store::{Audit, Corruption, Tables};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::executor::ToExecutor;
 use crate::limits::AUDIT_STEP_BYTES;
-use crate::pending::Pending;
 use crate::replicator::turn::Turn;
 
 #[derive(Default)]

@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use reprise_actor::limits::MAX_RETRY_WAIT;
+use reprise_actor::{Pending, Report};
 use reprise_disk::snapshot::{Need, Proof, Receiver, Snapshot, SnapshotError};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Bytes, LogIndex, Moment, NodeId};
 
-use crate::Report;
-use crate::limits::{MAX_RETRY_WAIT, PIECES_IN_FLIGHT, PIECES_SOUGHT_AT_ONCE};
-use crate::pending::Pending;
+use crate::limits::{PIECES_IN_FLIGHT, PIECES_SOUGHT_AT_ONCE};
 use crate::replicator::message::{Message, SnapshotMessage};
 use crate::replicator::turn::Turn;
 

@@ -1,11 +1,10 @@
 //! The snapshots that peers are fetching, and reading their pieces.
 
+use reprise_actor::{Pending, Report};
 use reprise_disk::snapshot::{Proof, Snapshot, SnapshotError};
 use reprise_types::{LogIndex, Moment, NodeId};
 
-use crate::Report;
 use crate::limits::{PIECES_IN_FLIGHT, SNAPSHOT_LEASE};
-use crate::pending::Pending;
 use crate::replicator::message::{Message, SnapshotMessage};
 use crate::replicator::turn::Turn;
 

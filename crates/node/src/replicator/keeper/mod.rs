@@ -18,6 +18,7 @@ mod scrub;
 mod shards;
 mod shelf;
 
+use reprise_actor::{Divergence, Fault, Report, Shortfall, quarantine_reason};
 use reprise_disk::snapshot::{Label, Proof, Snapshot};
 use reprise_replication::Log;
 use reprise_types::membership::EntryId;
@@ -31,13 +32,9 @@ use self::restore::{Restore, Restored};
 use self::save::Saver;
 use self::shelf::Shelf;
 use super::delivery::Delivery;
-use super::event::Fault;
 use super::message::{Message, SnapshotMessage};
 use super::turn::Turn;
-use crate::breadcrumbs::quarantine_reason;
-use crate::executor::Divergence;
 use crate::limits::{EVIDENCE_FILES, MAX_REBUILDS};
-use crate::{Report, Shortfall};
 
 pub(super) struct Keeper {
     /// `None` while the executor has a state.

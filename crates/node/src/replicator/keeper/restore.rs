@@ -6,6 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use reprise_actor::limits::MAX_RETRY_WAIT;
+use reprise_actor::{Pending, Report};
 use reprise_disk::Folder;
 use reprise_disk::snapshot::{self, Label, Load, Proof, ShardRead, Snapshot, SnapshotError};
 use reprise_types::membership::EntryId;
@@ -17,9 +19,7 @@ use super::Sources;
 use super::fetch::{Fetch, Terms};
 use super::need::{Goal, Need};
 use super::shards::Shards;
-use crate::Report;
-use crate::limits::{MAX_RETRY_WAIT, MAX_UNFLUSHED_BYTES};
-use crate::pending::Pending;
+use crate::limits::MAX_UNFLUSHED_BYTES;
 use crate::replicator::message::{Message, SnapshotMessage};
 use crate::replicator::turn::Turn;
 
@@ -222,7 +222,7 @@ impl Restore {
                 None
             }
             None if terms.first == LogIndex(0) => {
-                let world = crate::empty_world(turn.world, &turn.host.process.runtime);
+                let world = reprise_actor::empty_world(turn.world, &turn.host.process.runtime);
                 Some(Restored::Loaded(Box::new(world), None))
             }
             None => {

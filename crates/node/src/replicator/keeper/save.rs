@@ -1,6 +1,8 @@
 //! Taking snapshots: when, how fast, and reading each back before it counts.
 
 use rand::Rng;
+use reprise_actor::limits::MAX_RETRY_WAIT;
+use reprise_actor::{Effort, Pending, Report, ToExecutor, Tuning};
 use reprise_disk::snapshot::{
     self, Check, Label, Proof, Snapshot, SnapshotError, Step as Written, Writer,
 };
@@ -10,13 +12,9 @@ use reprise_world::Frozen;
 
 use super::shards::Shards;
 use super::shelf::Shelf;
-use crate::executor::ToExecutor;
-use crate::limits::{MAX_RETRY_WAIT, MAX_SNAPSHOT_LOG_BYTES};
-use crate::pending::Pending;
-use crate::replicator::Effort;
+use crate::limits::MAX_SNAPSHOT_LOG_BYTES;
 use crate::replicator::delivery::Delivery;
 use crate::replicator::turn::Turn;
-use crate::{Report, Tuning};
 
 #[derive(Default)]
 pub(super) struct Saver {

@@ -3,11 +3,11 @@
 //! A busy world keeps replacing its snapshot, and reads each new one back. An idle world's lies
 //! untouched until a restart or a peer needs it, and by then another copy's may have rotted too.
 
+use reprise_actor::Pending;
 use reprise_disk::snapshot::{Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment};
 
-use crate::pending::Pending;
 use crate::replicator::turn::Turn;
 
 #[derive(Default)]

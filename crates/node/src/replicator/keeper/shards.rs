@@ -1,8 +1,8 @@
 //! Reading a snapshot's shards, a few at a time.
 
+use reprise_actor::Pending;
 use reprise_disk::snapshot::{ShardJob, ShardRead, SnapshotError};
 
-use crate::pending::Pending;
 use crate::replicator::turn::Turn;
 
 pub(super) struct Shards {

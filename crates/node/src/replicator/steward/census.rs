@@ -1,13 +1,13 @@
 //! What each node tells the steward: one message a round, however many worlds it has.
 
+use reprise_actor::{Effect, Progress};
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_world::directory::{Machine, Weight};
 use serde::{Deserialize, Serialize};
 
-use crate::Effect;
 use crate::limits::WEIGHT_SMOOTHING_ROUNDS;
+use crate::replicator::Replicator;
 use crate::replicator::message::Body;
-use crate::replicator::{Progress, Replicator};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::replicator) struct Census {

@@ -8,6 +8,7 @@ mod census;
 
 use std::collections::BTreeMap;
 
+use reprise_actor::{Effect, Member, Now, Pending, Report};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
 use reprise_world::directory::{
@@ -19,8 +20,6 @@ use super::Replicator;
 use super::message::{Body, Message};
 use super::turn::Host;
 use crate::limits::{CENSUS_LIFE_ROUNDS, PLANS_PER_ROUND, STEADY_ROUNDS};
-use crate::pending::Pending;
-use crate::{Effect, Member, Now, Report};
 
 #[derive(Default)]
 pub(super) struct Steward {

@@ -9,13 +9,13 @@ mod receipts;
 
 use std::time::Duration;
 
+use reprise_actor::Progress;
 use reprise_types::input::Input;
 use reprise_types::probe::planted;
 use reprise_types::{LogIndex, Position};
 
 pub(super) use self::clock::{Calendars, WorldClock};
 use self::receipts::ReceiptAges;
-use super::Progress;
 use super::turn::Turn;
 
 /// The world's clock can step forward, so a distant timer is looked at again this often.

@@ -11,10 +11,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use reprise_actor::Progress;
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{LogIndex, Moment, Timestamp};
-
-use crate::replicator::Progress;
 
 const SAMPLES_PER_LIFETIME: u32 = 120;
 

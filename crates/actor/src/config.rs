@@ -1,0 +1,237 @@
+//! What a node is told when it starts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reprise_archive::{Bucket, Policy};
+use reprise_disk::snapshot::SnapshotOptions;
+use reprise_types::limits::RECEIPT_LIFETIME;
+use reprise_types::{ClusterId, NodeId, Revision};
+use reprise_world::directory::Machine;
+use serde::{Deserialize, Serialize};
+
+use crate::{GatewayId, SignIn};
+
+/// Who a node is, and who its peers are.
+#[derive(Clone)]
+pub struct Config {
+    /// The cluster that it belongs to.
+    pub cluster: ClusterId,
+    /// A founder's id, or the one that the directory gave it when it joined.
+    pub node: NodeId,
+    /// For people.
+    pub name: String,
+    /// The directory's first voters, three at most, as this node reaches them. A node that has
+    /// joined need know none, since whoever votes in the directory now will call it.
+    pub founders: Vec<Member>,
+    /// What the steward is told, and which revisions it runs.
+    pub machine: Machine,
+    /// Signs players' tokens. The same on every node.
+    pub secret: [u8; 32],
+    /// Whoever presents this is the owner of every world.
+    pub admin_token: String,
+    /// Another secret and admin token that are good too, while they are being rotated.
+    pub also_accepted: Option<OtherSecrets>,
+    /// Which players are let in.
+    pub sign_in: SignIn,
+    /// How many gateways share the clients; at least one.
+    pub gateways: u8,
+    /// Where its worlds are backed up, if anywhere.
+    pub archiving: Option<Archiving>,
+    /// Intervals and sizes. None but the receipts' lifetime bears on safety.
+    pub tuning: Tuning,
+}
+
+/// The secrets that a cluster is about to use, or has just stopped using.
+#[derive(Clone)]
+pub struct OtherSecrets {
+    /// What it signed is accepted, but it signs nothing.
+    pub secret: [u8; 32],
+    /// Whoever presents this is the owner too.
+    pub admin_token: String,
+}
+
+/// A node of the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    /// From 1.
+    pub id: NodeId,
+    /// For people.
+    pub name: String,
+    /// Where clients reach it.
+    pub url: String,
+    /// Where its peer port is.
+    pub peer: String,
+}
+
+/// The settings that trade one cost for another.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How often a node tells each peer that it is alive.
+    pub ping_interval: Duration,
+    /// The silence after which a peer is taken for dead.
+    pub peer_timeout: Duration,
+    /// How long to wait for a peer's answer before asking again.
+    pub peer_retry: Duration,
+    /// How long a disk may be far behind a peer's before the node gives up its work.
+    pub disk_stall: Duration,
+    /// How long a node may be out of reach before its players are taken to have left.
+    pub node_lost: Duration,
+    /// The least time between two log entries of a world, which saves messages when it is busy.
+    pub entry_gap: Duration,
+    /// The most inputs in one log entry.
+    pub entry_inputs: usize,
+    /// About the most bytes of entries in one message to a peer.
+    pub message_bytes: usize,
+    /// How many messages of entries a replica may owe an answer for.
+    pub messages_in_flight: usize,
+    /// A primary logs nothing more while this much is uncommitted. At least `message_bytes`, and
+    /// well above the largest module, or a busy world would never have room for a publish.
+    pub uncommitted_bytes: usize,
+    /// How long a gateway waits for an input's result before proposing it again.
+    pub input_retry: Duration,
+    /// How long a world must have served since a receipt was made before it is dropped. Clients count
+    /// on the usual one, so only tests shorten it.
+    pub receipt_lifetime: Duration,
+    /// How long an HTTP request, a query or a sign-in may wait for the world.
+    pub request_timeout: Duration,
+    /// How often a gateway checks that a client is still there. It gives up after four to five.
+    pub heartbeat_interval: Duration,
+    /// How long after its commit a change may wait for others to share a write to a client.
+    pub write_delay: Duration,
+    /// The rows that a query may read on the world's thread before it moves to another.
+    pub inline_rows: usize,
+    /// What one batch may yield for all live queries together, before the largest are closed.
+    pub advance_bytes: usize,
+    /// How much is kept for a client that is not reading before its updates are merged.
+    pub merge_bytes: usize,
+    /// How much is kept for it before it is disconnected.
+    pub client_backlog_bytes: usize,
+    /// The most that a world's rows may come to, packed, unless it has a quota of its own. The
+    /// primary logs it, so every copy uses the same.
+    pub quota_bytes: u64,
+    /// How long a call may wait for its turn before it is refused.
+    pub call_patience: Duration,
+    /// How long a guest must play without being throttled to have an account of their own.
+    pub probation: Duration,
+    /// The rows that one player's queries and changes of view may read in a second, on one copy.
+    pub reader_rows_per_s: u64,
+    /// How long calls may keep waiting for a world's thread and a gateway's before some are refused.
+    pub queue_delay: Duration,
+    /// The calls that a gateway may always have in flight to a world, however long they wait.
+    pub least_window: usize,
+    /// How many entries a replica may fall further behind before it skips to a peer's snapshot.
+    pub lost_entries: u64,
+    /// How long an upgrade waits for every copy within reach to compile its module.
+    pub compile_patience: Duration,
+    /// The work in one slice of an upgrade, in nominal microseconds.
+    pub slice_us: u32,
+    /// The least time from the start of one slice to the next.
+    pub slice_interval: Duration,
+    /// How often a world that is changing has its copies' hashes compared.
+    pub check_interval: Duration,
+    /// How often a copy recomputes its hash from its rows.
+    pub audit_interval: Duration,
+    /// A snapshot is taken when the log since the last would take about this long to replay...
+    pub snapshot_replay: Duration,
+    /// ...or when it has this many bytes, and is large beside the snapshot.
+    pub snapshot_log_bytes: u64,
+    /// The sizes of a snapshot's parts.
+    pub snapshots: SnapshotOptions,
+    /// How long a copy takes to read through its snapshot for damage, which it does over and over.
+    pub snapshot_scrub: Duration,
+    /// How many jobs load one snapshot at once.
+    pub load_jobs: usize,
+    /// How often each node tells the steward of its worlds, and the steward makes a plan.
+    pub survey_interval: Duration,
+    /// How long a node may be out of reach before its copies are made again elsewhere.
+    pub repair_grace: Duration,
+    /// How long a voter may be out of reach before the other two give up its seat, if they ever do.
+    pub drop_absent_after: Option<Duration>,
+    /// How many copies a node may be fetching at once, to repair, drain or balance.
+    pub moves_per_node: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            ping_interval: Duration::from_millis(20),
+            peer_timeout: Duration::from_millis(160),
+            peer_retry: Duration::from_millis(40),
+            disk_stall: Duration::from_millis(120),
+            node_lost: Duration::from_secs(2),
+            entry_gap: Duration::from_micros(200),
+            entry_inputs: 1024,
+            message_bytes: 512 << 10,
+            messages_in_flight: 2048,
+            uncommitted_bytes: 32 << 20,
+            input_retry: Duration::from_millis(250),
+            receipt_lifetime: RECEIPT_LIFETIME,
+            request_timeout: Duration::from_secs(5),
+            heartbeat_interval: Duration::from_secs(3),
+            write_delay: Duration::from_millis(19),
+            inline_rows: 2000,
+            advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
+            merge_bytes: 32 << 10,
+            client_backlog_bytes: 4 << 20,
+            quota_bytes: 32 << 30,
+            call_patience: Duration::from_secs(1),
+            probation: Duration::from_secs(30),
+            reader_rows_per_s: 400_000,
+            queue_delay: Duration::from_millis(50),
+            least_window: 16,
+            lost_entries: 1 << 16,
+            compile_patience: Duration::from_secs(10),
+            slice_us: 1000,
+            slice_interval: Duration::from_millis(3),
+            check_interval: Duration::from_millis(250),
+            audit_interval: Duration::from_secs(300),
+            snapshot_replay: Duration::from_secs(10),
+            snapshot_log_bytes: 16 << 20,
+            snapshots: SnapshotOptions::default(),
+            snapshot_scrub: Duration::from_secs(3600),
+            load_jobs: 8,
+            survey_interval: Duration::from_secs(1),
+            repair_grace: Duration::from_secs(30),
+            drop_absent_after: None,
+            moves_per_node: 4,
+        }
+    }
+}
+
+impl Config {
+    /// The other founders, if this node is one.
+    pub fn fellow_founders(&self) -> impl Iterator<Item = NodeId> {
+        let founders = self.founders.iter().map(|founder| founder.id);
+        let is_founder = founders.clone().any(|founder| founder == self.node);
+        founders.filter(move |&founder| is_founder && founder != self.node)
+    }
+
+    /// Whether this node knows the revision's rules.
+    pub fn can_run(&self, revision: Revision) -> bool {
+        revision <= self.machine.revision
+    }
+
+    /// All of this node's gateways.
+    pub fn gateway_ids(&self) -> impl Iterator<Item = GatewayId> + use<> {
+        (0..self.gateways).map(GatewayId)
+    }
+}
+
+/// Where a node archives its worlds, and how. It should be the same on every node.
+#[derive(Clone)]
+pub struct Archiving {
+    /// Only jobs touch it.
+    pub bucket: Arc<dyn Bucket>,
+    /// How long a primary lets committed entries gather. It is what losing the whole cluster costs.
+    pub interval: Duration,
+    /// What is kept.
+    pub policy: Policy,
+    /// The logs that wait for the archive, of all the node's worlds, may take this much memory and
+    /// disk. Beyond it they are trimmed all the same, and the archive gets a gap.
+    pub backlog_bytes: u64,
+    /// The entries that a copy gathers in one turn.
+    pub entries_per_turn: usize,
+    /// The pieces of a snapshot that one job sends.
+    pub pieces_per_job: usize,
+}

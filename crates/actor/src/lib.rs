@@ -1,0 +1,52 @@
+//! What a node's actors have in common, and all that they say to each other.
+//!
+//! An *actor* is a state machine with no I/O: it takes events and returns [`Effect`]s, which a
+//! *shell* (the real server, or the simulator) carries out. The actors' crates do not use each
+//! other, so this one holds their messages, their configuration and their metrics. It knows nothing
+//! of how any actor works.
+
+mod access;
+mod breadcrumbs;
+mod config;
+mod divergence;
+mod effect;
+pub mod limits;
+mod listing;
+pub mod metrics;
+mod pending;
+mod process;
+mod proposal;
+mod refusals;
+mod report;
+mod request;
+mod status;
+mod ticket;
+mod timing;
+mod to_executor;
+mod to_gateway;
+mod to_replicator;
+
+pub use access::{Account, Bearer, Issuer, Need, SignIn, only_reads, revoked};
+pub use breadcrumbs::{Breadcrumbs, Reach, quarantine_reason, quarantines};
+pub use config::{Archiving, Config, Member, OtherSecrets, Tuning};
+pub use divergence::Divergence;
+pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
+pub use listing::{Listing, unknown_world};
+pub use pending::{Pending, Promise};
+pub use process::{Process, Setup, empty_world};
+pub use proposal::{Payer, Proposal};
+pub use refusals::Refusals;
+pub use report::{ArchiveNews, INCOMPLETE, Report, Severity, Shortfall};
+pub use request::{
+    FleetRequest, Publication, RecoveryRequest, Request, RequestKind, TokenRequest, Until,
+};
+pub use status::{ArchiveStatus, Role, Status};
+pub use ticket::{MAX_SLOTS, Ticket};
+pub use timing::{Stopwatch, Timing, Timings};
+pub use to_executor::{
+    Admit, Edition, ExecutorEvent, Incarnation, Missed, Purpose, State, ToExecutor, Watch,
+};
+pub use to_gateway::{Advance, Done, GatewayEvent, Switch, ToGateway, Watching};
+pub use to_replicator::{
+    CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
+};

@@ -1,0 +1,124 @@
+//! What the directory says, as of one position. Its executor hands a frozen view of its tables to
+//! the other actors whenever they change, so that no one ever has to ask it anything.
+
+use std::sync::Arc;
+
+use reprise_archive::Life;
+use reprise_store::Tables;
+use reprise_types::Revision;
+use reprise_types::{Error, ErrorCode, NodeId, Position, WorldId};
+use reprise_world::{World, directory};
+
+use crate::{Config, Member};
+
+/// The worlds, the nodes, and which holds what.
+#[derive(Clone)]
+pub struct Listing {
+    position: Position,
+    revision: Revision,
+    tables: Arc<Tables>,
+}
+
+impl std::fmt::Debug for Listing {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "the listing at {}", self.position)
+    }
+}
+
+impl Listing {
+    /// What the directory says now.
+    pub fn of(directory: &World) -> Self {
+        Self {
+            position: directory.position(),
+            revision: directory.revision(),
+            tables: Arc::new(directory.tables().clone()),
+        }
+    }
+
+    /// Takes the news and returns what it replaces, unless it comes from a copy of the directory
+    /// that is being rebuilt and has not yet got back to where it was.
+    pub fn update(&mut self, news: Self) -> Option<Self> {
+        (news.position >= self.position).then(|| std::mem::replace(self, news))
+    }
+
+    /// Where the directory stood.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The directory's own, which no world goes beyond.
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// The directory's tables.
+    pub fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
+    /// The world with this name.
+    pub fn world(&self, name: &str) -> Option<WorldId> {
+        directory::find(&self.tables, name).map(|world| world.id)
+    }
+
+    /// What a world's archive is known by. Its id would not do: a cluster that is founded again with
+    /// the same secrets counts from 1 again.
+    pub fn name_and_life(&self, world: WorldId) -> Option<(String, Life)> {
+        let row = directory::worlds(&self.tables).find(|row| row.id == world)?;
+        Some((row.name, Life(row.nonce)))
+    }
+
+    /// Whether this node is meant to have a copy of a listed world.
+    pub fn is_here(&self, world: WorldId, config: &Config) -> bool {
+        world == WorldId::DIRECTORY || directory::copy(&self.tables, world, config.node).is_some()
+    }
+
+    /// A founder's addresses are as this node was given them.
+    pub fn member(&self, node: NodeId, config: &Config) -> Option<Member> {
+        let founder = config.founders.iter().find(|it| it.id == node).cloned();
+        founder.or_else(|| directory::node(&self.tables, node).map(Member::from))
+    }
+
+    /// A node's name, or its id if it is not listed.
+    pub fn name(&self, node: NodeId, config: &Config) -> String {
+        let member = self.member(node, config);
+        member.map_or_else(|| node.to_string(), |member| member.name)
+    }
+
+    /// The nodes whose copies of a world have caught up.
+    pub fn servers(&self, world: WorldId) -> impl Iterator<Item = NodeId> + use<> {
+        let copies = directory::copies_of(&self.tables, world).into_iter();
+        copies.filter(|copy| copy.is_ready).map(|copy| copy.node)
+    }
+
+    /// Where clients can be served a world.
+    pub fn urls(&self, world: WorldId, config: &Config) -> Vec<String> {
+        let members = self
+            .servers(world)
+            .filter_map(|node| self.member(node, config));
+        members.map(|member| member.url).collect()
+    }
+
+    /// Whether the steward can reach a node.
+    pub fn is_up(&self, node: NodeId) -> bool {
+        directory::node(&self.tables, node).is_some_and(|row| row.sighting.is_up)
+    }
+}
+
+impl From<directory::NodeRow> for Member {
+    fn from(row: directory::NodeRow) -> Self {
+        Self {
+            id: row.id,
+            name: row.name,
+            url: row.url,
+            peer: row.peer,
+        }
+    }
+}
+
+/// The error for a name that no world has.
+pub fn unknown_world(name: &str) -> Error {
+    ErrorCode::UnknownWorld.because(format!(
+        "there is no world `{name:.64}`; create it with `reprise publish PATH --world {name:.64}`"
+    ))
+}

@@ -1,0 +1,158 @@
+//! The figures of one copy of a world, and those among them that its replicator knows.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use reprise_types::{Identity, Moment, Position, Schema};
+use reprise_world::Output;
+
+use super::work::Work;
+use super::{Family, Page, Traffic, lock, traffic};
+use crate::{GatewayId, Role, Status};
+
+const ROLE: Family = Family("reprise_world_role", "1 for the role that this copy has.");
+const EPOCH: Family = Family("reprise_world_epoch", "It rises at each election.");
+const REVISION: Family = Family(
+    "reprise_world_revision",
+    "The rules that this copy runs under.",
+);
+const SERVING: Family = Family("reprise_world_serving", "Whether this copy takes clients.");
+const OUT_OF_ROOM: Family = Family(
+    "reprise_world_out_of_room",
+    "Whether writes are refused because too many disks are full.",
+);
+const POSITION: Family = Family(
+    "reprise_world_position",
+    "The last transaction that this copy has run.",
+);
+const BACKLOG: Family = Family(
+    "reprise_world_backlog_entries",
+    "Committed entries that are waiting with the executor.",
+);
+const LAG: Family = Family(
+    "reprise_world_lag_seconds",
+    "How long the oldest of those has waited.",
+);
+const AGREED: Family = Family(
+    "reprise_world_agreed_position",
+    "The last position at which most copies had this one's hashes.",
+);
+const DISPUTED: Family = Family(
+    "reprise_world_disputed",
+    "Whether another copy has other hashes, with no majority yet.",
+);
+const ARCHIVED: Family = Family(
+    "reprise_world_archived_position",
+    "The last transaction that this copy has seen archived.",
+);
+const ARCHIVE_FAILING: Family = Family(
+    "reprise_world_archive_failing",
+    "Whether this copy's work for the archive is failing.",
+);
+const ARCHIVE_FORSAKEN: Family = Family(
+    "reprise_world_archive_forsaken_total",
+    "Times that this copy had no room to keep its log for the archive.",
+);
+
+/// Each part has its own lock, so that no actor ever waits for another.
+#[derive(Default)]
+pub struct CopyMeter {
+    status: Mutex<Option<Status>>,
+    headway: Mutex<Headway>,
+    work: Mutex<Work>,
+    traffic: Mutex<BTreeMap<GatewayId, Arc<Traffic>>>,
+}
+
+/// How far a copy has got with its log.
+#[derive(Clone, Copy, Default)]
+#[allow(missing_docs)]
+pub struct Headway {
+    pub position: Position,
+    pub backlog: u64,
+    pub behind_since: Option<Moment>,
+    pub agreed: Option<Position>,
+    pub is_disputed: bool,
+}
+
+impl CopyMeter {
+    /// Notes the copy's standing.
+    pub fn on_status(&self, status: &Status) {
+        *lock(&self.status) = Some(status.clone());
+    }
+
+    /// Notes how far its log has come.
+    pub fn on_headway(&self, headway: Headway) {
+        *lock(&self.headway) = headway;
+    }
+
+    /// Counts what a run of transactions did.
+    pub fn on_work(&self, schema: &Arc<Schema>, output: &Output, now: Moment) {
+        lock(&self.work).add(schema, output, now);
+    }
+
+    /// Who has lately been throttled, for the world's status.
+    pub fn describe_throttled(&self) -> serde_json::Value {
+        lock(&self.work).describe_throttled()
+    }
+
+    /// Counts a read that was refused.
+    pub fn on_throttled_reader(&self, viewer: Identity, now: Moment) {
+        lock(&self.work).add_throttled_reader(viewer, now);
+    }
+
+    /// Says where a gateway keeps its figures for this world.
+    pub fn on_gateway(&self, gateway: GatewayId, traffic: &Arc<Traffic>) {
+        lock(&self.traffic).insert(gateway, traffic.clone());
+    }
+
+    /// Why it is not serving, if it is not.
+    pub(super) fn refusal(&self) -> Option<String> {
+        match &*lock(&self.status) {
+            Some(status) => status.refusal.as_ref().map(|error| error.message.clone()),
+            None => Some("this copy is starting".to_owned()),
+        }
+    }
+
+    pub(super) fn write(&self, world: &str, page: &mut Page, now: Moment) {
+        let Some(status) = lock(&self.status).clone() else {
+            return;
+        };
+        let labels = &[("world", world)];
+        for role in [
+            Role::Primary,
+            Role::Replica,
+            Role::Recovering,
+            Role::Stopped,
+        ] {
+            page.add_flag(
+                ROLE,
+                &[labels[0], ("role", role.name())],
+                role == status.role,
+            );
+        }
+        page.add(EPOCH, labels, status.epoch);
+        if let Some(revision) = status.revision {
+            page.add(REVISION, labels, revision);
+        }
+        page.add_flag(SERVING, labels, status.refusal.is_none());
+        page.add_flag(OUT_OF_ROOM, labels, status.is_out_of_room);
+        if let Some(archive) = &status.archive {
+            page.add(ARCHIVED, labels, archive.position.unwrap_or_default());
+            page.add_flag(ARCHIVE_FAILING, labels, archive.alarm.is_some());
+            page.add(ARCHIVE_FORSAKEN, labels, archive.forsaken);
+        }
+
+        let headway = *lock(&self.headway);
+        let lag = now.since(headway.behind_since.unwrap_or(now));
+        page.add(POSITION, labels, headway.position);
+        page.add(BACKLOG, labels, headway.backlog);
+        page.add(LAG, labels, lag.as_secs_f64());
+        page.add(AGREED, labels, headway.agreed.unwrap_or_default());
+        page.add_flag(DISPUTED, labels, headway.is_disputed);
+
+        let work = lock(&self.work).clone();
+        work.write(world, page, now);
+        let gateways: Vec<_> = lock(&self.traffic).values().cloned().collect();
+        traffic::write(&gateways, world, page);
+    }
+}

@@ -1,0 +1,126 @@
+//! What a node has been doing, for Prometheus. `docs/MONITORING.md` lists it all.
+//!
+//! The actors leave their figures here as they work, and a scrape only reads them. So it is answered
+//! even when an actor is stuck, which is when it is wanted most. Nothing is ever decided by them.
+
+mod cells;
+mod copy;
+mod page;
+mod traffic;
+mod work;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use reprise_archive::Life;
+use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
+use reprise_world::directory;
+
+pub use self::cells::{Count, Histogram};
+pub use self::copy::{CopyMeter, Headway};
+pub use self::page::{Family, Page};
+pub use self::traffic::Traffic;
+use crate::{Bearer, Config, Listing, Need, unknown_world};
+
+/// The name under which the directory is shown. No world can have it.
+const DIRECTORY: &str = "(directory)";
+
+/// The figures of one node's actors.
+#[derive(Default)]
+pub struct Metrics {
+    /// A meter lasts as long as its copy does.
+    copies: Mutex<BTreeMap<WorldId, Weak<CopyMeter>>>,
+    listing: Mutex<Option<Listing>>,
+}
+
+impl Metrics {
+    /// The meter of this node's copy of a world, which the caller is part of.
+    pub fn meter(&self, world: WorldId) -> Arc<CopyMeter> {
+        let mut copies = lock(&self.copies);
+        let known = copies.entry(world).or_default();
+        known.upgrade().unwrap_or_else(|| {
+            let meter = Arc::default();
+            *known = Arc::downgrade(&meter);
+            meter
+        })
+    }
+
+    /// Notes what the directory says, for the worlds' names.
+    pub fn on_listed(&self, listing: &Listing) {
+        let mut known = lock(&self.listing);
+        known
+            .get_or_insert_with(|| listing.clone())
+            .update(listing.clone());
+    }
+
+    /// Fails unless the bearer may see every world. It goes by what this node has heard so far,
+    /// since it must work while the directory does not.
+    pub fn check(&self, bearer: &Bearer) -> Result<(), Error> {
+        match self.listing() {
+            Some(listing) => bearer.check(Need::Oversee, "", &listing),
+            None if bearer.identity == Identity::OWNER => Ok(()),
+            None => Err(starting()),
+        }
+    }
+
+    /// Which of the archive's worlds of this name is the present one, if the bearer may inspect it.
+    pub fn life(&self, bearer: &Bearer, name: &str) -> Result<Life, Error> {
+        let listing = self.listing().ok_or_else(starting)?;
+        bearer.check(Need::Inspect, name, &listing)?;
+        let known = listing.world(name).and_then(|it| listing.name_and_life(it));
+        known
+            .map(|(_, life)| life)
+            .ok_or_else(|| unknown_world(name))
+    }
+
+    /// Fails unless every copy that this node should have is serving.
+    pub fn check_ready(&self, config: &Config) -> Result<(), Error> {
+        let (listing, copies) = (self.listing().ok_or_else(starting)?, self.copies());
+        let worlds = directory::worlds(listing.tables());
+        for world in worlds.filter(|world| listing.is_here(world.id, config)) {
+            let copy = copies.get(&world.id).ok_or_else(starting)?;
+            if let Some(reason) = copy.refusal() {
+                let message = format!("world {} is not served here: {reason}", world.id);
+                return Err(ErrorCode::Unavailable.because(message));
+            }
+        }
+        Ok(())
+    }
+
+    /// What clients call a world, if this node has heard.
+    pub fn name(&self, world: WorldId) -> Option<String> {
+        match world {
+            WorldId::DIRECTORY => Some(DIRECTORY.to_owned()),
+            _ => directory::world(self.listing()?.tables(), world).map(|it| it.name),
+        }
+    }
+
+    /// Adds the figures of every copy.
+    pub fn write(&self, page: &mut Page, now: Moment) {
+        for (world, copy) in self.copies() {
+            if let Some(name) = self.name(world) {
+                copy.write(&name, page, now);
+            }
+        }
+    }
+
+    fn listing(&self) -> Option<Listing> {
+        lock(&self.listing).clone()
+    }
+
+    fn copies(&self) -> BTreeMap<WorldId, Arc<CopyMeter>> {
+        let mut copies = lock(&self.copies);
+        copies.retain(|_, meter| meter.strong_count() > 0);
+        let living = |(&world, meter): (_, &Weak<_>)| Some((world, meter.upgrade()?));
+        copies.iter().filter_map(living).collect()
+    }
+}
+
+fn starting() -> Error {
+    ErrorCode::Unavailable.because("this node is starting")
+}
+
+/// Figures are still worth having after whoever was writing them has panicked.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,59 @@
+//! What the actors of one process share.
+
+use std::sync::Arc;
+
+use reprise_disk::Folder;
+use reprise_sandbox::Runtime;
+use reprise_types::membership::Life;
+use reprise_types::{BootId, WorldId};
+use reprise_world::World;
+
+use crate::metrics::Metrics;
+use crate::{Breadcrumbs, Config, Effect, GatewayEvent, Listing, Refusals, ToGateway};
+
+/// What all the actors of one process share. None of it changes but the counters.
+#[allow(missing_docs)]
+pub struct Process {
+    pub config: Config,
+    pub boot: BootId,
+    pub life: Life,
+    pub refusals: Refusals,
+    pub metrics: Arc<Metrics>,
+    pub runtime: Arc<Runtime>,
+    pub folder: Arc<dyn Folder>,
+    pub breadcrumbs: Arc<dyn Breadcrumbs>,
+}
+
+/// What the shell needs to make an actor for one world.
+pub struct Setup {
+    /// The process that it is part of.
+    pub process: Arc<Process>,
+    /// Secret, and new each time.
+    pub seed: u64,
+}
+
+/// A world as it is before its first entry.
+pub fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
+    match id {
+        WorldId::DIRECTORY => World::directory(runtime.clone()),
+        _ => World::new(runtime.clone()),
+    }
+}
+
+impl Process {
+    /// What a node knows before it has heard from the directory.
+    pub fn empty_listing(&self) -> Listing {
+        Listing::of(&empty_world(WorldId::DIRECTORY, &self.runtime))
+    }
+
+    /// Sends every gateway the same news of a world.
+    pub fn tell_gateways(
+        &self,
+        world: WorldId,
+        effects: &mut Vec<Effect>,
+        news: impl Fn() -> ToGateway,
+    ) {
+        let tell = |id| Effect::Gateway(id, GatewayEvent::Local(world, news()));
+        effects.extend(self.config.gateway_ids().map(tell));
+    }
+}

@@ -1,0 +1,252 @@
+//! What a node tells its operator.
+
+use std::fmt;
+
+use reprise_types::{Epoch, LogIndex, Position, Revision, WorldId};
+use serde::Serialize;
+use serde_json::{Value as Json, json};
+
+use crate::Role;
+
+/// Why a world has stopped, when it may lack acknowledged writes.
+pub const INCOMPLETE: &str = "two of the world's copies are empty, old, damaged or lost, so \
+    acknowledged writes may be missing; if no better disk can be found, run `reprise recover --accept-loss`";
+
+/// Something worth a line in the node's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Report {
+    /// Why the log cannot prove that it has forgotten nothing, which gives every copy a new life.
+    Doubt(String),
+    /// A peer came within reach, or went out of it.
+    Link { peer: String, up: bool },
+    /// A copy took a new role, or learned of a new primary.
+    Role {
+        world: WorldId,
+        role: Role,
+        epoch: Epoch,
+    },
+    /// A copy began or ceased to serve clients; if it ceased, why.
+    Serving {
+        world: WorldId,
+        refusal: Option<String>,
+    },
+    /// A new life has caught up, and has its node's seat.
+    Seated { world: WorldId },
+    /// The world has stopped, since what is left of it may lack acknowledged writes.
+    Incomplete { world: WorldId },
+    /// A snapshot is durable, and a majority has borne out its hashes.
+    Saved {
+        world: WorldId,
+        position: Position,
+        bytes: u64,
+    },
+    /// A snapshot could not be written, read or received. The copy tries again, or tries another.
+    SnapshotFailed { world: WorldId, problem: String },
+    /// Something has changed in a copy's work for the archive.
+    Archive { world: WorldId, news: ArchiveNews },
+    /// A copy has given up its state, and is making it again.
+    Rebuilding { world: WorldId, reason: String },
+    /// A rebuilt copy has found the first write that it had got wrong.
+    FirstDifference {
+        world: WorldId,
+        position: Position,
+        table: String,
+    },
+    /// A copy can go no further without a peer's snapshot or an operator.
+    Stopped { world: WorldId, reason: String },
+    /// A copy runs whatever comes after this position under a later revision.
+    Revised {
+        world: WorldId,
+        revision: Revision,
+        position: Position,
+    },
+    /// A copy can go no further with this binary.
+    Outdated {
+        world: WorldId,
+        shortfall: Shortfall,
+    },
+    /// The copies differ with no majority, so none serves.
+    Disputed { world: WorldId },
+    /// Someone's calls, timers or queries are being held back. `offence` names them and says why.
+    Throttled { world: WorldId, offence: String },
+    /// A gateway began or ceased to refuse the calls that its world has no time for.
+    Overloaded { world: WorldId, is_refusing: bool },
+    /// The steward wants a world to have these voters.
+    Ordered { world: WorldId, voters: Vec<String> },
+    /// A copy's state, snapshots and log are gone.
+    Dropped { world: WorldId },
+    /// The directory no longer lists this node, which has dropped its copies and can exit.
+    Retired,
+    /// An operator has declared this node's disk lost, so no peer will speak to it and it can exit.
+    DeclaredLost,
+    /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
+    Drained,
+}
+
+/// What there is to tell of an archive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ArchiveNews {
+    /// It has begun to fail, for this reason.
+    Failing(String),
+    /// It has come right.
+    Working,
+    /// There was no room to keep the entries up to here until it was known to have them.
+    Forsaken(LogIndex),
+}
+
+/// A revision that a node cannot run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Shortfall {
+    /// The world's.
+    pub needed: Revision,
+    /// The node's.
+    pub newest: Revision,
+}
+
+/// How much a [`Report`] matters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Severity {
+    Info,
+    Warning,
+    Error,
+}
+
+impl Report {
+    /// Its kind, in snake case, and the world that it is about, if any.
+    pub fn subject(&self) -> (String, Option<WorldId>) {
+        let (kind, fields) = match json!(self) {
+            Json::Object(tagged) => tagged.into_iter().next().unwrap_or_default(),
+            bare => (bare.as_str().unwrap_or_default().to_owned(), Json::Null),
+        };
+        (kind, fields["world"].as_u64().map(WorldId))
+    }
+
+    /// How much it matters.
+    pub fn severity(&self) -> Severity {
+        match self {
+            Self::Archive {
+                news: ArchiveNews::Failing(_) | ArchiveNews::Forsaken(_),
+                ..
+            }
+            | Self::Stopped { .. }
+            | Self::Incomplete { .. }
+            | Self::DeclaredLost
+            | Self::Outdated { .. }
+            | Self::Disputed { .. }
+            | Self::Rebuilding { .. }
+            | Self::FirstDifference { .. } => Severity::Error,
+            Self::SnapshotFailed { .. } => Severity::Warning,
+            Self::Throttled { .. }
+            | Self::Overloaded {
+                is_refusing: true, ..
+            } => Severity::Warning,
+            Self::Link { up: false, .. } => Severity::Warning,
+            Self::Serving {
+                refusal: Some(_), ..
+            } => Severity::Warning,
+            _ => Severity::Info,
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let (_, Some(world)) = self.subject() {
+            write!(out, "world {world}: ")?;
+        }
+        match self {
+            Self::Doubt(doubt) => write!(out, "{doubt}; checking with the other nodes"),
+            Self::Link { peer, up: true } => write!(out, "node {peer} is within reach"),
+            Self::Link { peer, up: false } => write!(out, "node {peer} is out of reach"),
+            Self::Role { role, epoch, .. } => {
+                write!(out, "{} in epoch {epoch}", role.name())
+            }
+            Self::Serving { refusal, .. } => match refusal {
+                Some(reason) => write!(out, "not serving: {reason}"),
+                None => write!(out, "serving"),
+            },
+            Self::Seated { .. } => write!(out, "caught up, and voting again"),
+            Self::Incomplete { .. } => write!(out, "stopped: {INCOMPLETE}"),
+            Self::DeclaredLost => write!(
+                out,
+                "this node has been declared lost; to come back, it needs an empty data folder"
+            ),
+            Self::Saved {
+                position, bytes, ..
+            } => write!(out, "snapshot at position {position}, {bytes} bytes"),
+            Self::SnapshotFailed { problem, .. } => {
+                write!(out, "snapshot failed: {problem}")
+            }
+            Self::Archive { news, .. } => write!(out, "{news}"),
+            Self::Rebuilding { reason, .. } => {
+                write!(out, "rebuilding: {reason}")
+            }
+            Self::FirstDifference {
+                position, table, ..
+            } => write!(
+                out,
+                "this copy first differed at position {position}, in table `{table}`"
+            ),
+            Self::Stopped { reason, .. } => write!(out, "stopped: {reason}"),
+            Self::Revised {
+                revision, position, ..
+            } => write!(out, "at revision {revision} from position {position}"),
+            Self::Outdated { shortfall, .. } => {
+                write!(out, "stopped: {shortfall}")
+            }
+            Self::Disputed { .. } => write!(
+                out,
+                "stopped: its copies have different hashes, and no two agree"
+            ),
+            Self::Throttled { offence, .. } => {
+                write!(out, "throttling: {offence}")
+            }
+            Self::Overloaded { is_refusing, .. } => match is_refusing {
+                true => write!(out, "overloaded; a gateway is refusing calls"),
+                false => write!(out, "a gateway admits every call again"),
+            },
+            Self::Ordered { voters, .. } => {
+                write!(out, "moving to {}", voters.join(", "))
+            }
+            Self::Dropped { .. } => write!(out, "no copy is kept here"),
+            Self::Retired => write!(
+                out,
+                "this node has been retired; to join again, it needs an empty data folder"
+            ),
+            Self::Drained => write!(out, "every world has been handed over"),
+        }
+    }
+}
+
+impl fmt::Display for ArchiveNews {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Failing(problem) => write!(out, "the archive is failing: {problem}"),
+            Self::Working => write!(out, "the archive works again"),
+            Self::Forsaken(last) => {
+                write!(
+                    out,
+                    "no room to wait for the archive, which may lack entries up to {last}"
+                )
+            }
+        }
+    }
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { needed, newest } = *self;
+        let remedy = match needed <= Revision::NEWEST {
+            true => "restart it without --max-revision",
+            false => "upgrade it",
+        };
+        write!(
+            out,
+            "the world is at revision {needed}, and this node runs none beyond {newest}; {remedy}"
+        )
+    }
+}

@@ -1,0 +1,155 @@
+//! What can be asked over HTTP.
+
+use std::net::IpAddr;
+
+use reprise_types::input::Restoration;
+use reprise_types::protocol::Freshness;
+use reprise_types::{Bytes, NodeId, Position};
+use reprise_world::directory::{Grant, Newcomer};
+
+/// An HTTP request.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// The world's name. `Guest` and `Health` ignore it.
+    pub world: String,
+    /// The bearer token.
+    pub token: Option<String>,
+    /// Where it comes from, unless that is a proxy which speaks for many.
+    pub address: Option<IpAddr>,
+    /// What is wanted.
+    pub kind: RequestKind,
+}
+
+/// What an HTTP request can ask for, with the JSON that answers it.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum RequestKind {
+    /// `{"position", "value"}`, or `ReducerFailed` with the reducer's message.
+    Call {
+        reducer: String,
+        arguments: serde_json::Value,
+        key: Option<String>,
+    },
+    /// Is answered with rows. The arguments are for `$1`, `$2` and so on.
+    Sql {
+        sql: String,
+        arguments: Vec<String>,
+        freshness: Freshness,
+    },
+    /// The [`Outline`](reprise_query::Outline) of such a query.
+    Outline { sql: String },
+    /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
+    /// "revision", "newest_revision", "serving", "refusal", "stopped_at", "stop", "overloaded",
+    /// "refused"}`
+    /// for this node's copy, and for the owner `"throttled"`, `"archive"`, `"used_bytes"` and
+    /// `"quota_bytes"`.
+    Status,
+    /// `{"tables": [{"name", "columns"}], "reducers": [{"name", "parameters", "returns"}]}`.
+    Schema,
+    /// Creates the world if it is new. [`Until`] has the answers.
+    Publish(Publication),
+    /// Takes a step of a restore, and creates the world if it is new. `{"position", "value": null}`.
+    Restore {
+        step: Restoration,
+        key: Option<String>,
+    },
+    /// Writes rows into a table. `{"position", "value": null}`.
+    Import {
+        table: String,
+        rows: Vec<serde_json::Value>,
+        is_whole: bool,
+        key: Option<String>,
+    },
+    /// `{"position", "lines": [{"position", "time", "level", "reducer", "message"}]}`.
+    Logs { after: Position },
+    /// Makes another copy the primary. `{"epoch", "primary"}` once one is.
+    Failover,
+    /// Gives the world a quota of its own, or takes that away. `{"position"}`.
+    SetQuota { bytes: Option<u64> },
+    /// `{"identity", "token"}` for a new player. Needs no token.
+    Guest,
+    /// `{"node"}` if this node serves the directory. Needs no token.
+    Health,
+    /// About nodes, worlds and copies.
+    Fleet(FleetRequest),
+    /// About administrators' tokens. It ignores the request's world.
+    Tokens(TokenRequest),
+    /// About machines and data that are gone.
+    Recover(RecoveryRequest),
+}
+
+/// What the owner can tell one node about a loss, even while the directory is down. The answer is
+/// `{"worlds", "nodes": [{"id", "name", "url"}]}`: the worlds that it concerns there, and whom else to tell.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum RecoveryRequest {
+    /// The machine with this name is gone for good. Its id is for a node that has not heard of it.
+    Lost { name: String, id: Option<NodeId> },
+    /// The request's world, or every one if it names none, is to go on without the writes that it may lack.
+    AcceptLoss,
+}
+
+/// What the owner can ask about administrators' tokens.
+#[derive(Clone, Debug)]
+pub enum TokenRequest {
+    /// `{"tokens": [{"name", "identity", "worlds", "write"}]}`.
+    List,
+    /// `{"name", "identity", "token"}`.
+    Issue(Grant),
+    /// Ends the one with this name, and answers as `List` does.
+    Revoke(String),
+}
+
+/// What the owner can ask of the directory. Nodes are given by name.
+#[derive(Clone, Debug)]
+pub enum FleetRequest {
+    /// `{"nodes": [{"id", "name", "url", "peer", "duty", "zone", "up", "draining", "directory",
+    /// "revision", "copies", "votes", "memory_bytes", "used_bytes", "work_us_per_s"}]}`.
+    Nodes,
+    /// Lists a node, and answers as `Nodes` does.
+    Join(Newcomer),
+    /// Has a node emptied, or calls that off, and answers as `Nodes` does.
+    Drain(String, bool),
+    /// Removes a node that has no votes, and answers as `Nodes` does.
+    Retire(String),
+    /// `{"worlds": [{"id", "name", "voters", "joining", "read_copies", "bytes", "work_us_per_s"}]}`.
+    /// This and those above ignore the request's world.
+    Worlds,
+    /// Creates the world if it is new, and answers with its part of `Worlds`.
+    CreateWorld,
+    /// `{"deleted"}`.
+    DeleteWorld,
+    /// `{"copies": [{"node", "url", "votes", "ready"}]}`.
+    Copies,
+    /// Gives a node a read copy, and answers as `Copies` does.
+    AddCopy(String),
+    /// Takes it away, and answers as `Copies` does.
+    RemoveCopy(String),
+}
+
+/// A module for a world.
+#[derive(Clone, Debug, Default)]
+pub struct Publication {
+    /// Its WebAssembly.
+    pub module: Bytes,
+    /// The largest budget that a reducer may declare, if that is to change.
+    pub ceiling_us: Option<u32>,
+    /// Each `table` and `table.column` whose data it may destroy.
+    pub destroy: Vec<String>,
+    /// Publishes with the same key run once between them, so a late retry cannot undo a later one.
+    pub key: Option<String>,
+    /// When to answer.
+    pub until: Until,
+}
+
+/// How far a publish goes before it is answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Until {
+    /// It changes nothing. `{"is_new", "steps": [{"text", "destroys", "breaks_clients"}]}`.
+    Planned,
+    /// As `Live`, unless it is an upgrade: then `{"upgrade"}`, as in the world's status.
+    Begun,
+    /// `{"position", "value": null}`, once the module is the world's.
+    #[default]
+    Live,
+}

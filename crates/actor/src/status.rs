@@ -1,0 +1,72 @@
+//! Where a copy stands among its peers, as the replicator tells the gateways.
+
+use reprise_archive::Life;
+use reprise_types::Position;
+use reprise_types::whereabouts::Stop;
+use reprise_types::{Epoch, Error, NodeId, Revision};
+use serde::Serialize;
+
+/// A copy's part in its world.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Role {
+    /// It orders the inputs.
+    Primary,
+    /// It follows the primary, or is waiting for there to be one.
+    Replica,
+    /// It is a new life, as after a reboot, and has yet to be given its node's seat.
+    Recovering,
+    /// It met a fault that it cannot get past.
+    Stopped,
+}
+
+impl Role {
+    /// How the status page spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Primary => "primary",
+            Self::Replica => "replica",
+            Self::Recovering => "recovering",
+            Self::Stopped => "stopped",
+        }
+    }
+}
+
+/// What gateways need to know of a copy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Status {
+    pub role: Role,
+    pub votes: bool,
+    pub epoch: Epoch,
+    pub primary: Option<NodeId>,
+    /// Why clients should go elsewhere, if they should.
+    pub refusal: Option<Error>,
+    /// Whether that is only because the node is about to stop, so that they need not hurry.
+    pub is_leaving: bool,
+    /// Whether the refusal is one that waiting here is unlikely to end.
+    pub is_cut_off: bool,
+    /// Whether its executor has a world to read.
+    pub has_state: bool,
+    /// That of its state, if it has one.
+    pub revision: Option<Revision>,
+    pub is_out_of_room: bool,
+    /// The input that it cannot get past.
+    pub stop: Option<Stop>,
+    /// Whether most voters are far behind their logs, so that the world must slow down.
+    pub is_outrun: bool,
+    /// `None` if this copy archives nothing.
+    pub archive: Option<Box<ArchiveStatus>>,
+}
+
+/// What a copy knows of its world's archive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct ArchiveStatus {
+    pub life: Life,
+    /// It has seen the log archived through here. A replica looks less often than the primary.
+    pub position: Option<Position>,
+    /// Why it is failing, if it is.
+    pub alarm: Option<String>,
+    /// How often it has had to drop entries that it had not seen archived.
+    pub forsaken: u64,
+}

@@ -1,0 +1,138 @@
+//! What can happen to an executor.
+
+#![allow(
+    missing_docs,
+    reason = "most fields of a message are what their types say"
+)]
+
+use std::sync::Arc;
+
+use reprise_disk::Entry;
+use reprise_disk::snapshot::{Label, Proof};
+use reprise_query::{FeedId, LiveQuery, Query};
+use reprise_store::Tables;
+use reprise_types::membership::{Configuration, Seats};
+use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Moment, Position, Timestamp};
+use reprise_world::{Frozen, World};
+
+use crate::{Divergence, Promise, Ticket};
+
+/// An event for an executor.
+pub enum ExecutorEvent {
+    /// The next entries of the log, which are durable on the primary and a replica. Each holds a
+    /// [`Batch`](reprise_types::input::Batch), or nothing if it only opens an epoch.
+    Committed {
+        /// Where the first of them is.
+        first: LogIndex,
+        /// In order.
+        entries: Vec<Entry>,
+        /// When they were handed over. From here on, any wait is for a thread.
+        at: Moment,
+    },
+    /// The world as of some entry, in place of any that it has. Entries go on from there.
+    Restore(Box<State>),
+    /// Gives up the world, and ignores everything until the next `Restore`.
+    Retire,
+    /// Another actor of this node wants something read.
+    Local(ToExecutor),
+}
+
+/// From a gateway, the replicator or a job.
+pub enum ToExecutor {
+    /// Tells the ticket's gateway that everything before this event has been executed.
+    Sync(Ticket),
+    /// Asks whether the game would let in a player who wants to read without a session.
+    Admit(Admit),
+    /// Runs a query once.
+    Query {
+        ticket: Ticket,
+        edition: Edition,
+        viewer: Identity,
+        query: Box<Query>,
+    },
+    /// Opens feeds and reads their first rows.
+    Watch(Watch),
+    /// A job has read the first rows for a `Watch`.
+    Loaded {
+        ticket: Ticket,
+        edition: Edition,
+        rows: Result<Vec<Bytes>, Error>,
+    },
+    /// Gives back feeds that a `Watch` opened.
+    Release {
+        ticket: Ticket,
+        edition: Edition,
+        viewer: Identity,
+        feeds: Vec<FeedId>,
+    },
+    /// A job has worked out what some views had missed.
+    Resumed {
+        edition: Edition,
+        views: Vec<(Ticket, Missed)>,
+    },
+    /// This player watched a feed that was too costly to follow.
+    Blame(Identity),
+    /// Freezes the world for a snapshot: at once, or, if it is to be proven, at a position where a
+    /// majority has the same hashes. It takes the place of any earlier request.
+    Freeze(Proof, Promise<(Label, Frozen)>),
+    /// Freezes its tables for an audit.
+    Lend(Promise<Tables>),
+    /// Asks for the position and the hashes.
+    Inspect(Ticket),
+    /// Asks for the module's recent log lines.
+    Logs { ticket: Ticket, after: Position },
+}
+
+/// A player whom the game's `connect` is to be asked about.
+pub struct Admit {
+    pub ticket: Ticket,
+    pub player: Identity,
+    /// The node's, since an idle world's time stands still.
+    pub time: Timestamp,
+}
+
+/// Queries that a connection wants to add to its view.
+pub struct Watch {
+    pub ticket: Ticket,
+    pub edition: Edition,
+    pub viewer: Identity,
+    pub queries: Arc<[LiveQuery]>,
+    pub resume_from: Option<Position>,
+    pub purpose: Purpose,
+}
+
+/// A world, ready to run.
+pub struct State {
+    pub incarnation: Incarnation,
+    pub world: Box<World>,
+    /// The last entry that it has run.
+    pub index: LogIndex,
+    pub epoch: Epoch,
+    pub configuration: Configuration,
+    /// Who compares hashes until the log has a configuration.
+    pub voters: Seats,
+    /// How the state that it replaces went astray.
+    pub suspicion: Option<Divergence>,
+}
+
+/// Counts the states that a copy has had in this process, so that news of an old one is ignored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Incarnation(pub u32);
+
+/// Rises whenever a copy's plans become void.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Edition {
+    pub incarnation: Incarnation,
+    pub publishes: u32,
+}
+
+/// What a read is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// The view of a connection that has none, as after reconnecting.
+    FirstView,
+    Other,
+}
+
+/// For each of a view's queries, the operations that it has missed. `None` if it must be reloaded.
+pub type Missed = Option<Vec<Bytes>>;

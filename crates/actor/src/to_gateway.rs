@@ -1,0 +1,117 @@
+//! What can happen to a gateway.
+
+#![allow(
+    missing_docs,
+    reason = "most fields of a message are what their types say"
+)]
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use reprise_query::{Catalog, FeedChanges, FeedId, Passage};
+use reprise_sandbox::Module;
+use reprise_types::protocol::Rows;
+use reprise_types::upgrade::Standing;
+use reprise_types::{Bytes, Error, Identity, LogLine, Moment, Position, RequestId, WorldId};
+use reprise_world::{Hashes, Notice, Room};
+
+use crate::{ConnectionId, Edition, Listing, Request, Status, Ticket};
+
+/// An event for a gateway.
+pub enum GatewayEvent {
+    /// A client opened a WebSocket to the named world.
+    Opened {
+        connection: ConnectionId,
+        world: String,
+        /// As in a [`Request`].
+        address: Option<IpAddr>,
+    },
+    /// It sent a binary frame.
+    Frame {
+        connection: ConnectionId,
+        bytes: Bytes,
+    },
+    /// It sent bytes that make no frame for the gateway: a pong, or part of a large message.
+    Heard { connection: ConnectionId },
+    /// It broke the WebSocket rules, say with a frame that is too large, and should be told.
+    Violation {
+        connection: ConnectionId,
+        error: Error,
+    },
+    /// Its socket stopped taking bytes, or has taken all that was queued.
+    Backlogged {
+        connection: ConnectionId,
+        backlogged: bool,
+    },
+    /// Its socket closed.
+    Closed { connection: ConnectionId },
+    /// An HTTP request arrived. It gets exactly one [`Effect::Respond`](crate::Effect::Respond),
+    /// [`Effect::Found`](crate::Effect::Found) or [`Effect::Redirect`](crate::Effect::Redirect).
+    Request {
+        id: RequestId,
+        request: Box<Request>,
+    },
+    /// Another actor of this node has something to say about one world.
+    Local(WorldId, ToGateway),
+}
+
+/// From the replicator, an executor or a job.
+pub enum ToGateway {
+    /// The directory has changed.
+    Listed(Listing),
+    /// The copy's standing has changed.
+    Status(Status),
+    /// The copy has a new state or its first module, and every feed has ended.
+    Catalog(Edition, Arc<Catalog>),
+    /// The world's latest upgrade has moved on.
+    Upgrade(Arc<Standing>),
+    /// The world has switched to a new module.
+    Switched(Arc<Switch>),
+    /// The world has moved on.
+    Advanced(Arc<Advance>),
+    /// The result of something that the gateway asked for.
+    Done(Ticket, Done),
+}
+
+/// What a run of transactions did, for every gateway to share.
+pub struct Advance {
+    pub position: Position,
+    /// When the first of the transactions was handed to the executor.
+    pub waiting_since: Moment,
+    pub changes: FeedChanges,
+    /// Only those for this process.
+    pub notices: Vec<Notice>,
+}
+
+/// The result of something that a gateway asked for.
+pub enum Done {
+    Synced,
+    Admitted(Result<(), Error>),
+    Compiled(Result<Arc<Module>, Error>),
+    /// The query was planned under a schema that has gone.
+    Outdated,
+    Queried(Result<Rows, Error>),
+    Watching(Result<Watching, Error>),
+    Inspected(Position, Hashes, Room),
+    Logs(Position, Vec<LogLine>),
+    LossNoted(Result<Vec<WorldId>, Error>),
+}
+
+/// Feeds that are open, with the operations that bring each to `position`.
+pub struct Watching {
+    pub position: Position,
+    pub edition: Edition,
+    pub viewer: Identity,
+    pub resumed: bool,
+    pub feeds: Vec<(FeedId, Bytes)>,
+}
+
+/// What an upgrade did to a copy's feeds. The gateways have had every change from before it.
+pub struct Switch {
+    pub edition: Edition,
+    pub position: Position,
+    pub catalog: Arc<Catalog>,
+    pub passage: Passage,
+    /// The feeds that could not be carried over, in order. They are silent until they are released.
+    pub ended: Vec<FeedId>,
+}

@@ -1,0 +1,133 @@
+//! What can happen to the replicator.
+
+#![allow(
+    missing_docs,
+    reason = "most fields of a message are what their types say"
+)]
+
+use std::sync::Arc;
+
+use reprise_types::input::Attestation;
+use reprise_types::upgrade::Standing;
+use reprise_types::whereabouts::Place;
+use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
+use reprise_world::Candidate;
+
+use crate::{Divergence, Edition, Incarnation, Listing, Proposal, Ticket, Timings};
+
+/// An event for the replicator.
+pub enum ReplicatorEvent {
+    /// A peer sent this with [`Effect::SendPeer`](crate::Effect::SendPeer).
+    Peer(Vec<u8>),
+    /// A peer's connection was reset or refused, so there is no need to wait for its silence.
+    PeerClosed(NodeId),
+    /// The log is durable through this write.
+    Flushed {
+        /// As in [`Effect::WriteLog`](crate::Effect::WriteLog).
+        write: u64,
+    },
+    /// The log has no room. The shell keeps trying, and reports `Flushed` when it succeeds.
+    DiskFull,
+    /// The process is about to exit: pass every world and client on, then report
+    /// [`Drained`](crate::Report::Drained).
+    HandOver,
+    /// A world's executor panicked and has been dropped, or a job that was vital to it panicked.
+    Panicked {
+        /// Whose.
+        world: WorldId,
+        /// The panic's message.
+        reason: String,
+        /// What [`whereabouts`](reprise_types::whereabouts) said that the thread was executing.
+        place: Option<Place>,
+    },
+    /// Another actor of this node has something to say about one world.
+    Local(WorldId, ToReplicator),
+}
+
+/// From a gateway or an executor.
+pub enum ToReplicator {
+    /// Logs these, or loses them.
+    Propose(Vec<Proposal>),
+    /// Tells the ticket's gateway when this copy has executed all that was committed before now.
+    Sync(Ticket),
+    /// Makes another copy the primary, if this one is.
+    Failover,
+    /// The executor has caught up with some of what it was given.
+    Executed(Box<Progress>),
+    /// The executor has given up its state.
+    Faulted(Incarnation, Box<Fault>),
+    /// A job has a result for the copy.
+    Stir,
+    /// An operator says that something is gone for good.
+    Loss(Ticket, Loss),
+    /// The directory has changed.
+    Listed(Listing),
+}
+
+/// How far an executor has come, and what the primary should log on the world's behalf.
+#[derive(Clone, Debug, Default)]
+pub struct Progress {
+    pub incarnation: Incarnation,
+    pub index: LogIndex,
+    pub position: Position,
+    pub revision: Revision,
+    pub time: Timestamp,
+    pub next_timer: Option<Timestamp>,
+    pub next_expiry: Option<Timestamp>,
+    pub default_quota_bytes: Option<u64>,
+    pub edition: Edition,
+    /// Of the inputs since the last report.
+    pub timings: Timings,
+    /// The processes that have sessions attached.
+    pub processes: Vec<(NodeId, BootId)>,
+    /// The upgrade that is under way.
+    pub upgrade: Option<(Arc<Standing>, Candidate)>,
+    pub effort: Effort,
+    /// The tables' logical size.
+    pub bytes: u64,
+    pub checks: CheckProgress,
+}
+
+/// What it would take to replay all that a state has run since it was loaded.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Effort {
+    pub replay_us: u64,
+    pub log_bytes: u64,
+    /// The reducers' own nominal time, of which `replay_us` counts only the costly.
+    pub work_us: u64,
+}
+
+/// Why a state cannot be trusted or cannot go on.
+pub struct Fault {
+    pub reason: String,
+    /// The fault lies at or before this entry.
+    pub through: LogIndex,
+    /// What could not be executed, if that is the fault.
+    pub place: Option<Place>,
+    pub divergence: Option<Box<Divergence>>,
+    /// The one that the world has gone on to, if the fault is that this node cannot run it.
+    pub unknown_revision: Option<Revision>,
+}
+
+/// What the replicator needs to know of the checks.
+#[derive(Clone, Debug, Default)]
+pub struct CheckProgress {
+    /// Where the latest round was.
+    pub checked: Option<Position>,
+    pub agreed: Option<Position>,
+    pub agreed_listing: Option<Listing>,
+    /// Ours for the latest round, until it is in the log.
+    pub owed: Option<Attestation>,
+    /// Another copy has other hashes, and there is no majority to say who is right.
+    pub is_disputed: bool,
+    /// Every other voter has the log up to here.
+    pub held_by_all: LogIndex,
+}
+
+/// An operator's word, as a gateway passes it on.
+pub enum Loss {
+    /// This machine is gone for good.
+    Node(NodeId),
+    /// This world, or every one, is to go on even if it lacks acknowledged entries.
+    Accepted(Option<WorldId>),
+}

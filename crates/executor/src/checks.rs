@@ -1,0 +1,254 @@
+//! Comparing hashes with the other copies (promise 4).
+//!
+//! The comparison goes through the log. A `Round` marks a position; each copy notes its hashes there
+//! and logs them as an `Attest`. So every copy sees the same testimony and reaches the same verdict,
+//! whether it is live, lagging, or replaying a week later.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use reprise_actor::{CheckProgress, Divergence, Listing};
+use reprise_types::input::{Attestation, Check};
+use reprise_types::membership::{Configuration, Seats};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
+use reprise_world::{Footprint, Hashes, World};
+
+use crate::limits::{MAX_OPEN_ROUNDS, MAX_TRAIL};
+
+pub(crate) struct Checks {
+    jury: Jury,
+    /// The latest rounds, oldest first.
+    rounds: VecDeque<Round>,
+    /// The last position at which a majority had our hashes.
+    agreed: Option<Position>,
+    /// What the directory said there, if this is the directory.
+    agreed_listing: Option<Listing>,
+    /// Every write since then.
+    trail: VecDeque<Footprint>,
+    /// The latest round that each node has attested.
+    attested: BTreeMap<NodeId, LogIndex>,
+    /// What this copy did before it was rebuilt, until the replay has passed that.
+    suspicion: Option<Divergence>,
+}
+
+/// Whose testimony counts.
+pub(crate) struct Jury {
+    /// The node whose copy is being judged.
+    pub node: NodeId,
+    /// The last that the log has had, or the default.
+    pub configuration: Configuration,
+    /// Who votes until it has had one.
+    pub founders: Seats,
+}
+
+impl Jury {
+    fn seats(&self) -> &Seats {
+        match self.configuration.voters.is_empty() {
+            true => &self.founders,
+            false => &self.configuration.voters,
+        }
+    }
+}
+
+struct Round {
+    position: Position,
+    listing: Option<Listing>,
+    own: Attestation,
+    testimony: BTreeMap<NodeId, Attestation>,
+}
+
+impl Checks {
+    pub(crate) fn new(jury: Jury, suspicion: Option<Divergence>) -> Self {
+        Self {
+            jury,
+            rounds: VecDeque::new(),
+            agreed: None,
+            agreed_listing: None,
+            trail: VecDeque::new(),
+            attested: BTreeMap::new(),
+            suspicion,
+        }
+    }
+
+    pub(super) fn configuration(&self) -> Configuration {
+        self.jury.configuration
+    }
+
+    /// Whether a majority has attested these very hashes at this very position.
+    pub(super) fn bears_out(&self, position: Position, hashes: Hashes) -> bool {
+        let rounds = self.rounds.iter().filter(|it| it.position == position);
+        let mut verdicts = rounds.filter_map(|round| round.majority(&self.jury));
+        verdicts.any(|it| (it.state, it.receipts) == (hashes.state, hashes.receipts))
+            || planted("prove-by-later-round") && Some(position) <= self.agreed
+    }
+
+    /// Where the latest round was.
+    pub(super) fn checked(&self) -> Option<Position> {
+        self.rounds.back().map(|round| round.position)
+    }
+
+    pub(super) fn follow(&mut self, footprints: &mut Vec<Footprint>) {
+        let room = MAX_TRAIL.saturating_sub(self.trail.len());
+        self.trail.extend(footprints.drain(..).take(room));
+    }
+
+    /// Takes a check from the entry at `index`, after that entry's inputs have run.
+    pub(crate) fn apply(
+        &mut self,
+        check: Check,
+        index: LogIndex,
+        world: &World,
+    ) -> Result<(), Divergence> {
+        match check {
+            Check::Round => self.open_round(index, world),
+            Check::Attest(attestation) => self.hear(attestation, world)?,
+            Check::Configuration(configuration) => self.jury.configuration = *configuration,
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, attestation: Attestation, world: &World) -> Result<(), Divergence> {
+        let attested = self.attested.entry(attestation.node).or_default();
+        *attested = attestation.round.max(*attested);
+
+        let Some(round) = self
+            .rounds
+            .iter_mut()
+            .find(|it| it.own.round == attestation.round)
+        else {
+            return Ok(());
+        };
+        round.testimony.insert(attestation.node, attestation);
+        // A wrong step may be overwritten, so an unproven snapshot can be wrong on the way to a round that
+        // agrees. Its borrower and its lender must not outvote a copy that was right all along.
+        if Some(round.position) < self.agreed {
+            return Ok(());
+        }
+        match round.majority(&self.jury) {
+            Some(majority) if !agree(majority, &round.own) && !planted("ignore-divergence") => {
+                reached("node: a copy is the odd one out");
+                Err(Divergence {
+                    agreed: self.agreed,
+                    position: round.position,
+                    tables: differing_tables(majority, &round.own, world.tables().schema()),
+                    trail: std::mem::take(&mut self.trail).into(),
+                })
+            }
+            Some(_) => {
+                self.agreed = Some(round.position);
+                self.agreed_listing.clone_from(&round.listing);
+                Ok(())
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn open_round(&mut self, round: LogIndex, world: &World) {
+        if self
+            .rounds
+            .back()
+            .is_some_and(|last| last.own.round == round)
+        {
+            return;
+        }
+        let (tables, hashes) = (world.tables(), world.hashes());
+        let ids = (0..tables.schema().tables.len() as u16).map(TableId);
+        let tables = ids.map(|table| tables.table_hash(table).0 as u32).collect();
+        let own = Attestation {
+            node: self.jury.node,
+            round,
+            state: hashes.state,
+            receipts: hashes.receipts,
+            tables,
+        };
+
+        self.rounds
+            .drain(..(self.rounds.len() + 1).saturating_sub(MAX_OPEN_ROUNDS));
+        self.rounds.push_back(Round {
+            position: world.position(),
+            listing: world.is_directory().then(|| Listing::of(world)),
+            own,
+            testimony: BTreeMap::new(),
+        });
+    }
+
+    /// Forgets the writes that have been agreed on. If they cover the place where this copy once
+    /// went astray, returns the first that it then did differently.
+    pub(super) fn settle(&mut self) -> Option<Footprint> {
+        let agreed = self.agreed?;
+        let old = self.suspicion.take_if(|old| old.position <= agreed);
+        let first = old.and_then(|old| old.first_difference(self.trail.make_contiguous()));
+
+        let needed = self
+            .suspicion
+            .as_ref()
+            .map_or(Some(agreed), |old| old.agreed);
+        let done = self
+            .trail
+            .partition_point(|it| Some(it.position) <= needed.min(Some(agreed)));
+        self.trail.drain(..done);
+        first
+    }
+
+    pub(crate) fn progress(&self) -> CheckProgress {
+        let latest = self.rounds.back();
+        let is_owed = |round: &&Round| round.testimony.get(&self.jury.node) != Some(&round.own);
+        let mut unsettled = self
+            .rounds
+            .iter()
+            .filter(|it| Some(it.position) > self.agreed);
+
+        // No voter wants entries from a read copy.
+        let (node, seats) = (self.jury.node, self.jury.seats());
+        let others = seats
+            .nodes()
+            .filter(|&it| it != node && seats.of(node).is_some());
+        let held = others.map(|node| self.attested.get(&node).copied().unwrap_or_default());
+        CheckProgress {
+            checked: self.checked(),
+            agreed: self.agreed,
+            agreed_listing: self.agreed_listing.clone(),
+            owed: latest.filter(is_owed).map(|round| round.own.clone()),
+            is_disputed: unsettled.any(|round| round.has_dissent(&self.jury)),
+            held_by_all: held.min().unwrap_or(LogIndex(u64::MAX)),
+        }
+    }
+}
+
+impl Round {
+    fn voters<'a>(&'a self, jury: &'a Jury) -> impl Iterator<Item = &'a Attestation> {
+        self.testimony
+            .values()
+            .filter(|it| jury.seats().of(it.node).is_some())
+    }
+
+    fn majority<'a>(&'a self, jury: &'a Jury) -> Option<&'a Attestation> {
+        let backers = |claim: &Attestation| self.voters(jury).filter(|it| agree(it, claim)).count();
+        self.voters(jury)
+            .find(|claim| backers(claim) >= jury.seats().majority())
+    }
+
+    fn has_dissent(&self, jury: &Jury) -> bool {
+        self.voters(jury)
+            .any(|it| it.node != jury.node && !agree(it, &self.own))
+    }
+}
+
+fn agree(one: &Attestation, other: &Attestation) -> bool {
+    (one.state, one.receipts) == (other.state, other.receipts)
+}
+
+fn differing_tables(theirs: &Attestation, ours: &Attestation, schema: &Schema) -> Vec<String> {
+    let hashes = theirs.tables.iter().zip(&ours.tables).zip(&schema.tables);
+    let differing = hashes.filter(|((theirs, ours), _)| theirs != ours);
+    let mut names: Vec<_> = differing
+        .map(|(_, table)| format!("table `{}`", table.name))
+        .collect();
+    if theirs.receipts != ours.receipts {
+        names.push("the receipts".to_owned());
+    }
+    if names.is_empty() {
+        names.push("the module".to_owned());
+    }
+    names
+}

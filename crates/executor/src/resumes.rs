@@ -1,0 +1,140 @@
+//! Resuming views on other threads, a round at a time.
+//!
+//! When a node is lost, thousands of its players come here at once, and each resume is as much work
+//! as a hundred transactions. So those who are waiting are taken together: the world is frozen once
+//! for all of them, jobs work out what each has missed, and what changes meanwhile is kept by feed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use reprise_actor::{Effect, ExecutorEvent, Missed, Ticket, ToExecutor, Watch};
+use reprise_query::{Budget, FeedChanges, FeedId, LiveQuery, Past};
+use reprise_types::probe::planted;
+use reprise_types::{Bytes, Position};
+use rustc_hash::FxHashMap;
+
+use super::quotas::Permit;
+use super::reader::Reader;
+use crate::limits::{
+    MAX_LOAD_BACKLOG_BYTES, MAX_WAITING_RESUMES, RESUME_ROWS_FACTOR, RESUMES_PER_JOB,
+    RESUMES_PER_ROUND,
+};
+
+#[derive(Default)]
+pub(super) struct Resumes {
+    waiting: VecDeque<(Position, Watch, Permit)>,
+    /// Those of the present round that are still with a job.
+    running: BTreeMap<Ticket, Resume>,
+    /// The operations of their feeds since the round began. A feed that has lost some is absent.
+    backlog: FxHashMap<FeedId, Vec<u8>>,
+    backlog_bytes: usize,
+}
+
+/// A view whose feeds have been opened.
+pub(super) struct Resume {
+    pub watch: Watch,
+    pub permit: Permit,
+    pub feeds: Vec<FeedId>,
+}
+
+/// What a job needs of one.
+struct Task {
+    ticket: Ticket,
+    queries: Arc<[LiveQuery]>,
+    permit: Permit,
+    past: Past,
+}
+
+impl Resumes {
+    pub(super) fn has_room(&self) -> bool {
+        self.waiting.len() < MAX_WAITING_RESUMES
+    }
+
+    pub(super) fn add(&mut self, from: Position, watch: Watch, permit: Permit) {
+        self.waiting.push_back((from, watch, permit));
+    }
+
+    /// The next to join a round that has `size` so far, once the last round is over.
+    pub(super) fn take_due(&mut self, size: usize) -> Option<(Position, Watch, Permit)> {
+        let has_room = self.running.is_empty() && size < RESUMES_PER_ROUND;
+        self.waiting.pop_front_if(|_| has_room)
+    }
+
+    pub(super) fn begin_round(
+        &mut self,
+        round: Vec<(Resume, Past)>,
+        reader: &Reader<'_>,
+        effects: &mut Vec<Effect>,
+    ) {
+        let budget = Budget {
+            rows: reader.inline.rows * RESUME_ROWS_FACTOR,
+            ..reader.inline
+        };
+        let mut tasks = Vec::new();
+        for (resume, past) in round {
+            let ticket = resume.watch.ticket;
+            tasks.push(Task {
+                ticket,
+                queries: resume.watch.queries.clone(),
+                permit: resume.permit.clone(),
+                past,
+            });
+            (self.backlog).extend(resume.feeds.iter().map(|&feed| (feed, Vec::new())));
+            self.running.insert(ticket, resume);
+        }
+        while !tasks.is_empty() {
+            let share = tasks.drain(..tasks.len().min(RESUMES_PER_JOB));
+            effects.push(job(share.collect(), budget, reader));
+        }
+    }
+
+    pub(super) fn keep(&mut self, changes: &FeedChanges) {
+        if self.backlog.is_empty() || planted("resume-misses-later-changes") {
+            return;
+        }
+        for (feed, operations) in changes.iter() {
+            if let Some(backlog) = self.backlog.get_mut(&feed) {
+                backlog.extend_from_slice(operations);
+                self.backlog_bytes += operations.len();
+            }
+        }
+        for feed in changes.overrun() {
+            self.backlog.remove(feed);
+        }
+        if self.backlog_bytes > MAX_LOAD_BACKLOG_BYTES {
+            self.backlog.clear();
+        }
+    }
+
+    pub(super) fn into_running(self) -> impl Iterator<Item = Resume> {
+        self.running.into_values()
+    }
+
+    /// Brings what a job found up to the present.
+    pub(super) fn end(&mut self, ticket: Ticket, missed: Missed) -> (Resume, Missed) {
+        let resume = self.running.remove(&ticket).expect("each has one job");
+        let join =
+            |(early, feed): (Bytes, _)| Some([&early[..], self.backlog.get(feed)?].concat().into());
+        let missed = missed.and_then(|it| it.into_iter().zip(&resume.feeds).map(join).collect());
+        if self.running.is_empty() {
+            (self.backlog, self.backlog_bytes) = Default::default();
+        }
+        (resume, missed)
+    }
+}
+
+/// It is vital, since no other round could begin if it never answered.
+fn job(tasks: Vec<Task>, budget: Budget, reader: &Reader<'_>) -> Effect {
+    let (world, edition, tables) = (reader.world, reader.edition, reader.tables.clone());
+    Effect::vital_job(world, "resume views", move || {
+        let resume = |task: &Task| {
+            let read = |left: &mut _| task.past.resume(&tables, &task.queries, left);
+            (task.ticket, task.permit.spend(budget, read))
+        };
+        let views = tasks.iter().map(resume).collect();
+        Effect::Executor(
+            world,
+            ExecutorEvent::Local(ToExecutor::Resumed { edition, views }),
+        )
+    })
+}

@@ -1,0 +1,267 @@
+//! An executor that has a state.
+
+mod announcing;
+mod editions;
+mod revisions;
+mod serving;
+mod snapshots;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use reprise_actor::metrics::CopyMeter;
+use reprise_actor::{
+    Divergence, Edition, Effect, Effort, Fault, Incarnation, Process, Promise, Report, State,
+    Stopwatch, Timings,
+};
+use reprise_disk::Entry;
+use reprise_disk::snapshot::Label;
+use reprise_types::input::Batch;
+use reprise_types::upgrade::Standing;
+use reprise_types::{LogIndex, LogLine, Moment, Position, Revision, WorldId, whereabouts, wire};
+use reprise_world::{Frozen, Output, World};
+
+use self::editions::is_step_of_upgrade;
+use super::candidates::Candidates;
+use super::checks::{Checks, Jury};
+use super::offenders::Offenders;
+use super::quotas::Quotas;
+use super::timings::apply_timed;
+use super::views::Views;
+use crate::limits::{FIRST_UNANNOUNCED, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
+
+pub(super) struct Running {
+    pub world: World,
+    /// The world, and the last entry that it has run.
+    applied: Label,
+    process: Arc<Process>,
+    seed: u64,
+    /// What the entries after `announced` did.
+    output: Output,
+    timings: Timings,
+    announced: Option<LogIndex>,
+    /// The first actions of a flush have waited longest for the disks, and decide the tail. So they
+    /// are announced soon, and those behind them in larger and cheaper runs.
+    unannounced_limit: usize,
+    /// When the last turn ended. Entries that were handed over before that have found it behind.
+    rested_at: Option<Moment>,
+    effort: Effort,
+    checks: Checks,
+    /// The request for a snapshot, while it waits for a majority's hashes.
+    wanted_snapshot: Option<(Candidates, Promise<(Label, Frozen)>)>,
+    /// `None` until the world has a module.
+    views: Option<Views>,
+    edition: Edition,
+    /// The edition in which `views` began. Feeds outlive an upgrade.
+    views_since: Edition,
+    /// What the gateways were last told of it.
+    upgrade: Option<Arc<Standing>>,
+    /// The position and the revision when the directory last told the other actors.
+    listed: Option<(Position, Revision)>,
+    logs: VecDeque<LogLine>,
+    /// When the first of the entries after `announced` was handed over.
+    waiting_since: Option<Moment>,
+    quotas: Quotas,
+    offenders: Offenders,
+    meter: Arc<CopyMeter>,
+}
+
+impl Running {
+    pub(super) fn new(id: WorldId, process: Arc<Process>, seed: u64, state: State) -> Self {
+        let State {
+            incarnation,
+            world,
+            index,
+            epoch,
+            configuration,
+            voters,
+            suspicion,
+        } = state;
+        let checks = Checks::new(
+            Jury {
+                node: process.config.node,
+                configuration,
+                founders: voters,
+            },
+            suspicion,
+        );
+        Self {
+            world: *world,
+            applied: Label {
+                world: id,
+                index,
+                epoch,
+                configuration,
+            },
+            meter: process.metrics.meter(id),
+            process,
+            seed,
+            output: Output::default(),
+            timings: Timings::new(),
+            announced: None,
+            unannounced_limit: FIRST_UNANNOUNCED,
+            rested_at: None,
+            effort: Effort::default(),
+            checks,
+            wanted_snapshot: None,
+            views: None,
+            edition: Edition {
+                incarnation,
+                publishes: 0,
+            },
+            views_since: Edition::default(),
+            upgrade: None,
+            listed: None,
+            logs: VecDeque::new(),
+            waiting_since: None,
+            quotas: Quotas::default(),
+            offenders: Offenders::default(),
+        }
+    }
+
+    pub(super) fn incarnation(&self) -> Incarnation {
+        self.edition.incarnation
+    }
+
+    pub(super) fn begin(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
+        match self.world.is_published() {
+            true => self.replan(None, effects),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn apply(
+        &mut self,
+        first: LogIndex,
+        entries: &[Entry],
+        at: Moment,
+        stopwatch: &mut dyn Stopwatch,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Fault> {
+        assert_eq!(first.0, self.applied.index.0 + 1, "entries arrive in order");
+        if self
+            .rested_at
+            .take_if(|rested_at| *rested_at <= at)
+            .is_some()
+        {
+            self.unannounced_limit = FIRST_UNANNOUNCED;
+        }
+        for entry in entries {
+            let batch = (!entry.data.is_empty()).then(|| wire::decode(&entry.data));
+            if batch.iter().flatten().any(is_step_of_upgrade) {
+                self.announce(effects);
+            }
+            self.applied.index.0 += 1;
+            self.applied.epoch = entry.epoch;
+            whereabouts::enter(self.applied.world, self.applied.index);
+            self.waiting_since.get_or_insert(at);
+            if let Some(batch) = batch {
+                let batch = batch.map_err(|error| self.fault(error))?;
+                self.effort.log_bytes += entry.data.len() as u64;
+                self.run(batch, stopwatch, effects)?;
+            }
+            if self.output.changes.len() + self.output.notices.len() > self.unannounced_limit {
+                self.unannounced_limit = MAX_UNANNOUNCED.min(self.unannounced_limit * 3);
+                self.announce(effects);
+            }
+        }
+        Ok(())
+    }
+
+    fn run(
+        &mut self,
+        batch: Batch,
+        stopwatch: &mut dyn Stopwatch,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Fault> {
+        let from = self.world.position();
+        let (changes, events) = (self.output.changes.len(), self.output.events.len());
+        let revision = self.world.revision();
+        let entry = (self.applied.index, &batch);
+        let applied = apply_timed(
+            &mut self.world,
+            entry,
+            &mut self.output,
+            stopwatch,
+            &mut self.timings,
+        );
+        if self.world.revision() != revision {
+            self.on_revised(effects)?;
+        }
+        applied.map_err(|fault| self.fault(fault))?;
+        let to = self.world.position();
+        // A restored world opens with a leap of positions, which is no work.
+        let positions = if self.output.published {
+            1
+        } else {
+            to.0 - from.0
+        };
+        self.effort.replay_us += positions * REPLAY_US_PER_POSITION;
+
+        if std::mem::take(&mut self.output.published) {
+            let plan = self
+                .output
+                .plan
+                .take()
+                .filter(|_| is_step_of_upgrade(&batch));
+            self.replan(plan, effects)?;
+        } else if let Some(views) = &mut self.views {
+            views.remember(
+                from,
+                to,
+                &self.output.changes[changes..],
+                &self.output.events[events..],
+            );
+        }
+
+        self.checks.follow(&mut self.output.footprints);
+        let has_checks = !batch.checks.is_empty();
+        for check in batch.checks {
+            let checked = self.checks.apply(check, self.applied.index, &self.world);
+            checked.map_err(|divergence| self.diverged(divergence))?;
+            self.applied.configuration = self.checks.configuration();
+            self.settle_checks(effects);
+        }
+        if has_checks {
+            self.offer_snapshot(effects);
+        }
+        Ok(())
+    }
+
+    fn settle_checks(&mut self, effects: &mut Vec<Effect>) {
+        if let Some(first) = self.checks.settle() {
+            let table = self
+                .world
+                .tables()
+                .schema()
+                .tables
+                .get(usize::from(first.table.0));
+            effects.push(Effect::Report(Report::FirstDifference {
+                world: self.applied.world,
+                position: first.position,
+                table: table.map_or_else(|| first.table.to_string(), |table| table.name.clone()),
+            }));
+        }
+    }
+
+    fn fault(&self, problem: impl std::fmt::Display) -> Fault {
+        let through = self.applied.index;
+        Fault {
+            reason: format!("entry {through} cannot be run: {problem}"),
+            through,
+            place: None,
+            divergence: None,
+            unknown_revision: None,
+        }
+    }
+
+    fn diverged(&self, divergence: Divergence) -> Fault {
+        Fault {
+            reason: divergence.to_string(),
+            through: self.applied.index,
+            place: None,
+            divergence: Some(Box::new(divergence)),
+            unknown_revision: None,
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Times each input, for the scheduler. Every copy does, since any may be the primary.
+
+use std::time::Duration;
+
+use reprise_actor::{Stopwatch, Timing, Timings};
+use reprise_types::LogIndex;
+use reprise_types::input::Batch;
+use reprise_world::{HostFault, Output, World};
+
+/// Takes metered work at its word, until the shell supplies a clock.
+pub(super) struct Metered;
+
+impl Stopwatch for Metered {
+    fn start(&mut self) {}
+
+    fn lap(&mut self, metered: Duration) -> Duration {
+        metered
+    }
+}
+
+pub(super) fn apply_timed(
+    world: &mut World,
+    (entry, batch): (LogIndex, &Batch),
+    output: &mut Output,
+    stopwatch: &mut dyn Stopwatch,
+    timings: &mut Timings,
+) -> Result<(), HostFault> {
+    let (mut place, mut runs, mut costs) = (0, output.runs.len(), output.costs.len());
+    // What came before the entry's first input is no fault of its caller.
+    stopwatch.lap(Duration::ZERO);
+
+    world.apply_with(batch, output, |output| {
+        // A publish empties these.
+        let new_runs = output.runs.get(runs..).unwrap_or_default();
+        let new_costs = output.costs.get(costs..).unwrap_or_default();
+        // A `connect` that is only tried, before an HTTP call, has a cost and is no run.
+        let run_us: u64 = new_runs.iter().map(|it| u64::from(it.work_us)).sum();
+        let costly_us = new_costs.iter().map(|it| u64::from(it.work_us)).sum();
+        let metered = Duration::from_micros(run_us.max(costly_us));
+        let timing = Timing {
+            elapsed: stopwatch.lap(metered),
+            metered,
+            has_run: !new_runs.is_empty(),
+            is_exhausted: new_costs.iter().any(|it| it.exhausted),
+        };
+        timings.push(((entry, place), timing));
+        (place, runs, costs) = (place + 1, output.runs.len(), output.costs.len());
+    })
+}

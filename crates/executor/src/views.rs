@@ -1,0 +1,369 @@
+//! The feeds that this node's clients watch, and bringing a new watcher up to date.
+//!
+//! A gateway gets a feed's first rows in the same stream as its later changes, so nothing is missed
+//! or seen twice. If the rows are read on another thread, the changes made meanwhile wait here.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use reprise_actor::{
+    Config, Done, Effect, ExecutorEvent, GatewayId, Missed, Ticket, ToExecutor, Watch, Watching,
+};
+use reprise_query::{Budget, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
+use reprise_store::{Change, Tables};
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, Position, TableId, TableKind};
+use reprise_world::{Event, Output};
+
+use super::quotas::Permit;
+use super::reader::{Reader, is_too_costly};
+use super::resumes::{Resume, Resumes};
+use crate::limits::{
+    FRESH_HISTORY, IDLE_WORK_WINDOW, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES,
+    MAX_LOAD_BACKLOG_BYTES, MAX_READER_UNINDEXED, ROWS_PER_QUERY,
+};
+
+pub(super) struct Views {
+    feeds: Feeds,
+    history: History,
+    /// A position, and when the changes up to it will no longer be fresh.
+    ageing: (Position, Moment),
+    /// When the feeds are next forgiven the work that they have caused for nothing.
+    forgive_at: Moment,
+    /// How many feeds each gateway holds.
+    held: Vec<usize>,
+    /// Each viewer's part of the comparisons that are made on every change, if it is any.
+    unindexed: BTreeMap<Identity, usize>,
+    loading: BTreeMap<Ticket, Loading>,
+    resumes: Resumes,
+}
+
+/// Feeds whose first rows a job is reading.
+struct Loading {
+    viewer: Identity,
+    feeds: Vec<FeedId>,
+    /// Which of them carry events. Those start at the swap, however long the others take to load.
+    are_events: Vec<bool>,
+    /// Each feed's operations since the job's view was frozen. `None` if there were too many.
+    backlog: Option<Vec<Vec<u8>>>,
+}
+
+impl Views {
+    pub(super) fn new(position: Position, config: &Config, seed: u64) -> Self {
+        let mut views = Self {
+            feeds: Feeds::new(seed, config.tuning.advance_bytes),
+            history: History::new(MAX_HISTORY_BYTES),
+            ageing: (position, Moment(0)),
+            forgive_at: Moment(0),
+            held: vec![0; config.gateways.into()],
+            unindexed: BTreeMap::new(),
+            loading: BTreeMap::new(),
+            resumes: Resumes::default(),
+        };
+        views.remember(position, position, &[], &[]);
+        views
+    }
+
+    /// Goes on under a new schema, and returns the feeds that cannot. Views that were being loaded
+    /// or resumed are dropped, for their gateways to ask again.
+    pub(super) fn carry_over(&mut self, passage: &Passage, position: Position) -> Vec<FeedId> {
+        for (ticket, loading) in std::mem::take(&mut self.loading) {
+            self.release(ticket.gateway(), loading.viewer, &loading.feeds);
+        }
+        for Resume { watch, feeds, .. } in std::mem::take(&mut self.resumes).into_running() {
+            self.release(watch.ticket.gateway(), watch.viewer, &feeds);
+        }
+        self.history.clear();
+        self.remember(position, position, &[], &[]);
+        self.feeds.carry_over(passage)
+    }
+
+    pub(super) fn is_watched_by(&self, gateway: GatewayId) -> bool {
+        self.held[usize::from(gateway.0)] > 0
+    }
+
+    pub(super) fn remember(
+        &mut self,
+        from: Position,
+        to: Position,
+        changes: &[Change],
+        events: &[Event],
+    ) {
+        self.history.record(from, to, changes, rows_of(events));
+    }
+
+    /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
+    pub(super) fn age_history(&mut self, tables: &Tables, position: Position, now: Moment) {
+        let (through, stale_at) = self.ageing;
+        if now >= stale_at {
+            let bytes = LEAST_HISTORY_BYTES.max(tables.logical_bytes() as usize);
+            self.history.shrink(bytes, through);
+            self.ageing = (position, now + FRESH_HISTORY);
+        }
+    }
+
+    pub(super) fn age_charges(&mut self, now: Moment) {
+        if now >= self.forgive_at {
+            self.feeds.forgive();
+            self.forgive_at = now + IDLE_WORK_WINDOW;
+        }
+    }
+
+    pub(super) fn advance(&mut self, tables: &Tables, output: &Output) -> FeedChanges {
+        let changes = self
+            .feeds
+            .advance(tables, &output.changes, rows_of(&output.events));
+        if !planted("load-misses-changes") {
+            self.loading
+                .values_mut()
+                .for_each(|loading| loading.keep(&changes));
+        }
+        self.resumes.keep(&changes);
+        changes
+    }
+
+    pub(super) fn watch(
+        &mut self,
+        watch: Watch,
+        permit: Permit,
+        reader: &Reader<'_>,
+    ) -> Option<Effect> {
+        permit.charge(watch.queries.len() * ROWS_PER_QUERY);
+        match watch.resume_from {
+            Some(from) if self.resumes.has_room() => self.resumes.add(from, watch, permit),
+            _ => return Some(self.load(watch, permit, reader)),
+        }
+        None
+    }
+
+    /// Begins a round of resumes, if one is due.
+    pub(super) fn resume(&mut self, reader: &Reader<'_>, effects: &mut Vec<Effect>) {
+        let mut round = Vec::new();
+        while let Some((from, watch, permit)) = self.resumes.take_due(round.len()) {
+            let Some(past) = self.history.since(from) else {
+                effects.push(self.load(watch, permit, reader));
+                continue;
+            };
+            match self.open(watch.ticket.gateway(), watch.viewer, &watch.queries) {
+                Ok(feeds) => round.push((
+                    Resume {
+                        watch,
+                        permit,
+                        feeds,
+                    },
+                    past,
+                )),
+                Err(error) => {
+                    effects.push(watch.ticket.done(reader.world, Done::Watching(Err(error))))
+                }
+            }
+        }
+        self.resumes.begin_round(round, reader, effects);
+    }
+
+    pub(super) fn on_resumed(
+        &mut self,
+        ticket: Ticket,
+        missed: Missed,
+        reader: &Reader<'_>,
+    ) -> Effect {
+        let (
+            Resume {
+                watch,
+                permit,
+                feeds,
+            },
+            missed,
+        ) = self.resumes.end(ticket, missed);
+        let Some(missed) = missed else {
+            reached("node: a resume is given up for a reload");
+            self.release(ticket.gateway(), watch.viewer, &feeds);
+            return self.load(watch, permit, reader);
+        };
+        reached("node: a view is resumed");
+        self.finish((ticket, watch.viewer), feeds, Ok(missed), true, reader)
+    }
+
+    fn load(&mut self, watch: Watch, permit: Permit, reader: &Reader<'_>) -> Effect {
+        let Watch {
+            ticket,
+            viewer,
+            queries,
+            ..
+        } = watch;
+        let feeds = match self.open(ticket.gateway(), viewer, &queries) {
+            Ok(feeds) => feeds,
+            Err(error) => return ticket.done(reader.world, Done::Watching(Err(error))),
+        };
+
+        let rows = load(&queries, reader.tables, reader.inline, &permit);
+        if !rows.as_ref().is_err_and(is_too_costly) {
+            return self.finish((ticket, viewer), feeds, rows, false, reader);
+        }
+        let (world, edition) = (reader.world, reader.edition);
+        let kind = |query: &LiveQuery| &reader.tables.schema().table(query.table()).kind;
+        let are_events = queries
+            .iter()
+            .map(|it| *kind(it) == TableKind::Events && !planted("load-leaks-events"))
+            .collect();
+        let job = reader.elsewhere(permit, move |tables, budget, permit| {
+            let rows = load(&queries, tables, budget, permit);
+            Effect::Executor(
+                world,
+                ExecutorEvent::Local(ToExecutor::Loaded {
+                    ticket,
+                    edition,
+                    rows,
+                }),
+            )
+        });
+        match job {
+            Ok(job) => {
+                let backlog = Some(vec![Vec::new(); feeds.len()]);
+                self.loading.insert(
+                    ticket,
+                    Loading {
+                        viewer,
+                        feeds,
+                        are_events,
+                        backlog,
+                    },
+                );
+                job
+            }
+            Err(error) => self.finish((ticket, viewer), feeds, Err(error), false, reader),
+        }
+    }
+
+    pub(super) fn on_loaded(
+        &mut self,
+        ticket: Ticket,
+        rows: Result<Vec<Bytes>, Error>,
+        reader: &Reader<'_>,
+    ) -> Option<Effect> {
+        let Loading {
+            viewer,
+            feeds,
+            backlog,
+            ..
+        } = self.loading.remove(&ticket)?;
+        let operations = rows.and_then(|rows| {
+            let too_busy = "the view changes faster than it can be loaded; watch less";
+            let backlog = backlog.ok_or_else(|| ErrorCode::Throttled.because(too_busy))?;
+            let join = |(rows, later): (Bytes, Vec<u8>)| [&rows[..], &later].concat().into();
+            Ok(rows.into_iter().zip(backlog).map(join).collect())
+        });
+        Some(self.finish((ticket, viewer), feeds, operations, false, reader))
+    }
+
+    pub(super) fn release(&mut self, gateway: GatewayId, viewer: Identity, feeds: &[FeedId]) {
+        self.held[usize::from(gateway.0)] -= feeds.len();
+        for &feed in feeds {
+            if let Entry::Occupied(mut share) = self.unindexed.entry(viewer) {
+                *share.get_mut() -= self.feeds.unindexed_comparisons(feed);
+                if *share.get() == 0 {
+                    share.remove();
+                }
+            }
+            self.feeds.close(feed);
+        }
+    }
+
+    fn open(
+        &mut self,
+        gateway: GatewayId,
+        viewer: Identity,
+        queries: &[LiveQuery],
+    ) -> Result<Vec<FeedId>, Error> {
+        let (mut feeds, mut added) = (Vec::with_capacity(queries.len()), 0);
+        let opened = queries.iter().try_for_each(|query| {
+            let feed = self.feeds.open(query.clone())?;
+            feeds.push(feed);
+            added += self.feeds.unindexed_comparisons(feed);
+            Ok(())
+        });
+        self.held[usize::from(gateway.0)] += feeds.len();
+
+        let counted = self.count_unindexed(viewer, added);
+        (counted.and(opened)).inspect_err(|_| self.release(gateway, viewer, &feeds))?;
+        Ok(feeds)
+    }
+
+    /// A table can bear few of these, so no one player may have them all.
+    fn count_unindexed(&mut self, viewer: Identity, comparisons: usize) -> Result<(), Error> {
+        if comparisons == 0 || viewer.is_owner() {
+            return Ok(());
+        }
+        let share = self.unindexed.entry(viewer).or_default();
+        *share += comparisons;
+
+        // What is over the limit only with older queries may fit once those have been released.
+        let code = match (comparisons, *share) {
+            (_, ..=MAX_READER_UNINDEXED) => return Ok(()),
+            (..=MAX_READER_UNINDEXED, _) => ErrorCode::Throttled,
+            _ => ErrorCode::QueryTooCostly,
+        };
+        Err(code.because(
+            "too much of your view must be tried on every change; narrow each alternative with =, \
+             IN or a range",
+        ))
+    }
+
+    fn finish(
+        &mut self,
+        (ticket, viewer): (Ticket, Identity),
+        feeds: Vec<FeedId>,
+        operations: Result<Vec<Bytes>, Error>,
+        resumed: bool,
+        reader: &Reader<'_>,
+    ) -> Effect {
+        if operations.is_err() {
+            self.release(ticket.gateway(), viewer, &feeds);
+        }
+        let watching = operations.map(|operations| Watching {
+            position: reader.position,
+            edition: reader.edition,
+            viewer,
+            resumed,
+            feeds: feeds.into_iter().zip(operations).collect(),
+        });
+        ticket.done(reader.world, Done::Watching(watching))
+    }
+}
+
+impl Loading {
+    fn keep(&mut self, changes: &FeedChanges) {
+        let Some(backlog) = &mut self.backlog else {
+            return;
+        };
+        let feeds = self
+            .feeds
+            .iter()
+            .zip(backlog.iter_mut())
+            .zip(&self.are_events);
+        for ((&feed, operations), _) in feeds.filter(|(_, is_events)| !**is_events) {
+            operations.extend_from_slice(changes.get(feed).unwrap_or_default());
+        }
+        let is_overrun = changes
+            .overrun()
+            .iter()
+            .any(|feed| self.feeds.contains(feed));
+        if is_overrun || backlog.iter().map(Vec::len).sum::<usize>() > MAX_LOAD_BACKLOG_BYTES {
+            self.backlog = None;
+        }
+    }
+}
+
+fn load(
+    queries: &[LiveQuery],
+    tables: &Tables,
+    budget: Budget,
+    permit: &Permit,
+) -> Result<Vec<Bytes>, Error> {
+    let load_all = |left: &mut _| queries.iter().map(|it| it.load(tables, left)).collect();
+    permit.spend(budget, load_all)
+}
+
+fn rows_of(events: &[Event]) -> impl Iterator<Item = (TableId, &[u8])> {
+    events.iter().map(|event| (event.table, &event.row[..]))
+}

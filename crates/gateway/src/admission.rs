@@ -1,0 +1,243 @@
+//! How many calls a gateway lets in when its world has more work than time.
+//!
+//! The sign of overload is how long entries wait for the executor and then for this gateway, after
+//! they are committed. That leaves out elections, the network and the disks, whose delays refusing
+//! calls would not cure. Only a wait that stays long counts, since a burst drains by itself.
+//!
+//! The gateway then keeps as many calls in flight as it has lately seen answered in the time that
+//! one should take (Little's law). The world stays busy, and its queue stays short.
+
+use std::time::Duration;
+
+use reprise_actor::Tuning;
+use reprise_types::Moment;
+use reprise_types::probe::reached;
+
+use crate::limits::PATIENCE_DELAYS;
+
+#[derive(Default)]
+pub(super) struct Admission {
+    /// How long the latest entries waited.
+    wait: Duration,
+    /// Since when every wait has been too long.
+    slow_since: Option<Moment>,
+    /// While calls are being limited, when that ends unless there is more cause for it.
+    limited_until: Option<Moment>,
+    period: Period,
+    /// How many calls would keep the world just busy enough.
+    window: usize,
+}
+
+/// The answers since some moment.
+#[derive(Default)]
+struct Period {
+    began_at: Moment,
+    answers: u32,
+    /// What their calls spent on the way to being committed, in all.
+    transit: Duration,
+}
+
+impl Admission {
+    pub(super) fn wait(&self) -> Duration {
+        self.wait
+    }
+
+    pub(super) fn is_limiting(&self) -> bool {
+        self.limited_until.is_some()
+    }
+
+    /// Entries that were committed at `since` have reached this gateway.
+    pub(super) fn on_advance(&mut self, since: Moment, tuning: &Tuning, now: Moment) {
+        self.wait = now.since(since);
+        let is_slow = self.wait > tuning.queue_delay;
+        self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
+
+        if self
+            .slow_since
+            .is_some_and(|since| now >= since + patience(tuning))
+        {
+            self.limited_until = Some(now + patience(tuning));
+        }
+        self.limited_until.take_if(|until| *until <= now);
+        self.measure(tuning, now);
+    }
+
+    /// A call that the latest entries answer was admitted this long ago.
+    pub(super) fn on_answer(&mut self, age: Duration) {
+        self.period.answers += 1;
+        self.period.transit += age.saturating_sub(self.wait);
+    }
+
+    /// Whether to admit a call whose sender has `own` of those that are in flight.
+    ///
+    /// The fewer a sender has, the further past the window it may go: up to twice. So those who
+    /// send most are refused first, and a flood takes nothing from a player who acts now and then.
+    pub(super) fn admits(
+        &mut self,
+        in_flight: usize,
+        own: usize,
+        tuning: &Tuning,
+        now: Moment,
+    ) -> bool {
+        self.limited_until.take_if(|until| *until <= now);
+        let window = self.window.max(tuning.least_window);
+        if !self.is_limiting() || in_flight < window + window / (own + 1) {
+            return true;
+        }
+        reached("node: an overloaded gateway refuses a call");
+        self.limited_until = Some(now + patience(tuning));
+        false
+    }
+
+    fn measure(&mut self, tuning: &Tuning, now: Moment) {
+        let Period {
+            began_at,
+            answers,
+            transit,
+        } = self.period;
+        let length = now.since(began_at);
+        if length >= tuning.queue_delay {
+            let window = (tuning.queue_delay * answers + transit).as_micros() / length.as_micros();
+            self.window = self.window.midpoint(window as usize);
+            self.period = Period {
+                began_at: now,
+                ..Period::default()
+            };
+        }
+    }
+}
+
+pub(super) fn patience(tuning: &Tuning) -> Duration {
+    tuning.queue_delay * PATIENCE_DELAYS
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(1);
+    const CALLS_PER_STEP: usize = 100;
+
+    /// A world that runs 100 calls a millisecond, once they have been committed.
+    struct Model {
+        admission: Admission,
+        tuning: Tuning,
+        now: Moment,
+        transit: Duration,
+        /// Who sent each call, and when.
+        queue: VecDeque<(usize, Moment)>,
+        own: Vec<usize>,
+        refused: Vec<usize>,
+        answered: usize,
+    }
+
+    impl Model {
+        fn new(transit_ms: u64) -> Self {
+            Self {
+                admission: Admission::default(),
+                tuning: Tuning::default(),
+                now: Moment(0),
+                transit: Duration::from_millis(transit_ms),
+                queue: VecDeque::new(),
+                own: vec![0; 100_000],
+                refused: vec![0; 100_000],
+                answered: 0,
+            }
+        }
+
+        fn send(&mut self, sender: usize) {
+            let (in_flight, own) = (self.queue.len(), self.own[sender]);
+            if self
+                .admission
+                .admits(in_flight, own, &self.tuning, self.now)
+            {
+                self.queue.push_back((sender, self.now));
+                self.own[sender] += 1;
+            } else {
+                self.refused[sender] += 1;
+            }
+        }
+
+        fn work(&mut self) {
+            self.now = self.now + STEP;
+            for _ in 0..CALLS_PER_STEP {
+                let is_committed = |call: &mut (_, Moment)| call.1 + self.transit <= self.now;
+                if let Some((sender, at)) = self.queue.pop_front_if(is_committed) {
+                    self.admission
+                        .on_advance(at + self.transit, &self.tuning, self.now);
+                    self.admission.on_answer(self.now.since(at));
+                    self.own[sender] -= 1;
+                    self.answered += 1;
+                }
+            }
+        }
+
+        /// Each millisecond, so many calls from one sender after another, and so many from sender 0.
+        fn play(&mut self, steps: usize, spread: usize, flood: usize) {
+            for step in 0..steps {
+                (0..flood).for_each(|_| self.send(0));
+                (0..spread).for_each(|it| self.send(1 + (step * spread + it) % 99_999));
+                self.work();
+            }
+        }
+
+        fn refusals(&self) -> usize {
+            self.refused.iter().sum()
+        }
+    }
+
+    #[test]
+    fn twice_too_much_keeps_the_world_busy_and_its_queue_short_however_far_away_the_disks_are() {
+        for transit_ms in [5, 200] {
+            let mut model = Model::new(transit_ms);
+            model.play(3000, 200, 0);
+            model.answered = 0;
+            model.play(3000, 200, 0);
+
+            assert_eq!(model.answered, 3000 * CALLS_PER_STEP);
+            let longest = model.transit + 3 * model.tuning.queue_delay;
+            assert!(model.admission.wait() < longest);
+
+            model.play(2000, 50, 0);
+            assert!(!model.admission.is_limiting());
+        }
+    }
+
+    #[test]
+    fn a_flood_is_refused_and_the_other_senders_are_not() {
+        let mut model = Model::new(5);
+        model.play(4000, 20, 200);
+        model.refused.fill(0);
+        model.play(2000, 20, 200);
+
+        assert!(model.refused[0] > 0);
+        assert_eq!(model.refusals(), model.refused[0]);
+    }
+
+    #[test]
+    fn the_queue_that_a_pause_leaves_causes_no_refusal() {
+        let mut model = Model::new(5);
+        model.play(1000, 30, 0);
+        for sender in 0..15_000 {
+            model.now = model.now + STEP / 30;
+            model.send(sender);
+        }
+        model.play(2000, 30, 0);
+
+        assert_eq!(model.refusals(), 0);
+    }
+
+    #[test]
+    fn a_closed_loop_that_keeps_the_world_busy_causes_no_refusal() {
+        let mut model = Model::new(5);
+        for _ in 0..3000 {
+            for sender in 0..64 {
+                (model.own[sender]..40).for_each(|_| model.send(sender));
+            }
+            model.work();
+        }
+        assert_eq!(model.refusals(), 0);
+    }
+}

@@ -1,0 +1,270 @@
+//! A session's calls, from their admission to their answer.
+//!
+//! The way to the log is unreliable, so the gateway keeps each call and proposes it again when the
+//! primary changes or nothing comes back. Its client notices no failover but its own node's.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use reprise_actor::limits::MAX_RETRY_WAIT;
+use reprise_actor::{Payer, Proposal, Tuning};
+use reprise_types::input::{Call, Input, Invocation};
+use reprise_types::limits::MAX_UNSETTLED_CALLS;
+use reprise_types::probe::reached;
+use reprise_types::{Answer, Error, ErrorCode, Moment, ReducerId, Sequence, SessionId};
+
+use super::venue::Venue;
+use crate::limits::MAX_SESSION_CALL_BYTES;
+
+pub(super) struct Calls {
+    session: SessionId,
+    payer: Payer,
+    /// When the payer's probation began, or began again.
+    newcomer_since: Moment,
+    /// The reducer that was last throttled, until when, and why. It is refused here until then.
+    throttled: Option<(Option<ReducerId>, Moment, Error)>,
+    /// In order of sequence.
+    unanswered: VecDeque<Unanswered>,
+    unanswered_bytes: usize,
+    acknowledged: Sequence,
+    /// When a call was last proposed or answered, and how long to wait from then.
+    stirred_at: Moment,
+    retries: u32,
+}
+
+struct Unanswered {
+    sequence: Sequence,
+    /// `None` for a withdrawal.
+    invocation: Option<Invocation>,
+    /// The room that it took.
+    bytes: usize,
+    payer: Payer,
+    admitted_at: Moment,
+}
+
+impl Calls {
+    pub(super) fn new(session: SessionId, payer: Payer, now: Moment) -> Self {
+        Self {
+            session,
+            payer,
+            newcomer_since: now,
+            throttled: None,
+            unanswered_bytes: 0,
+            unanswered: VecDeque::new(),
+            acknowledged: Sequence(0),
+            stirred_at: Moment::default(),
+            retries: 0,
+        }
+    }
+
+    /// Who pays for the session's inputs.
+    pub(super) fn payer(&self) -> Payer {
+        self.payer
+    }
+
+    /// The client has given up on any of these calls that it has no answer to. They may still be
+    /// on their way, so they become withdrawals, and keep their room until the world answers.
+    pub(super) fn acknowledge(&mut self, through: Sequence) {
+        let known = (self.unanswered).partition_point(|it| it.sequence <= self.acknowledged);
+        let calls = self.unanswered.range_mut(known..);
+        (calls.take_while(|it| it.sequence <= through)).for_each(|it| it.invocation = None);
+        self.acknowledged = self.acknowledged.max(through);
+    }
+
+    /// The connection has closed.
+    pub(super) fn release_all(&mut self, venue: &mut Venue) {
+        while let Some(call) = self.unanswered.pop_front() {
+            self.release(&call, venue);
+        }
+    }
+
+    /// Sends a call on its way to the log, or refuses this attempt.
+    pub(super) fn admit(
+        &mut self,
+        sequence: Sequence,
+        invocation: Option<Invocation>,
+        venue: &mut Venue,
+        tuning: &Tuning,
+        now: Moment,
+    ) -> Result<(), Error> {
+        if sequence <= self.acknowledged {
+            return Err(ErrorCode::Malformed.because("that call has already been acknowledged"));
+        }
+        let Err(place) = self.place_of(sequence) else {
+            return Ok(());
+        };
+        if self.unanswered.len() as u64 >= MAX_UNSETTLED_CALLS {
+            return Err(ErrorCode::Overloaded.because("the session has too many calls waiting"));
+        }
+        let bytes = bytes_of(&invocation);
+        if self.unanswered_bytes >= MAX_SESSION_CALL_BYTES && !self.payer.caller.is_owner() {
+            return Err(ErrorCode::Overloaded.because("the session has too many bytes waiting"));
+        }
+        venue.check_room(self.unanswered.len(), bytes, tuning)?;
+
+        // Calls keep their order only within one account, so it changes while none is in flight.
+        if self.unanswered.is_empty() && now >= self.newcomer_since + tuning.probation {
+            self.payer.address = None;
+        }
+        let mut payer = self.payer;
+        if let (Some(invocation), Some(catalog)) = (&invocation, &venue.catalog) {
+            let schema = catalog.schema();
+            let reducer = schema.callable(&invocation.reducer, payer.caller)?;
+            schema
+                .reducer(reducer)
+                .check_arguments(&invocation.arguments)?;
+            payer = payer.running(reducer, schema);
+            self.check_throttled(payer.reducer, now)?;
+            venue.check_time(payer.caller, self.unanswered.len(), tuning, now)?;
+        }
+
+        if self.unanswered.is_empty() {
+            self.stirred_at = now;
+        }
+        venue.in_flight.add(bytes);
+        self.unanswered_bytes += bytes;
+        let call = Unanswered {
+            sequence,
+            invocation,
+            bytes,
+            payer,
+            admitted_at: now,
+        };
+        self.unanswered.insert(place, call);
+        venue.proposals.push(self.input(place));
+        Ok(())
+    }
+
+    fn check_throttled(&self, reducer: Option<ReducerId>, now: Moment) -> Result<(), Error> {
+        match &self.throttled {
+            Some((throttled, until, error)) if *throttled == reducer && now < *until => {
+                reached("node: a call is throttled before the log");
+                Err(error
+                    .clone()
+                    .retry_after(until.since(now).max(Duration::from_millis(1))))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn release(&mut self, call: &Unanswered, venue: &mut Venue) {
+        self.unanswered_bytes -= call.bytes;
+        venue.in_flight.remove(call.bytes);
+    }
+
+    /// Returns whether the client is waiting for this answer. A call may be given more than one.
+    pub(super) fn settle(
+        &mut self,
+        sequence: Sequence,
+        answer: &Answer,
+        venue: &mut Venue,
+        now: Moment,
+    ) -> bool {
+        let Some(call) = self
+            .place_of(sequence)
+            .ok()
+            .and_then(|it| self.unanswered.remove(it))
+        else {
+            return false;
+        };
+        self.release(&call, venue);
+        if let Answer::NeverRuns(error) = answer
+            && error.code == ErrorCode::Throttled
+        {
+            let wait = Duration::from_millis(error.retry_after_ms.unwrap_or(0).into());
+            self.throttled = Some((call.payer.reducer, now + wait, error.clone()));
+            self.newcomer_since = now;
+        }
+        venue.on_answer(now.since(call.admitted_at));
+        (self.stirred_at, self.retries) = (now, 0);
+        sequence > self.acknowledged
+    }
+
+    pub(super) fn is_overdue(&self, retry: Duration, now: Moment) -> bool {
+        let wait = MAX_RETRY_WAIT.min(retry * (1 << self.retries.min(8)));
+        now >= self.stirred_at + wait
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.unanswered.is_empty()
+    }
+
+    pub(super) fn propose_again(&mut self, venue: &mut Venue, now: Moment) {
+        if !self.is_empty() {
+            reached("node: a gateway proposes calls again");
+            venue
+                .proposals
+                .extend((0..self.unanswered.len()).map(|place| self.input(place)));
+            (self.stirred_at, self.retries) = (now, self.retries + 1);
+        }
+    }
+
+    fn place_of(&self, sequence: Sequence) -> Result<usize, usize> {
+        match (self.unanswered.front(), self.unanswered.back()) {
+            (Some(first), _) if first.sequence == sequence => Ok(0),
+            (_, Some(last)) if last.sequence < sequence => Err(self.unanswered.len()),
+            _ => self
+                .unanswered
+                .binary_search_by_key(&sequence, |it| it.sequence),
+        }
+    }
+
+    fn input(&self, place: usize) -> Proposal {
+        let call = &self.unanswered[place];
+        let (sequence, invocation) = (call.sequence, call.invocation.clone());
+        let after = place
+            .checked_sub(1)
+            .map_or(Sequence(0), |before| self.unanswered[before].sequence);
+        // The world does not answer a call that has been acknowledged.
+        let answered = Sequence(self.unanswered[0].sequence.0 - 1);
+        let (session, acknowledged) = (self.session, self.acknowledged.min(answered));
+        call.payer.propose(Input::Call(Call {
+            session,
+            sequence,
+            after,
+            acknowledged,
+            invocation,
+        }))
+    }
+}
+
+fn bytes_of(invocation: &Option<Invocation>) -> usize {
+    invocation.as_ref().map_or(0, |it| it.arguments.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::Identity;
+
+    use super::*;
+
+    #[test]
+    fn a_call_that_is_given_up_keeps_its_room_until_the_world_answers() {
+        let (now, mut venue) = (Moment(0), Venue::default());
+        let mut calls = Calls::new(SessionId(1), Payer::new(Identity::guest(2), None), now);
+        let send = |calls: &mut Calls, venue: &mut Venue, number: u64| {
+            let invocation = Some(Invocation {
+                reducer: "say".to_owned(),
+                arguments: vec![0; MAX_SESSION_CALL_BYTES].into(),
+            });
+            calls.acknowledge(Sequence(number - 1));
+            calls.admit(Sequence(number), invocation, venue, &Tuning::default(), now)
+        };
+        send(&mut calls, &mut venue, 1).unwrap();
+        let refusal = send(&mut calls, &mut venue, 2).unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::Overloaded);
+
+        calls.propose_again(&mut venue, now);
+        let Input::Call(repeat) = venue.proposals.pop().unwrap().input else {
+            panic!("it is not a call");
+        };
+        assert_eq!(
+            (repeat.invocation, repeat.acknowledged),
+            (None, Sequence(0))
+        );
+
+        let answer = Answer::NeverRuns(ErrorCode::Superseded.because("it was withdrawn"));
+        assert!(!calls.settle(Sequence(1), &answer, &mut venue, now));
+        send(&mut calls, &mut venue, 3).unwrap();
+    }
+}

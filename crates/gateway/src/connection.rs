@@ -1,0 +1,355 @@
+//! One client's socket: the messages that come in, the frames that go out, and its end.
+
+use std::net::IpAddr;
+
+use reprise_actor::{ConnectionId, Effect, MAX_SLOTS, Proposal, Ticket, only_reads};
+use reprise_query::merge_delta;
+use reprise_types::input::{Input, Invocation};
+use reprise_types::probe::reached;
+use reprise_types::protocol::{ClientMessage, ServerMessage};
+use reprise_types::{
+    Answer, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
+};
+
+use super::Gateway;
+use super::calls::Calls;
+use super::greeting::Greeting;
+use super::outbox::{Outbox, write_delay};
+use super::venue::Parting;
+use super::view::View;
+use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
+
+pub(super) struct Connection {
+    pub outbox: Outbox,
+    pub id: ConnectionId,
+    pub ticket: Ticket,
+    pub stage: Stage,
+    /// See [`heartbeat`](super::heartbeat).
+    pub checks_since_heard: u8,
+}
+
+pub(super) enum Stage {
+    Greeting(Box<Greeting>),
+    Playing(Box<Player>),
+}
+
+/// A connection that has its session.
+pub(super) struct Player {
+    pub world: WorldId,
+    pub identity: Identity,
+    pub session: SessionId,
+    pub attachment: u32,
+    pub may_call: bool,
+    pub calls: Calls,
+    pub view: View,
+    pub queries_in_flight: usize,
+}
+
+impl Connection {
+    pub(super) fn world(&self) -> Option<WorldId> {
+        match &self.stage {
+            Stage::Greeting(greeting) => greeting.world(),
+            Stage::Playing(player) => Some(player.world),
+        }
+    }
+
+    /// `None` until it has said hello.
+    pub(super) fn identity(&self) -> Option<Identity> {
+        match &self.stage {
+            Stage::Greeting(greeting) => greeting.identity(),
+            Stage::Playing(player) => Some(player.identity),
+        }
+    }
+
+    pub(super) fn is_playing(&self) -> bool {
+        matches!(self.stage, Stage::Playing(_))
+    }
+
+    pub(super) fn player(&mut self) -> &mut Player {
+        match &mut self.stage {
+            Stage::Playing(player) => player,
+            Stage::Greeting(_) => unreachable!("only a player's messages get this far"),
+        }
+    }
+
+    pub(super) fn is_stuck(&self, now: Moment) -> bool {
+        self.outbox
+            .backlogged_since
+            .is_some_and(|since| now >= since + MAX_BACKLOG_TIME)
+    }
+}
+
+impl Gateway {
+    pub(super) fn open(&mut self, id: ConnectionId, world: String, address: Option<IpAddr>) {
+        let slot = self.connections.vacant_key();
+        if slot >= MAX_SLOTS {
+            return self.effects.push(Effect::CloseClient(id));
+        }
+        let ticket = self.issue_ticket(slot);
+        let stage = Stage::Greeting(Box::new(Greeting::new(world, address, self.now)));
+        self.connections.insert(Connection {
+            outbox: Outbox::default(),
+            id,
+            ticket,
+            stage,
+            checks_since_heard: 0,
+        });
+        self.slots.insert(id, slot);
+        self.keep_sweeping();
+    }
+
+    pub(super) fn on_frame(&mut self, slot: usize, mut frame: &[u8]) {
+        self.on_heard(slot);
+        while !frame.is_empty() && self.connections.contains(slot) {
+            let waiting_bytes = self.connections[slot].outbox.len();
+            let message = ClientMessage::take(&mut frame);
+            if let Err(error) = message.and_then(|message| self.on_message(slot, message)) {
+                self.close(slot, error);
+            } else if let Some(connection) = self.connections.get_mut(slot)
+                && !connection.outbox.count_answers(waiting_bytes)
+            {
+                self.overflow(slot);
+            }
+        }
+    }
+
+    /// An error ends the connection.
+    fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<(), Error> {
+        match (message, self.connections[slot].is_playing()) {
+            (ClientMessage::Ping, _) if self.connections[slot].identity().is_some() => {
+                self.say(slot, &ServerMessage::Pong);
+            }
+            (ClientMessage::Goodbye, _) => {
+                self.hang_up(slot);
+                self.remove(slot, true);
+            }
+            (
+                ClientMessage::Hello {
+                    token,
+                    claim,
+                    attachment,
+                    ..
+                },
+                _,
+            ) => {
+                self.on_hello(slot, token, claim, attachment)?;
+            }
+            (_, false) | (ClientMessage::Ping, _) => {
+                return Err(ErrorCode::Malformed.because("say hello, then wait to be welcomed"));
+            }
+            (
+                ClientMessage::Call {
+                    sequence,
+                    acknowledged,
+                    invocation,
+                },
+                true,
+            ) => {
+                self.on_call(slot, sequence, acknowledged, Some(invocation));
+            }
+            (ClientMessage::Withdraw { sequence }, true) => {
+                self.on_call(slot, sequence, Sequence(0), None);
+            }
+            (ClientMessage::Noted, true) => self.connections[slot].player().view.note(),
+            (ClientMessage::Subscribe(subscribe), true) => self.on_subscribe(slot, subscribe)?,
+            (
+                ClientMessage::Query {
+                    request,
+                    sql,
+                    freshness,
+                },
+                true,
+            ) => {
+                // Another node will answer it, where this one would refuse.
+                if let Some(farewell) = &self.farewell {
+                    return Err(farewell.reason.clone());
+                }
+                self.on_query(slot, request, sql, freshness);
+            }
+        }
+        Ok(())
+    }
+
+    fn on_call(
+        &mut self,
+        slot: usize,
+        sequence: Sequence,
+        acknowledged: Sequence,
+        invocation: Option<Invocation>,
+    ) {
+        let Player {
+            world,
+            calls,
+            may_call,
+            ..
+        } = self.connections[slot].player();
+        let (world, tuning) = (*world, &self.process.config.tuning);
+        let venue = self.venues.get(world);
+        calls.acknowledge(acknowledged);
+
+        let admitted = match *may_call || invocation.is_none() {
+            true => calls.admit(sequence, invocation, venue, tuning, self.now),
+            false => Err(only_reads()),
+        };
+        if let Err(error) = admitted {
+            self.reply(slot, world, sequence, Answer::Refused(error));
+        }
+    }
+
+    /// Writes are most of a gateway's work, so while it is overloaded a reply waits for the next.
+    pub(super) fn reply(
+        &mut self,
+        slot: usize,
+        world: WorldId,
+        sequence: Sequence,
+        answer: Answer,
+    ) {
+        let connections = self.connections.len();
+        if let Answer::Refused(error) | Answer::NeverRuns(error) = &answer {
+            self.count_refusal(Some(world), error);
+        }
+        let outbox = &mut self.connections[slot].outbox;
+        outbox.say(&ServerMessage::Reply { sequence, answer });
+
+        if !self.venues.get(world).admission.is_limiting() {
+            self.hurry(slot);
+        } else if !outbox.is_scheduled() {
+            let delay = write_delay(&self.process.config.tuning, connections);
+            self.schedule.soon(slot, outbox, self.now, delay);
+        }
+    }
+
+    /// Sends a message at the next poll.
+    pub(super) fn say(&mut self, slot: usize, message: &ServerMessage) {
+        self.connections[slot].outbox.say(message);
+        self.hurry(slot);
+    }
+
+    pub(super) fn hurry(&mut self, slot: usize) {
+        self.schedule
+            .now(slot, &mut self.connections[slot].outbox, self.now);
+    }
+
+    pub(super) fn on_backlogged(&mut self, slot: usize, is_backlogged: bool) {
+        let since = &mut self.connections[slot].outbox.backlogged_since;
+        *since = is_backlogged.then(|| since.unwrap_or(self.now));
+        self.hurry(slot);
+        self.keep_sweeping();
+    }
+
+    pub(super) fn write(&mut self, slot: usize) {
+        let Some(Connection { outbox, id, .. }) = self.connections.get_mut(slot) else {
+            return;
+        };
+        if !outbox.claim(self.now) {
+            return;
+        }
+        match outbox.backlogged_since {
+            None => {
+                let frame = outbox.take_frame(self.now);
+                self.effects
+                    .extend(frame.map(|frame| Effect::SendClient(*id, frame)));
+            }
+            Some(_) => self.hold(slot),
+        }
+    }
+
+    /// Keeps what a slow reader cannot take yet, in as few bytes as will do.
+    fn hold(&mut self, slot: usize) {
+        let tuning = &self.process.config.tuning;
+        let Connection { outbox, stage, .. } = &mut self.connections[slot];
+        if let Stage::Playing(player) = stage
+            && let Some(catalog) = &self.venues.get(player.world).catalog
+        {
+            outbox.merge(tuning.merge_bytes, |delta| {
+                reached("node: a slow reader's updates are merged");
+                merge_delta(catalog.schema(), |query| player.view.table_of(query), delta)
+            });
+        }
+        if outbox.len() > tuning.client_backlog_bytes {
+            self.close(slot, too_slow());
+        }
+    }
+
+    /// Closes a connection whose outbox is full. That may hold part of an update, so none of it goes.
+    pub(super) fn overflow(&mut self, slot: usize) {
+        self.connections[slot].outbox = Outbox::default();
+        self.close(slot, too_slow());
+    }
+
+    /// Tells the client why, and closes its socket.
+    pub(super) fn close(&mut self, slot: usize, error: Error) {
+        self.count_refusal(self.connections[slot].world(), &error);
+        let connection = &mut self.connections[slot];
+        if connection.outbox.backlogged_since.is_some() {
+            connection.outbox = Outbox::default();
+        }
+        connection.outbox.say(&ServerMessage::Closing(error));
+        self.hang_up(slot);
+        self.remove(slot, false);
+    }
+
+    fn hang_up(&mut self, slot: usize) {
+        let Connection { outbox, id, .. } = &mut self.connections[slot];
+        let frame = outbox.take_frame(self.now);
+        self.effects
+            .extend(frame.map(|frame| Effect::SendClient(*id, frame)));
+        self.effects.push(Effect::CloseClient(*id));
+    }
+
+    /// Forgets a connection whose socket has closed, and tells its world.
+    pub(super) fn remove(&mut self, slot: usize, for_good: bool) {
+        let Connection {
+            id,
+            ticket,
+            mut stage,
+            ..
+        } = self.connections.remove(slot);
+        self.slots.remove(&id);
+
+        if let Stage::Greeting(greeting) = &mut stage
+            && let Some((world, abandon)) = greeting.abandon()
+        {
+            self.detach(world, ticket, abandon);
+        }
+        if let Stage::Playing(player) = stage {
+            let Player {
+                world,
+                identity,
+                session,
+                attachment,
+                mut calls,
+                view,
+                ..
+            } = *player;
+            self.venues.get(world).traffic.left.add(1);
+            calls.release_all(self.venues.get(world));
+            self.end_view(world, (ticket, identity), view);
+            // It follows the session's calls through the scheduler, so as not to cut them off.
+            let payer = (self.venues.get(world)).for_hook(calls.payer(), Trigger::Disconnect);
+            let detach = Input::Detach {
+                session,
+                attachment,
+                for_good,
+            };
+            self.detach(world, ticket, payer.propose(detach));
+        }
+    }
+
+    pub(super) fn detach(&mut self, world: WorldId, ticket: Ticket, detach: Proposal) {
+        let venue = self.venues.get(world);
+        venue.proposals.push(detach.clone());
+        venue.partings.insert(
+            ticket,
+            Parting {
+                detach,
+                tries_left: MAX_DETACH_TRIES,
+            },
+        );
+    }
+}
+
+pub(super) fn too_slow() -> Error {
+    reached("node: a slow reader is disconnected");
+    ErrorCode::TooSlow.because("the client is not reading its updates as fast as they come")
+}

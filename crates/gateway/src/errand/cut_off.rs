@@ -1,0 +1,41 @@
+//! Sending HTTP callers elsewhere at once, when this node has lost touch with their world.
+
+use reprise_actor::RequestKind;
+use reprise_types::{Error, ErrorCode, WorldId};
+
+use super::{Errand, Wait};
+use crate::Gateway;
+
+impl Gateway {
+    /// Gives up on the errands that another node could finish sooner.
+    pub(crate) fn turn_errands_away(&mut self, world: WorldId) {
+        let Some(refusal) = self.venues.get(world).cut_off() else {
+            return;
+        };
+        let errands = self.errands.iter();
+        let given_up =
+            errands.filter_map(|(&ticket, it)| Some((ticket, it.give_up(world, &refusal)?)));
+        for (ticket, error) in given_up.collect::<Vec<_>>() {
+            let errand = self.errands.remove(&ticket).expect("it was just seen");
+            self.fail(errand.asker, error);
+        }
+    }
+}
+
+impl Errand {
+    /// What to answer, if anything is better than waiting. A call that is on its way is given up
+    /// only if it has a key, since otherwise its caller could never learn what came of it.
+    pub(super) fn give_up(&self, cut_off_from: WorldId, refusal: &Error) -> Option<Error> {
+        match (&self.kind, &self.wait) {
+            (RequestKind::Call { .. } | RequestKind::Sql { .. }, Wait::Sync(world)) => {
+                (*world == cut_off_from).then(|| refusal.clone())
+            }
+            (RequestKind::Call { key: Some(_), .. }, Wait::Answer { world, .. }) => {
+                let advice = "repeat the call on another node, with the same idempotency key";
+                let message = format!("{}; {advice}", refusal.message);
+                (*world == cut_off_from).then(|| ErrorCode::Unknown.because(message))
+            }
+            _ => None,
+        }
+    }
+}

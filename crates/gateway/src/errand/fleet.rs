@@ -1,0 +1,182 @@
+//! The owner's requests about nodes, worlds and copies, which are the directory's business.
+//!
+//! Each brings this node's directory up to date, has its change logged if it has one, and answers
+//! with the list as it then stands.
+
+use rand::Rng;
+use reprise_actor::{FleetRequest, RequestKind, Ticket, unknown_world};
+use reprise_types::input::{Action, Invocation};
+use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId};
+use reprise_world::directory::{self, CopyRow, Newcomer, NodeRow, Placement, WorldRow, calls};
+use serde_json::{Value as Json, json};
+
+use super::steps::Stepped;
+use super::{Errand, Step, Wait};
+use crate::Gateway;
+
+impl Gateway {
+    pub(super) fn manage(
+        &mut self,
+        ticket: Ticket,
+        errand: &Errand,
+        request: &FleetRequest,
+    ) -> Stepped {
+        if matches!(request, FleetRequest::Join(newcomer) if self.may_readmit(errand, newcomer)) {
+            return Ok(Step::Respond(self.list_nodes()));
+        }
+        if !self.knows_the_fleet(errand) {
+            return Ok(self.sync(WorldId::DIRECTORY, ticket));
+        }
+        let is_logged = matches!(errand.wait, Wait::Answer { .. });
+        if !is_logged && let Some(change) = self.change_for(request, errand)? {
+            let change = Action::Invoke(change);
+            return self.propose(WorldId::DIRECTORY, ticket, errand, change, Type::UNIT);
+        }
+        Ok(Step::Respond(match request {
+            FleetRequest::Nodes
+            | FleetRequest::Join(_)
+            | FleetRequest::Drain(..)
+            | FleetRequest::Retire(_) => self.list_nodes(),
+            FleetRequest::Worlds => self.list_worlds(),
+            FleetRequest::CreateWorld => self.describe_world(&self.listed_world(&errand.name)?),
+            FleetRequest::DeleteWorld => json!({"deleted": errand.name}),
+            FleetRequest::Copies | FleetRequest::AddCopy(_) | FleetRequest::RemoveCopy(_) => {
+                self.list_copies(self.listed_world(&errand.name)?.id)
+            }
+        }))
+    }
+
+    /// A node that has lost its disk asks for its id again, and the directory may be waiting for that
+    /// very node. An id never changes, so any listing will do. A directory that serves is still asked,
+    /// since it would know if the node had just been retired.
+    fn may_readmit(&mut self, errand: &Errand, newcomer: &Newcomer) -> bool {
+        let listed = directory::find_node(self.listing.tables(), &newcomer.name);
+        listed.is_some_and(|row| (&row.url, &row.peer) == (&newcomer.url, &newcomer.peer))
+            && !matches!(errand.wait, Wait::Answer { .. })
+            && self.venues.get(WorldId::DIRECTORY).refusal().is_some()
+    }
+
+    /// A new cluster's steward lists the founders a moment after it is elected.
+    pub(super) fn knows_the_fleet(&self, errand: &Errand) -> bool {
+        errand.synced.is_some() && directory::is_founded(self.listing.tables())
+    }
+
+    /// The directory has said no. If the world or the node has gone since the request was checked, the
+    /// answer is the one that it would have had a moment later.
+    pub(super) fn explain_refusal(&mut self, errand: &Errand, reason: String) -> Error {
+        let checked_again = match &errand.kind {
+            RequestKind::Fleet(request) => self.change_for(request, errand).err(),
+            _ => None,
+        };
+        checked_again.unwrap_or_else(|| ErrorCode::Malformed.because(reason))
+    }
+
+    fn change_for(
+        &mut self,
+        request: &FleetRequest,
+        errand: &Errand,
+    ) -> Result<Option<Invocation>, Error> {
+        let (world, nonce) = (&errand.name, self.random.random());
+        let id = || self.listed_world(world).map(|row| row.id);
+        Ok(Some(match request {
+            FleetRequest::Nodes | FleetRequest::Worlds | FleetRequest::Copies => return Ok(None),
+            FleetRequest::Join(newcomer) => calls::join(newcomer),
+            FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
+            FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
+            FleetRequest::CreateWorld => calls::create_world(world, nonce, errand.caller),
+            FleetRequest::DeleteWorld => calls::delete_world(id()?),
+            FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
+            FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,
+        }))
+    }
+
+    fn removal(&self, world: WorldId, name: &str) -> Result<Invocation, Error> {
+        let node = self.listed_node(name)?;
+        match directory::copy(self.listing.tables(), world, node) {
+            Some(copy) if !copy.is_read_copy && self.placement(world).involves(node) => {
+                let problem = format!("node `{name}` votes in that world; drain the node instead");
+                Err(ErrorCode::Malformed.because(problem))
+            }
+            _ => Ok(calls::remove_copy(world, node)),
+        }
+    }
+
+    fn listed_world(&self, name: &str) -> Result<WorldRow, Error> {
+        directory::find(self.listing.tables(), name).ok_or_else(|| unknown_world(name))
+    }
+
+    fn listed_node(&self, name: &str) -> Result<NodeId, Error> {
+        let row = directory::find_node(self.listing.tables(), name);
+        let unknown = || format!("no node named `{name:.64}` has joined");
+        Ok(row
+            .ok_or_else(|| ErrorCode::UnknownNode.because(unknown()))?
+            .id)
+    }
+
+    fn placement(&self, world: WorldId) -> Placement {
+        directory::placement(self.listing.tables(), world).unwrap_or_default()
+    }
+
+    fn names(&self, nodes: impl IntoIterator<Item = NodeId>) -> Json {
+        let name = |node| self.listing.name(node, &self.process.config);
+        nodes.into_iter().map(name).collect()
+    }
+
+    fn list_nodes(&self) -> Json {
+        let tables = self.listing.tables();
+        let stewards = self.placement(WorldId::DIRECTORY).seating.voters;
+        let describe = |row: NodeRow| {
+            let weight = directory::burden(tables, row.id).weight;
+            let member = self.listing.member(row.id, &self.process.config)?;
+            Some(json!({
+                "id": row.id,
+                "name": row.name,
+                "url": member.url,
+                "peer": member.peer,
+                "duty": row.duty,
+                "zone": row.sighting.machine.zone,
+                "revision": row.sighting.machine.revision,
+                "up": row.sighting.is_up,
+                "draining": row.is_draining,
+                "directory": stewards.contains(&row.id),
+                "copies": directory::copies_on(tables, row.id).len(),
+                "votes": directory::votes_of(tables, row.id).len(),
+                "memory_bytes": row.sighting.machine.memory_bytes,
+                "used_bytes": weight.bytes,
+                "work_us_per_s": weight.work_us_per_s,
+            }))
+        };
+        json!({"nodes": directory::nodes(tables).filter_map(describe).collect::<Json>()})
+    }
+
+    fn list_worlds(&self) -> Json {
+        let worlds = directory::worlds(self.listing.tables());
+        json!({"worlds": worlds.map(|row| self.describe_world(&row)).collect::<Json>()})
+    }
+
+    fn describe_world(&self, row: &WorldRow) -> Json {
+        let placement = self.placement(row.id);
+        let copies = directory::copies_of(self.listing.tables(), row.id);
+        let read_copies = copies.iter().filter(|copy| copy.is_read_copy);
+        json!({
+            "id": row.id,
+            "name": row.name,
+            "voters": self.names(placement.seating.voters.iter().copied()),
+            "joining": self.names(placement.joiners()),
+            "read_copies": self.names(read_copies.map(|copy| copy.node)),
+            "bytes": placement.weight.bytes,
+            "work_us_per_s": placement.weight.work_us_per_s,
+        })
+    }
+
+    fn list_copies(&self, world: WorldId) -> Json {
+        let voters = self.placement(world).seating.voters;
+        let describe = |copy: CopyRow| {
+            let member = self.listing.member(copy.node, &self.process.config)?;
+            let (votes, ready) = (voters.contains(&copy.node), copy.is_ready);
+            Some(json!({"node": member.name, "url": member.url, "votes": votes, "ready": ready}))
+        };
+        let copies = directory::copies_of(self.listing.tables(), world).into_iter();
+        json!({"copies": copies.filter_map(describe).collect::<Json>()})
+    }
+}

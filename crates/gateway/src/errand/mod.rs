@@ -1,0 +1,425 @@
+//! Requests that stand alone: everything over HTTP, and one-off queries on a WebSocket.
+//!
+//! An errand does what it can, and waits for whatever it lacks. When that comes it starts again from
+//! the top; see [`steps`].
+
+mod cut_off;
+mod fleet;
+mod load;
+mod losses;
+mod publish;
+mod quotas;
+mod steps;
+mod tokens;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use reprise_actor::{Bearer, Done, Effect, Need, Proposal, Request, RequestKind, Ticket};
+use reprise_sandbox::Module;
+use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
+use reprise_types::protocol::{Freshness, Rows, ServerMessage};
+use reprise_types::{
+    Answer, Bytes, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Type, WorldId,
+};
+use serde_json::Value as Json;
+
+use self::steps::Stepped;
+use super::{Gateway, describe};
+use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};
+
+/// An errand that has changed nothing gives up this many times sooner on a copy that is not serving.
+const IMPATIENCE: u32 = 5;
+
+pub(super) struct Errand {
+    asker: Asker,
+    caller: Identity,
+    /// What the caller has yet to be allowed.
+    unchecked: Option<(Bearer, Need)>,
+    /// Whether the game need not be asked, or has said that the caller may come in.
+    is_admitted: bool,
+    name: String,
+    /// `None` until the name has been looked up.
+    world: Option<WorldId>,
+    kind: RequestKind,
+    began_at: Moment,
+    /// The last world that this node was brought up to date with for the errand's sake.
+    synced: Option<WorldId>,
+    /// The module of a publish, once it is known to be fit.
+    compiled: Option<Arc<Module>>,
+    /// Whether the quota that must be recorded before its own input has been.
+    has_kept_quota: bool,
+    /// The module that a job is to compile. If the errand ends first, the job is left with nothing.
+    offered: Option<Arc<Bytes>>,
+    wait: Wait,
+}
+
+#[derive(Clone, Copy)]
+enum Asker {
+    /// With the world that it names, if this node knew of it when it came, and its address.
+    Http(RequestId, Option<WorldId>, Option<IpAddr>),
+    Client(Ticket, RequestId),
+}
+
+enum Wait {
+    /// For the executor or a job.
+    Result,
+    Sync(WorldId),
+    Answer {
+        world: WorldId,
+        input: Proposal,
+        returns: Type,
+        proposed_at: Moment,
+        /// Whether the log may hold it more than once.
+        is_repeated: bool,
+        _counted: Arc<()>,
+    },
+    /// For the end of the upgrade that began here.
+    Upgrade(Position),
+    /// For an epoch after this one to have a primary.
+    Failover(Epoch),
+}
+
+enum Step {
+    Wait(Wait),
+    Respond(Json),
+    /// To the URL of a node that holds the world.
+    Redirect(String),
+}
+
+impl Gateway {
+    pub(super) fn on_request(&mut self, id: RequestId, request: Request) {
+        let Request {
+            world,
+            token,
+            address,
+            kind,
+        } = request;
+        let caller = match (kind.need(), token) {
+            (None, _) => Ok((Identity::WORLD, None)),
+            (Some(need), Some(token)) => (self.process.config.identify(&token, self.wall))
+                .map(|bearer| (bearer.identity, Some((bearer, need)))),
+            (_, None) => {
+                Err(ErrorCode::Unauthenticated.because("send `Authorization: Bearer TOKEN`"))
+            }
+        };
+        let asker = Asker::Http(id, self.listing.world(&world), address);
+        match caller {
+            Ok(caller) => self.begin(asker, caller, world, None, kind),
+            Err(error) => self.fail(asker, error),
+        }
+    }
+
+    pub(super) fn on_query(
+        &mut self,
+        slot: usize,
+        id: RequestId,
+        sql: String,
+        freshness: Freshness,
+    ) {
+        let asker = Asker::Client(self.connections[slot].ticket, id);
+        let player = self.connections[slot].player();
+        player.queries_in_flight += 1;
+        if player.queries_in_flight > MAX_QUERIES_IN_FLIGHT {
+            return self.fail(
+                asker,
+                ErrorCode::Overloaded.because("too many queries are waiting"),
+            );
+        }
+        let (caller, world) = (player.identity, Some(player.world));
+        self.begin(
+            asker,
+            (caller, None),
+            String::new(),
+            world,
+            RequestKind::Sql {
+                sql,
+                arguments: Vec::new(),
+                freshness,
+            },
+        );
+    }
+
+    fn begin(
+        &mut self,
+        asker: Asker,
+        (caller, unchecked): (Identity, Option<(Bearer, Need)>),
+        name: String,
+        world: Option<WorldId>,
+        kind: RequestKind,
+    ) {
+        if self.errands.len() >= MAX_ERRANDS {
+            let error = ErrorCode::Overloaded.because("too many requests are waiting");
+            return self.fail(
+                asker,
+                error.retry_after(self.process.config.tuning.input_retry),
+            );
+        }
+        let errand = Errand {
+            asker,
+            caller,
+            unchecked,
+            is_admitted: caller.is_owner() || matches!(asker, Asker::Client(..)),
+            name,
+            world,
+            kind,
+            began_at: self.now,
+            synced: None,
+            compiled: None,
+            has_kept_quota: false,
+            offered: None,
+            wait: Wait::Result,
+        };
+        let ticket = self.issue_ticket(0);
+        self.proceed(ticket, errand);
+    }
+
+    fn proceed(&mut self, ticket: Ticket, mut errand: Errand) {
+        let stepped = self.step(ticket, &mut errand);
+        self.act_on(ticket, errand, stepped);
+    }
+
+    fn act_on(&mut self, ticket: Ticket, mut errand: Errand, stepped: Stepped) {
+        match stepped {
+            Ok(Step::Wait(wait)) => {
+                errand.wait = wait;
+                if let Wait::Sync(world) = errand.wait
+                    && let Some(refusal) = self.venues.get(world).cut_off()
+                    && let Some(error) = errand.give_up(world, &refusal)
+                {
+                    return self.fail(errand.asker, error);
+                }
+                self.errands.insert(ticket, errand);
+                self.keep_sweeping();
+            }
+            Ok(Step::Respond(json)) => self.respond(errand.asker, Ok(json)),
+            Ok(Step::Redirect(url)) => match errand.asker {
+                Asker::Http(id, ..) => self.effects.push(Effect::Redirect(id, url)),
+                asker => self.fail(asker, ErrorCode::Unavailable.because(format!("ask {url}"))),
+            },
+            Err(error) => self.fail(errand.asker, error),
+        }
+    }
+
+    pub(super) fn on_errand_done(&mut self, ticket: Ticket, done: Done) {
+        let Some(mut errand) = self.errands.remove(&ticket) else {
+            return;
+        };
+        match (done, &errand.wait) {
+            (Done::Synced, &Wait::Sync(world)) => {
+                errand.synced = Some(world);
+                self.proceed(ticket, errand);
+            }
+            (Done::Compiled(Ok(module)), _) => {
+                errand.compiled = Some(module);
+                self.proceed(ticket, errand);
+            }
+            (Done::Admitted(Ok(())), _) => {
+                errand.is_admitted = true;
+                self.proceed(ticket, errand);
+            }
+            (Done::Outdated, _) => self.proceed(ticket, errand),
+            (Done::Compiled(Err(error)) | Done::Admitted(Err(error)), _) => {
+                self.fail(errand.asker, error)
+            }
+            (Done::Queried(rows), _) => self.respond_with_rows(errand.asker, rows),
+            (Done::Inspected(position, hashes, room), _) => {
+                let status =
+                    self.describe_copy(errand.world, errand.caller, Some((position, hashes, room)));
+                self.respond(errand.asker, Ok(status));
+            }
+            (Done::Logs(position, lines), _) => {
+                self.respond(errand.asker, Ok(describe::logs(position, &lines)));
+            }
+            (Done::LossNoted(worlds), _) => {
+                let answer = worlds.map(|worlds| self.describe_loss(&worlds));
+                self.respond(errand.asker, answer);
+            }
+            (Done::Synced | Done::Watching(_), _) => unreachable!("no errand waits for that"),
+        }
+    }
+
+    pub(super) fn on_errand_answered(&mut self, from: WorldId, ticket: Ticket, answer: &Answer) {
+        // An input that was logged twice is answered twice, perhaps after the errand has moved on.
+        let is_awaited =
+            |it: &Errand| matches!(it.wait, Wait::Answer { world, .. } if world == from);
+        if !self.errands.get(&ticket).is_some_and(is_awaited) {
+            return;
+        }
+        let mut errand = self.errands.remove(&ticket).expect("it was just seen");
+        if errand.is_keeping_quota() && matches!(answer, Answer::Ran(_)) {
+            // A repeat's answer must not be taken for that of the next input to the same world.
+            errand.has_kept_quota = true;
+            let ticket = self.issue_ticket(0);
+            return self.proceed(ticket, errand);
+        }
+        let Wait::Answer {
+            returns,
+            is_repeated,
+            proposed_at,
+            ..
+        } = &errand.wait
+        else {
+            return;
+        };
+        self.venues
+            .get(from)
+            .on_answer(self.now.since(*proposed_at));
+        if let (RequestKind::Publish(publication), Answer::Ran(outcome)) = (&errand.kind, answer)
+            && from != WorldId::DIRECTORY
+        {
+            let stepped = self.follow_publish(from, outcome.position, publication.until);
+            return self.act_on(ticket, errand, stepped);
+        }
+        match (describe::answer(answer, returns), from) {
+            // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.
+            (Err(error), _)
+                if matches!(error.code, ErrorCode::Throttled | ErrorCode::Unavailable)
+                    && *is_repeated =>
+            {
+                let message = format!("{}; retry with the same idempotency key", error.message);
+                let code = ErrorCode::Unknown;
+                self.fail(
+                    errand.asker,
+                    Error {
+                        code,
+                        message,
+                        ..error
+                    },
+                );
+            }
+            (Ok(_), WorldId::DIRECTORY) => self.proceed(ticket, errand),
+            (Err(error), WorldId::DIRECTORY) if error.code == ErrorCode::ReducerFailed => {
+                let refusal = self.explain_refusal(&errand, error.message);
+                self.fail(errand.asker, refusal);
+            }
+            (result, _) => self.respond(errand.asker, result),
+        }
+    }
+
+    /// The world has a new primary.
+    pub(super) fn resume_errands(&mut self, world: WorldId) {
+        let venue = self.venues.get(world);
+        let mut failovers = Vec::new();
+        for (&ticket, errand) in &mut self.errands {
+            match &mut errand.wait {
+                Wait::Answer {
+                    world: to,
+                    input,
+                    is_repeated,
+                    ..
+                } if *to == world => {
+                    *is_repeated = true;
+                    venue.proposals.push(input.clone());
+                }
+                Wait::Failover(_) if errand.world == Some(world) => failovers.push(ticket),
+                _ => {}
+            }
+        }
+        failovers
+            .into_iter()
+            .for_each(|ticket| self.proceed_with(ticket));
+    }
+
+    /// The world's executor has no state, and will not answer what it was asked.
+    pub(super) fn abandon_reads(&mut self, world: WorldId, error: &Error) {
+        let is_read =
+            |_: &_, it: &mut Errand| it.world == Some(world) && matches!(it.wait, Wait::Result);
+        for (_, errand) in self.errands.extract_if(.., is_read).collect::<Vec<_>>() {
+            self.fail(errand.asker, error.clone());
+        }
+    }
+
+    fn proceed_with(&mut self, ticket: Ticket) {
+        if let Some(errand) = self.errands.remove(&ticket) {
+            self.proceed(ticket, errand);
+        }
+    }
+
+    pub(super) fn sweep_errands(&mut self) -> bool {
+        for ticket in self.errands.keys().copied().collect::<Vec<_>>() {
+            if let Err(error) = self.prod(ticket) {
+                let errand = self.errands.remove(&ticket).expect("it was just prodded");
+                self.fail(errand.asker, error);
+            }
+        }
+        !self.errands.is_empty()
+    }
+
+    /// Repeats what an errand asked for, or says why it has waited long enough.
+    fn prod(&mut self, ticket: Ticket) -> Result<(), Error> {
+        let (tuning, now) = (&self.process.config.tuning, self.now);
+        let errand = self
+            .errands
+            .get_mut(&ticket)
+            .expect("only errands are prodded");
+        let timeout = match errand.kind {
+            RequestKind::Publish(_) | RequestKind::Restore { .. } => PUBLISH_TIMEOUT,
+            _ => tuning.request_timeout,
+        };
+        let waited = now.since(errand.began_at);
+
+        match &mut errand.wait {
+            Wait::Answer { .. } if waited >= timeout => Err(ErrorCode::Unknown
+                .because("no outcome came in time; repeat the call with the same idempotency key")),
+            Wait::Upgrade(_) if waited >= timeout => Err(ErrorCode::Unknown
+                .because("the upgrade is still under way; follow it in the world's status")),
+            Wait::Result if waited < PUBLISH_TIMEOUT => Ok(()),
+            _ if waited >= timeout => {
+                Err(ErrorCode::Unavailable.because("the world did not answer in time"))
+            }
+            Wait::Sync(world) if waited >= timeout / IMPATIENCE => {
+                self.venues.get(*world).refusal().map_or(Ok(()), Err)
+            }
+            Wait::Answer {
+                world,
+                input,
+                proposed_at,
+                is_repeated,
+                ..
+            } => {
+                // Waiting as long again as it has so far keeps a slow publish from being logged often.
+                let wait = tuning.input_retry.max(proposed_at.since(errand.began_at));
+                if now >= *proposed_at + wait {
+                    (*proposed_at, *is_repeated) = (now, true);
+                    self.venues.get(*world).proposals.push(input.clone());
+                }
+                Ok(())
+            }
+            Wait::Failover(_) => {
+                self.proceed_with(ticket);
+                Ok(())
+            }
+            Wait::Sync(_) | Wait::Result | Wait::Upgrade(_) => Ok(()),
+        }
+    }
+
+    fn fail(&mut self, asker: Asker, error: Error) {
+        self.respond_with_rows(asker, Err(error));
+    }
+
+    fn respond_with_rows(&mut self, asker: Asker, result: Result<Rows, Error>) {
+        let (ticket, request, result) = match (asker, result) {
+            (Asker::Http(id, ..), Ok(rows)) => return self.effects.push(Effect::Found(id, rows)),
+            (Asker::Http(..), Err(error)) => return self.respond(asker, Err(error)),
+            (Asker::Client(ticket, request), result) => (ticket, request, result),
+        };
+        if let Some(slot) = self.slot_of(ticket) {
+            if let Err(error) = &result {
+                self.count_refusal(self.connections[slot].world(), error);
+            }
+            self.connections[slot].player().queries_in_flight -= 1;
+            self.say(slot, &ServerMessage::Rows { request, result });
+        }
+    }
+
+    fn respond(&mut self, asker: Asker, result: Result<Json, Error>) {
+        let Asker::Http(id, world, _) = asker else {
+            unreachable!("a WebSocket's errands are all queries")
+        };
+        if let Err(error) = &result {
+            self.count_refusal(world, error);
+        }
+        self.effects.push(Effect::Respond(id, result));
+    }
+}

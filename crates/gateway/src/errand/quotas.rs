@@ -1,0 +1,94 @@
+//! The ceilings and quotas that the operator has granted, which no token can raise for itself.
+//!
+//! They are kept in the directory, so deleting a world sheds none. A world enforces its own quota,
+//! and is told it before it takes a first module.
+
+use reprise_actor::{RequestKind, Ticket, revoked};
+use reprise_types::input::{Action, Input};
+use reprise_types::{Error, ErrorCode, Type, WorldId};
+use reprise_world::directory::{self, Grant};
+
+use super::steps::Stepped;
+use super::{Errand, Wait};
+use crate::Gateway;
+
+impl Gateway {
+    /// Fails if the compiled module, or the ceiling that is asked for, is over the caller's ceiling.
+    pub(super) fn check_ceiling(
+        &self,
+        errand: &Errand,
+        asked_us: Option<u32>,
+    ) -> Result<(), Error> {
+        let Some(Grant { ceiling_us, .. }) = self.grant_behind(errand)? else {
+            return Ok(());
+        };
+        let reducers = errand.compiled.iter().flat_map(|it| &it.schema().reducers);
+        let wanted = reducers.map(|it| it.budget_us).chain([asked_us]).flatten();
+        match wanted.max().filter(|&wanted_us| wanted_us > ceiling_us) {
+            None => Ok(()),
+            Some(wanted_us) => Err(ErrorCode::Forbidden.because(format!(
+                "this token's ceiling is {ceiling_us} µs, and that needs {wanted_us}; lower the \
+                 budget, or ask for a token with a higher `--ceiling-us`"
+            ))),
+        }
+    }
+
+    /// The step that tells a world with no module its quota, if it needs telling.
+    pub(super) fn impose_quota(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+    ) -> Option<Stepped> {
+        if errand.has_kept_quota || self.venues.get(world).catalog.is_some() {
+            return None;
+        }
+        let granted = match self.grant_behind(errand) {
+            Ok(grant) => grant.and_then(|it| it.quota_bytes),
+            Err(error) => return Some(Err(error)),
+        };
+        let bytes = directory::quota(self.listing.tables(), &errand.name).or(granted)?;
+        let set = Action::SetQuota(Some(bytes));
+        Some(self.propose(world, ticket, errand, set, Type::UNIT))
+    }
+
+    /// The directory is told first, so that no answer is given for a quota that could be shed.
+    pub(super) fn set_quota(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+        bytes: Option<u64>,
+    ) -> Stepped {
+        let (world, action) = match errand.has_kept_quota {
+            false => {
+                let keep = directory::set_quota(&errand.name, bytes);
+                (WorldId::DIRECTORY, Action::Invoke(keep))
+            }
+            true => (world, Action::SetQuota(bytes)),
+        };
+        self.propose(world, ticket, errand, action, Type::UNIT)
+    }
+
+    /// The cluster's owner has no grant, and needs none.
+    fn grant_behind(&self, errand: &Errand) -> Result<Option<Grant>, Error> {
+        let grant =
+            |_| directory::grant_to(self.listing.tables(), errand.caller).ok_or_else(revoked);
+        errand.caller.administrator_number().map(grant).transpose()
+    }
+}
+
+impl Errand {
+    /// Whether the input that it is waiting for only prepares the way, by recording a quota.
+    pub(super) fn is_keeping_quota(&self) -> bool {
+        let Wait::Answer { world, input, .. } = &self.wait else {
+            return false;
+        };
+        match self.kind {
+            RequestKind::SetQuota { .. } => *world == WorldId::DIRECTORY,
+            _ => {
+                matches!(&input.input, Input::Keyed(it) if matches!(it.action, Action::SetQuota(_)))
+            }
+        }
+    }
+}

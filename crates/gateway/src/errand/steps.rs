@@ -1,0 +1,348 @@
+//! The next step of each kind of errand.
+//!
+//! This node may not yet have executed a publish that another has acknowledged. So before it tells
+//! anyone that a world, a reducer or a table does not exist, it brings itself up to date.
+
+use std::sync::Arc;
+
+use rand::Rng;
+use reprise_actor::{
+    Admit, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor, ToReplicator, Until,
+    unknown_world,
+};
+use reprise_query::Catalog;
+use reprise_types::input::{Action, Input, Invocation, Keyed, Restoration};
+use reprise_types::protocol::Freshness;
+use reprise_types::{Error, ErrorCode, Identity, Trigger, Type, WorldId, json};
+use reprise_world::directory;
+use serde_json::{Value as Json, json};
+
+use super::{Asker, Errand, Step, Wait};
+use crate::{Gateway, describe};
+
+pub(super) type Stepped = Result<Step, Error>;
+
+impl Gateway {
+    pub(super) fn step(&mut self, ticket: Ticket, errand: &mut Errand) -> Stepped {
+        if !self.authorize(errand)? {
+            return Ok(self.sync(WorldId::DIRECTORY, ticket));
+        }
+        match &errand.kind {
+            RequestKind::Guest => {
+                let guest = self.process.config.admit_guest(self.random.random())?;
+                return Ok(Step::Respond(
+                    json!({"identity": guest.identity.to_string(), "token": guest.new_token}),
+                ));
+            }
+            RequestKind::Health => return self.health(),
+            RequestKind::Publish(publication) => match (&errand.wait, errand.world) {
+                _ if errand.compiled.is_none() => {
+                    return Ok(self.compile(ticket, errand, publication.module.clone()));
+                }
+                (&Wait::Upgrade(began), Some(world)) => {
+                    return self.follow_upgrade(world, began, publication.until);
+                }
+                _ => self.check_ceiling(errand, publication.ceiling_us)?,
+            },
+            RequestKind::Restore {
+                step:
+                    Restoration::Begin {
+                        module, ceiling_us, ..
+                    },
+                ..
+            } => match errand.compiled {
+                None => return Ok(self.compile(ticket, errand, module.clone())),
+                Some(_) => self.check_ceiling(errand, Some(*ceiling_us))?,
+            },
+            RequestKind::Fleet(request) => return self.manage(ticket, errand, request),
+            RequestKind::Recover(request) => return self.report_loss(ticket, errand, request),
+            RequestKind::Tokens(request) => return self.manage_tokens(ticket, errand, request),
+            _ => {}
+        }
+
+        errand.world = errand.world.or_else(|| self.listing.world(&errand.name));
+        match (errand.world, &errand.kind) {
+            (Some(world), kind) if self.is_better_served_elsewhere(world, kind) => {
+                let url = self.any_holder(world);
+                url.map(Step::Redirect)
+                    .ok_or_else(|| unknown_world(&errand.name))
+            }
+            (Some(world), _) => self.step_in(world, ticket, errand),
+            (None, _) if !self.knows_the_fleet(errand) => {
+                match self.venues.get(WorldId::DIRECTORY).stopped() {
+                    Some(refusal) => Err(refusal),
+                    None => Ok(self.sync(WorldId::DIRECTORY, ticket)),
+                }
+            }
+            (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
+                errand.show_plan(None)
+            }
+            (None, RequestKind::Publish(_) | RequestKind::Restore { .. }) => {
+                let create = Action::Invoke(directory::calls::create_world(
+                    &errand.name,
+                    self.random.random(),
+                    errand.caller,
+                ));
+                self.propose(WorldId::DIRECTORY, ticket, errand, create, Type::U64)
+            }
+            (None, _) => Err(unknown_world(&errand.name)),
+        }
+    }
+
+    /// A node is healthy once it serves the directory, and the steward has seen its present life.
+    fn health(&mut self) -> Stepped {
+        if let Some(refusal) = self.venues.get(WorldId::DIRECTORY).refusal() {
+            return Err(refusal);
+        }
+        let (config, life) = (&self.process.config, self.process.life);
+        match directory::node(self.listing.tables(), config.node).map(|row| row.sighting) {
+            Some(sighting) if sighting.is_up && sighting.life == life.into() => {
+                Ok(Step::Respond(json!({"node": config.name})))
+            }
+            _ => {
+                Err(ErrorCode::Unavailable.because("the directory has yet to list this node as up"))
+            }
+        }
+    }
+
+    /// A copy that has only just been added may take minutes to catch up.
+    fn is_better_served_elsewhere(&self, world: WorldId, kind: &RequestKind) -> bool {
+        let Some(copy) = directory::copy(self.listing.tables(), world, self.process.config.node)
+        else {
+            return true;
+        };
+        let is_about_copy = matches!(kind, RequestKind::Status);
+        let is_serving =
+            || (self.venues.by_world.get(&world)).is_some_and(|it| it.refusal().is_none());
+        !(copy.is_ready || is_about_copy || is_serving())
+    }
+
+    fn step_in(&mut self, world: WorldId, ticket: Ticket, errand: &Errand) -> Stepped {
+        let status = self.venues.get(world).status.as_ref();
+        let is_running = status.is_some_and(|status| status.has_state);
+        let is_serving = status.is_some_and(|status| status.refusal.is_none());
+        let is_synced = errand.synced == Some(world) && is_running;
+
+        let step = match &errand.kind {
+            RequestKind::Status if is_running => Ok(self.ask(world, ToExecutor::Inspect(ticket))),
+            RequestKind::Status if status.is_some() => Ok(Step::Respond(self.describe_copy(
+                Some(world),
+                errand.caller,
+                None,
+            ))),
+            RequestKind::Sql {
+                freshness: Freshness::Latest,
+                ..
+            }
+            | RequestKind::Outline { .. }
+            | RequestKind::Schema
+            | RequestKind::Publish(_)
+                if !is_synced =>
+            {
+                Ok(self.sync(world, ticket))
+            }
+            _ if !is_serving && !is_synced => Ok(self.sync(world, ticket)),
+            _ if self.must_admit(world, errand) => Ok(self.admit(world, ticket, errand.caller)),
+            RequestKind::Call {
+                reducer, arguments, ..
+            } => self.call(world, ticket, errand, reducer, arguments),
+            RequestKind::Sql { sql, arguments, .. } => {
+                self.query(world, ticket, errand, sql, arguments)
+            }
+            RequestKind::Outline { sql } => {
+                (self.catalog(world, errand)?.outline(sql, errand.caller))
+                    .map(|outline| Step::Respond(json!(outline)))
+            }
+            RequestKind::Schema => Ok(Step::Respond(describe::schema(
+                self.catalog(world, errand)?.schema(),
+            ))),
+            &RequestKind::Logs { after } => Ok(self.ask(world, ToExecutor::Logs { ticket, after })),
+            RequestKind::Publish(publication) => self.publish(world, ticket, errand, publication),
+            RequestKind::Restore { step, .. } => self.restore(world, ticket, errand, step),
+            RequestKind::Import {
+                table,
+                rows,
+                is_whole,
+                ..
+            } => self.import(world, ticket, errand, (table, rows, *is_whole)),
+            &RequestKind::SetQuota { bytes } => self.set_quota(world, ticket, errand, bytes),
+            RequestKind::Failover => Ok(self.fail_over(world, errand)),
+            RequestKind::Status
+            | RequestKind::Guest
+            | RequestKind::Health
+            | RequestKind::Tokens(_)
+            | RequestKind::Recover(_)
+            | RequestKind::Fleet(_) => {
+                unreachable!("a copy that has synced has a status, and the others need no world")
+            }
+        };
+        match step {
+            Err(error) if !is_synced && !error.code.is_transient() => Ok(self.sync(world, ticket)),
+            step => step,
+        }
+    }
+
+    /// Whether the game has yet to let the caller read. A call is let in by the world itself, in the
+    /// order of the log.
+    fn must_admit(&mut self, world: WorldId, errand: &Errand) -> bool {
+        use RequestKind::{Outline, Schema, Sql};
+
+        let catalog = self.venues.get(world).catalog.as_ref();
+        !errand.is_admitted
+            && matches!(errand.kind, Sql { .. } | Outline { .. } | Schema)
+            && catalog.is_some_and(|it| it.schema().reducer_for(Trigger::Connect).is_some())
+    }
+
+    fn admit(&mut self, world: WorldId, ticket: Ticket, player: Identity) -> Step {
+        let admit = Admit {
+            ticket,
+            player,
+            time: self.wall,
+        };
+        self.ask(world, ToExecutor::Admit(admit))
+    }
+
+    fn call(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+        name: &str,
+        arguments: &Json,
+    ) -> Stepped {
+        let catalog = self.catalog(world, errand)?;
+        let schema = catalog.schema();
+        let id = schema.callable(name, errand.caller)?;
+        let reducer = schema.reducer(id);
+        let arguments = json::pack_arguments(reducer, arguments)?;
+
+        // All HTTP calls count as one sender's, since a sender can make them on any gateway.
+        let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
+        venue.check_time(errand.caller, venue.requests_in_flight(), tuning, self.now)?;
+
+        let invoke = Action::Invoke(Invocation {
+            reducer: name.to_owned(),
+            arguments,
+        });
+        self.propose(world, ticket, errand, invoke, reducer.returns.clone())
+    }
+
+    fn query(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+        sql: &str,
+        arguments: &[String],
+    ) -> Stepped {
+        let viewer = errand.caller;
+        let query = Box::new(
+            self.catalog(world, errand)?
+                .query_with(sql, arguments, viewer)?,
+        );
+        let edition = self.venues.get(world).edition;
+        Ok(self.ask(
+            world,
+            ToExecutor::Query {
+                ticket,
+                edition,
+                viewer,
+                query,
+            },
+        ))
+    }
+
+    fn fail_over(&mut self, world: WorldId, errand: &Errand) -> Step {
+        let status = self.venues.get(world).status.as_ref();
+        let status = status.expect("a copy that serves has a status");
+        let from = match errand.wait {
+            Wait::Failover(epoch) => epoch,
+            _ => status.epoch,
+        };
+        match status.primary {
+            Some(primary) if status.epoch > from => {
+                let primary = self.listing.name(primary, &self.process.config);
+                Step::Respond(json!({"epoch": status.epoch, "primary": primary}))
+            }
+            _ => {
+                self.tell_replicator(world, ToReplicator::Failover);
+                Step::Wait(Wait::Failover(from))
+            }
+        }
+    }
+
+    pub(super) fn propose(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        errand: &Errand,
+        action: Action,
+        returns: Type,
+    ) -> Stepped {
+        (self.venues.get(world)).check_room(0, 0, &self.process.config.tuning)?;
+        let payer = self.payer(world, errand, &action);
+
+        // Without the client's key, one of our own still makes our own retries safe.
+        let key = match &errand.kind {
+            RequestKind::Call { key: Some(key), .. }
+            | RequestKind::Restore { key: Some(key), .. }
+            | RequestKind::Import { key: Some(key), .. }
+            | RequestKind::Publish(Publication { key: Some(key), .. })
+                if world != WorldId::DIRECTORY && !matches!(action, Action::SetQuota(_)) =>
+            {
+                let hash = blake3::hash(key.as_bytes());
+                u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
+            }
+            _ => self.random.random(),
+        };
+        let (origin, caller) = (self.origin(ticket), errand.caller);
+        let input = Input::Keyed(Box::new(Keyed {
+            origin,
+            caller,
+            key,
+            action,
+        }));
+        let input = Proposal { input, payer };
+        self.venues.get(world).proposals.push(input.clone());
+        Ok(Step::Wait(Wait::Answer {
+            world,
+            input,
+            returns,
+            proposed_at: self.now,
+            is_repeated: false,
+            _counted: self.venues.get(world).requests.clone(),
+        }))
+    }
+
+    /// Only calls to a module's reducers wait for a turn.
+    fn payer(&mut self, world: WorldId, errand: &Errand, action: &Action) -> Option<Payer> {
+        let (Action::Invoke(call), Asker::Http(.., address)) = (action, errand.asker) else {
+            return None;
+        };
+        let catalog = self.venues.get(world).catalog.as_ref();
+        let schema = catalog.filter(|_| world != WorldId::DIRECTORY)?.schema();
+        Some(Payer::new(errand.caller, address).running(schema.reducer_id(&call.reducer)?, schema))
+    }
+
+    pub(super) fn sync(&mut self, world: WorldId, ticket: Ticket) -> Step {
+        self.tell_replicator(world, ToReplicator::Sync(ticket));
+        Step::Wait(Wait::Sync(world))
+    }
+
+    fn ask(&mut self, world: WorldId, request: ToExecutor) -> Step {
+        self.tell_executor(world, request);
+        Step::Wait(Wait::Result)
+    }
+
+    pub(super) fn catalog(
+        &mut self,
+        world: WorldId,
+        errand: &Errand,
+    ) -> Result<Arc<Catalog>, Error> {
+        self.venues
+            .get(world)
+            .catalog
+            .clone()
+            .ok_or_else(|| unknown_world(&errand.name))
+    }
+}

@@ -1,0 +1,127 @@
+//! Handing out what a run of transactions did: first the changes, then the replies.
+
+use std::collections::BTreeSet;
+
+use reprise_actor::{Advance, Effect, Report, Ticket, ToExecutor};
+use reprise_types::input::Input;
+use reprise_types::probe::reached;
+use reprise_types::{ErrorCode, Position, WorldId};
+use reprise_world::NoticeBody;
+
+use super::Gateway;
+use super::outbox::write_delay;
+
+impl Gateway {
+    pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
+        self.note_delay(world, advance);
+        self.drop_overrun_watchers(world, advance);
+        self.share_changes(world, advance);
+
+        for notice in &advance.notices {
+            let ticket = Ticket(notice.to.ticket);
+            if ticket.gateway() == self.id {
+                self.on_notice(world, ticket, &notice.body, advance.position);
+            }
+        }
+    }
+
+    fn note_delay(&mut self, world: WorldId, advance: &Advance) {
+        let (venue, tuning) = (self.venues.get(world), &self.process.config.tuning);
+        (venue.admission).on_advance(advance.waiting_since, tuning, self.now);
+        venue.backlog.add(advance.waiting_since);
+
+        let is_refusing = venue.admission.is_limiting();
+        if std::mem::replace(&mut venue.is_reported_overloaded, is_refusing) != is_refusing {
+            self.effects
+                .push(Effect::Report(Report::Overloaded { world, is_refusing }));
+        }
+    }
+
+    /// The hottest loop of a busy node: it copies bytes that were encoded once for everyone.
+    fn share_changes(&mut self, world: WorldId, advance: &Advance) {
+        let watchers = &self.venues.get(world).watchers;
+        let delay = write_delay(&self.process.config.tuning, self.connections.len());
+        let mut full = BTreeSet::new();
+
+        for (feed, operations) in advance.changes.iter() {
+            for watcher in watchers.of(feed) {
+                let slot = watcher.slot as usize;
+                let outbox = &mut self.connections[slot].outbox;
+                if !outbox.has_room_for_changes() {
+                    full.insert(slot);
+                } else if outbox.add(advance.position, watcher.query, operations) {
+                    self.schedule
+                        .soon(slot, outbox, advance.waiting_since, delay);
+                }
+            }
+        }
+        full.into_iter().for_each(|slot| self.overflow(slot));
+    }
+
+    /// A feed that has missed changes can no longer be shown to anyone. What it costs depends on
+    /// what others do, so its watchers may come back.
+    fn drop_overrun_watchers(&mut self, world: WorldId, advance: &Advance) {
+        for &feed in advance.changes.overrun() {
+            while let Some(&watcher) = self.venues.get(world).watchers.of(feed).first() {
+                let viewer = self.connections[watcher.slot as usize].player().identity;
+                self.tell_executor(world, ToExecutor::Blame(viewer));
+                let message = format!("live query {} is too costly to follow", watcher.query);
+                let error = ErrorCode::Throttled.because(message);
+                self.close(watcher.slot as usize, error);
+            }
+        }
+    }
+
+    fn on_notice(&mut self, world: WorldId, ticket: Ticket, body: &NoticeBody, position: Position) {
+        match (body, self.slot_of(ticket)) {
+            (NoticeBody::Reply { sequence, answer }, Some(slot)) => {
+                let connection = &mut self.connections[slot];
+                let venue = self.venues.get(world);
+                if connection
+                    .player()
+                    .calls
+                    .settle(*sequence, answer, venue, self.now)
+                {
+                    connection.outbox.reach(position);
+                    self.reply(slot, world, *sequence, answer.clone());
+                }
+            }
+            (NoticeBody::Answered(answer), _) => self.on_errand_answered(world, ticket, answer),
+            (NoticeBody::Attached { session, .. }, Some(slot)) => {
+                self.welcome(slot, world, *session, position);
+            }
+            (
+                &NoticeBody::Attached {
+                    session,
+                    attachment,
+                    ..
+                },
+                None,
+            ) => {
+                reached("node: a session is attached to a connection that has gone");
+                if !self.venues.get(world).partings.contains_key(&ticket) {
+                    self.detach(
+                        world,
+                        ticket,
+                        Input::Detach {
+                            session,
+                            attachment,
+                            for_good: false,
+                        }
+                        .into(),
+                    );
+                }
+            }
+            (NoticeBody::Rejected(error), Some(slot)) => self.reject(slot, error.clone()),
+            (NoticeBody::Rejected(_), None) => {
+                drop(self.venues.get(world).partings.remove(&ticket))
+            }
+            (NoticeBody::Detached(error), slot) => {
+                slot.into_iter()
+                    .for_each(|slot| self.close(slot, error.clone()));
+                self.venues.get(world).partings.remove(&ticket);
+            }
+            (NoticeBody::Reply { .. }, None) => {}
+        }
+    }
+}

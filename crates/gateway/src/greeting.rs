@@ -1,0 +1,212 @@
+//! From a client's hello to its welcome.
+//!
+//! The claim to a session goes through the log. So by the time that it is welcomed, this copy has
+//! executed everything that the client can have seen elsewhere (promise 5).
+
+use std::net::IpAddr;
+
+use rand::Rng;
+use reprise_actor::{Bearer, Listing, Need, Payer, Proposal, ToReplicator, revoked, unknown_world};
+use reprise_types::input::{Attach, Claim, Input};
+use reprise_types::protocol::{ServerMessage, Welcome};
+use reprise_types::{Error, ErrorCode, Identity, Moment, Position, SessionId, Trigger, WorldId};
+use reprise_world::directory;
+
+use super::Gateway;
+use super::calls::Calls;
+use super::connection::{Player, Stage};
+use super::venue::Venue;
+use super::view::View;
+
+pub(super) struct Greeting {
+    name: String,
+    address: Option<IpAddr>,
+    pub opened_at: Moment,
+    /// `None` until the client has said hello.
+    attach: Option<Attach>,
+    /// Who said it.
+    bearer: Option<Bearer>,
+    may_call: bool,
+    /// Set once the claim is on its way.
+    world: Option<WorldId>,
+    pub proposed_at: Moment,
+}
+
+impl Greeting {
+    pub(super) fn new(name: String, address: Option<IpAddr>, now: Moment) -> Self {
+        Self {
+            name,
+            address,
+            opened_at: now,
+            attach: None,
+            bearer: None,
+            may_call: false,
+            world: None,
+            proposed_at: now,
+        }
+    }
+
+    pub(super) fn world(&self) -> Option<WorldId> {
+        self.world
+    }
+
+    pub(super) fn identity(&self) -> Option<Identity> {
+        self.bearer.as_ref().map(|bearer| bearer.identity)
+    }
+
+    /// Gives up the claim, if it is on its way. This copy may never execute it, as when its disk is
+    /// full, so the gateway cannot wait to hear which session to detach.
+    pub(super) fn abandon(&mut self) -> Option<(WorldId, Proposal)> {
+        let (world, attach) = (self.world?, self.attach.take()?);
+        // It follows the claim through the scheduler.
+        let payer = Payer::new(attach.identity, self.address);
+        Some((world, payer.propose(Input::Abandon(Box::new(attach)))))
+    }
+
+    pub(super) fn propose(&self, venue: &mut Venue) {
+        if let Some(attach) = self.attach.clone() {
+            let payer = Payer::new(attach.identity, self.address);
+            let payer = venue.for_hook(payer, Trigger::Connect);
+            (venue.proposals).push(payer.propose(Input::Attach(Box::new(attach))));
+        }
+    }
+}
+
+impl Gateway {
+    pub(super) fn on_hello(
+        &mut self,
+        slot: usize,
+        token: Option<String>,
+        claim: Claim,
+        attachment: u32,
+    ) -> Result<(), Error> {
+        let ticket = self.connections[slot].ticket;
+        let origin = self.origin(ticket);
+        let greeting = match &mut self.connections[slot].stage {
+            Stage::Greeting(greeting) if greeting.attach.is_none() => greeting,
+            _ => return Err(ErrorCode::Malformed.because("say hello only once")),
+        };
+
+        let config = &self.process.config;
+        let bearer = match token {
+            Some(token) => config.identify(&token, self.wall)?,
+            None => config.admit_guest(self.random.random())?,
+        };
+        let (identity, is_revocable) = (bearer.identity, bearer.is_revocable());
+        greeting.bearer = Some(bearer);
+        greeting.attach = Some(Attach {
+            origin,
+            identity,
+            claim,
+            attachment,
+        });
+
+        if self.listing.world(&greeting.name).is_some() && !is_revocable {
+            self.on_located(slot);
+        } else if let Some(refusal) = self.venues.get(WorldId::DIRECTORY).refusal() {
+            return Err(refusal);
+        } else {
+            // The world may be new, or the token newly revoked, and this node not have heard.
+            self.tell_replicator(WorldId::DIRECTORY, ToReplicator::Sync(ticket));
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_located(&mut self, slot: usize) {
+        let Stage::Greeting(greeting) = &mut self.connections[slot].stage else {
+            return;
+        };
+        let bearer = greeting.bearer.as_ref().expect("it said hello");
+        let check = |need| bearer.check(need, &greeting.name, &self.listing);
+        if let Err(error) = check(Need::Look) {
+            return self.close(slot, error);
+        }
+        greeting.may_call = check(Need::Act).is_ok();
+
+        let Some(world) = self.listing.world(&greeting.name) else {
+            let error = unknown_world(&greeting.name);
+            return self.close(slot, error);
+        };
+        if !self.listing.is_here(world, &self.process.config) {
+            return self.send_elsewhere(slot, world);
+        }
+        let venue = self.venues.get(world);
+        if let Some(refusal) = venue.refusal() {
+            let node = self.process.config.node;
+            return match self.listing.servers(world).any(|server| server == node) {
+                true => self.close(slot, refusal),
+                false => self.send_elsewhere(slot, world),
+            };
+        }
+        (greeting.world, greeting.proposed_at) = (Some(world), self.now);
+        greeting.propose(venue);
+    }
+
+    /// Closes the connections of the administrators whom the directory has just ceased to list.
+    pub(super) fn expel_revoked(&mut self, before: &Listing) {
+        let holders = directory::grants(before.tables()).map(|(holder, _)| holder);
+        let is_revoked = |it: &Identity| directory::grant_to(self.listing.tables(), *it).is_none();
+        for holder in holders.filter(is_revoked).collect::<Vec<_>>() {
+            let theirs = (self.connections.iter()).filter(|(_, it)| it.identity() == Some(holder));
+            for slot in theirs.map(|(slot, _)| slot).collect::<Vec<_>>() {
+                self.close(slot, revoked());
+            }
+        }
+    }
+
+    /// The world has refused the claim, which leaves nothing to abandon. But a throttle is the
+    /// verdict on one attempt, and a repeat may be let in before or after it.
+    pub(super) fn reject(&mut self, slot: usize, error: Error) {
+        match (&mut self.connections[slot].stage, error.code) {
+            (Stage::Playing(_), ErrorCode::Throttled) => return,
+            (Stage::Playing(_), _) | (_, ErrorCode::Throttled) => {}
+            (Stage::Greeting(greeting), _) => greeting.attach = None,
+        }
+        self.close(slot, error);
+    }
+
+    pub(super) fn welcome(
+        &mut self,
+        slot: usize,
+        world: WorldId,
+        session: SessionId,
+        position: Position,
+    ) {
+        let connection = &mut self.connections[slot];
+        let Stage::Greeting(greeting) = &mut connection.stage else {
+            return;
+        };
+        let Attach {
+            identity,
+            attachment,
+            ..
+        } = greeting.attach.take().expect("it said hello");
+        self.venues.get(world).traffic.arrived.add(1);
+        let catalog = self.venues.get(world).catalog.as_ref();
+
+        let welcome = ServerMessage::Welcome(Box::new(Welcome {
+            identity,
+            token: greeting.bearer.take().and_then(|bearer| bearer.new_token),
+            session,
+            position,
+            schema: catalog
+                .expect("a world without a module has no sessions")
+                .schema()
+                .clone(),
+            nodes: self.listing.urls(world, &self.process.config),
+        }));
+        connection.outbox.say_at(position, &welcome);
+        connection.stage = Stage::Playing(Box::new(Player {
+            world,
+            identity,
+            session,
+            attachment,
+            may_call: greeting.may_call,
+            calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
+            view: View::default(),
+            queries_in_flight: 0,
+        }));
+        self.schedule_heartbeat(slot);
+        self.hurry(slot);
+    }
+}

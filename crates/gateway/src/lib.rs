@@ -1,0 +1,285 @@
+//! The actor that talks to clients: it signs them in, admits their calls, and sends them replies
+//! and the changes to their views. A node has several, each with its share of the sockets.
+
+mod admission;
+mod calls;
+mod connection;
+mod describe;
+mod errand;
+mod fan_out;
+mod farewell;
+mod greeting;
+mod heartbeat;
+mod limits;
+mod outbox;
+mod retry;
+mod shedding;
+mod switch;
+mod venue;
+mod view;
+mod whereabouts;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand_chacha::ChaCha12Rng;
+use reprise_actor::{
+    Actor, ConnectionId, Done, Effect, ExecutorEvent, GatewayEvent, GatewayId, Listing, Now,
+    Process, ReplicatorEvent, Status, Ticket, ToExecutor, ToGateway, ToReplicator,
+};
+use reprise_types::input::Origin;
+use reprise_types::{Error, ErrorCode, Moment, Timestamp, WorldId};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use self::connection::Connection;
+use self::errand::Errand;
+use self::farewell::Farewell;
+use self::heartbeat::Heartbeats;
+use self::outbox::Schedule;
+use self::venue::Venue;
+use crate::limits::UNHURRIED_WRITES_PER_POLL;
+
+/// Serves some of a node's clients, whichever worlds they want.
+pub struct Gateway {
+    id: GatewayId,
+    process: Arc<Process>,
+    random: ChaCha12Rng,
+    /// The time of the present event, and its effects so far.
+    now: Moment,
+    wall: Timestamp,
+    effects: Vec<Effect>,
+
+    listing: Listing,
+    venues: Venues,
+
+    connections: Slab<Connection>,
+    slots: FxHashMap<ConnectionId, usize>,
+    errands: BTreeMap<Ticket, Errand>,
+    tickets_issued: u64,
+    schedule: Schedule,
+    heartbeats: Heartbeats,
+    /// When to look for things that have waited too long. `None` while nothing waits.
+    sweep_at: Option<Moment>,
+    farewell: Option<Farewell>,
+}
+
+#[derive(Default)]
+struct Venues {
+    by_world: BTreeMap<WorldId, Venue>,
+    /// Those that may have proposals.
+    visited: Vec<WorldId>,
+}
+
+impl Actor for Gateway {
+    type Event = GatewayEvent;
+
+    fn handle(&mut self, event: GatewayEvent, now: Now, effects: &mut Vec<Effect>) {
+        (self.now, self.wall) = (now.steady, now.wall);
+        match event {
+            GatewayEvent::Opened {
+                connection,
+                world,
+                address,
+            } => self.open(connection, world, address),
+            GatewayEvent::Frame { connection, bytes } => {
+                self.with_slot(connection, |this, slot| this.on_frame(slot, &bytes));
+            }
+            GatewayEvent::Heard { connection } => self.with_slot(connection, Self::on_heard),
+            GatewayEvent::Violation { connection, error } => {
+                self.with_slot(connection, |this, slot| this.close(slot, error));
+            }
+            GatewayEvent::Backlogged {
+                connection,
+                backlogged,
+            } => {
+                self.with_slot(connection, |this, slot| {
+                    this.on_backlogged(slot, backlogged)
+                });
+            }
+            GatewayEvent::Closed { connection } => {
+                self.with_slot(connection, |this, slot| this.remove(slot, false));
+            }
+            GatewayEvent::Request { id, request } => self.on_request(id, *request),
+            GatewayEvent::Local(world, news) => self.on_news(world, news),
+        }
+        effects.append(&mut self.effects);
+    }
+
+    fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        self.now = now.steady;
+        if self.sweep_at.take_if(|at| *at <= now.steady).is_some() {
+            self.sweep();
+        }
+        self.review_backlogs();
+        self.bid_farewell();
+        self.check_heartbeats();
+        self.submit_proposals();
+        while let Some(slot) = self.schedule.take_urgent() {
+            self.write(slot);
+        }
+        for _ in 0..UNHURRIED_WRITES_PER_POLL {
+            if let Some(slot) = self.schedule.take_due(self.now) {
+                self.write(slot);
+            }
+        }
+        // Writing can close a connection, which the world has to be told.
+        self.submit_proposals();
+        effects.append(&mut self.effects);
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        let farewell_at = self.farewell.as_ref().and_then(|it| it.next_at);
+        [self.sweep_at, self.schedule.deadline(self.now), farewell_at]
+            .into_iter()
+            .flatten()
+            .chain(self.heartbeats.deadline())
+            .min()
+    }
+}
+
+impl Gateway {
+    /// It has no clients yet.
+    pub fn new(id: GatewayId, process: Arc<Process>, random: ChaCha12Rng) -> Self {
+        Self {
+            id,
+            listing: process.empty_listing(),
+            process,
+            random,
+            now: Moment::default(),
+            wall: Timestamp::default(),
+            effects: Vec::new(),
+            venues: Venues::default(),
+            connections: Slab::new(),
+            slots: FxHashMap::default(),
+            errands: BTreeMap::new(),
+            tickets_issued: 0,
+            schedule: Schedule::default(),
+            heartbeats: Heartbeats::default(),
+            sweep_at: None,
+            farewell: None,
+        }
+    }
+
+    fn on_news(&mut self, world: WorldId, news: ToGateway) {
+        match news {
+            ToGateway::Listed(listing) => self.on_listed(listing),
+            ToGateway::Status(status) => self.on_status(world, status),
+            ToGateway::Catalog(edition, _) if edition < self.venues.get(world).edition => {}
+            ToGateway::Catalog(edition, catalog) => {
+                let error =
+                    ErrorCode::Unavailable.because("this copy has been reloaded; reconnect");
+                self.close_all(world, &error, Connection::is_playing);
+                self.venues.get(world).adopt(edition, catalog);
+            }
+            ToGateway::Switched(switch) if switch.edition < self.venues.get(world).edition => {}
+            ToGateway::Switched(switch) => self.on_switch(world, &switch),
+            ToGateway::Upgrade(standing) => self.on_upgrade(world, standing),
+            ToGateway::Advanced(advance) => self.on_advance(world, &advance),
+            ToGateway::Done(ticket, Done::Watching(result)) => {
+                self.on_watching(world, ticket, result);
+            }
+            ToGateway::Done(ticket, done) => match self.slot_of(ticket) {
+                Some(slot) => self.on_located(slot),
+                None => self.on_errand_done(ticket, done),
+            },
+        }
+    }
+
+    fn on_status(&mut self, world: WorldId, status: Status) {
+        let meter = self.process.metrics.meter(world);
+        meter.on_gateway(self.id, &self.venues.get(world).traffic);
+
+        let reign = |status: &Status| status.primary.map(|primary| (status.epoch, primary));
+        let old = self.venues.get(world).status.replace(status.clone());
+
+        if let Some(refusal) = &status.refusal {
+            match status.is_leaving {
+                true => self.begin_farewell(refusal),
+                false => self.close_all(world, refusal, |_| true),
+            }
+            if !status.has_state {
+                self.abandon_reads(world, refusal);
+            }
+            self.turn_errands_away(world);
+        }
+        if reign(&status).is_some() && old.as_ref().and_then(reign) != reign(&status) {
+            self.on_new_primary(world);
+        }
+    }
+
+    fn submit_proposals(&mut self) {
+        while let Some(world) = self.venues.visited.pop() {
+            let venue = self
+                .venues
+                .by_world
+                .get_mut(&world)
+                .expect("it was visited");
+            let inputs = std::mem::take(&mut venue.proposals);
+            if !inputs.is_empty() {
+                self.tell_replicator(world, ToReplicator::Propose(inputs));
+                self.keep_sweeping();
+            }
+        }
+    }
+
+    fn with_slot(&mut self, connection: ConnectionId, act: impl FnOnce(&mut Self, usize)) {
+        if let Some(&slot) = self.slots.get(&connection) {
+            act(self, slot);
+        }
+    }
+
+    fn slot_of(&self, ticket: Ticket) -> Option<usize> {
+        let connection = self.connections.get(ticket.slot())?;
+        (connection.ticket == ticket).then_some(ticket.slot())
+    }
+
+    fn close_all(&mut self, world: WorldId, error: &Error, which: impl Fn(&Connection) -> bool) {
+        let connections = self.connections.iter();
+        let chosen = connections.filter(|(_, it)| it.world() == Some(world) && which(it));
+        for slot in chosen.map(|(slot, _)| slot).collect::<Vec<_>>() {
+            self.close(slot, error.clone());
+        }
+    }
+
+    fn count_refusal(&self, world: Option<WorldId>, error: &Error) {
+        self.process.refusals.count(error);
+        if let Some(venue) = world.and_then(|world| self.venues.by_world.get(&world))
+            && error.code != ErrorCode::ReducerFailed
+        {
+            venue.traffic.count_refusal(error.code);
+        }
+    }
+
+    fn issue_ticket(&mut self, slot: usize) -> Ticket {
+        self.tickets_issued += 1;
+        Ticket::new(self.id, slot, self.tickets_issued)
+    }
+
+    fn origin(&self, ticket: Ticket) -> Origin {
+        Origin {
+            node: self.process.config.node,
+            boot: self.process.boot,
+            ticket: ticket.0,
+        }
+    }
+
+    fn tell_replicator(&mut self, world: WorldId, message: ToReplicator) {
+        self.effects
+            .push(Effect::Replicator(ReplicatorEvent::Local(world, message)));
+    }
+
+    fn tell_executor(&mut self, world: WorldId, message: ToExecutor) {
+        self.effects
+            .push(Effect::Executor(world, ExecutorEvent::Local(message)));
+    }
+}
+
+impl Venues {
+    fn get(&mut self, world: WorldId) -> &mut Venue {
+        if self.visited.last() != Some(&world) {
+            self.visited.push(world);
+        }
+        self.by_world.entry(world).or_default()
+    }
+}

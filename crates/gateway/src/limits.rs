@@ -1,0 +1,54 @@
+//! The bounds on what a gateway holds for its clients. Those that are worth changing are in `Tuning`.
+
+use std::time::Duration;
+
+/// A gateway's unanswered calls to one world.
+pub(crate) const MAX_CALLS_IN_FLIGHT: usize = 1 << 15;
+/// The bytes of their arguments.
+pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
+/// For how many of `Tuning::queue_delay` calls must keep waiting too long before any is refused. A
+/// failover, a publish or a pause makes a queue too, but one that drains.
+pub(crate) const PATIENCE_DELAYS: u32 = 10;
+/// The bytes of one player's unanswered calls.
+pub(crate) const MAX_SESSION_CALL_BYTES: usize = 1 << 20;
+/// Once half of a gateway's room is taken, the rest is for small calls by those with fewer than this.
+pub(crate) const FEW_CALLS: usize = 16;
+/// A gateway that cannot keep up closes the connections that take one part in this many of its work.
+pub(crate) const SHED_ONE_IN: usize = 4;
+/// A gateway's unanswered HTTP requests and queries.
+pub(crate) const MAX_ERRANDS: usize = 1 << 13;
+/// One connection's unanswered changes of view.
+pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
+/// How long a publish may take, compiling included.
+pub(crate) const PUBLISH_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time between two clients that a gateway sends away when its node is stopping...
+pub(crate) const FAREWELL_GAP: Duration = Duration::from_millis(2);
+/// ...unless they would then take longer than this in all.
+pub(crate) const MAX_FAREWELL_TIME: Duration = Duration::from_secs(1);
+/// The pings in a row that a client may leave unanswered, each for a `Tuning::heartbeat_interval`.
+pub(crate) const MAX_UNANSWERED_PINGS: u8 = 3;
+/// How late a client's check may be, if nothing wakes its gateway sooner.
+pub(crate) const HEARTBEAT_SLACK: Duration = Duration::from_millis(20);
+/// The clients that a gateway checks before it looks for calls and replies again.
+pub(crate) const HEARTBEATS_PER_POLL: usize = 16;
+/// The changes that may wait for one write to a client, before any more close its connection.
+pub(crate) const MAX_OUTBOX_CHANGE_BYTES: usize = 16 << 20;
+/// The same for what a gateway answers by itself, such as refusals.
+pub(crate) const MAX_OUTBOX_ANSWER_BYTES: usize = 4 << 20;
+/// The rows of one import, once they are packed. It is the largest input that is logged.
+pub(crate) const MAX_IMPORT_BYTES: usize = 20 << 20;
+/// How long a client may leave its socket full.
+pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
+
+/// The writes that are merely due which a gateway makes before it looks for calls and replies again.
+pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 4;
+/// How often a gateway tells a world of a closed connection without hearing that it was heard.
+pub(crate) const MAX_DETACH_TRIES: u8 = 100;
+
+/// A gateway with more connections than this writes to each less often, down to half as often.
+pub(crate) const CONNECTIONS_AT_FULL_PACE: u32 = 900;
+
+/// How late a write may be, if nothing wakes its gateway sooner.
+pub(crate) const WRITE_SLACK: Duration = Duration::from_millis(1);
+/// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.
+pub(crate) const QUIET_DELAYS: u32 = 4;

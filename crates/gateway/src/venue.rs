@@ -1,0 +1,185 @@
+//! What a gateway knows of one world, and what it has on its way there.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reprise_actor::limits::SMALL_CALL_BYTES;
+use reprise_actor::metrics::Traffic;
+use reprise_actor::{Edition, Payer, Proposal, Role, Status, Ticket, Tuning};
+use reprise_query::{Catalog, FeedId};
+use reprise_types::upgrade::Standing;
+use reprise_types::{Error, ErrorCode, Identity, Moment, QueryId, Trigger};
+
+use super::admission::Admission;
+use super::shedding::Backlog;
+use crate::limits::{FEW_CALLS, MAX_CALL_BYTES_IN_FLIGHT, MAX_CALLS_IN_FLIGHT};
+
+#[derive(Default)]
+pub(super) struct Venue {
+    pub status: Option<Status>,
+    /// `None` until the world has a module.
+    pub catalog: Option<Arc<Catalog>>,
+    pub edition: Edition,
+    /// How its latest upgrade stands.
+    pub upgrade: Option<Arc<Standing>>,
+    pub watchers: Watchers,
+    /// For the replicator, at the next poll.
+    pub proposals: Vec<Proposal>,
+    pub in_flight: InFlight,
+    /// Held by each HTTP call that is in flight, so that they can be counted.
+    pub requests: Arc<()>,
+    pub admission: Admission,
+    /// Whether the operator was last told that calls are being refused.
+    pub is_reported_overloaded: bool,
+    pub backlog: Backlog,
+    pub traffic: Arc<Traffic>,
+    /// Closed connections whose sessions the world still takes for attached.
+    pub partings: BTreeMap<Ticket, Parting>,
+}
+
+pub(super) struct Parting {
+    pub detach: Proposal,
+    pub tries_left: u8,
+}
+
+/// Calls that have been admitted and not answered.
+#[derive(Default)]
+pub(super) struct InFlight {
+    calls: usize,
+    bytes: usize,
+}
+
+/// Who watches each feed.
+#[derive(Default)]
+pub(super) struct Watchers(Vec<Vec<Watcher>>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Watcher {
+    pub slot: u32,
+    pub query: QueryId,
+}
+
+impl Venue {
+    pub(super) fn adopt(&mut self, edition: Edition, catalog: Arc<Catalog>) {
+        (self.edition, self.catalog) = (edition, Some(catalog));
+    }
+
+    /// Why clients should go elsewhere, if they should.
+    pub(super) fn refusal(&self) -> Option<Error> {
+        match &self.status {
+            Some(status) => status.refusal.clone(),
+            None => Some(ErrorCode::Unavailable.because("this copy is starting")),
+        }
+    }
+
+    /// The refusal, if the copy has stopped.
+    pub(super) fn stopped(&self) -> Option<Error> {
+        let status = self.status.as_ref()?;
+        (status.refusal.clone()).filter(|_| status.role == Role::Stopped)
+    }
+
+    /// The refusal, if another node would do better. None would while too few disks have room.
+    pub(super) fn cut_off(&self) -> Option<Error> {
+        let status = self.status.as_ref()?;
+        (status.refusal.clone()).filter(|_| status.is_cut_off && !status.is_out_of_room)
+    }
+
+    /// A call that was admitted this long ago has its answer.
+    pub(super) fn on_answer(&mut self, age: Duration) {
+        self.admission.on_answer(age);
+        self.traffic.latency.record(age);
+    }
+
+    pub(super) fn has_primary(&self) -> bool {
+        self.status
+            .as_ref()
+            .is_some_and(|status| status.primary.is_some())
+    }
+
+    pub(super) fn requests_in_flight(&self) -> usize {
+        Arc::strong_count(&self.requests) - 1
+    }
+
+    /// The payer, for an input that runs the module's reducer for `trigger` if it has one.
+    pub(super) fn for_hook(&self, payer: Payer, trigger: Trigger) -> Payer {
+        let schema = self.catalog.as_ref().map(|catalog| catalog.schema());
+        let hook = schema.and_then(|it| Some(payer.running(it.reducer_for(trigger)?, it)));
+        hook.unwrap_or(payer)
+    }
+
+    /// Whether there is room for an input of `size` bytes, from a sender who has `own` in flight.
+    /// Half of the room is kept for modest senders, so that no others can fill it.
+    pub(super) fn check_room(&self, own: usize, size: usize, tuning: &Tuning) -> Result<(), Error> {
+        let scale = if own < FEW_CALLS && size <= SMALL_CALL_BYTES {
+            1
+        } else {
+            2
+        };
+        let (calls, bytes) = (self.in_flight.calls * scale, self.in_flight.bytes * scale);
+        let error = if self
+            .status
+            .as_ref()
+            .is_some_and(|status| status.is_out_of_room)
+        {
+            ErrorCode::DiskFull
+                .because("the world's disks are full; writes resume when two have room")
+        } else if calls >= MAX_CALLS_IN_FLIGHT || bytes >= MAX_CALL_BYTES_IN_FLIGHT {
+            ErrorCode::Overloaded.because("the world has more calls waiting than it can take")
+        } else {
+            return Ok(());
+        };
+        Err(error.retry_after(tuning.input_retry))
+    }
+
+    /// Whether the world has time for one more call, from a sender who has `own` in flight.
+    pub(super) fn check_time(
+        &mut self,
+        caller: Identity,
+        own: usize,
+        tuning: &Tuning,
+        now: Moment,
+    ) -> Result<(), Error> {
+        let in_flight = self.in_flight.calls + self.requests_in_flight();
+        let is_outrun = self.status.as_ref().is_some_and(|status| status.is_outrun);
+
+        // An owner who queues up work while no one else is waiting hurts no one.
+        if (caller.is_owner() && own == in_flight)
+            || (!is_outrun && self.admission.admits(in_flight, own, tuning, now))
+        {
+            return Ok(());
+        }
+        let error = ErrorCode::Overloaded.because("the world has more work than time");
+        Err(error.retry_after(self.admission.wait() + tuning.queue_delay))
+    }
+}
+
+impl InFlight {
+    pub(super) fn add(&mut self, bytes: usize) {
+        self.calls += 1;
+        self.bytes += bytes;
+    }
+
+    pub(super) fn remove(&mut self, bytes: usize) {
+        self.calls -= 1;
+        self.bytes -= bytes;
+    }
+}
+
+impl Watchers {
+    pub(super) fn of(&self, feed: FeedId) -> &[Watcher] {
+        self.0.get(feed.0 as usize).map_or(&[], Vec::as_slice)
+    }
+
+    pub(super) fn add(&mut self, feed: FeedId, watcher: Watcher) {
+        let place = feed.0 as usize;
+        self.0.resize_with(self.0.len().max(place + 1), Vec::new);
+        self.0[place].push(watcher);
+    }
+
+    pub(super) fn remove(&mut self, feed: FeedId, watcher: Watcher) {
+        let watchers = &mut self.0[feed.0 as usize];
+        let place = watchers.iter().position(|&it| it == watcher);
+        watchers.swap_remove(place.expect("only a watcher is removed"));
+    }
+}

@@ -1,0 +1,264 @@
+//! A connection's live queries, and swapping some of them for others in one step.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use reprise_actor::{Edition, Purpose, Switch, Ticket, ToExecutor, Watch, Watching};
+use reprise_query::{Catalog, FeedId, LiveQuery};
+use reprise_types::limits::MAX_LIVE_QUERIES;
+use reprise_types::probe::planted;
+use reprise_types::protocol::{ServerMessage, Subscribe, Swap, delta};
+use reprise_types::{Error, ErrorCode, Identity, QueryId, TableId, WorldId};
+
+use super::Gateway;
+use super::venue::Watcher;
+use crate::limits::MAX_WAITING_VIEW_CHANGES;
+
+#[derive(Default)]
+pub(super) struct View {
+    queries: BTreeMap<QueryId, (FeedId, TableId)>,
+    /// The first is with the executor. The others wait, since each depends on the one before.
+    changes: VecDeque<Subscribe>,
+    /// What each query that the first adds reads.
+    adding: Vec<TableId>,
+    /// How often an upgrade has dropped the view and the client has yet to say that it knows. Its
+    /// changes until then were meant for a view that has gone.
+    unnoted: u32,
+}
+
+impl View {
+    pub(super) fn table_of(&self, query: QueryId) -> TableId {
+        self.queries[&query].1
+    }
+
+    fn purpose(&self) -> Purpose {
+        match self.queries.is_empty() {
+            true => Purpose::FirstView,
+            false => Purpose::Other,
+        }
+    }
+
+    pub(super) fn note(&mut self) {
+        self.unnoted = self.unnoted.saturating_sub(1);
+    }
+
+    /// Follows its tables to their new ids, unless one of its feeds has ended.
+    pub(super) fn carry_over(&mut self, switch: &Switch) -> bool {
+        self.queries.values_mut().all(|(feed, table)| {
+            let heir = switch.passage.table(*table);
+            *table = heir.unwrap_or(*table);
+            switch.ended.binary_search(feed).is_err()
+        })
+    }
+
+    fn plan(
+        &self,
+        change: &Subscribe,
+        catalog: &Catalog,
+        viewer: Identity,
+    ) -> Result<Vec<LiveQuery>, Error> {
+        let mut ids: BTreeSet<_> = self.queries.keys().collect();
+        change.remove.iter().for_each(|id| _ = ids.remove(id));
+        if ids.len() + change.add.len() > MAX_LIVE_QUERIES {
+            let message = format!("a view has at most {MAX_LIVE_QUERIES} queries");
+            return Err(ErrorCode::TooLarge.because(message));
+        }
+        if let Some((id, _)) = change.add.iter().find(|(id, _)| !ids.insert(id)) {
+            return Err(ErrorCode::Malformed.because(format!("query id {id} is in use")));
+        }
+        change
+            .add
+            .iter()
+            .map(|(_, sql)| catalog.live(sql, viewer))
+            .collect()
+    }
+}
+
+impl Gateway {
+    pub(super) fn on_subscribe(&mut self, slot: usize, change: Subscribe) -> Result<(), Error> {
+        let View {
+            changes, unnoted, ..
+        } = &mut self.connections[slot].player().view;
+        if *unnoted > 0 && !planted("heed-stale-view-change") {
+            return Ok(());
+        }
+        if changes.len() >= MAX_WAITING_VIEW_CHANGES {
+            let message = "too many changes of view are waiting; wait for each to be answered";
+            return Err(ErrorCode::Overloaded.because(message));
+        }
+        changes.push_back(change);
+        if changes.len() == 1 {
+            self.begin_view_change(slot);
+        }
+        Ok(())
+    }
+
+    pub(super) fn begin_view_change(&mut self, slot: usize) {
+        let ticket = self.connections[slot].ticket;
+        let player = self.connections[slot].player();
+        let Some(change) = player.view.changes.front() else {
+            return;
+        };
+        let (world, viewer, resume_from) = (player.world, player.identity, change.resume_from);
+        let venue = self.venues.get(world);
+        let catalog = venue
+            .catalog
+            .as_ref()
+            .expect("a world with players has a module");
+
+        match player.view.plan(change, catalog, viewer) {
+            Ok(queries) => {
+                player.view.adding = queries.iter().map(LiveQuery::table).collect();
+                let (edition, queries) = (venue.edition, queries.into());
+                let watch = Watch {
+                    ticket,
+                    edition,
+                    viewer,
+                    queries,
+                    resume_from,
+                    purpose: player.view.purpose(),
+                };
+                self.tell_executor(world, ToExecutor::Watch(watch));
+            }
+            Err(error) => self.on_watching(world, ticket, Err(error)),
+        }
+    }
+
+    pub(super) fn on_watching(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        result: Result<Watching, Error>,
+    ) {
+        let Some(slot) = self.slot_of(ticket) else {
+            if let Ok(Watching {
+                edition,
+                viewer,
+                feeds,
+                ..
+            }) = result
+            {
+                let feeds = feeds.into_iter().map(|(feed, _)| feed).collect();
+                self.release(world, (ticket, viewer), edition, feeds);
+            }
+            return;
+        };
+        let change = self.connections[slot].player().view.changes.pop_front();
+        let change = change.expect("the executor answers each change once");
+        let request = change.request;
+
+        match result.map(|watching| self.swap(world, ticket, change, watching)) {
+            Ok(swap) => {
+                let position = swap.position;
+                let message = ServerMessage::Subscribed {
+                    request,
+                    result: Ok(swap),
+                };
+                self.connections[slot].outbox.say_at(position, &message);
+                self.hurry(slot);
+            }
+            Err(error) => {
+                self.count_refusal(Some(world), &error);
+                let result = Err(error);
+                self.say(slot, &ServerMessage::Subscribed { request, result });
+            }
+        }
+        self.begin_view_change(slot);
+    }
+
+    fn swap(
+        &mut self,
+        world: WorldId,
+        ticket: Ticket,
+        change: Subscribe,
+        watching: Watching,
+    ) -> Swap {
+        let Watching {
+            position,
+            edition,
+            viewer,
+            resumed,
+            feeds,
+        } = watching;
+        let slot = ticket.slot() as u32;
+        let view = &mut self.connections[ticket.slot()].player().view;
+        let watchers = &mut self.venues.get(world).watchers;
+
+        let mut released = Vec::new();
+        for query in change.remove {
+            if let Some((feed, _)) = view.queries.remove(&query) {
+                watchers.remove(feed, Watcher { slot, query });
+                released.push(feed);
+            }
+        }
+
+        let tables = std::mem::take(&mut view.adding);
+        let mut rows = Vec::new();
+        for (((query, _), (feed, operations)), &table) in
+            change.add.into_iter().zip(feeds).zip(&tables)
+        {
+            view.queries.insert(query, (feed, table));
+            watchers.add(feed, Watcher { slot, query });
+            if !operations.is_empty() {
+                delta::write_section(&mut rows, query, &operations);
+            }
+        }
+
+        self.release(world, (ticket, viewer), edition, released);
+        Swap {
+            position,
+            tables,
+            resumed,
+            delta: rows.into(),
+        }
+    }
+
+    /// Leaves a player with an empty view, to be filled again once they have heard of that.
+    pub(super) fn drop_view(&mut self, slot: usize) {
+        let ticket = self.connections[slot].ticket;
+        let player = self.connections[slot].player();
+        let (world, viewer, view) = (
+            player.world,
+            player.identity,
+            std::mem::take(&mut player.view),
+        );
+        player.view.unnoted = view.unnoted + 1;
+        self.end_view(world, (ticket, viewer), view);
+    }
+
+    pub(super) fn end_view(
+        &mut self,
+        world: WorldId,
+        (ticket, viewer): (Ticket, Identity),
+        view: View,
+    ) {
+        let venue = self.venues.get(world);
+        let slot = ticket.slot() as u32;
+        let stop_watching = |(query, (feed, _))| {
+            venue.watchers.remove(feed, Watcher { slot, query });
+            feed
+        };
+        let feeds = view.queries.into_iter().map(stop_watching).collect();
+        let edition = venue.edition;
+        self.release(world, (ticket, viewer), edition, feeds);
+    }
+
+    fn release(
+        &mut self,
+        world: WorldId,
+        (ticket, viewer): (Ticket, Identity),
+        edition: Edition,
+        feeds: Vec<FeedId>,
+    ) {
+        if !feeds.is_empty() {
+            self.tell_executor(
+                world,
+                ToExecutor::Release {
+                    ticket,
+                    edition,
+                    viewer,
+                    feeds,
+                },
+            );
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Telling clients which nodes serve their world, and the directory when this one does.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use reprise_actor::{GatewayId, Listing};
+use reprise_types::input::{Action, Input, Keyed};
+use reprise_types::probe::reached;
+use reprise_types::protocol::ServerMessage;
+use reprise_types::{ErrorCode, Identity, WorldId};
+use reprise_world::directory;
+
+use super::Gateway;
+
+impl Gateway {
+    pub(super) fn on_listed(&mut self, listing: Listing) {
+        let Some(old) = self.listing.update(listing) else {
+            return;
+        };
+        self.expel_revoked(&old);
+        let process = self.process.clone();
+        for world in self.venues.by_world.keys().copied().collect::<Vec<_>>() {
+            let urls = self.listing.urls(world, &process.config);
+            if !urls.is_empty() && urls != old.urls(world, &process.config) {
+                self.tell_players(world, &ServerMessage::Nodes(urls));
+            }
+        }
+        self.keep_sweeping();
+    }
+
+    fn tell_players(&mut self, world: WorldId, message: &ServerMessage) {
+        let connections = self.connections.iter();
+        let players = connections.filter(|(_, it)| it.is_playing() && it.world() == Some(world));
+        for slot in players.map(|(slot, _)| slot).collect::<Vec<_>>() {
+            self.say(slot, message);
+        }
+    }
+
+    /// Turns away a client that has come to a node without a copy of its world.
+    pub(super) fn send_elsewhere(&mut self, slot: usize, world: WorldId) {
+        reached("node: a client is sent to the nodes that hold its world");
+        let urls = self.listing.urls(world, &self.process.config);
+        self.say(slot, &ServerMessage::Nodes(urls));
+        let error = ErrorCode::Unavailable.because("this node has no copy of that world");
+        self.close(slot, error);
+    }
+
+    /// Where to send a request about a world of which this node has no copy.
+    pub(super) fn any_holder(&mut self, world: WorldId) -> Option<String> {
+        let servers = self.listing.servers(world);
+        let (up, down): (Vec<_>, Vec<_>) = servers.partition(|&node| self.listing.is_up(node));
+        let node = *(up.choose(&mut self.random)).or(down.first())?;
+        Some(self.listing.member(node, &self.process.config)?.url)
+    }
+
+    /// One gateway speaks for the node. Returns whether any of its read copies is not yet listed
+    /// as ready.
+    pub(super) fn sweep_readiness(&mut self) -> bool {
+        if self.id != GatewayId(0) {
+            return false;
+        }
+        let node = self.process.config.node;
+        let copies = directory::copies_on(self.listing.tables(), node).into_iter();
+        let unready = copies.filter(|copy| copy.is_read_copy && !copy.is_ready);
+        let worlds: Vec<_> = unready.map(|copy| copy.world).collect();
+
+        for &world in &worlds {
+            if self.venues.get(world).refusal().is_none() {
+                let ticket = self.issue_ticket(0);
+                let input = Input::Keyed(Box::new(Keyed {
+                    origin: self.origin(ticket),
+                    caller: Identity::OWNER,
+                    key: self.random.random(),
+                    action: Action::Invoke(directory::calls::mark_ready(world, node)),
+                }));
+                self.venues
+                    .get(WorldId::DIRECTORY)
+                    .proposals
+                    .push(input.into());
+            }
+        }
+        !worlds.is_empty()
+    }
+}
