@@ -5,7 +5,7 @@ use std::time::Duration;
 /// No retry waits longer than this, however many have gone before.
 pub const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
 
-/// A call with no more arguments than this still finds room when a queue is nearly full.
+/// The bytes of arguments in a call for which a nearly full queue may still have room.
 pub const SMALL_CALL_BYTES: usize = 2 << 10;
 
 /// Once may be the machine's fault. Twice at one place is the input's.

@@ -24,7 +24,7 @@ pub struct Process {
     pub breadcrumbs: Arc<dyn Breadcrumbs>,
 }
 
-/// What the shell needs to make an actor for one world.
+/// What the shell needs to make a world's executor.
 pub struct Setup {
     /// The process that it is part of.
     pub process: Arc<Process>,

@@ -20,7 +20,7 @@ pub struct Verifier {
     pub folder: Arc<dyn Folder>,
     /// Whose it is.
     pub node: NodeId,
-    /// As in [`Breadcrumbs::aborts`](crate::Breadcrumbs::aborts). The replay stops short of them.
+    /// As in [`Breadcrumbs::aborts`](reprise_actor::Breadcrumbs::aborts). The replay stops short of them.
     pub aborts: Vec<(WorldId, Place)>,
     /// Compiles the modules.
     pub runtime: Arc<Runtime>,

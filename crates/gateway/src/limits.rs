@@ -11,7 +11,8 @@ pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
 pub(crate) const PATIENCE_DELAYS: u32 = 10;
 /// The bytes of one player's unanswered calls.
 pub(crate) const MAX_SESSION_CALL_BYTES: usize = 1 << 20;
-/// Once half of a gateway's room is taken, the rest is for small calls by those with fewer than this.
+/// Once half of a gateway's room is taken, the rest is for calls within `SMALL_CALL_BYTES`,
+/// by those with fewer than this.
 pub(crate) const FEW_CALLS: usize = 16;
 /// A gateway that cannot keep up closes the connections that take one part in this many of its work.
 pub(crate) const SHED_ONE_IN: usize = 4;

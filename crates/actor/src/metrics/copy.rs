@@ -95,7 +95,7 @@ impl CopyMeter {
         lock(&self.work).describe_throttled()
     }
 
-    /// Counts a read that was refused.
+    /// Counts a read that was refused, or a live query that was too costly to follow.
     pub fn on_throttled_reader(&self, viewer: Identity, now: Moment) {
         lock(&self.work).add_throttled_reader(viewer, now);
     }

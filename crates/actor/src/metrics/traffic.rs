@@ -31,7 +31,7 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    /// Counts a call that was refused.
+    /// Counts a request that was refused, or a connection that was closed with this code.
     pub fn count_refusal(&self, code: ErrorCode) {
         *lock(&self.refusals).entry(code.name()).or_default() += 1;
     }
