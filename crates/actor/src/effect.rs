@@ -2,7 +2,9 @@
 
 use reprise_disk::Record;
 use reprise_types::protocol::Rows;
-use reprise_types::{Error, Identity, Moment, NodeId, RequestId, Timestamp, WorldId};
+use reprise_types::{
+    Bytes, Error, Identity, Moment, NodeId, Position, RequestId, Timestamp, Type, WorldId,
+};
 
 use crate::Setup;
 use crate::{ExecutorEvent, GatewayEvent, ReplicatorEvent, Report};
@@ -75,6 +77,9 @@ pub enum Effect {
     Respond(RequestId, Result<serde_json::Value, Error>),
     /// Answers it with what a query found. Rows can be many, so the shell puts them in its own form.
     Found(RequestId, Rows),
+    /// Answers it with what a reducer returned at this position, packed as this type. A few bytes can
+    /// make a great deal of JSON, so this too is the shell's work.
+    Returned(RequestId, Position, Box<Type>, Bytes),
     /// Answers it with the URL of a node to ask instead.
     Redirect(RequestId, String),
     /// Tells the operator.

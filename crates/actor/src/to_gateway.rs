@@ -46,7 +46,8 @@ pub enum GatewayEvent {
     /// Its socket closed.
     Closed { connection: ConnectionId },
     /// An HTTP request arrived. It gets exactly one [`Effect::Respond`](crate::Effect::Respond),
-    /// [`Effect::Found`](crate::Effect::Found) or [`Effect::Redirect`](crate::Effect::Redirect).
+    /// [`Effect::Found`](crate::Effect::Found), [`Effect::Returned`](crate::Effect::Returned) or
+    /// [`Effect::Redirect`](crate::Effect::Redirect).
     Request {
         id: RequestId,
         request: Box<Request>,

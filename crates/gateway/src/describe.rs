@@ -17,10 +17,7 @@ pub(super) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
     };
     let value = outcome.result.as_ref();
     let value = value.map_err(|failure| ErrorCode::ReducerFailed.because(&failure.message))?;
-
-    // It ran under another module if it does not fit. That it ran matters more than its value.
-    let value = json::from_packed(returns, value).unwrap_or_default();
-    Ok(json!({"position": outcome.position, "value": value}))
+    Ok(json::from_result(outcome.position, returns, value))
 }
 
 pub(super) fn logs(position: Position, lines: &[LogLine]) -> Json {

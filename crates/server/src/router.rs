@@ -86,6 +86,7 @@ impl Router {
             | Effect::CloseClient(_)
             | Effect::Respond(..)
             | Effect::Found(..)
+            | Effect::Returned(..)
             | Effect::Redirect(..) => unreachable!("a thread does its own I/O"),
         }
     }

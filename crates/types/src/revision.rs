@@ -26,8 +26,10 @@ impl Revision {
     pub const FIRST: Self = Self(1);
     /// From here on, a write that moves no index entry pays for only the primary key.
     pub const CHEAP_UPDATES: Self = Self(2);
+    /// From here on, each caller has only a share of the room for keyed receipts.
+    pub const SHARED_RECEIPTS: Self = Self(3);
     /// The last that this binary knows.
-    pub const NEWEST: Self = Self::CHEAP_UPDATES;
+    pub const NEWEST: Self = Self::SHARED_RECEIPTS;
 
     /// The newest that all of these nodes can run.
     pub fn common_to(pledges: &[Pledge]) -> Self {

@@ -3,6 +3,7 @@
 //! There may be millions, so they are rows in a store of their own, which gives them a hash, a
 //! frozen view and an incremental snapshot for nothing.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use reprise_store::{Change, Direction, KeyRange, Store, Tables};
@@ -12,9 +13,13 @@ use reprise_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS};
+use crate::limits::{
+    LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS,
+    PLAYER_RECEIPTS_ONE_IN,
+};
 
 const RECEIPTS: TableId = TableId(0);
+const BY_KEY: IndexId = IndexId(0);
 const BY_EXPIRY: IndexId = IndexId(1);
 
 /// The caller, and their key in the only column type that is wide enough.
@@ -56,6 +61,8 @@ pub(crate) struct Keys {
     store: Store,
     /// No one watches these rows, so this is emptied after every commit.
     changes: Vec<Change>,
+    /// The size of each caller's rows.
+    held: BTreeMap<Identity, u64>,
 }
 
 impl Keys {
@@ -69,8 +76,15 @@ impl Keys {
     }
 
     fn over(store: Store) -> Self {
-        let changes = Vec::new();
-        Self { store, changes }
+        let (changes, mut held, all) = (Vec::new(), BTreeMap::new(), KeyRange::all());
+        for row in (store.tables()).scan(RECEIPTS, BY_KEY, &all, Direction::Forward) {
+            *held.entry(unpack(row)).or_default() += row.len() as u64;
+        }
+        Self {
+            store,
+            changes,
+            held,
+        }
     }
 
     pub(crate) fn checkpoint(&mut self) -> Tables {
@@ -87,6 +101,21 @@ impl Keys {
 
     pub(crate) fn is_full(&self) -> bool {
         self.tables().logical_bytes() >= MAX_KEYED_RECEIPT_BYTES
+    }
+
+    /// Whether the caller may have another receipt. Their share shrinks as the room fills, so it
+    /// takes a great many callers to leave none for a newcomer.
+    pub(crate) fn has_room_for(&self, caller: Identity, quota_bytes: Option<u64>) -> bool {
+        let held_by = |caller| *self.held.get(&caller).unwrap_or(&0);
+        let room = quota_bytes
+            .unwrap_or(u64::MAX)
+            .clamp(LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES);
+        let free = room.saturating_sub(self.tables().logical_bytes() - held_by(Identity::OWNER));
+        match caller {
+            Identity::OWNER => true,
+            _ if caller.is_owner() => held_by(caller) < free,
+            _ => held_by(caller) < free / PLAYER_RECEIPTS_ONE_IN,
+        }
     }
 
     pub(crate) fn get(&self, caller: Identity, key: u128) -> Option<KeyedReceipt> {
@@ -134,7 +163,18 @@ impl Keys {
 
     fn commit(&mut self) {
         self.store.commit(&mut self.changes);
-        self.changes.clear();
+        for Change { before, after, .. } in self.changes.drain(..) {
+            if let Some(row) = after.as_deref() {
+                *self.held.entry(unpack(row)).or_default() += row.len() as u64;
+            }
+            if let Some(row) = before.as_deref() {
+                let caller = unpack(row);
+                match self.held[&caller] - row.len() as u64 {
+                    0 => self.held.remove(&caller),
+                    rest => self.held.insert(caller, rest),
+                };
+            }
+        }
     }
 }
 

@@ -166,6 +166,10 @@ impl Cluster {
                 let rows = reprise_types::json::from_rows(&rows).expect("rows fit their columns");
                 next.push(Effect::Respond(id, Ok(rows)));
             }
+            Effect::Returned(id, position, ty, value) => {
+                let result = reprise_types::json::from_result(position, &ty, &value);
+                next.push(Effect::Respond(id, Ok(result)));
+            }
             Effect::Redirect(..) => unreachable!("every node has a copy of every world"),
             Effect::Report(report) => assert!(report.severity() != Severity::Error, "{report}"),
         }

@@ -1,11 +1,13 @@
 //! Upgrading Reprise itself. A node that is held to revision 1 stands for the older binary.
 
+use reprise_types::Revision;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
 use crate::rig::{Crowd, NODES, Operator, Stage, assert_says, json_lines, wait_until};
 
-const TOO_OLD: &str = "the world is at revision 2, and this node runs none beyond 1";
+const NEWEST: u32 = Revision::NEWEST.0;
+const TOO_OLD: &str = "and this node runs none beyond 1";
 
 /// Restarts a node as one whose newest revision is this.
 fn install(stage: &mut Stage, node: usize, revision: u32) {
@@ -67,20 +69,21 @@ fn a_rolling_upgrade_fails_no_call_and_switches_once_the_last_node_is_ready() {
 #[test]
 fn a_node_that_is_rolled_back_too_late_refuses_the_world_and_says_why() {
     let mut stage = Stage::with("mischief");
-    wait_until("the switch", || revisions(&stage) == [2, 2, 2]);
+    wait_until("the switch", || revisions(&stage) == [NEWEST; 3]);
     let crowd = Crowd::gather(&stage);
 
     install(&mut stage, 0, 1);
     wait_until("the refusal", || stage.log(0).unwrap().contains(TOO_OLD));
     crowd.make_progress();
 
-    assert_says(stage.status(0, "mischief").unwrap_err(), TOO_OLD);
+    let reason = format!("the world is at revision {NEWEST}, {TOO_OLD}");
+    assert_says(stage.status(0, "mischief").unwrap_err(), &reason);
     let answer = stage.sql(0, "mischief", "SELECT * FROM tally").unwrap();
-    assert_says(answer.success().unwrap_err(), TOO_OLD);
+    assert_says(answer.success().unwrap_err(), &reason);
     let ready = stage.http(0, "GET", "ready", &stage.token, &[]).unwrap();
     assert_eq!(ready.status, 503);
 
-    install(&mut stage, 0, 2);
+    install(&mut stage, 0, NEWEST);
     crowd.disperse().assert_kept(&stage);
     stage.settle();
 }
@@ -89,7 +92,7 @@ fn a_node_that_is_rolled_back_too_late_refuses_the_world_and_says_why() {
 fn a_fleet_takes_its_worlds_off_a_node_that_is_too_old_and_gives_it_no_more() {
     let mut stage = Stage::fleet(4, &["amber", "basalt"], &[], 1000);
     let old = stage.voters("amber")[0];
-    let has_switched = |stage: &Stage| stage.copy(old, "amber")["revision"] == 2;
+    let has_switched = |stage: &Stage| stage.copy(old, "amber")["revision"] == NEWEST;
     wait_until("the switch", || has_switched(&stage));
 
     install(&mut stage, old, 1);

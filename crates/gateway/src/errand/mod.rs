@@ -20,7 +20,8 @@ use reprise_sandbox::Module;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
 use reprise_types::{
-    Answer, Bytes, Epoch, Error, ErrorCode, Identity, Moment, Position, RequestId, Type, WorldId,
+    Answer, Bytes, Epoch, Error, ErrorCode, Identity, Moment, Outcome, Position, RequestId, Type,
+    WorldId,
 };
 use serde_json::Value as Json;
 
@@ -270,6 +271,17 @@ impl Gateway {
         {
             let stepped = self.follow_publish(from, outcome.position, publication.until);
             return self.act_on(ticket, errand, stepped);
+        }
+        if let (RequestKind::Call { .. }, Asker::Http(id, ..)) = (&errand.kind, errand.asker)
+            && let Answer::Ran(Outcome {
+                position,
+                result: Ok(value),
+            }) = answer
+            && from != WorldId::DIRECTORY
+        {
+            let returned =
+                Effect::Returned(id, *position, Box::new(returns.clone()), value.clone());
+            return self.effects.push(returned);
         }
         match (describe::answer(answer, returns), from) {
             // The world keeps no receipt of throttling or a pause, so a repeat in the log may run.

@@ -10,7 +10,7 @@ use std::net::TcpStream;
 use anyhow::Result;
 use reprise_node::{Actor, Effect, Gateway, GatewayEvent, Request};
 use reprise_types::protocol::Rows;
-use reprise_types::{Bytes, Error, RequestId};
+use reprise_types::{Bytes, Error, Position, RequestId, Type};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -27,6 +27,8 @@ type Responder = oneshot::Sender<Result<Answer, Error>>;
 pub(crate) enum Answer {
     Json(serde_json::Value),
     Rows(Rows),
+    /// What a reducer returned, still packed.
+    Value(Position, Box<Type>, Bytes),
     /// The URL of a node to ask instead.
     Elsewhere(String),
 }
@@ -111,7 +113,7 @@ impl GatewayThread {
     /// The other threads get their work first, since writing to sockets is the slow part.
     fn carry_out(&mut self) {
         let is_for_others = |effect: &mut Effect| {
-            use Effect::{CloseClient, Found, PingClient, Redirect, Respond, SendClient};
+            use Effect::{CloseClient, Found, PingClient, Redirect, Respond, Returned, SendClient};
             !matches!(
                 effect,
                 SendClient(..)
@@ -119,6 +121,7 @@ impl GatewayThread {
                     | CloseClient(_)
                     | Respond(..)
                     | Found(..)
+                    | Returned(..)
                     | Redirect(..)
             )
         };
@@ -137,6 +140,7 @@ impl GatewayThread {
                 Effect::CloseClient(connection) => self.connections.close(connection),
                 Effect::Respond(id, result) => answer(id, result.map(Answer::Json)),
                 Effect::Found(id, rows) => answer(id, Ok(Answer::Rows(rows))),
+                Effect::Returned(id, at, ty, value) => answer(id, Ok(Answer::Value(at, ty, value))),
                 Effect::Redirect(id, url) => answer(id, Ok(Answer::Elsewhere(url))),
                 _ => unreachable!("the router has taken the rest"),
             }

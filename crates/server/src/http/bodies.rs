@@ -74,6 +74,10 @@ impl Body {
         Ok(bytes)
     }
 
+    pub(super) fn caller(&self) -> Identity {
+        self.caller
+    }
+
     /// Whether it is charged for.
     pub(super) fn is_large(&self) -> bool {
         self.whole_bytes.load(Relaxed) > 0

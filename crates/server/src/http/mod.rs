@@ -1,6 +1,7 @@
 //! The public port. Requests go to a gateway, and so do sockets once they are WebSockets.
 //! `docs/HTTP.md` describes the API. A client that begins as PostgreSQL's do is passed to [`postgres`].
 
+mod answers;
 mod bodies;
 mod console;
 mod probes;
@@ -21,6 +22,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use reprise_node::{Bearer, Config, Request};
+use reprise_types::json::write_result;
 use reprise_types::protocol::Rows;
 use reprise_types::{Bytes, Error, ErrorCode};
 use rustls::ServerConfig;
@@ -30,6 +32,7 @@ use tokio::sync::{OwnedRwLockReadGuard, RwLock, Semaphore, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::either::Either;
 
+use self::answers::Answers;
 use self::bodies::{Bodies, Body};
 use self::console::Historian;
 use self::probes::Probe;
@@ -59,6 +62,7 @@ pub(crate) struct Front {
     /// Shared by every [`Pass`], and taken whole to close.
     door: Arc<RwLock<()>>,
     bodies: Arc<Bodies>,
+    answers: Answers,
     historian: Historian,
     /// The players who have signed in by PostgreSQL's protocol.
     pub(crate) postgres_places: postgres::Places,
@@ -82,6 +86,7 @@ impl Front {
             door: Arc::default(),
             postgres_places: postgres::Places::default(),
             bodies: Arc::default(),
+            answers: Answers::default(),
             historian: Historian::default(),
         })
     }
@@ -180,15 +185,26 @@ impl Front {
             address: visit.address(),
             kind,
         });
+        let caller = body.as_ref().map(|it| it.caller());
         let answer = match body.filter(|it| it.is_large()) {
             Some(body) => self.ask_with_large(body, asked).await?,
             None => self.ask(asked).await?,
         };
-        Ok(match answer {
-            Answer::Json(json) => respond(200, &json),
-            Answer::Rows(rows) => respond_with_rows(&rows)?,
-            Answer::Elsewhere(node) => redirect(&node, request.uri()),
-        })
+        // A call has run by now, so its caller must not be told that it did not.
+        let (mut text, code) = match answer {
+            Answer::Json(json) => return Ok(respond(200, &json)),
+            Answer::Elsewhere(node) => return Ok(redirect(&node, request.uri())),
+            Answer::Rows(rows) => (write_rows(&rows)?, ErrorCode::Throttled),
+            Answer::Value(at, ty, value) => {
+                let text = write_result(at, &ty, &value, limits::JSON_VALUE_BYTES);
+                (text, ErrorCode::Unknown)
+            }
+        };
+        text.push(b'\n');
+        let caller = caller.expect("only those who have signed in may call and query");
+        let unread = || code.because("too many large answers have not been read");
+        let body = self.answers.hold(caller, text).ok_or_else(unread)?;
+        Ok(respond_with_text(200, body))
     }
 
     /// Comes before the body, so that a stranger takes none of a node's memory or a gateway's time.
@@ -257,26 +273,20 @@ fn stopping(code: ErrorCode) -> Error {
 }
 
 fn respond(status: u16, body: &Value) -> HttpResponse {
-    respond_with_text(status, body.to_string().into())
+    respond_with_text(status, format!("{body}\n").into())
 }
 
-fn respond_with_text(status: u16, mut json: Vec<u8>) -> HttpResponse {
-    json.push(b'\n');
+fn respond_with_text(status: u16, json: Bytes) -> HttpResponse {
     let builder = hyper::Response::builder().status(status);
     let builder = builder.header(CONTENT_TYPE, "application/json");
     let response = builder.body(json.into());
     response.expect("the status and the header are valid")
 }
 
-fn respond_with_rows(found: &Rows) -> Result<HttpResponse, Error> {
+fn write_rows(found: &Rows) -> Result<Vec<u8>, Error> {
     let packed_bytes: usize = found.rows.iter().map(Bytes::len).sum();
     let limit = limits::JSON_RESULT_BYTES.max(packed_bytes * limits::JSON_RESULT_GROWTH);
-    let write = || {
-        Ok(respond_with_text(
-            200,
-            reprise_types::json::write_rows(found, limit)?,
-        ))
-    };
+    let write = || reprise_types::json::write_rows(found, limit);
     match found.rows.len() <= limits::MAX_INLINE_JSON_ROWS
         && packed_bytes <= limits::MAX_INLINE_JSON_BYTES
     {

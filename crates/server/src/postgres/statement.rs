@@ -127,7 +127,9 @@ impl Reader<'_> {
                 rows: found.rows,
             },
             Answer::Json(schema) => list_columns(&schema),
-            Answer::Elsewhere(_) => unreachable!("that is an error here"),
+            Answer::Elsewhere(_) | Answer::Value(..) => {
+                unreachable!("one is an error here, and no reducer is called")
+            }
         })
     }
 

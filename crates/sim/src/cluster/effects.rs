@@ -66,6 +66,10 @@ impl Simulation {
                 let rows = json::from_rows(&rows).expect("a query's rows fit its columns");
                 self.carry_out(node, sender, Effect::Respond(request, Ok(rows)))?
             }
+            Effect::Returned(request, position, ty, value) => {
+                let result = json::from_result(position, &ty, &value);
+                self.carry_out(node, sender, Effect::Respond(request, Ok(result)))?
+            }
             Effect::Redirect(request, _)
                 if self.administrator.has_sent(request)
                     || is_restorers(request)

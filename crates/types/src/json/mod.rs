@@ -11,15 +11,24 @@ use serde_json::{Map, Value as Json, json};
 
 use crate::limits::MAX_ROW_BYTES;
 use crate::protocol::Rows;
-use crate::{Error, Field, Identity, Malformed, Reducer, Timestamp, Type, Value, Variant};
+use crate::{
+    Error, Field, Identity, Malformed, Position, Reducer, Timestamp, Type, Value, Variant,
+};
 
 mod text;
 
-pub use self::text::{write_packed, write_rows};
+pub use self::text::{write_packed, write_result, write_rows};
 
 /// Shows a packed value.
 pub fn from_packed(ty: &Type, packed: &[u8]) -> Result<Json, Malformed> {
     Value::from_packed(ty, packed).map(|value| from_value(ty, &value))
+}
+
+/// Shows what a reducer returned, as `{"position": 7, "value": …}`. A value that does not fit its
+/// type, because it ran under another module, is `null`: that it ran matters more.
+pub fn from_result(position: Position, ty: &Type, packed: &[u8]) -> Json {
+    let value = from_packed(ty, packed).unwrap_or_default();
+    serde_json::json!({"position": position, "value": value})
 }
 
 /// Shows what a query found, as `{"position": 7, "rows": [{"column": …}]}`.

@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::from_value;
 use crate::protocol::Rows;
 use crate::ty::variant;
-use crate::{Data, Error, ErrorCode, Malformed, Reader, Type, Value};
+use crate::{Data, Error, ErrorCode, Malformed, Position, Reader, Type, Value};
 
 const TOO_LONG: Malformed = Malformed("as JSON the result is too long; select less");
 
@@ -17,6 +17,27 @@ pub fn write_packed(ty: &Type, packed: &[u8], limit: usize) -> Result<Vec<u8>, E
     let mut text = Text::new(limit);
     text.value(ty, &mut Reader::new(packed)).map_err(refusal)?;
     Ok(text.bytes)
+}
+
+/// The text of [`from_result`](super::from_result). A value that is longer than `limit` is left out,
+/// and `"omitted"` says so, since the call has run and must not seem to have been refused.
+pub fn write_result(position: Position, ty: &Type, packed: &[u8], limit: usize) -> Vec<u8> {
+    let mut text = Text::new(limit);
+    text.bytes.extend(br#"{"position":"#);
+    text.scalar(&position);
+    text.bytes.extend(br#","value":"#);
+    let (start, mut reader) = (text.bytes.len(), Reader::new(packed));
+    if let Err(problem) = text.value(ty, &mut reader).and_then(|()| reader.finish()) {
+        text.bytes.truncate(start);
+        text.bytes.shrink_to_fit();
+        text.scalar(&());
+        if problem == TOO_LONG {
+            text.bytes
+                .extend(br#","omitted":"as JSON the value is too long; use a WebSocket""#);
+        }
+    }
+    text.bytes.push(b'}');
+    text.bytes
 }
 
 /// The text of [`from_rows`](super::from_rows), unless its rows are longer than `limit`.
@@ -114,6 +135,22 @@ mod tests {
     use super::*;
     use crate::json::{from_rows, to_value};
     use crate::{Field, Position};
+
+    #[test]
+    fn a_result_is_written_whole_or_is_null() {
+        let (at, ty, packed) = (Position(7), Vec::<u8>::ty(), vec![1u8; 20].to_packed());
+        let write = |ty, limit| {
+            serde_json::from_slice::<serde_json::Value>(&write_result(at, ty, &packed, limit))
+                .unwrap()
+        };
+
+        assert_eq!(
+            write(&ty, 100),
+            json!({"position": 7, "value": vec![1; 20]})
+        );
+        assert_eq!(write(&Type::U8, 100), json!({"position": 7, "value": null}));
+        assert!(write(&ty, 40)["value"].is_null() && write(&ty, 40)["omitted"].is_string());
+    }
 
     #[test]
     fn the_text_is_that_of_the_tree() {

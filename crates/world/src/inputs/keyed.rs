@@ -2,22 +2,19 @@
 
 use reprise_sandbox::HostFault;
 use reprise_types::input::{Action, Attempt, Keyed};
-use reprise_types::{Answer, ErrorCode, Identity, probe, wire};
+use reprise_types::{Answer, Error, ErrorCode, Identity, Revision, probe, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::keys::KeyedReceipt;
+use crate::limits::EXPIRY_STEP;
 use crate::{NoticeBody, Output, World};
 
 impl World {
     pub(super) fn keyed(&mut self, keyed: &Keyed, out: &mut Output) -> Result<(), HostFault> {
         let action = hash(&keyed.action);
-        let answer = match self.first_answer(keyed.caller, keyed.key, action) {
+        let first = self.first_answer(keyed.caller, keyed.key, action);
+        let answer = match first.or_else(|| self.lack_of_room(keyed.caller).map(Answer::Refused)) {
             Some(answer) => answer,
-            // With no room for a receipt nothing can be promised: a repeat may yet find room.
-            None if self.keys.is_full() && !keyed.caller.is_owner() => {
-                let problem = "the world has no room for more receipts; retry with the same key";
-                Answer::Refused(ErrorCode::Unknown.because(problem))
-            }
             None => match self.act(keyed, out)? {
                 // A receipt would refuse the very retry that the caller is told to make.
                 Answer::NeverRuns(error) if error.code == ErrorCode::Unavailable => {
@@ -44,6 +41,22 @@ impl World {
         }
         probe::reached("world: a keyed retry got its receipt");
         Some(receipt.answer)
+    }
+
+    /// With no room for a receipt nothing can be promised: a repeat may yet find room.
+    fn lack_of_room(&self, caller: Identity) -> Option<Error> {
+        if self.revision() < Revision::SHARED_RECEIPTS {
+            let problem = "the world has no room for more receipts; retry with the same key";
+            return (self.keys.is_full() && !caller.is_owner())
+                .then(|| ErrorCode::Unknown.because(problem));
+        }
+        let problem = "the receipts of your recent HTTP calls take too much room; use a WebSocket";
+        let has_room = self.keys.has_room_for(caller, self.room().quota_bytes);
+        (!has_room).then(|| {
+            ErrorCode::Throttled
+                .because(problem)
+                .retry_after(EXPIRY_STEP)
+        })
     }
 
     fn act(&mut self, keyed: &Keyed, out: &mut Output) -> Result<Answer, HostFault> {

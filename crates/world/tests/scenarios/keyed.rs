@@ -1,8 +1,9 @@
 //! Requests with an idempotency key.
 
-use reprise_types::input::Input;
+use reprise_types::input::{Action, Input};
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{ErrorCode, Identity};
+use reprise_types::{Answer, ErrorCode, Identity};
+use reprise_world::World;
 
 use crate::recorder;
 use crate::stage::*;
@@ -73,4 +74,25 @@ fn a_request_that_was_told_it_never_runs_does_not_run_once_it_could() {
     assert_eq!(stage.answer(request(2, 1, 7)), refusal);
     assert_eq!(never_runs(refusal), ErrorCode::UnknownWorld);
     assert_eq!(stage.ran(), ["init(1)"]);
+}
+
+#[test]
+fn a_callers_share_of_receipts_outlives_a_snapshot_and_comes_back_as_they_expire() {
+    let mut stage = Stage::over(Stage::new().world.at_newest_revision());
+    stage.ask(Action::SetQuota(Some(1 << 20)));
+    // The refusal of a reducer that does not exist is kept too, and adds no row.
+    let junk = |player, key| keyed(Identity(player), key, invoke("nothing", ()));
+    let is_throttled = |it| matches!(it, Answer::Refused(it) if it.code == ErrorCode::Throttled);
+    let first = stage.answer(request(2, 0, 7));
+
+    let refused = (1..1_000_000)
+        .find(|&key| is_throttled(stage.answer(junk(2, key))))
+        .unwrap();
+    let mut stage = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
+
+    assert!(is_throttled(stage.answer(junk(2, refused))));
+    assert_eq!(stage.answer(request(2, 0, 7)), first);
+    assert!(!is_throttled(stage.answer(junk(3, 1))));
+    stage.wait(RECEIPT_LIFETIME + SECOND);
+    assert!(!is_throttled(stage.answer(junk(2, refused))));
 }

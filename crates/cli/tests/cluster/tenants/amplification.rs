@@ -10,7 +10,7 @@ use reprise_types::{
 };
 use serde_json::json;
 
-use super::{ask, guest, module_with, tenant};
+use super::{ask, giving_module, guest, module_with, tenant};
 use crate::rig::{Socket, Stage, assert_says, find};
 
 /// Gives the world `odd` a table `thing` and a reducer `take`, which both hold a list of `item`.
@@ -156,4 +156,19 @@ fn a_result_that_would_be_huge_as_json_is_refused_by_both_protocols() {
         (outcome != Some(SqlState::CANNOT_CONNECT_NOW)).then_some(outcome)
     });
     assert_eq!(outcome, Some(SqlState::PROGRAM_LIMIT_EXCEEDED));
+}
+
+#[test]
+fn a_value_that_would_be_huge_as_json_is_left_out_of_an_answer_that_says_it_ran() {
+    let stage = Stage::start("mischief", &[], &[]);
+    let nest = |inner, _| Type::Struct(vec![Field::new(&"n".repeat(64), inner)]);
+    let module = giving_module((0..8).fold(Type::U8, nest));
+    let published = ask(&stage, &stage.token, "POST worlds/odd/publish", &module);
+    published.success().unwrap();
+
+    let answer = ask(&stage, &guest(&stage), "POST worlds/odd/call/give", b"{}");
+
+    let answer = answer.success().unwrap();
+    assert!(answer["position"].is_u64() && answer["value"].is_null());
+    assert_says(&answer["omitted"], "too long");
 }

@@ -5,10 +5,11 @@ use std::net::TcpStream;
 
 use postgres::error::SqlState;
 use postgres::{Client, NoTls};
+use reprise_types::{Revision, Type};
 use serde_json::json;
 
 use super::amplification::{publish_list_of, wide_struct};
-use super::guest;
+use super::{ask, giving_module, guest};
 use crate::rig::{Stage, find, wait_until};
 
 #[test]
@@ -54,4 +55,33 @@ fn an_answer_that_is_never_read_is_dropped_with_its_connection() {
     assert_eq!(&status, b"HTTP/1.1 200");
 
     wait_until("the node to hang up", || stream.write_all(b"\n").is_err());
+}
+
+#[test]
+fn a_player_whose_receipts_take_much_room_is_throttled_alone() {
+    let stage = Stage::start("mischief", &[], &[]);
+    let owner = |request, body: &[u8]| ask(&stage, &stage.token, request, body).success().unwrap();
+    owner("POST worlds/odd/publish", &giving_module(Type::U8));
+    owner("PUT worlds/odd/quota?bytes=2000000", b"");
+    wait_until("the newest rules", || {
+        stage.copy(0, "odd")["revision"] == Revision::NEWEST.0
+    });
+    let give = |player: &str| {
+        stage
+            .http(0, "POST", "worlds/odd/call/give", player, b"{}")
+            .unwrap()
+    };
+    let glutton = guest(&stage);
+
+    // A seventeenth of 128 MiB holds 122 of them.
+    let mut ran = 0;
+    wait_until("the refusal", || {
+        let answer = give(&glutton);
+        ran += usize::from(answer.status == 200);
+        answer.status == 429 && answer.body.to_string().contains("receipts")
+    });
+
+    assert!((1..=122).contains(&ran), "{ran} ran");
+    let other = guest(&stage);
+    wait_until("another player's call", || give(&other).status == 200);
 }

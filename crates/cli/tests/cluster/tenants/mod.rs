@@ -8,7 +8,7 @@ mod modules;
 mod reads;
 
 use reprise_harness::Response;
-use reprise_types::{Reducer, Schema, Trigger, Type, wire};
+use reprise_types::{Data, Reducer, Schema, Trigger, Type, wire};
 
 use crate::rig::{Stage, output};
 
@@ -49,17 +49,48 @@ fn spinning_module(budget_us: u32, functions: &str) -> Vec<u8> {
 
 /// A module that declares anything, and loops in every reducer.
 fn module_with(schema: &Schema, functions: &str) -> Vec<u8> {
+    let spin = "(loop (f64.store (i32.const 4096) (f64.sqrt (f64.load (i32.const 4096)))) (br 0))";
+    assemble(schema, &[], spin, functions)
+}
+
+/// A module whose one reducer, `give`, returns a list of 65,000 `item`s that each pack to a byte.
+fn giving_module(item: Type) -> Vec<u8> {
+    let give = Reducer {
+        name: "give".into(),
+        trigger: Trigger::Anyone,
+        parameters: Vec::new(),
+        returns: Type::List(Box::new(item)),
+        budget_us: None,
+    };
+    let schema = Schema {
+        tables: Vec::new(),
+        reducers: vec![give],
+    };
+    let value = vec![0u8; 65_000].to_packed();
+    let finish = format!(
+        "(call $finish (i32.const 0) (i32.const 0) (i32.const {}))",
+        value.len()
+    );
+    assemble(&schema, &value, &finish, "")
+}
+
+/// Its memory begins with `data`, and every reducer does `call`.
+fn assemble(schema: &Schema, data: &[u8], call: &str, functions: &str) -> Vec<u8> {
     let schema = wire::encode(schema);
-    let (length, pages) = (schema.len(), schema.len().div_ceil(64 << 10));
-    let schema = String::from_iter(schema.iter().map(|byte| format!("\\{byte:02x}")));
+    let (start, length) = (data.len(), schema.len());
+    let pages = (start + length).div_ceil(64 << 10);
+    let data = String::from_iter(
+        data.iter()
+            .chain(&schema)
+            .map(|byte| format!("\\{byte:02x}")),
+    );
     let module = format!(
         r#"(module
             (import "reprise_v1" "finish" (func $finish (param i32 i32 i32)))
-            (memory (export "memory") {pages}) (table 1 funcref) (data (i32.const 0) "{schema}")
+            (memory (export "memory") {pages}) (table 1 funcref) (data (i32.const 0) "{data}")
             (func (export "reprise_describe")
-                (call $finish (i32.const 0) (i32.const 0) (i32.const {length})))
-            (func (export "reprise_call") (param i32 i32)
-                (loop (f64.store (i32.const 4096) (f64.sqrt (f64.load (i32.const 4096)))) (br 0)))
+                (call $finish (i32.const 0) (i32.const {start}) (i32.const {length})))
+            (func (export "reprise_call") (param i32 i32) {call})
             {functions})"#
     );
     wat::parse_str(module).unwrap()

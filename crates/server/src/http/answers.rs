@@ -1,0 +1,79 @@
+//! The memory of large answers that clients have yet to read.
+//!
+//! An administrator's token, like a player, may hold a share of the room that is still free. So the
+//! room shrinks for those who hoard it, and lasts for those who hold none.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use reprise_types::{Bytes, Identity};
+
+use crate::limits::{SMALL_ANSWER_BYTES, UNREAD_ANSWER_BYTES, UNREAD_SHARE_ONE_IN};
+
+/// What each caller holds.
+#[derive(Default)]
+pub(super) struct Answers(Arc<Mutex<BTreeMap<Identity, usize>>>);
+
+/// Charged for until the HTTP library drops it.
+struct Held {
+    text: Vec<u8>,
+    caller: Identity,
+    answers: Answers,
+}
+
+impl Answers {
+    /// The text as a response's body, unless its caller has too much unread already.
+    pub(super) fn hold(&self, caller: Identity, text: Vec<u8>) -> Option<Bytes> {
+        if text.len() <= SMALL_ANSWER_BYTES || caller == Identity::OWNER {
+            return Some(text.into());
+        }
+        let mut held = self.0.lock();
+        let free = UNREAD_ANSWER_BYTES.saturating_sub(held.values().sum());
+        if *held.get(&caller).unwrap_or(&0) >= free / UNREAD_SHARE_ONE_IN {
+            return None;
+        }
+        *held.entry(caller).or_default() += text.len();
+        Some(Bytes::from_owner(Held {
+            text,
+            caller,
+            answers: Self(self.0.clone()),
+        }))
+    }
+}
+
+impl AsRef<[u8]> for Held {
+    fn as_ref(&self) -> &[u8] {
+        &self.text
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        let mut held = self.answers.0.lock();
+        match held[&self.caller] - self.text.len() {
+            0 => held.remove(&self.caller),
+            rest => held.insert(self.caller, rest),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_caller_who_reads_nothing_is_refused_alone_until_they_do() {
+        let (answers, glutton) = (Answers::default(), Identity::guest(1));
+        let ask = |caller| answers.hold(caller, vec![0; 1 << 20]);
+
+        let unread = Vec::from_iter(std::iter::from_fn(|| ask(glutton)));
+
+        assert!(unread.len() << 20 <= UNREAD_ANSWER_BYTES / UNREAD_SHARE_ONE_IN);
+        assert!(answers.hold(glutton, vec![0; SMALL_ANSWER_BYTES]).is_some());
+        assert!(ask(Identity::guest(2)).is_some());
+        drop(unread);
+        assert!(ask(glutton).is_some());
+        assert!(answers.0.lock().is_empty());
+    }
+}
