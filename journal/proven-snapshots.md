@@ -68,7 +68,7 @@ the message also says how far the log must have been read.
 | `lend-unproven-snapshot` | 9 |
 | `serve-ahead-of-voters` | 205 (it had been 1 in 20,000) |
 | `never-recall-entries` | 568 |
-| `insist-on-one-log` | 1,537 |
+| `insist-on-one-log` (since replaced by a unit test) | 1,537 |
 
 ## Two smaller things in the snapshot's files
 

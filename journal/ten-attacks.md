@@ -35,7 +35,9 @@ and one more for each byte of its world, which is enough to read everything many
 **A share of what is free** (9, and 6 again). These two were left open at first, and each wanted a bound for one caller and another for all.
 With two fixed bounds, a few dozen identities fill the second and shut everyone out. A switch's buffers have the same problem, and a known cure, the
 dynamic threshold: a caller may hold a fixed fraction of the room that is still *free*. One hoarder then stops at 1/17 of the receipts' room,
-sixteen stop at a half, and a newcomer finds room until the very last byte. It is one comparison, with no tuning by the number of callers.
+sixteen stop at a half, and nothing is tuned by the number of callers. A second reader showed that hoarders who come
+one after another do better than those who come together: a hundred fill it. So a player who holds under 16 KiB has as much room again, which takes some
+2,000 to fill, and an issued token's share does not depend on the players, whom it must be able to ban.
 
 Charging receipts through the scheduler was considered, since that needs no revision. But its price for a byte, 5 MB a second, allows 3 GB in a
 receipt's lifetime, and a higher price would throttle the reducer's other callers too. Counting them against the world's quota

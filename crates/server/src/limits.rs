@@ -95,6 +95,8 @@ pub(crate) const MAX_HTTP_CONNECTIONS: usize = 8192;
 /// The rows that are turned into JSON on a thread that has other requests to serve.
 pub(crate) const MAX_INLINE_JSON_ROWS: usize = 256;
 pub(crate) const MAX_INLINE_JSON_BYTES: usize = 16 << 10;
+/// The same for what a reducer returned.
+pub(crate) const MAX_INLINE_VALUE_BYTES: usize = 1 << 10;
 /// The JSON of a query's result may take this much, or so many times its packed rows if that is more.
 pub(crate) const JSON_RESULT_BYTES: usize = 64 << 20;
 pub(crate) const JSON_RESULT_GROWTH: usize = 8;
@@ -103,8 +105,8 @@ pub(crate) const JSON_VALUE_BYTES: usize = 8 << 20;
 /// The answers that have not been read, but for small ones...
 pub(crate) const UNREAD_ANSWER_BYTES: usize = 512 << 20;
 pub(crate) const SMALL_ANSWER_BYTES: usize = 64 << 10;
-/// ...of which a caller gets no more once they hold one part in this many of what is free.
-pub(crate) const UNREAD_SHARE_ONE_IN: usize = 8;
+/// ...of which a caller may hold one part in this many of what is free.
+pub(crate) const UNREAD_SHARE_ONE_IN: usize = 6;
 
 /// The players who may be connected by PostgreSQL's protocol.
 pub(crate) const MAX_POSTGRES_CONNECTIONS: usize = 256;

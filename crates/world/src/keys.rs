@@ -14,7 +14,7 @@ use reprise_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS,
+    FEW_RECEIPT_BYTES, LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS,
     PLAYER_RECEIPTS_ONE_IN,
 };
 
@@ -103,18 +103,22 @@ impl Keys {
         self.tables().logical_bytes() >= MAX_KEYED_RECEIPT_BYTES
     }
 
-    /// Whether the caller may have another receipt. Their share shrinks as the room fills, so it
-    /// takes a great many callers to leave none for a newcomer.
+    /// Whether the caller may have another receipt. A player's share shrinks as the room fills, but
+    /// those who hold next to nothing have as much room again. No player can crowd out a token.
     pub(crate) fn has_room_for(&self, caller: Identity, quota_bytes: Option<u64>) -> bool {
         let held_by = |caller| *self.held.get(&caller).unwrap_or(&0);
+        let (held, all) = (
+            held_by(caller),
+            self.tables().logical_bytes() - held_by(Identity::OWNER),
+        );
         let room = quota_bytes
             .unwrap_or(u64::MAX)
             .clamp(LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES);
-        let free = room.saturating_sub(self.tables().logical_bytes() - held_by(Identity::OWNER));
         match caller {
             Identity::OWNER => true,
-            _ if caller.is_owner() => held_by(caller) < free,
-            _ => held_by(caller) < free / PLAYER_RECEIPTS_ONE_IN,
+            _ if caller.is_owner() => held < room / 2,
+            _ if held < FEW_RECEIPT_BYTES => all < room * 2,
+            _ => held < room.saturating_sub(all) / PLAYER_RECEIPTS_ONE_IN,
         }
     }
 
@@ -181,4 +185,33 @@ impl Keys {
 /// A row's leading columns.
 fn unpack<T: Data>(row: &[u8]) -> T {
     T::unpack(&mut Reader::new(row)).expect("the store checked the row")
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::{Outcome, Position};
+
+    use super::*;
+
+    /// Gives the caller the largest receipts until they are refused, and says how many that was.
+    fn hoard(keys: &mut Keys, caller: Identity) -> u128 {
+        let (position, result) = (Position(1), Ok(vec![0; 64 << 10].into()));
+        let (action, answer) = (0, Answer::Ran(Outcome { position, result }));
+        let (receipt, mut count) = (KeyedReceipt { action, answer }, 0);
+        while keys.has_room_for(caller, Some(0)) && count < 10_000 {
+            keys.keep(caller, count, Timestamp(0), &receipt);
+            count += 1;
+        }
+        count
+    }
+
+    #[test]
+    fn hundreds_of_hoarders_leave_room_for_a_newcomer_and_for_a_token() {
+        let mut keys = Keys::new();
+
+        let counts = Vec::from_iter((0..500).map(|it| hoard(&mut keys, Identity::guest(it))));
+
+        assert_eq!((counts[0], counts[499]), (121, 1));
+        assert_eq!(hoard(&mut keys, Identity::administrator(1)), 1024);
+    }
 }

@@ -25,8 +25,9 @@ pub const MAX_SESSION_RECEIPT_BYTES: usize = 4 << 20;
 /// The receipts of all keyed requests together may take as much as the world's quota, within these.
 pub const MAX_KEYED_RECEIPT_BYTES: u64 = 2 << 30;
 pub(crate) const LEAST_KEYED_RECEIPT_BYTES: u64 = 128 << 20;
-/// A player's may take one part in this many of the room that is left. An issued token's may match it.
+/// A player's may take one part in this many of the room that is left, or this much if that is more.
 pub(crate) const PLAYER_RECEIPTS_ONE_IN: u64 = 16;
+pub(crate) const FEW_RECEIPT_BYTES: u64 = 16 << 10;
 /// The message of a refusal that is kept in a receipt.
 pub const MAX_REFUSAL_BYTES: usize = 4 << 10;
 /// Receipts expire on a multiple of this, so that a steady stream of them needs few ticks.

@@ -7,7 +7,6 @@ use tempfile::TempDir;
 use crate::rig::{Crowd, NODES, Operator, Stage, assert_says, json_lines, wait_until};
 
 const NEWEST: u32 = Revision::NEWEST.0;
-const TOO_OLD: &str = "and this node runs none beyond 1";
 
 /// Restarts a node as one whose newest revision is this.
 fn install(stage: &mut Stage, node: usize, revision: u32) {
@@ -73,10 +72,10 @@ fn a_node_that_is_rolled_back_too_late_refuses_the_world_and_says_why() {
     let crowd = Crowd::gather(&stage);
 
     install(&mut stage, 0, 1);
-    wait_until("the refusal", || stage.log(0).unwrap().contains(TOO_OLD));
+    let reason = format!("the world is at revision {NEWEST}, and this node runs none beyond 1");
+    wait_until("the refusal", || stage.log(0).unwrap().contains(&reason));
     crowd.make_progress();
 
-    let reason = format!("the world is at revision {NEWEST}, {TOO_OLD}");
     assert_says(stage.status(0, "mischief").unwrap_err(), &reason);
     let answer = stage.sql(0, "mischief", "SELECT * FROM tally").unwrap();
     assert_says(answer.success().unwrap_err(), &reason);

@@ -24,13 +24,16 @@ struct Held {
 
 impl Answers {
     /// The text as a response's body, unless its caller has too much unread already.
-    pub(super) fn hold(&self, caller: Identity, text: Vec<u8>) -> Option<Bytes> {
+    pub(super) fn hold(&self, caller: Identity, mut text: Vec<u8>) -> Option<Bytes> {
         if text.len() <= SMALL_ANSWER_BYTES || caller == Identity::OWNER {
             return Some(text.into());
         }
+        text.shrink_to_fit();
         let mut held = self.0.lock();
         let free = UNREAD_ANSWER_BYTES.saturating_sub(held.values().sum());
-        if *held.get(&caller).unwrap_or(&0) >= free / UNREAD_SHARE_ONE_IN {
+        // An administrator's one answer may be larger than any share.
+        let new = if caller.is_owner() { 0 } else { text.len() };
+        if held.get(&caller).unwrap_or(&0) + new > free / UNREAD_SHARE_ONE_IN {
             return None;
         }
         *held.entry(caller).or_default() += text.len();
@@ -67,7 +70,7 @@ mod tests {
         let (answers, glutton) = (Answers::default(), Identity::guest(1));
         let ask = |caller| answers.hold(caller, vec![0; 1 << 20]);
 
-        let unread = Vec::from_iter(std::iter::from_fn(|| ask(glutton)));
+        let unread = Vec::from_iter((0..200).map_while(|_| ask(glutton)));
 
         assert!(unread.len() << 20 <= UNREAD_ANSWER_BYTES / UNREAD_SHARE_ONE_IN);
         assert!(answers.hold(glutton, vec![0; SMALL_ANSWER_BYTES]).is_some());

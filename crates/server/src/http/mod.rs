@@ -24,7 +24,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use reprise_node::{Bearer, Config, Request};
 use reprise_types::json::write_result;
 use reprise_types::protocol::Rows;
-use reprise_types::{Bytes, Error, ErrorCode};
+use reprise_types::{Bytes, Error, ErrorCode, Identity};
 use rustls::ServerConfig;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
@@ -192,16 +192,20 @@ impl Front {
         };
         // A call has run by now, so its caller must not be told that it did not.
         let (mut text, code) = match answer {
-            Answer::Json(json) => return Ok(respond(200, &json)),
+            Answer::Json(json) => (json.to_string().into(), ErrorCode::Unknown),
             Answer::Elsewhere(node) => return Ok(redirect(&node, request.uri())),
             Answer::Rows(rows) => (write_rows(&rows)?, ErrorCode::Throttled),
             Answer::Value(at, ty, value) => {
-                let text = write_result(at, &ty, &value, limits::JSON_VALUE_BYTES);
-                (text, ErrorCode::Unknown)
+                let write = || write_result(at, &ty, &value, limits::JSON_VALUE_BYTES);
+                (
+                    aside_unless(value.len() <= limits::MAX_INLINE_VALUE_BYTES, write),
+                    ErrorCode::Unknown,
+                )
             }
         };
         text.push(b'\n');
-        let caller = caller.expect("only those who have signed in may call and query");
+        // Those who have not signed in get only small answers.
+        let caller = caller.unwrap_or(Identity::guest(0));
         let unread = || code.because("too many large answers have not been read");
         let body = self.answers.hold(caller, text).ok_or_else(unread)?;
         Ok(respond_with_text(200, body))
@@ -287,11 +291,16 @@ fn write_rows(found: &Rows) -> Result<Vec<u8>, Error> {
     let packed_bytes: usize = found.rows.iter().map(Bytes::len).sum();
     let limit = limits::JSON_RESULT_BYTES.max(packed_bytes * limits::JSON_RESULT_GROWTH);
     let write = || reprise_types::json::write_rows(found, limit);
-    match found.rows.len() <= limits::MAX_INLINE_JSON_ROWS
-        && packed_bytes <= limits::MAX_INLINE_JSON_BYTES
-    {
-        true => write(),
-        false => tokio::task::block_in_place(write),
+    let is_small = found.rows.len() <= limits::MAX_INLINE_JSON_ROWS
+        && packed_bytes <= limits::MAX_INLINE_JSON_BYTES;
+    aside_unless(is_small, write)
+}
+
+/// Lets this thread's other requests go elsewhere while it does work that is not small.
+fn aside_unless<T>(is_small: bool, work: impl FnOnce() -> T) -> T {
+    match is_small {
+        true => work(),
+        false => tokio::task::block_in_place(work),
     }
 }
 
