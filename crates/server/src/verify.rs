@@ -15,7 +15,7 @@ use reprise_world::directory;
 use serde::Serialize;
 use std::io;
 
-use crate::disk::{DataFolder, holder, read_aborts};
+use crate::disk::{DataFolder, PinnedSnapshots, holder, read_aborts};
 use crate::supervisor::panic_message;
 
 /// What a data folder holds, and what is wrong with it.
@@ -65,9 +65,9 @@ pub fn verify(data: &Path, only: Option<&str>) -> Result<Verification> {
 }
 
 /// Reads what a data folder has of one world, whether or not a node is using it. Whatever is read of
-/// a log is a true beginning of it, though a busy node may remove a snapshot before it is loaded.
+/// a log is a true beginning of it, and the snapshots stay readable whatever the node removes.
 pub fn read_kept_log(data: &Path, name: &str) -> Result<KeptLog> {
-    let (verifier, mut recovered, listing) = inspect(data, DataFolder::unlocked)?;
+    let (_, mut recovered, listing) = inspect(data, DataFolder::unlocked)?;
     if let Some(damage) = &recovered.damage
         && holder(data)?.is_none()
     {
@@ -77,7 +77,7 @@ pub fn read_kept_log(data: &Path, name: &str) -> Result<KeptLog> {
     let found = row.and_then(|row| recovered.worlds.remove_entry(&row.id));
     let (world, log) = found.with_context(|| format!("this folder has no world `{name}`"))?;
     Ok(KeptLog {
-        folder: verifier.folder,
+        folder: Arc::new(PinnedSnapshots::new(data, world)?),
         world,
         log,
     })
@@ -92,14 +92,15 @@ fn inspect(
     let folder = Arc::new(open(data).with_context(context)?);
     let (owner, mut recovered) = Log::inspect(&*folder)?
         .with_context(|| format!("there is no log in {}", data.display()))?;
-    let verifier = Verifier {
-        folder,
+    let mut verifier = Verifier {
+        folder: Arc::new(PinnedSnapshots::new(data, WorldId::DIRECTORY).with_context(context)?),
         node: owner.node,
         aborts: read_aborts(data).with_context(context)?,
         runtime: Runtime::new(Compilation::Parallel)?,
     };
     let log = recovered.worlds.remove(&WorldId::DIRECTORY);
     let listing = replay(&verifier, WorldId::DIRECTORY, &log.unwrap_or_default());
+    verifier.folder = folder;
     Ok((verifier, recovered, listing))
 }
 

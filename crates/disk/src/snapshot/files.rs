@@ -16,12 +16,13 @@ const FOLDER: &str = "the data folder";
 const MANIFEST: &str = ".manifest";
 const PROVEN: &str = ".proven";
 
-fn prefix(world: WorldId) -> String {
+/// What the names of a world's snapshot files begin with.
+pub fn file_prefix(world: WorldId) -> String {
     format!("snapshot-{world}-")
 }
 
 fn stem(world: WorldId, index: LogIndex) -> String {
-    format!("{}{:020}", prefix(world), index.0)
+    format!("{}{:020}", file_prefix(world), index.0)
 }
 
 pub(super) fn manifest_name(world: WorldId, index: LogIndex, proof: Proof) -> String {
@@ -33,7 +34,7 @@ pub(super) fn manifest_name(world: WorldId, index: LogIndex, proof: Proof) -> St
 }
 
 pub(super) fn pack_name(world: WorldId, pack: PackId) -> String {
-    format!("{}{:016x}.pack", prefix(world), pack.0)
+    format!("{}{:016x}.pack", file_prefix(world), pack.0)
 }
 
 /// Every world's snapshots, the oldest first.
@@ -58,7 +59,9 @@ pub fn list(folder: &dyn Folder) -> Result<BTreeMap<WorldId, Vec<LogIndex>>> {
 /// so the manifest under a kept snapshot's name need not be the one that the caller has in mind.
 pub fn remove_unused(folder: &dyn Folder, world: WorldId, kept: &[Snapshot]) -> Result<()> {
     let names = folder.list().map_err(at(FOLDER))?.into_iter();
-    let mut unused: BTreeSet<_> = names.filter(|it| it.starts_with(&prefix(world))).collect();
+    let mut unused: BTreeSet<_> = names
+        .filter(|it| it.starts_with(&file_prefix(world)))
+        .collect();
     for snapshot in kept {
         // Under any of its names, since its proof may be being recorded.
         let stem = stem(world, snapshot.label().index);

@@ -131,7 +131,7 @@ impl Folder for DataFolder {
     }
 }
 
-struct DataFile(fs::File);
+pub(super) struct DataFile(pub(super) fs::File);
 
 impl File for DataFile {
     fn len(&self) -> io::Result<u64> {

@@ -3,6 +3,7 @@
 mod breadcrumbs;
 mod folder;
 mod mark;
+mod pinned;
 mod scrubber;
 mod shredder;
 mod writer;
@@ -13,5 +14,6 @@ pub(crate) use folder::DataFolder;
 pub use folder::holder;
 pub(crate) use mark::MarkFile;
 pub use mark::{default_mark_folder, mark_path};
+pub(crate) use pinned::PinnedSnapshots;
 pub(crate) use scrubber::Scrubber;
 pub(crate) use writer::{Write, write_log};

@@ -34,10 +34,10 @@ impl Shredder {
     }
 }
 
-fn shred(file: &File, folder: &File) -> io::Result<()> {
+pub(super) fn shred(file: &File, folder: &File) -> io::Result<()> {
     let about = file.metadata()?;
-    // Another link to it may be someone's backup.
-    if about.len() <= SHRED_BYTES || about.nlink() > 0 {
+    // Another link to it may be someone's backup, and whoever has locked it is reading it.
+    if about.len() <= SHRED_BYTES || about.nlink() > 0 || file.try_lock().is_err() {
         return Ok(());
     }
     // Or a power cut could bring it back, cut short.
