@@ -40,7 +40,8 @@ pub(crate) enum Action {
     TakeImage(Host),
     Harm(Host, Harm),
     RepeatLoss,
-    AcceptLoss,
+    /// The operator accepts a loss at a copy, whose listing has these voters.
+    AcceptLoss(Host, Hosts),
     Settle(Hosts),
 }
 
@@ -100,7 +101,7 @@ impl Budget {
             Action::Reboot(_) => &mut self.reboots,
             Action::TakeImage(_) => &mut self.images,
             Action::Harm(..) => &mut self.harms,
-            Action::AcceptLoss => &mut self.acceptances,
+            Action::AcceptLoss(..) => &mut self.acceptances,
             Action::Settle(_) => &mut self.settles,
             _ => return None,
         })
@@ -166,7 +167,7 @@ impl State {
             Action::TakeImage(host) => self.take_image(host),
             Action::Harm(host, harm) => self.harm(host, harm)?,
             Action::RepeatLoss => self.repeat_loss()?,
-            Action::AcceptLoss => self.accept_loss()?,
+            Action::AcceptLoss(host, listed) => self.accept_loss(host, listed)?,
             Action::Settle(group) => self.settle(group)?,
         }
         Some(())

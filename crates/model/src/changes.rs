@@ -31,13 +31,18 @@ impl State {
         let last = copy.log.configuration();
         let is_settled = last.at.index.0 <= u64::from(copy.applied);
         let may_change = copy.role == Role::Primary
+            && copy.forced.is_none()
             && (is_settled || self.has(Flaw::OverlappingChanges))
             && (copy.has_committed_in_epoch() || self.has(Flaw::ChangeBeforeOwnCommit));
         may_change.then_some(last)
     }
 
-    /// What a primary does as soon as it can: it ends a joint configuration, or appends its barrier.
+    /// What a primary does as soon as it can: it logs a forced configuration, ends a joint one, or appends
+    /// its barrier.
     pub(crate) fn follow_through(&mut self, host: Host) {
+        if let Some(forced) = self.unlogged_forcing(host) {
+            return self.append(host, Some(forced));
+        }
         if self.leave_joint(host).is_none() && self.copy(host).log.len() < self.copy(host).barrier {
             self.append(host, None);
         }

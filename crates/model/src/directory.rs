@@ -1,7 +1,7 @@
 //! The world's row in the directory, and the copies that nodes create and drop because of it.
 
 use crate::flaw::Flaw;
-use crate::log::Log;
+use crate::log::{EPOCHS_PER_ERA, Log};
 use crate::names::{Host, Hosts};
 use crate::state::{FOUNDERS, Replica, Role, State, Variant};
 
@@ -28,6 +28,10 @@ impl Listing {
         }
     }
 
+    pub(crate) fn voters(&self) -> Hosts {
+        Hosts::of_nodes(self.reported.configuration().nodes())
+    }
+
     pub(crate) fn is_carried_out(&self) -> bool {
         self.reported.configuration().order == u64::from(self.order)
     }
@@ -41,7 +45,7 @@ impl State {
             return None;
         }
         if forgets {
-            row.involved = Hosts::of_nodes(row.reported.configuration().nodes());
+            row.involved = row.voters();
         }
         (row.order, row.previous_target, row.target) = (row.order + 1, row.target, target);
         row.involved = row.involved.union(target);
@@ -55,7 +59,7 @@ impl State {
         let is_known_to_quorum = copy.commit >= copy.barrier
             || self.setup.variant == Variant::B
             || self.has(Flaw::NoEntryBeforeReport);
-        let is_ready = copy.role == Role::Primary && is_known_to_quorum;
+        let is_ready = copy.role == Role::Primary && copy.forced.is_none() && is_known_to_quorum;
         let row = &mut self.directory;
         if !is_ready || applied.configuration().is_joint() || applied.last() <= row.reported.last()
         {
@@ -68,7 +72,7 @@ impl State {
         } else {
             row.involved
         });
-        self.is_loss_accepted = false;
+        self.is_loss_accepted &= applied.epoch() < EPOCHS_PER_ERA;
         Some(())
     }
 

@@ -1,6 +1,7 @@
 //! Standing, voting and winning.
 
 use crate::flaw::Flaw;
+use crate::forced::floor_in;
 use crate::log::Log;
 use crate::names::Host;
 use crate::network::Message;
@@ -20,9 +21,12 @@ impl State {
             // A learner may have the only log that can win, and no way to learn that it has a seat.
             Variant::B => (true, true),
         };
+        let has_floor = copy.log.starts_with(copy.floor) || floor_in(copy, copy.epoch).index.0 == 0;
         has_seat
+            && copy.forced.is_none()
+            && !self.has_void_configuration(host)
             && (has_applied || self.has(Flaw::StandBeforeApplying))
-            && (copy.log.starts_with(copy.floor) || self.has(Flaw::StandBelowFloor))
+            && (has_floor || self.has(Flaw::StandBelowFloor))
             && (!self.has(Flaw::OnlySeatedStand) || configuration.lives().any(|it| it == life))
     }
 
@@ -96,6 +100,7 @@ impl State {
         if self.copy(host).role != Role::Candidate || !self.has_votes(host, prefer) {
             return None;
         }
+        self.give_up_history(host);
         let copy = self.copy_mut(host);
         let (epoch, log) = (copy.epoch, copy.log);
         (copy.role, copy.barrier) = (Role::Primary, log.len() + 1);
@@ -109,7 +114,7 @@ impl State {
         history.has_two_primaries |= history.epochs_led & bit != 0;
         history.epochs_led |= bit;
         history.has_lost_entry |=
-            epoch > history.committed_in && !log.starts_with(history.committed);
+            epoch > history.committed_in && !history.is_void(epoch) && !log.starts_with(history.committed);
         Some(())
     }
 }

@@ -59,7 +59,7 @@ impl State {
         self.copy_mut(host).commit = committed.len();
 
         let history = &mut self.history;
-        if !history.committed.starts_with(committed) {
+        if !history.committed.starts_with(committed) && !history.is_void(epoch) {
             history.has_lost_entry |= !committed.starts_with(history.committed);
             (history.committed, history.committed_in) = (committed, epoch);
         }
@@ -75,7 +75,9 @@ impl State {
         }
         copy.applied = after;
         let configuration = copy.log.prefix(after).configuration();
-        if copy.role == Role::Primary && configuration.at.index.0 > u64::from(before) {
+        copy.forced.take_if(|it| it.last() < configuration.at);
+        let is_news = configuration.at.index.0 > u64::from(before) && copy.forced.is_none();
+        if copy.role == Role::Primary && is_news {
             copy.barrier = copy.log.len() + 1;
             if !configuration.names(node) && !leads_on {
                 copy.follow(copy.epoch);

@@ -29,9 +29,6 @@ pub(crate) enum Harm {
     FalseLoss,
 }
 
-/// Stands for the 2^32 to whose next multiple `--accept-loss` raises an epoch.
-const EPOCH_JUMP: u8 = 32;
-
 impl State {
     /// The process starts again, with a good mark.
     pub(crate) fn restart(&mut self, host: Host) {
@@ -192,21 +189,6 @@ impl State {
         for machine in &mut self.machines {
             machine.is_informed = machine.is_running;
         }
-    }
-
-    /// `recover --accept-loss` reaches every copy. What was acknowledged before is promised no longer.
-    pub(crate) fn accept_loss(&mut self) -> Option<()> {
-        if self.harmed().len() < 2 {
-            return None;
-        }
-        let founding = self.history.committed.prefix(0);
-        for copy in self.machines.iter_mut().filter_map(|it| it.copy.as_mut()) {
-            copy.follow((copy.epoch / EPOCH_JUMP + 1) * EPOCH_JUMP);
-            (copy.floor, copy.flushed_floor) = (founding, founding);
-        }
-        (self.history.committed, self.directory.reported) = (founding, founding);
-        self.is_loss_accepted = true;
-        Some(())
     }
 
     /// The nodes that the fault model counts as harmed.

@@ -20,8 +20,6 @@ pub enum Flaw {
     LostDiskIgnored,
     /// A lost disk is not counted as harmed.
     LostDiskUnharmed,
-    /// `--accept-loss` does not waive the bound on harmed stand-ins.
-    AcceptanceIgnored,
     /// A life continues another although its disk is new.
     NewDiskUnharmed,
     /// A life continues another although the copy was dropped between them.
@@ -91,6 +89,13 @@ pub enum Flaw {
     HelloRaisesNoFloor,
     /// A node is given a seat before it has seen the order for it.
     SeatBeforeListing,
+
+    /// A majority of a forced configuration elects.
+    ForcedByMajority,
+    /// A copy stands under a configuration from an earlier era.
+    OldConfigurationStands,
+    /// A copy that did not vote for a forced primary keeps its log.
+    KeepsWhatWasGivenUp,
 }
 
 impl Flaw {

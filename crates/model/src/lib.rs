@@ -9,6 +9,7 @@ mod election;
 mod entries;
 mod faults;
 mod flaw;
+mod forced;
 mod log;
 mod mutants;
 mod names;

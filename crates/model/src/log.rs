@@ -5,6 +5,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::OnceLock;
 
+use reprise_replication::rules;
 use reprise_types::membership::{Configuration, EntryId};
 use reprise_types::{Epoch, LogIndex};
 
@@ -95,9 +96,18 @@ impl Log {
     }
 }
 
-fn entry_id(epoch: u8, index: u8) -> EntryId {
+/// The model's epochs fit in a byte, so its eras are shorter than the product's.
+pub(crate) const EPOCHS_PER_ERA: u8 = 32;
+
+/// One of the model's epochs, as the product would number it.
+pub(crate) fn epoch(number: u8) -> Epoch {
+    let first = (0..number / EPOCHS_PER_ERA).fold(Epoch(0), |it, _| rules::next_era(it));
+    Epoch(first.0 + u64::from(number % EPOCHS_PER_ERA))
+}
+
+fn entry_id(number: u8, index: u8) -> EntryId {
     EntryId {
-        epoch: Epoch(epoch.into()),
+        epoch: epoch(number),
         index: LogIndex(index.into()),
     }
 }

@@ -1,20 +1,19 @@
 //! The product's quorum rules again, with a switch on each clause. Only broken variants use these.
 
-use reprise_replication::rules::Losses;
 use reprise_types::membership::{Configuration, Life, Seats};
-use reprise_types::{LogIndex, NodeId};
+use reprise_types::{DiskId, LogIndex, NodeId};
 
 use crate::flaw::Flaw;
 
 pub(crate) fn is_quorum(
     flaw: Flaw,
     configuration: &Configuration,
-    losses: Losses<'_>,
+    lost: &[DiskId],
     agrees: impl Fn(NodeId) -> Option<Life>,
 ) -> bool {
     let is_enough = |seats| {
         flaw != Flaw::NoMajorityRule && has_majority(flaw, seats, &agrees)
-            || flaw != Flaw::NoEveryNodeRule && has_every_node(flaw, seats, losses, &agrees)
+            || flaw != Flaw::NoEveryNodeRule && has_every_node(flaw, seats, lost, &agrees)
     };
     if !configuration.is_joint() {
         return is_enough(&configuration.voters);
@@ -33,18 +32,17 @@ fn has_majority(flaw: Flaw, seats: &Seats, agrees: impl Fn(NodeId) -> Option<Lif
 fn has_every_node(
     flaw: Flaw,
     seats: &Seats,
-    losses: Losses<'_>,
+    lost: &[DiskId],
     agrees: impl Fn(NodeId) -> Option<Life>,
 ) -> bool {
-    let is_lost = |seat: Life| flaw != Flaw::LostDiskIgnored && losses.disks.contains(&seat.disk);
+    let is_lost = |seat: Life| flaw != Flaw::LostDiskIgnored && lost.contains(&seat.disk);
     let is_counted = |seat: Life| agrees(seat.node).is_some() || is_lost(seat);
     let is_harmed = |seat: &Life| match agrees(seat.node) {
         Some(life) => !continues(flaw, life, *seat),
         None => flaw != Flaw::LostDiskUnharmed,
     };
     let may_be_whole = seats.lives().filter(is_harmed).count() < seats.majority();
-    let is_waived =
-        flaw == Flaw::NoBoundOnHarmed || losses.is_accepted && flaw != Flaw::AcceptanceIgnored;
+    let is_waived = flaw == Flaw::NoBoundOnHarmed;
     seats.lives().all(is_counted) && (may_be_whole || is_waived)
 }
 
@@ -61,7 +59,7 @@ fn continues(flaw: Flaw, mut life: Life, seat: Life) -> bool {
 pub(crate) fn commit_index(
     flaw: Flaw,
     configuration: &Configuration,
-    losses: Losses<'_>,
+    lost: &[DiskId],
     held: &[(Life, LogIndex)],
 ) -> LogIndex {
     let is_committed = |&index: &LogIndex| {
@@ -69,7 +67,7 @@ pub(crate) fn commit_index(
         let agrees = |node| holders().find(|it| it.node == node);
         (flaw == Flaw::CommitBeforeOwnFlush || index <= held[0].1)
             && (flaw == Flaw::LostDiskHolds || holders().count() >= configuration.voters.majority())
-            && is_quorum(flaw, configuration, losses, agrees)
+            && is_quorum(flaw, configuration, lost, agrees)
     };
     let indexes = held.iter().map(|it| it.1);
     indexes.filter(is_committed).max().unwrap_or_default()

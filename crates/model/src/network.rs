@@ -4,6 +4,7 @@
 use reprise_replication::rules;
 
 use crate::flaw::Flaw;
+use crate::forced::floor_in;
 use crate::log::Log;
 use crate::names::{Host, LifeId};
 use crate::state::{Peer, Role, State};
@@ -98,12 +99,15 @@ impl State {
 
     pub(crate) fn deliver(&mut self, message: Message) -> Option<()> {
         let heeds_floor = message.kind == Kind::RequestVote && !self.has(Flaw::VoteBelowFloor);
-        let machine = &mut self[message.to];
-        let copy = machine
-            .copy
-            .as_mut()
-            .filter(|_| machine.life == message.addressee)?;
-        if heeds_floor && !rules::may_vote_for(message.log.last(), copy.floor.last()) {
+        let machine = &self[message.to];
+        if machine.copy.is_none() || machine.life != message.addressee {
+            return None;
+        }
+        if self.leave_behind(&message) {
+            return Some(());
+        }
+        let copy = self.copy_mut(message.to);
+        if heeds_floor && !rules::may_vote_for(message.log.last(), floor_in(copy, message.epoch)) {
             return None;
         }
         let epoch = copy.epoch;

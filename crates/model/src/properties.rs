@@ -1,6 +1,6 @@
 //! What must hold in every state.
 
-use reprise_replication::rules::{self, Losses};
+use reprise_replication::rules;
 use reprise_types::NodeId;
 use reprise_types::membership::{Configuration, Seats};
 
@@ -30,6 +30,7 @@ impl State {
             let may_read = copy.role == Role::Primary
                 && (copy.has_committed_in_epoch() || self.has(Flaw::ReadBeforeOwnCommit));
             !may_read
+                || self.history.is_void(copy.epoch)
                 || copy.commit >= self.history.committed.len()
                 || !self.could_confirm_read(host)
         })
@@ -44,7 +45,7 @@ impl State {
         let lives = followers.map(|it| self[it].life.life());
         if self.setup.variant == Variant::B {
             let agrees = |node| lives.clone().find(|life| life.node == node);
-            return rules::is_quorum(configuration, Losses::default(), agrees);
+            return rules::is_quorum(configuration, &[], agrees);
         }
         let has_majority = |seats: &Seats| {
             let confirms = |seat: &_| {
@@ -66,7 +67,7 @@ impl State {
         let is_stuck = |state: &State, group| { *state }.settle(group).is_none();
         if let Some(group) = self
             .groups()
-            .find(|&it| self.is_owed(it) && is_stuck(self, it))
+            .find(|&it| !self.is_loss_accepted && self.is_owed(it) && is_stuck(self, it))
         {
             return Some(group);
         }
@@ -75,13 +76,19 @@ impl State {
         for host in Host::ALL.into_iter().filter(|&it| self[it].is_running) {
             whole.obey(host, self.directory);
         }
-        let is_allowed = self.harmed().len() <= 1 || self.is_loss_accepted;
-        let everyone = whole
+        let everyone: Hosts = whole
             .copies()
             .iter()
             .filter(|&it| it != Host::Twin)
             .collect();
-        (is_allowed && self.lost[0].is_none() && is_stuck(&whole, everyone)).then_some(everyone)
+        // Beyond it, progress is owed once the operator has accepted the loss, again if need be.
+        let revives = |host| {
+            let mut forced = whole;
+            let accepted = forced.accept_loss(host, self.directory.voters());
+            accepted.is_some() && !is_stuck(&forced, everyone)
+        };
+        let is_owed = self.lost[0].is_none();
+        (is_owed && is_stuck(&whole, everyone) && !everyone.iter().any(revives)).then_some(everyone)
     }
 
     /// Progress is owed to a group that is a quorum of the configuration that the directory has heard of,
@@ -90,10 +97,6 @@ impl State {
         let is_informed = group.iter().all(|it| self[it].is_informed);
         let lost = self.lost.iter().flatten().filter(|_| is_informed);
         let disks: Vec<_> = lost.map(|it| it.life().disk).collect();
-        let losses = Losses {
-            disks: &disks,
-            is_accepted: false,
-        };
         let lives = group.iter().map(|it| self[it].life.life());
         let agrees = |node: NodeId| lives.clone().find(|life| life.node == node);
 
@@ -104,6 +107,6 @@ impl State {
             .map(|it| self.copy(it).log)
             .chain([self.history.committed]);
         let mut possible = logs.flat_map(|log| log.configurations().take_while(is_current));
-        possible.all(|configuration| rules::is_quorum(configuration, losses, agrees))
+        possible.all(|configuration| rules::is_quorum(configuration, &disks, agrees))
     }
 }

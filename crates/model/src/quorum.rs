@@ -1,8 +1,8 @@
 //! Counting votes and acknowledgements, with the product's own rules.
 
-use reprise_replication::rules::{self, Losses};
+use reprise_replication::rules;
 use reprise_types::membership::{Life, Seats};
-use reprise_types::{LogIndex, NodeId};
+use reprise_types::{DiskId, LogIndex, NodeId};
 
 use crate::flaw::Flaw;
 use crate::mutants;
@@ -47,13 +47,9 @@ impl State {
         &self,
         host: Host,
         prefer: Prefer,
-        count: impl Fn(Losses<'_>, &dyn Fn(&Peer) -> bool) -> Count,
+        count: impl Fn(&[DiskId], &dyn Fn(&Peer) -> bool) -> Count,
     ) -> Count {
-        let mut losses = Losses {
-            disks: &[],
-            is_accepted: self.is_loss_accepted,
-        };
-        let without = count(losses, &|_| true);
+        let without = count(&[], &|_| true);
         let may_count = |peer: &Peer| {
             peer.is_informed
                 || !self.is_stand_in(host, peer.life)
@@ -73,8 +69,7 @@ impl State {
             .flatten()
             .map(|it| it.life().disk)
             .collect();
-        losses.disks = &disks;
-        without.max(count(losses, &may_count))
+        without.max(count(&disks, &may_count))
     }
 
     /// Whether `life` stands in for its node's seat, in the configuration that `host` goes by.
@@ -89,7 +84,8 @@ impl State {
 
     pub(crate) fn has_votes(&self, host: Host, prefer: Prefer) -> bool {
         let configuration = self.configuration(host);
-        self.best(host, prefer, |losses, may_count| {
+        let is_forced = self.copy(host).forced.is_some() && !self.has(Flaw::ForcedByMajority);
+        self.best(host, prefer, |lost, may_count| {
             let mut votes = [None; MACHINES];
             for peer in self
                 .heard(host, prefer)
@@ -99,8 +95,9 @@ impl State {
             }
             let agrees = |node: NodeId| votes[node.0 as usize - 1];
             match self.flaw_in_rules() {
-                Some(flaw) => mutants::is_quorum(flaw, configuration, losses, agrees),
-                None => rules::is_quorum(configuration, losses, agrees),
+                _ if is_forced => rules::is_unanimous(configuration, agrees),
+                Some(flaw) => mutants::is_quorum(flaw, configuration, lost, agrees),
+                None => rules::is_quorum(configuration, lost, agrees),
             }
         })
     }
@@ -109,14 +106,14 @@ impl State {
     /// are counted were alive at one moment.
     pub(crate) fn commit_index(&self, host: Host, prefer: Prefer) -> u8 {
         let configuration = self.configuration(host);
-        let index = self.best(host, prefer, |losses, may_count| {
+        let index = self.best(host, prefer, |lost, may_count| {
             let counted = self.heard(host, prefer).filter(may_count);
             let held: Vec<_> = counted
                 .map(|it| (it.life.life(), LogIndex(it.agreed.into())))
                 .collect();
             match self.flaw_in_rules() {
-                Some(flaw) => mutants::commit_index(flaw, configuration, losses, &held).0 as u8,
-                None => rules::commit_index(configuration, losses, &held).0 as u8,
+                Some(flaw) => mutants::commit_index(flaw, configuration, lost, &held).0 as u8,
+                None => rules::commit_index(configuration, lost, &held).0 as u8,
             }
         });
         let may_count =

@@ -49,6 +49,7 @@ pub fn all() -> Vec<Scenario> {
         second_thoughts(),
         stale_copies(),
         losses(),
+        acceptances(),
         walks(),
     ]
     .concat()
@@ -88,7 +89,7 @@ pub fn exposing(flaw: Flaw) -> Option<Scenario> {
         NoMajorityRule | NoEveryNodeRule | RebootForgetsLog | OnlySeatedStand => "reboots",
         CommitBeforeOwnFlush => "slow-disks",
         MajorityOfNames | LifeSurvivesRollback | ReadByNames | ReadBeforeOwnCommit => "one-harm",
-        NoBoundOnHarmed | AcceptanceIgnored | NewDiskUnharmed | NewIncarnationUnharmed => {
+        NoBoundOnHarmed | NewDiskUnharmed | NewIncarnationUnharmed => {
             "two-harms"
         }
         UnknownFounderHarmed => "founders-wiped",
@@ -107,6 +108,8 @@ pub fn exposing(flaw: Flaw) -> Option<Scenario> {
         LostDiskUnharmed => "lost-and-wiped",
         LossOutlivesReboots => "old-loss",
         HelloRaisesNoFloor => "late-loss",
+        ForcedByMajority | KeepsWhatWasGivenUp => "rival-acceptances",
+        OldConfigurationStands => "acceptance-after-a-move",
         LostDiskHolds => "two-seats-lost",
         SeatBeforeCatchingUp | ChangeBeforeOwnCommit | LeaverLeadsOn => return None,
     };
@@ -116,6 +119,38 @@ pub fn exposing(flaw: Flaw) -> Option<Scenario> {
 /// The scenario of that name.
 pub fn named(name: &str) -> Option<Scenario> {
     all().into_iter().chain(limits()).find(|it| it.name == name)
+}
+
+/// Two copies are harmed, and an operator accepts the loss.
+fn acceptances() -> Vec<Scenario> {
+    const LEARNER: &[Action] = &[Order(hosts("bcd")), List(D), Send(A, D, 0)];
+    const B_AND_C_WIPED: &[Action] = &[Harm(B, Wipe), Harm(C, Wipe), List(B), List(C)];
+    const A_AND_D_WIPED: &[Action] = &[Harm(A, Wipe), Harm(D, Wipe), List(A), List(D)];
+    const TWO_MOVES: &[Action] = &[Order(hosts("ade")), List(D), List(E), Settle(hosts("ade"))];
+    const WRITE: &[Action] = &[Write(A), Send(A, B, 0), Commit(A, Original)];
+    let new = |name, opening| Scenario {
+        hosts: hosts(""),
+        ..Scenario::new(name, opening)
+    };
+    vec![
+        Scenario {
+            budget: NONE.acceptances(2),
+            ..new("rival-acceptances", &[CREATED, RUNNING, LEARNER, WRITE, B_AND_C_WIPED])
+        },
+        Scenario {
+            budget: NONE.acceptances(1).elections(1),
+            most_withheld: 1,
+            ..new("acceptance-after-a-move", &[CREATED, RUNNING, TWO_MOVES, A_AND_D_WIPED])
+        },
+        Scenario {
+            budget: NONE.changes(1).harms(2),
+            hosts: hosts("abcd"),
+            harms: &[Wipe],
+            most_harmed: 2,
+            checks_progress: true,
+            ..new("two-harms-in-a-move", &[CREATED, RUNNING, ORDERED])
+        },
+    ]
 }
 
 /// Three nodes that lose nothing that they have flushed.

@@ -266,7 +266,10 @@ impl Model for Search {
                 .for_each(|&it| offer(Action::Order(it)));
         }
         offer(Action::RepeatLoss);
-        offer(Action::AcceptLoss);
+        for host in state.copies().iter() {
+            offer(Action::AcceptLoss(host, state.directory.voters()));
+            offer(Action::AcceptLoss(host, state.directory.target));
+        }
         state
             .groups()
             .for_each(|group| offer(Action::Settle(group)));

@@ -23,13 +23,15 @@ impl State {
         self.finish_writes(talking);
         let primaries: Hosts = talking
             .iter()
-            .filter(|&it| self.copy(it).role == Role::Primary)
+            .filter(|&it| self.copy(it).role == Role::Primary || self.copy(it).forced.is_some())
             .collect();
         // Each stands twice running, since the first time may only tell it the others' epochs.
         let round = || talking.iter().flat_map(|host| [host, host]);
         let mut turns = primaries.iter().chain((0..ROUNDS).flat_map(|_| round()));
         turns.find_map(|host| {
-            if self.reaches_quorum(host, talking) && self.stand(host).is_some() {
+            let copy = self.copy(host);
+            let is_forcing = copy.forced.is_some() && copy.role == Role::Candidate;
+            if is_forcing || self.reaches_quorum(host, talking) && self.stand(host).is_some() {
                 self.broadcast(host, talking);
                 self.win(host, prefer);
             }

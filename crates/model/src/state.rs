@@ -8,7 +8,7 @@ use reprise_types::membership::{Configuration, Life, Seats};
 use crate::action::Budget;
 use crate::directory::Listing;
 use crate::flaw::Flaw;
-use crate::log::Log;
+use crate::log::{EPOCHS_PER_ERA, Log};
 use crate::names::{Host, Hosts, LifeId, MACHINES, hosts, show};
 use crate::network::Message;
 
@@ -91,6 +91,11 @@ pub(crate) struct Replica {
     /// A primary's first entry since it was elected, applied a configuration or met a stand-in. Whoever
     /// acknowledges that entry does so after the event.
     pub(crate) barrier: u8,
+    /// A forced configuration that it stands or leads under. It is kept as the last entry of a log that no
+    /// copy has.
+    pub(crate) forced: Option<Log>,
+    /// The latest epoch whose primary is known to have all that this copy has committed.
+    pub(crate) followed: u8,
 }
 
 impl Replica {
@@ -109,6 +114,8 @@ impl Replica {
             role: Role::Follower,
             peers: [None; MACHINES],
             barrier: 0,
+            forced: None,
+            followed: 0,
         }
     }
 
@@ -117,6 +124,7 @@ impl Replica {
             (self.epoch, self.vote) = (epoch, None);
         }
         (self.role, self.peers, self.barrier) = (Role::Follower, [None; MACHINES], 0);
+        self.forced = None;
     }
 
     pub(crate) fn committed(&self) -> Log {
@@ -132,7 +140,7 @@ impl Replica {
         self.follow(self.epoch);
         self.log = self.log.prefix(self.flushed);
         (self.commit, self.applied) = (self.flushed_commit, self.flushed_commit);
-        self.floor = self.flushed_floor;
+        (self.floor, self.followed) = (self.flushed_floor, 0);
         self
     }
 }
@@ -184,6 +192,15 @@ pub(crate) struct History {
     pub(crate) has_lost_entry: bool,
     /// Whether a primary has committed an entry that it had not flushed, or that no other life had.
     pub(crate) has_hasty_commit: bool,
+    /// Whether a forced primary has been elected, after which the first era promises nothing.
+    pub(crate) is_given_up: bool,
+}
+
+impl History {
+    /// Whether a primary of this epoch has been left behind by an accepted loss.
+    pub(crate) fn is_void(&self, epoch: u8) -> bool {
+        self.is_given_up && epoch < EPOCHS_PER_ERA
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Hash)]
@@ -195,6 +212,7 @@ pub(crate) struct State {
     pub(crate) directory: Listing,
     /// Lives whose disks an operator has declared lost.
     pub(crate) lost: [Option<LifeId>; 2],
+    /// From the operator's word until the directory hears that the world has gone on.
     pub(crate) is_loss_accepted: bool,
     pub(crate) delayed: [Option<Message>; 2],
     pub(crate) history: History,
@@ -236,6 +254,7 @@ impl State {
                 has_two_primaries: false,
                 has_lost_entry: false,
                 has_hasty_commit: false,
+is_given_up: false,
             },
             budget: Budget::default(),
         }
@@ -262,6 +281,9 @@ impl State {
     /// The configuration that a copy goes by.
     pub(crate) fn configuration(&self, host: Host) -> &'static Configuration {
         let copy = self.copy(host);
+        if let Some(forced) = copy.forced {
+            return forced.configuration();
+        }
         match self.setup.variant {
             Variant::A => copy.log.prefix(copy.applied).configuration(),
             Variant::B => copy.log.configuration(),

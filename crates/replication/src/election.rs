@@ -14,7 +14,7 @@ use reprise_types::probe::reached;
 use reprise_types::{Epoch, Moment, NodeId};
 
 use crate::message::{Body, Hello};
-use crate::{Group, Host};
+use crate::{Group, Host, rules};
 
 /// How many retries longer a copy that would rather not lead waits for another to stand. It must stand
 /// in the end, since its log may be the only one that can win.
@@ -119,12 +119,10 @@ impl Group {
             let hello = Hello {
                 primary: self.primary(),
                 commit: commit.expect("what is committed is in the log"),
-                has_seat: self.configuration.names(self.life.node),
-                names_addressee: self.configuration.names(node),
+                epoch: self.epoch(),
                 last: self.log().last(),
                 obstacle: self.obstacle(host),
                 declared_lost: host.declared_lost().to_vec(),
-                accepts_loss: self.accepts_loss().then(|| self.epoch()),
             };
             self.send(node, Body::Hello(hello), host);
         }
@@ -136,7 +134,7 @@ impl Group {
             self.disbelieve();
         }
         let is_followed = hello.primary == Some(self.life.node);
-        self.learn_from(from, hello, host);
+        self.learn_from(from, hello);
         if self.is_primary() || is_followed {
             self.introduce_to(from.node, host);
         }
@@ -201,12 +199,16 @@ impl Group {
     }
 
     /// Whether a message should reach Raft.
-    pub(crate) fn heeds(&self, message: &eraftpb::Message) -> bool {
-        let is_timely = match message.msg_type {
-            MessageType::MsgRequestPreVote => self.primary().is_none(),
-            MessageType::MsgTimeoutNow => !self.election.is_reluctant,
+    pub(crate) fn heeds(&self, message: &eraftpb::Message, host: &impl Host) -> bool {
+        match message.msg_type {
+            MessageType::MsgRequestPreVote => {
+                self.primary().is_none() && self.may_consider(message, host)
+            }
+            MessageType::MsgRequestVote => self.may_consider(message, host),
+            MessageType::MsgTimeoutNow => {
+                !self.election.is_reluctant && !rules::is_void(self.configuration.at, Epoch(message.term))
+            }
             _ => true,
-        };
-        is_timely && self.is_safe_to_heed(message)
+        }
     }
 }

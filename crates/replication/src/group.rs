@@ -199,6 +199,7 @@ impl Group {
             return None;
         }
         reached("replication: a log starts again from a snapshot");
+        self.stop_forcing();
         let EntryId { epoch, index } = base;
         let hard_state = at_least(self.present_hard_state(), epoch);
         if configuration.at > self.configuration.at {
@@ -220,7 +221,6 @@ impl Group {
         );
         (self.hard_state, self.commit) = ((hard_state, write), index);
         self.saved_commit = index;
-        self.on_configuration_applied();
         self.unflushed = VecDeque::from([Unflushed {
             write,
             ..Unflushed::default()
@@ -230,6 +230,10 @@ impl Group {
 
     /// Takes a message from the copy on another node.
     pub fn on_message(&mut self, message: Message, host: &mut impl Host) -> Option<Need> {
+        if !self.is_well_formed(&message) {
+            reached("replication: a malformed message is dropped");
+            return None;
+        }
         if self.is_left_behind_by(&message) {
             return Some(Need::FreshStart);
         }
@@ -243,7 +247,8 @@ impl Group {
             }
             Body::Trimmed { epoch, base } => self.step(empty_append(from, epoch, base)),
             Body::Transfer(successor) if self.is_primary() => self.transfer(successor, host),
-            Body::Transfer(_) => {}
+            Body::AcceptLoss(last) if last == self.log().last() => _ = self.accept_loss(host),
+            Body::Transfer(_) | Body::AcceptLoss(_) => {}
         }
         None
     }
@@ -253,7 +258,7 @@ impl Group {
             reached("replication: a message is for another life");
             return self.introduce_to(from.node, host);
         }
-        if !self.heeds(&message) {
+        if !self.heeds(&message, host) {
             return;
         }
         match message.msg_type {
@@ -261,7 +266,11 @@ impl Group {
             MessageType::MsgAppend | MessageType::MsgHeartbeat => self.election.on_primary_heard(),
             MessageType::MsgAppendResponse => self.hold_back(&mut message),
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                self.note_vote(from, &message)
+                self.note_vote(from, &message);
+                // Raft would be content with a majority.
+                if self.is_forced() {
+                    return;
+                }
             }
             MessageType::MsgReadIndex => {
                 return self.sparing_learners(None, |group| group.step(message));
@@ -280,6 +289,7 @@ impl Group {
     pub fn advance(&mut self, host: &mut impl Host) {
         loop {
             self.on_flushed(host);
+            self.review_forcing(host);
             self.count_stand_in_votes(host);
             if self.is_primary() {
                 self.lead(host);
@@ -396,6 +406,9 @@ impl Group {
         let Some(to) = present.filter(|it| it.node != self.life.node) else {
             return;
         };
+        if message.msg_type == MessageType::MsgRequestPreVote && self.is_forced() {
+            message.term = self.next_epoch();
+        }
         if !self.is_outdated(&message) && (to.id() == message.to || asks_for_vote(&message)) {
             message.to = to.id();
             self.send(to.node, Body::Raft(RaftMessage::new(message)), host);

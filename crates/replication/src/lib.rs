@@ -17,9 +17,11 @@
 //! | 4 | Keep learners out of the log | Stand-ins must be sent entries when nothing can be committed, and every node is a learner of the directory | `membership.rs` |
 //! | 5 | Never tick: campaign, step down and send heartbeats by what the node knows of its peers | An idle world must cost no messages | `election.rs`, `primary.rs` |
 //! | 6 | Tell a successor to stand once it really has the log | Under 1, a primary whose disk has stalled never seems to have a successor | `transfer.rs` |
+//! | 7 | Give a candidate a configuration that is in no log, and a far later epoch | The crate has no way to go on once a majority is gone for good | `forced.rs` |
 
 mod block_queue;
 mod election;
+mod forced;
 mod group;
 mod host;
 mod log;
@@ -31,6 +33,7 @@ mod recovery;
 pub mod rules;
 mod storage;
 mod transfer;
+mod validation;
 
 pub use group::{Group, Need};
 pub use host::{Host, Settings};

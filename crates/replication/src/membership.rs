@@ -122,7 +122,8 @@ impl Group {
     /// is committed, so a node that it left out may drop its copy.
     pub fn settled_configuration(&self) -> Option<&Configuration> {
         let is_announced = self.commit() >= self.leadership.barrier;
-        (self.may_change() && is_announced && !self.configuration.is_joint())
+        let is_changing = self.configuration.is_joint() || self.is_forced();
+        (self.may_change() && is_announced && !is_changing)
             .then_some(&self.configuration)
     }
 
@@ -146,29 +147,12 @@ impl Group {
         let Configuration { voters, order, .. } = self.configuration;
         if self.configuration.is_joint() {
             self.propose_change(voters, Seats::default(), order);
-        } else if self.accepts_loss() {
-            self.end_accepted_loss(host);
+        } else if self.is_forced() {
+            self.propose_change(voters, voters, order);
         } else if let Some(seats) = self.next_seats(voters.nodes(), host)
             && seats != voters
         {
             reached("replication: a new life is given its node's seat");
-            self.propose_change(seats, voters, order);
-        }
-    }
-
-    /// Seats lives that need no operator's word to make a quorum, in place of any whose nodes have left.
-    fn end_accepted_loss(&mut self, host: &impl Host) {
-        let Configuration { voters, order, .. } = self.configuration;
-        let staying = voters.lives().filter(|&seat| !self.has_left(seat, host));
-        let newcomers = (host.likely_voters().into_iter())
-            .filter(|&it| voters.of(it).is_none() && host.is_up(it));
-        let nodes = staying
-            .map(|seat| seat.node)
-            .chain(newcomers)
-            .take(voters.len());
-        if let Some(seats) = self.next_seats(nodes, host)
-            && self.count_present(&seats, host) >= voters.majority()
-        {
             self.propose_change(seats, voters, order);
         }
     }
@@ -225,16 +209,15 @@ impl Group {
         if next.at <= self.configuration.at {
             return;
         }
-        let is_first_known = self.configuration.voters.is_empty();
-        self.configuration = next;
+        let last = std::mem::replace(&mut self.configuration, next);
+        self.recovery.displaced = None;
         self.save_commit(host);
-        if is_first_known {
-            self.track_copies();
-        } else {
+        if follows(&next, &last) {
             let applied = self.raft.apply_conf_change(&conf_change(&next));
-            applied.expect("each configuration follows from the one before");
+            applied.expect("it follows from the one before");
+        } else {
+            self.track_copies();
         }
-        self.on_configuration_applied();
 
         self.leadership.barrier = LogIndex(self.last_index().0 + 1);
         self.leadership.has_admitted_all = false;
@@ -243,6 +226,15 @@ impl Group {
             self.disbelieve();
             host.wake_at(host.now());
         }
+    }
+}
+
+/// Whether Raft can get from one to the other by a change. It cannot to a forced configuration, nor to the
+/// first that a copy hears of.
+fn follows(next: &Configuration, last: &Configuration) -> bool {
+    match next.is_joint() {
+        true => !last.is_joint() && next.outgoing == last.voters,
+        false => last.is_joint() && next.voters == last.voters,
     }
 }
 

@@ -27,6 +27,8 @@ pub(crate) enum Body {
     },
     /// Asks the primary to hand over, to this voter or to any.
     Transfer(Option<NodeId>),
+    /// An operator has accepted a loss, and the addressee's log, which ends here, is the best that is left.
+    AcceptLoss(EntryId),
 }
 
 /// The sender exists, wants the log, and is not the primary.
@@ -36,34 +38,29 @@ pub(crate) struct Hello {
     pub primary: Option<NodeId>,
     /// The last entry that it knows to be committed.
     pub commit: EntryId,
-    /// Whether its own configuration names its node.
-    pub has_seat: bool,
-    /// Whether that names the addressee, whose own may be too old to.
-    pub names_addressee: bool,
+    pub epoch: Epoch,
     /// Where its log ends.
     pub last: EntryId,
     /// What stands in the way of a primary, as far as it can see.
     pub obstacle: Option<Obstacle>,
     /// The nodes that an operator has told this very life are lost.
     pub declared_lost: Vec<NodeId>,
-    /// Its epoch, if an operator has told it to go on even if entries are missing.
-    pub accepts_loss: Option<Epoch>,
 }
 
 /// The parts of the `raft` crate's message that we use, so that its protobuf parser never sees bytes
 /// from outside.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RaftMessage {
-    kind: u8,
-    to: u64,
-    term: u64,
-    log_term: u64,
-    index: u64,
-    commit: u64,
-    commit_term: u64,
-    reject_hint: Option<u64>,
-    context: Bytes,
-    entries: Vec<Entry>,
+    pub kind: u8,
+    pub to: u64,
+    pub term: u64,
+    pub log_term: u64,
+    pub index: u64,
+    pub commit: u64,
+    pub commit_term: u64,
+    pub reject_hint: Option<u64>,
+    pub context: Bytes,
+    pub entries: Vec<Entry>,
 }
 
 /// The kinds that cross between nodes, by their number on the wire.
@@ -85,12 +82,23 @@ impl Message {
     /// The epoch that its sender leads, if only a primary would send it.
     pub fn leads(&self) -> Option<Epoch> {
         match &self.body {
-            Body::Raft(message) => match KINDS.get(usize::from(message.kind))? {
+            Body::Raft(message) => match message.kind()? {
                 MessageType::MsgAppend | MessageType::MsgHeartbeat => Some(Epoch(message.term)),
                 _ => None,
             },
             Body::Trimmed { epoch, .. } => Some(*epoch),
-            Body::Hello(_) | Body::Transfer(_) => None,
+            Body::Hello(_) | Body::Transfer(_) | Body::AcceptLoss(_) => None,
+        }
+    }
+
+    /// An epoch that it shows to have had a primary: its sender's, or the last in a candidate's log.
+    pub(crate) fn led_epoch(&self) -> Option<Epoch> {
+        use MessageType::{MsgRequestPreVote, MsgRequestVote};
+        match &self.body {
+            Body::Raft(it) if matches!(it.kind()?, MsgRequestPreVote | MsgRequestVote) => {
+                Some(Epoch(it.log_term))
+            }
+            _ => self.leads(),
         }
     }
 
@@ -117,9 +125,13 @@ impl RaftMessage {
         }
     }
 
+    pub(crate) fn kind(&self) -> Option<MessageType> {
+        KINDS.get(usize::from(self.kind)).copied()
+    }
+
     pub(crate) fn into_raft(self, from: Life) -> Option<eraftpb::Message> {
         Some(eraftpb::Message {
-            msg_type: *KINDS.get(usize::from(self.kind))?,
+            msg_type: self.kind()?,
             from: from.id(),
             to: self.to,
             term: self.term,

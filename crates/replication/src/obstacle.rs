@@ -24,15 +24,8 @@ impl Group {
         if self.primary().is_some() || self.configuration.voters.is_empty() {
             return None;
         }
-        if let Some(node) = self.better_voter(host).filter(|&node| !host.is_up(node)) {
-            return Some(Obstacle::Absent(node));
-        }
-        let present = self.copies().filter(|&node| host.is_up(node));
-        let best = present
-            .filter_map(|node| self.hello_from(node))
-            .max_by_key(|it| it.last);
-        match best.filter(|best| best.last > self.log().last()) {
-            Some(best) => best.obstacle,
+        match self.better_log(self.log().last(), host) {
+            Some((_, best)) => best.obstacle,
             None => self.judge(host),
         }
     }

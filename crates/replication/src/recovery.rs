@@ -8,17 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raft::eraftpb::{self, MessageType};
 use raft::{CAMPAIGN_ELECTION, INVALID_ID, StateRole};
-use reprise_types::membership::{EntryId, Life};
+use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::probe::reached;
 use reprise_types::{DiskId, Epoch, LogIndex, NodeId};
 
-use crate::message::{Hello, asks_for_vote};
-use crate::rules::{self, Losses};
-use crate::{Group, Host, Message, Obstacle};
-
-/// Accepting a loss moves the epoch on to the next multiple of this. The epochs that were lost are then
-/// never used again, and any copy can tell that it has missed the decision.
-const EPOCHS_PER_ERA: u64 = 1 << 32;
+use crate::message::Hello;
+use crate::rules::{self, era};
+use crate::{Group, Host};
 
 pub(crate) struct Recovery {
     /// An entry that is known to be committed, and that the log may lack.
@@ -27,13 +23,13 @@ pub(crate) struct Recovery {
     ballot: (StateRole, Epoch),
     votes: BTreeMap<NodeId, Life>,
     /// The latest from each node, and the life that said it.
-    hellos: BTreeMap<NodeId, (Life, Hello)>,
+    pub hellos: BTreeMap<NodeId, (Life, Hello)>,
     /// The nodes that have said that they have no copy, and nothing since.
     pub without_copy: BTreeSet<NodeId>,
-    /// An operator has said to go on even if entries are missing, and the world has not yet.
-    accepts_loss: bool,
+    /// The configuration from the log, while a forced one takes its place.
+    pub displaced: Option<Configuration>,
     /// The latest era whose primary is known to have all that this copy has committed.
-    followed_era: u64,
+    pub followed_era: u64,
 }
 
 impl Recovery {
@@ -44,7 +40,7 @@ impl Recovery {
             votes: BTreeMap::new(),
             hellos: BTreeMap::new(),
             without_copy: BTreeSet::new(),
-            accepts_loss: false,
+            displaced: None,
             followed_era: 0,
         }
     }
@@ -53,25 +49,9 @@ impl Recovery {
 impl Group {
     /// Whether it has a seat or stands in for one, lacks nothing that it knows of, and reaches a quorum.
     pub(crate) fn could_lead(&self, host: &impl Host) -> bool {
-        self.configuration.names(self.life.node)
+        (self.configuration.names(self.life.node) || self.is_forced())
             && self.log().reaches(self.floor())
             && self.reaches_quorum(host)
-            && (self.is_primary() || self.better_voter(host).is_none())
-    }
-
-    /// Once a loss is accepted, an old configuration may need few votes, or none. So a copy leaves it to any
-    /// voter that has a better log, even if that has gone out of reach, and waits to hear whether one does.
-    pub(crate) fn better_voter(&self, host: &impl Host) -> Option<NodeId> {
-        let may_be_better = |&node: &NodeId| match self.hello_from(node) {
-            _ if node == self.life.node => false,
-            _ if !host.is_up(node) && host.declared_lost().contains(&node) => false,
-            Some(hello) => hello.has_seat && hello.last > self.log().last(),
-            None => host.is_up(node),
-        };
-        // The directory may be behind, so whoever has said that it is a voter counts too.
-        let listed = self.accepts_loss().then(|| host.likely_voters())?;
-        let heard = (self.recovery.hellos.keys()).filter(|&&it| self.hello_from(it).is_some());
-        listed.into_iter().chain(heard.copied()).find(may_be_better)
     }
 
     fn reaches_quorum(&self, host: &impl Host) -> bool {
@@ -83,8 +63,11 @@ impl Group {
         host: &impl Host,
         agrees: impl Fn(NodeId) -> Option<Life>,
     ) -> bool {
-        let lost = self.lost_seats(host);
-        rules::is_quorum(&self.configuration, self.losses(&lost), agrees)
+        if self.is_forced() {
+            return rules::is_unanimous(&self.configuration, agrees);
+        }
+        !rules::is_void(self.configuration.at, self.epoch())
+            && rules::is_quorum(&self.configuration, &self.lost_seats(host), agrees)
     }
 
     /// The latest from a node's present life.
@@ -113,8 +96,7 @@ impl Group {
         let is_lost = |seat: &Life| {
             let present = |other: Life| self.life_of(other.node).filter(|&it| it != other);
             let others = self.configuration.lives().filter(|it| it.node != seat.node);
-            self.accepts_loss() && self.has_left(*seat, host)
-                || is_written_off(seat)
+            is_written_off(seat)
                     && others
                         .filter_map(present)
                         .all(|it| has_heard(it, seat.node))
@@ -124,12 +106,6 @@ impl Group {
             .filter(is_lost)
             .map(|seat| seat.disk)
             .collect()
-    }
-
-    /// The best log that is left may be from before a move, and a world that has accepted a loss does not wait
-    /// for the leaver.
-    pub(crate) fn has_left(&self, seat: Life, host: &impl Host) -> bool {
-        self.has_no_copy(seat.node, host) && seat != Life::unknown(seat.node)
     }
 
     /// Whether a node says so, or is away and no longer meant to have one.
@@ -146,24 +122,25 @@ impl Group {
         self.recovery.without_copy.insert(node);
     }
 
-    fn losses<'a>(&self, disks: &'a [DiskId]) -> Losses<'a> {
-        Losses {
-            disks,
-            is_accepted: self.recovery.accepts_loss,
-        }
-    }
-
     pub(crate) fn campaign(&mut self) {
+        if self.is_forced() {
+            self.choose_era();
+        }
         // A primary must know of itself, even if it has no seat.
         self.track_copies();
         self.recovery.votes.clear();
         self.raft.campaign().expect("any copy may campaign");
     }
 
+    /// The epoch that a pre-vote is for.
+    pub(crate) fn next_epoch(&self) -> u64 {
+        (self.epoch().0 + 1).max(self.configuration.at.epoch.0)
+    }
+
     pub(crate) fn note_vote(&mut self, from: Life, answer: &eraftpb::Message) {
         let raft = &self.raft.raft;
         let asked = match raft.state {
-            StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, raft.term + 1),
+            StateRole::PreCandidate => (MessageType::MsgRequestPreVoteResponse, self.next_epoch()),
             StateRole::Candidate => (MessageType::MsgRequestVoteResponse, raft.term),
             StateRole::Follower | StateRole::Leader => return,
         };
@@ -198,6 +175,8 @@ impl Group {
             return;
         }
         if state == StateRole::PreCandidate {
+            let before = self.next_epoch() - 1;
+            self.raft.raft.become_follower(before, INVALID_ID);
             self.raft.raft.campaign(CAMPAIGN_ELECTION);
         } else if self.has_flushed_hard_state(host) {
             reached("replication: stand-ins elect a primary");
@@ -219,7 +198,7 @@ impl Group {
             .into_iter()
             .chain(followers)
             .collect();
-        let index = rules::commit_index(&self.configuration, self.losses(&lost), &held);
+        let index = rules::commit_index(&self.configuration, &lost, &held);
 
         // As with votes, every stand-in must have been there before the question was put.
         let raft = &mut self.raft.raft;
@@ -229,25 +208,16 @@ impl Group {
         }
     }
 
-    /// An entry from before a loss was accepted may be one of those that were given up.
     pub(crate) fn floor(&self) -> EntryId {
-        let is_void = era(self.recovery.floor.epoch) < era(self.epoch());
-        if is_void {
-            EntryId::default()
-        } else {
-            self.recovery.floor
-        }
+        self.floor_in(self.epoch().max(self.configuration.at.epoch))
     }
 
-    pub(crate) fn learn_from(&mut self, from: Life, hello: Hello, host: &impl Host) {
-        if let Some(epoch) = hello.accepts_loss
-            && era(epoch) > era(self.epoch())
-            && self.primary().is_none()
-            && (hello.names_addressee || self.may_be_voter(host))
-        {
-            self.enter_era(era(epoch));
-        }
+    fn floor_in(&self, epoch: Epoch) -> EntryId {
+        let floor = Some(self.recovery.floor).filter(|&it| !rules::is_void(it, epoch));
+        floor.unwrap_or_default()
+    }
 
+    pub(crate) fn learn_from(&mut self, from: Life, hello: Hello) {
         let is_lacking = |entry| !self.log().reaches(entry);
         let is_news = !is_lacking(self.floor()) || hello.commit > self.floor();
         if is_lacking(hello.commit) && is_news && era(hello.commit.epoch) == era(self.epoch()) {
@@ -274,68 +244,15 @@ impl Group {
         }
     }
 
-    pub(crate) fn is_safe_to_heed(&self, message: &eraftpb::Message) -> bool {
+    /// A forced candidate may not have heard from every copy that its voters have.
+    pub(crate) fn may_consider(&self, request: &eraftpb::Message, host: &impl Host) -> bool {
+        let epoch = Epoch(request.term);
         let last = EntryId {
-            epoch: Epoch(message.log_term),
-            index: LogIndex(message.index),
+            epoch: Epoch(request.log_term),
+            index: LogIndex(request.index),
         };
-        !self.has_missed_loss(Epoch(message.term))
-            && (!asks_for_vote(message) || rules::may_vote_for(last, self.floor()))
+        let is_forced = era(epoch) > era(Epoch(epoch.0 - 1));
+        rules::may_vote_for(last, self.floor_in(epoch))
+            && !(is_forced && self.better_log(last, host).is_some())
     }
-
-    /// Goes on with the best log among the nodes that answer, even if it lacks acknowledged entries. It does
-    /// nothing unless that is the [`Obstacle`]. The other voters hear of it from this one.
-    pub fn accept_loss(&mut self, host: &impl Host) -> bool {
-        let is_needed = self.obstacle(host) == Some(Obstacle::Incomplete)
-            && !self.accepts_loss()
-            && self.may_be_voter(host);
-        if is_needed {
-            self.enter_era(era(self.epoch()) + 1);
-        }
-        is_needed
-    }
-
-    /// Any other copy is not asked for its vote, and so may have entries that the next primary lacks.
-    fn may_be_voter(&self, host: &impl Host) -> bool {
-        self.configuration.names(self.life.node) || host.likely_voters().contains(&self.life.node)
-    }
-
-    fn enter_era(&mut self, era: u64) {
-        reached("replication: a loss is accepted");
-        self.recovery.accepts_loss = true;
-        (self.raft.raft).become_follower(era.saturating_mul(EPOCHS_PER_ERA), INVALID_ID);
-    }
-
-    pub(crate) fn accepts_loss(&self) -> bool {
-        self.recovery.accepts_loss
-    }
-
-    pub(crate) fn on_configuration_applied(&mut self) {
-        let is_of_this_era = era(self.configuration.at.epoch) == era(self.epoch());
-        self.recovery.accepts_loss &= self.configuration.is_joint() || !is_of_this_era;
-    }
-
-    /// Whether a loss has given the world a primary that may lack entries which this copy has committed. One
-    /// that it voted for does not.
-    pub(crate) fn is_left_behind_by(&mut self, message: &Message) -> bool {
-        let followed = self.recovery.followed_era.max(era(self.log().last().epoch));
-        let Some(epoch) = message.leads().filter(|&epoch| era(epoch) > followed) else {
-            return false;
-        };
-        let has_voted = (self.epoch(), self.raft.raft.vote) == (epoch, message.from.id());
-        let is_safe = has_voted || self.commit() == LogIndex(0);
-        if is_safe {
-            self.recovery.followed_era = era(epoch);
-        }
-        !is_safe
-    }
-
-    /// A copy that has a world to serve is not drawn into another's acceptance of a loss.
-    fn has_missed_loss(&self, epoch: Epoch) -> bool {
-        era(epoch) > era(self.epoch()) && self.commit() > LogIndex(0) && !self.accepts_loss()
-    }
-}
-
-fn era(epoch: Epoch) -> u64 {
-    epoch.0 / EPOCHS_PER_ERA
 }

@@ -3,30 +3,24 @@
 //! A *stand-in* is a life that answers for its node while an earlier life has the seat. It is *harmed*
 //! if it does not [continue](Life::continues) that one, and so may lack what that one acknowledged.
 
-use reprise_types::membership::{Configuration, EntryId, Life, Seats};
-use reprise_types::{DiskId, LogIndex, NodeId};
+use reprise_types::membership::{Configuration, EntryId, Life, MAX_SEATS, Seats};
+use reprise_types::{DiskId, Epoch, LogIndex, NodeId};
 
-/// What an operator has said about data that is gone.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Losses<'a> {
-    /// Disks that will never answer again. Each counts as a harmed stand-in that agrees to anything.
-    pub disks: &'a [DiskId],
-    /// Whether the world is to go on even if acknowledged entries are missing.
-    pub is_accepted: bool,
-}
+/// Epochs are counted in *eras* of this many. Only an accepted loss begins a new one.
+const EPOCHS_PER_ERA: u64 = 1 << 32;
 
 /// Whether those who agree are enough to elect a primary or to commit an entry. `agrees` gives the
-/// life of a node that does, if any.
+/// life of a node that does, if any. A `lost` disk counts as a harmed stand-in that agrees to anything.
 ///
 /// Each half of the configuration needs a majority of its seated lives, as in Raft, or else some life
 /// of every one of its nodes. Two quorums therefore share a seated life, which forgets nothing, or two
 /// nodes, of which at most one is harmed.
 pub fn is_quorum(
     configuration: &Configuration,
-    losses: Losses<'_>,
+    lost: &[DiskId],
     agrees: impl Fn(NodeId) -> Option<Life>,
 ) -> bool {
-    let is_enough = |seats| has_majority(seats, &agrees) || has_every_node(seats, losses, &agrees);
+    let is_enough = |seats| has_majority(seats, &agrees) || has_every_node(seats, lost, &agrees);
     is_enough(&configuration.voters)
         && (!configuration.is_joint() || is_enough(&configuration.outgoing))
 }
@@ -41,13 +35,13 @@ fn has_majority(seats: &Seats, agrees: impl Fn(NodeId) -> Option<Life>) -> bool 
 /// Whatever is committed is on a majority, so it survives if the harmed are fewer than that.
 fn has_every_node(
     seats: &Seats,
-    losses: Losses<'_>,
+    lost: &[DiskId],
     agrees: impl Fn(NodeId) -> Option<Life>,
 ) -> bool {
-    let is_counted = |seat: Life| agrees(seat.node).is_some() || losses.disks.contains(&seat.disk);
+    let is_counted = |seat: Life| agrees(seat.node).is_some() || lost.contains(&seat.disk);
     let is_harmed = |seat: &Life| !agrees(seat.node).is_some_and(|life| life.continues(*seat));
     let may_be_whole = seats.lives().filter(is_harmed).count() < seats.majority();
-    !seats.is_empty() && seats.lives().all(is_counted) && (may_be_whole || losses.is_accepted)
+    !seats.is_empty() && seats.lives().all(is_counted) && may_be_whole
 }
 
 /// The last entry that is on enough disks. `held` says how much of the primary's log each life has
@@ -55,7 +49,7 @@ fn has_every_node(
 /// epoch applies as well.
 pub fn commit_index(
     configuration: &Configuration,
-    losses: Losses<'_>,
+    lost: &[DiskId],
     held: &[(Life, LogIndex)],
 ) -> LogIndex {
     let is_committed = |&index: &LogIndex| {
@@ -63,7 +57,7 @@ pub fn commit_index(
         // A lost disk agrees to anything, but holds nothing.
         index <= held[0].1
             && holders().count() >= configuration.voters.majority()
-            && is_quorum(configuration, losses, |node| {
+            && is_quorum(configuration, lost, |node| {
                 holders().find(|it| it.node == node)
             })
     };
@@ -86,4 +80,44 @@ pub fn next_seats(
 ) -> Option<Seats> {
     let seat = |node| caught_up(node).or_else(|| seats.of(node));
     nodes.into_iter().map(seat).collect()
+}
+
+/// How many times the world has been forced to go on, at most, by `epoch`.
+pub fn era(epoch: Epoch) -> u64 {
+    epoch.0 / EPOCHS_PER_ERA
+}
+
+/// The first epoch of the era after that of `epoch`. Only a forced election is ever held in it.
+pub fn next_era(epoch: Epoch) -> Epoch {
+    Epoch((era(epoch) + 1) * EPOCHS_PER_ERA)
+}
+
+/// Whether a configuration or a floor, from this entry, means nothing by `epoch`. One from an earlier era
+/// may have been given up, and its quorums need not meet those of the forced configuration.
+pub fn is_void(entry: EntryId, epoch: Epoch) -> bool {
+    era(entry.epoch) < era(epoch)
+}
+
+/// The configuration that an accepted loss forces, if two copies answer. It seats those that the directory
+/// has `listed` as voters, then those of the `last` one, and others only to make two. So two copies that
+/// each take their log for the best choose much the same seats.
+pub fn forced(
+    last: &Configuration,
+    listed: &[NodeId],
+    mut answering: Vec<Life>,
+) -> Option<Configuration> {
+    let rank = |it: &Life| (!listed.contains(&it.node), !last.names(it.node));
+    answering.sort_by_key(|it| (rank(it), it.node));
+    let voters = answering.iter().filter(|it| rank(it) != (true, true));
+    let seats = answering.get(..voters.count().clamp(2, MAX_SEATS))?;
+    Some(Configuration {
+        order: last.order,
+        ..Configuration::founding(seats.iter().copied())
+    })
+}
+
+/// A forced election needs the very life of every seat. Two that share two seats, or one of two, can then
+/// not both be won, and the later winner has all that the earlier one committed.
+pub fn is_unanimous(forced: &Configuration, agrees: impl Fn(NodeId) -> Option<Life>) -> bool {
+    forced.lives().all(|seat| agrees(seat.node) == Some(seat))
 }

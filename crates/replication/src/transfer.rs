@@ -37,8 +37,9 @@ impl Group {
             }
             return;
         }
+        let is_forced = self.is_forced();
         let transfers = &self.leadership().transfers;
-        if transfers.present.is_some() || !host.has_come(transfers.next_at) {
+        if is_forced || transfers.present.is_some() || !host.has_come(transfers.next_at) {
             return;
         }
         let Some(successor) = self.choose_successor(successor, host) else {

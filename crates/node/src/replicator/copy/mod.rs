@@ -203,7 +203,7 @@ impl WorldCopy {
     }
 
     /// Returns whether the world was waiting for that.
-    pub(super) fn accept_loss(&mut self, turn: &Turn<'_>) -> bool {
+    pub(super) fn accept_loss(&mut self, turn: &mut Turn<'_>) -> bool {
         self.service.is_incomplete() && self.group.accept_loss(turn)
     }
 

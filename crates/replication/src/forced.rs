@@ -1,0 +1,100 @@
+//! Going on after an operator has accepted a loss.
+//!
+//! The best log that answers holds one election under a *forced configuration*, which seats copies that
+//! answer and exists only in that candidate's memory. It needs every vote, and is for the first epoch of a
+//! new [era](rules::era). The winner logs the configuration, and from there on all is as usual.
+
+use raft::StateRole;
+use reprise_types::membership::EntryId;
+use reprise_types::probe::reached;
+use reprise_types::{LogIndex, NodeId};
+
+use crate::message::{Body, Hello};
+use crate::rules::{self, era};
+use crate::{Group, Host, Message, Obstacle};
+
+impl Group {
+    /// Goes on with the best log among the copies that answer, even if it lacks acknowledged entries. It does
+    /// nothing unless that is the [`Obstacle`]. A copy that knows of a better log passes the word on.
+    pub fn accept_loss(&mut self, host: &mut impl Host) -> bool {
+        if self.obstacle(host) != Some(Obstacle::Incomplete) {
+            return false;
+        }
+        if let Some((node, hello)) = self.better_log(self.log().last(), host) {
+            self.send(node, Body::AcceptLoss(hello.last), host);
+            return true;
+        }
+        let others = self.answers(host).filter_map(|it| self.life_of(it.0));
+        let answering = others.chain([self.life]).collect();
+        let forced = rules::forced(&self.configuration, &host.likely_voters(), answering);
+        let Some(forced) = forced.filter(|_| !self.is_forced()) else {
+            return false;
+        };
+        reached("replication: a loss is accepted");
+        self.recovery.displaced = Some(std::mem::replace(&mut self.configuration, forced));
+        self.campaign();
+        true
+    }
+
+    /// What each copy within reach last said.
+    fn answers(&self, host: &impl Host) -> impl Iterator<Item = (NodeId, &Hello)> {
+        let present = self.peers.keys().filter(|&&node| host.is_up(node));
+        present.filter_map(|&node| Some((node, self.hello_from(node)?)))
+    }
+
+    /// The best log within reach, a learner's or a voter's, if it is better than one that ends at `last`.
+    pub(crate) fn better_log(&self, last: EntryId, host: &impl Host) -> Option<(NodeId, &Hello)> {
+        let best = self.answers(host).max_by_key(|(_, hello)| hello.last);
+        best.filter(|(_, hello)| hello.last > last)
+    }
+
+    /// Whether the configuration is a forced one.
+    pub(crate) fn is_forced(&self) -> bool {
+        self.recovery.displaced.is_some()
+    }
+
+    /// Dates a forced configuration after all that any copy is known to have. Its epoch is the one to stand
+    /// for, though this copy enters it only once every seat has granted a pre-vote.
+    pub(crate) fn choose_era(&mut self) {
+        let epochs = self.recovery.hellos.values().map(|(_, hello)| hello.epoch);
+        self.configuration.at = EntryId {
+            epoch: rules::next_era(epochs.fold(self.epoch(), Ord::max)),
+            index: self.last_index(),
+        };
+    }
+
+    /// The operator's word lasts only while this copy stands or leads, and could win.
+    pub(crate) fn review_forcing(&mut self, host: &impl Host) {
+        if self.is_forced() && self.raft.raft.state != StateRole::Follower {
+            let is_bettered = self.better_log(self.log().last(), host).is_some();
+            if is_bettered || !self.could_lead(host) {
+                self.disbelieve();
+            }
+        }
+        if self.raft.raft.state == StateRole::Follower {
+            self.stop_forcing();
+        }
+    }
+
+    pub(crate) fn stop_forcing(&mut self) {
+        if let Some(configuration) = self.recovery.displaced.take() {
+            self.configuration = configuration;
+            self.track_copies();
+        }
+    }
+
+    /// Whether a message shows that an era has had a primary which may lack entries that this copy has
+    /// committed. One that it voted for does not.
+    pub(crate) fn is_left_behind_by(&mut self, message: &Message) -> bool {
+        let followed = self.recovery.followed_era.max(era(self.log().last().epoch));
+        let Some(epoch) = message.led_epoch().filter(|&epoch| era(epoch) > followed) else {
+            return false;
+        };
+        let has_voted = (self.epoch(), self.raft.raft.vote) == (epoch, message.from.id());
+        let is_safe = has_voted || self.commit() == LogIndex(0);
+        if is_safe {
+            self.recovery.followed_era = era(epoch);
+        }
+        !is_safe
+    }
+}
