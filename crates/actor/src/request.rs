@@ -87,6 +87,9 @@ pub enum RecoveryRequest {
     Lost { name: String, id: Option<NodeId> },
     /// The request's world, or every one if it names none, is to go on without the writes that it may lack.
     AcceptLoss,
+    /// The request's world, if its primary has stopped at an input, is to be fenced. Or the fence is to be
+    /// lifted. The answer names the world if this node knows it to be fenced.
+    Fence(bool),
 }
 
 /// What the owner can ask about administrators' tokens.

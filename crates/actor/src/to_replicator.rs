@@ -130,4 +130,6 @@ pub enum Loss {
     Node(NodeId),
     /// This world, or every one, is to go on even if it lacks acknowledged entries.
     Accepted(Option<WorldId>),
+    /// Whether this world is to be fenced, so that it can be rewound.
+    Fence(WorldId, bool),
 }

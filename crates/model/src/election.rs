@@ -113,8 +113,9 @@ impl State {
         let bit = 1 << (epoch % 128);
         history.has_two_primaries |= history.epochs_led & bit != 0;
         history.epochs_led |= bit;
-        history.has_lost_entry |=
-            epoch > history.committed_in && !history.is_void(epoch) && !log.starts_with(history.committed);
+        history.has_lost_entry |= epoch > history.committed_in
+            && !history.is_void(epoch)
+            && !log.starts_with(history.committed);
         Some(())
     }
 }

@@ -94,7 +94,7 @@ pub enum Flaw {
     ForcedByMajority,
     /// A copy stands under a configuration from an earlier era.
     OldConfigurationStands,
-    /// A copy that did not vote for a forced primary keeps its log.
+    /// A copy from an earlier era keeps its log, though it has no seat.
     KeepsWhatWasGivenUp,
 }
 

@@ -17,7 +17,9 @@ impl State {
         let (copy, life) = (*self.copy(host), self[host].life);
         let is_other = |&it: &Host| it != host && listed.has(it);
         let others = self.copies().iter().filter(is_other);
-        let is_best = others.clone().all(|it| self.copy(it).log.last() <= copy.log.last());
+        let is_best = others
+            .clone()
+            .all(|it| self.copy(it).log.last() <= copy.log.last());
         if !is_needed || !is_best || listed.iter().any(|it| self[it].copy.is_none()) {
             return None;
         }
@@ -70,7 +72,7 @@ impl State {
         if rules::era(epoch(led)) <= rules::era(epoch(followed)) {
             return false;
         }
-        if (copy.epoch, copy.vote) == (led, Some(message.sender)) || copy.commit == 0 || keeps_all {
+        if message.is_to_seat || copy.commit == 0 || keeps_all {
             copy.followed = led;
             return false;
         }

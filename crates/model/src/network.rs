@@ -21,6 +21,8 @@ pub(crate) struct Message {
     pub(crate) log: Log,
     pub(crate) commit: u8,
     pub(crate) kind: Kind,
+    /// Whether the sender knows the addressee to have a seat. A forced one counts once it has been won.
+    pub(crate) is_to_seat: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -33,7 +35,8 @@ impl State {
     /// What a candidate or a primary has to say to `to`, keeping back the last `withheld` entries.
     pub(crate) fn request(&mut self, from: Host, to: Host, withheld: u8) -> Option<Message> {
         let addressee = self[to].life;
-        let is_voter = self.configuration(from).names(addressee.name.node());
+        let to_node = addressee.name.node();
+        let is_voter = self.configuration(from).names(to_node);
         let kind = match self.copy(from).role {
             _ if addressee.name == self[from].life.name => return None,
             Role::Candidate if is_voter => Kind::RequestVote,
@@ -63,6 +66,8 @@ impl State {
             log: copy.log.prefix(len),
             commit: copy.commit.min(len),
             kind,
+            is_to_seat: self.configuration(from).voters.of(to_node) == Some(addressee.life())
+                && (kind == Kind::Append || copy.forced.is_none()),
         })
     }
 

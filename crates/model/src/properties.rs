@@ -82,13 +82,20 @@ impl State {
             .filter(|&it| it != Host::Twin)
             .collect();
         // Beyond it, progress is owed once the operator has accepted the loss, again if need be.
-        let revives = |host| {
-            let mut forced = whole;
-            let accepted = forced.accept_loss(host, self.directory.voters());
-            accepted.is_some() && !is_stuck(&forced, everyone)
+        let accepting = |state: &State| {
+            let after = |host| {
+                let mut state = *state;
+                (state.accept_loss(host, self.directory.voters())).map(|()| state)
+            };
+            Vec::from_iter(everyone.iter().filter_map(after))
+        };
+        let revives = |mut state: State| {
+            state.settle(everyone).is_some()
+                || accepting(&state).iter().any(|it| !is_stuck(it, everyone))
         };
         let is_owed = self.lost[0].is_none();
-        (is_owed && is_stuck(&whole, everyone) && !everyone.iter().any(revives)).then_some(everyone)
+        (is_owed && is_stuck(&whole, everyone) && !accepting(&whole).into_iter().any(revives))
+            .then_some(everyone)
     }
 
     /// Progress is owed to a group that is a quorum of the configuration that the directory has heard of,

@@ -89,9 +89,7 @@ pub fn exposing(flaw: Flaw) -> Option<Scenario> {
         NoMajorityRule | NoEveryNodeRule | RebootForgetsLog | OnlySeatedStand => "reboots",
         CommitBeforeOwnFlush => "slow-disks",
         MajorityOfNames | LifeSurvivesRollback | ReadByNames | ReadBeforeOwnCommit => "one-harm",
-        NoBoundOnHarmed | NewDiskUnharmed | NewIncarnationUnharmed => {
-            "two-harms"
-        }
+        NoBoundOnHarmed | NewDiskUnharmed | NewIncarnationUnharmed => "two-harms",
         UnknownFounderHarmed => "founders-wiped",
         NoCommitFromVotes | NoEntryBeforeReport => "move",
         OutgoingHalfIgnored | IncomingHalfIgnored | OverlappingChanges | NoJointConfiguration => {
@@ -109,7 +107,7 @@ pub fn exposing(flaw: Flaw) -> Option<Scenario> {
         LossOutlivesReboots => "old-loss",
         HelloRaisesNoFloor => "late-loss",
         ForcedByMajority | KeepsWhatWasGivenUp => "rival-acceptances",
-        OldConfigurationStands => "acceptance-after-a-move",
+        OldConfigurationStands => "old-quorum-returns",
         LostDiskHolds => "two-seats-lost",
         SeatBeforeCatchingUp | ChangeBeforeOwnCommit | LeaverLeadsOn => return None,
     };
@@ -125,8 +123,22 @@ pub fn named(name: &str) -> Option<Scenario> {
 fn acceptances() -> Vec<Scenario> {
     const LEARNER: &[Action] = &[Order(hosts("bcd")), List(D), Send(A, D, 0)];
     const B_AND_C_WIPED: &[Action] = &[Harm(B, Wipe), Harm(C, Wipe), List(B), List(C)];
-    const A_AND_D_WIPED: &[Action] = &[Harm(A, Wipe), Harm(D, Wipe), List(A), List(D)];
-    const TWO_MOVES: &[Action] = &[Order(hosts("ade")), List(D), List(E), Settle(hosts("ade"))];
+    /// Only the directory's next voters answer, and b and c still have their seats.
+    const FORCED_ELSEWHERE: &[Action] = &[
+        Order(hosts("ade")),
+        List(D),
+        List(E),
+        Harm(A, Wipe),
+        Harm(D, Wipe),
+        List(A),
+        List(D),
+        AcceptLoss(E, hosts("ade")),
+        Send(E, A, 0),
+        Send(E, D, 0),
+        Win(E, Original),
+        Send(E, A, 0),
+        Commit(E, Original),
+    ];
     const WRITE: &[Action] = &[Write(A), Send(A, B, 0), Commit(A, Original)];
     let new = |name, opening| Scenario {
         hosts: hosts(""),
@@ -135,12 +147,15 @@ fn acceptances() -> Vec<Scenario> {
     vec![
         Scenario {
             budget: NONE.acceptances(2),
-            ..new("rival-acceptances", &[CREATED, RUNNING, LEARNER, WRITE, B_AND_C_WIPED])
+            ..new(
+                "rival-acceptances",
+                &[CREATED, RUNNING, LEARNER, WRITE, B_AND_C_WIPED],
+            )
         },
         Scenario {
-            budget: NONE.acceptances(1).elections(1),
-            most_withheld: 1,
-            ..new("acceptance-after-a-move", &[CREATED, RUNNING, TWO_MOVES, A_AND_D_WIPED])
+            budget: NONE.elections(2),
+            candidates: hosts("b"),
+            ..new("old-quorum-returns", &[CREATED, RUNNING, FORCED_ELSEWHERE])
         },
         Scenario {
             budget: NONE.changes(1).harms(2),

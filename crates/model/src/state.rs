@@ -254,7 +254,7 @@ impl State {
                 has_two_primaries: false,
                 has_lost_entry: false,
                 has_hasty_commit: false,
-is_given_up: false,
+                is_given_up: false,
             },
             budget: Budget::default(),
         }

@@ -49,6 +49,11 @@ fn a_world_goes_on_without_a_lost_node_unless_another_is_harmed() {
 }
 
 #[test]
+fn a_world_goes_on_from_one_log_once_a_loss_is_accepted() {
+    assert_hold(Variant::A, &["two-harms-in-a-move"]);
+}
+
+#[test]
 fn changes_may_take_effect_when_they_are_appended() {
     assert_hold(Variant::B, &["move", "old-candidate"]);
 }

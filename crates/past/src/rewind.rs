@@ -1,7 +1,8 @@
 //! Going back to just before an input that no copy can run.
 //!
 //! The copies are asked where they have stopped, and one voter's data folder is replayed to there. No
-//! one has seen a later position if no copy has ever run the input, so then nothing is lost.
+//! one has seen a later position if no copy has ever run the input, so then nothing is lost. A fence
+//! in the log keeps that so until the world has been deleted.
 
 use std::sync::Arc;
 
@@ -37,8 +38,10 @@ impl Word {
 pub struct Rewind {
     /// The first input to be left out.
     pub stop: Stop,
-    /// The reasons to fear that a client has seen that input run. With none, nothing is lost.
+    /// The reasons to fear that a client has seen that input run. With none, nothing is lost so far.
     pub risks: Vec<String>,
+    /// Whether every copy that has stopped knows the world to be fenced. Only then is nothing lost later.
+    pub is_fenced: bool,
 }
 
 impl Rewind {
@@ -49,7 +52,7 @@ impl Rewind {
             _ => None,
         });
         // A copy that has never run an earlier input has never run this one.
-        let stop = stops.max_by_key(|stop| stop.position)?;
+        let stop = stops.clone().max_by_key(|stop| stop.position)?;
 
         let risks = copies.iter().filter_map(|(node, word)| {
             let risk = match word {
@@ -62,7 +65,12 @@ impl Rewind {
             Some(format!("node {node} {risk}"))
         });
         let risks = risks.collect();
-        Some(Self { stop, risks })
+        let is_fenced = { stops }.all(|stop| stop.is_fenced);
+        Some(Self {
+            stop,
+            risks,
+            is_fenced,
+        })
     }
 
     /// The last position that is kept.

@@ -206,7 +206,8 @@ impl Group {
             }
             MessageType::MsgRequestVote => self.may_consider(message, host),
             MessageType::MsgTimeoutNow => {
-                !self.election.is_reluctant && !rules::is_void(self.configuration.at, Epoch(message.term))
+                !self.election.is_reluctant
+                    && !rules::is_void(self.configuration.at, Epoch(message.term))
             }
             _ => true,
         }

@@ -84,14 +84,13 @@ impl Group {
     }
 
     /// Whether a message shows that an era has had a primary which may lack entries that this copy has
-    /// committed. One that it voted for does not.
+    /// committed. A life that has a seat in that era either voted for its first primary or has caught up since.
     pub(crate) fn is_left_behind_by(&mut self, message: &Message) -> bool {
         let followed = self.recovery.followed_era.max(era(self.log().last().epoch));
         let Some(epoch) = message.led_epoch().filter(|&epoch| era(epoch) > followed) else {
             return false;
         };
-        let has_voted = (self.epoch(), self.raft.raft.vote) == (epoch, message.from.id());
-        let is_safe = has_voted || self.commit() == LogIndex(0);
+        let is_safe = message.seat == Some(self.life.id()) || self.commit() == LogIndex(0);
         if is_safe {
             self.recovery.followed_era = era(epoch);
         }

@@ -237,7 +237,7 @@ impl Group {
         if self.is_left_behind_by(&message) {
             return Some(Need::FreshStart);
         }
-        let Message { from, body } = message;
+        let Message { from, body, .. } = message;
         self.meet(from);
         match body {
             Body::Raft(message) => self.on_raft_message(from, message.into_raft(from)?, host),
@@ -417,7 +417,10 @@ impl Group {
 
     pub(crate) fn send(&self, node: NodeId, body: Body, host: &mut impl Host) {
         let from = self.life;
-        host.send(node, Message { from, body });
+        let is_real = self.is_primary() || !self.is_forced();
+        let seat = self.configuration.voters.of(node).filter(|_| is_real);
+        let seat = seat.map(Life::id);
+        host.send(node, Message { from, seat, body });
     }
 }
 

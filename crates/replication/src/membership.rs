@@ -123,8 +123,7 @@ impl Group {
     pub fn settled_configuration(&self) -> Option<&Configuration> {
         let is_announced = self.commit() >= self.leadership.barrier;
         let is_changing = self.configuration.is_joint() || self.is_forced();
-        (self.may_change() && is_announced && !is_changing)
-            .then_some(&self.configuration)
+        (self.may_change() && is_announced && !is_changing).then_some(&self.configuration)
     }
 
     /// Begins to give the seats to `nodes`, if the configuration is [settled](Self::settled_configuration)

@@ -13,6 +13,8 @@ use crate::storage::{from_raft_entry, to_raft_entries};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) from: Life,
+    /// The id of the life that has the addressee's seat, as far as the sender knows.
+    pub(crate) seat: Option<u64>,
     pub(crate) body: Body,
 }
 

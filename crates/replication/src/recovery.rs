@@ -97,9 +97,9 @@ impl Group {
             let present = |other: Life| self.life_of(other.node).filter(|&it| it != other);
             let others = self.configuration.lives().filter(|it| it.node != seat.node);
             is_written_off(seat)
-                    && others
-                        .filter_map(present)
-                        .all(|it| has_heard(it, seat.node))
+                && others
+                    .filter_map(present)
+                    .all(|it| has_heard(it, seat.node))
         };
         self.configuration
             .lives()

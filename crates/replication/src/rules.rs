@@ -33,11 +33,7 @@ fn has_majority(seats: &Seats, agrees: impl Fn(NodeId) -> Option<Life>) -> bool 
 }
 
 /// Whatever is committed is on a majority, so it survives if the harmed are fewer than that.
-fn has_every_node(
-    seats: &Seats,
-    lost: &[DiskId],
-    agrees: impl Fn(NodeId) -> Option<Life>,
-) -> bool {
+fn has_every_node(seats: &Seats, lost: &[DiskId], agrees: impl Fn(NodeId) -> Option<Life>) -> bool {
     let is_counted = |seat: Life| agrees(seat.node).is_some() || lost.contains(&seat.disk);
     let is_harmed = |seat: &Life| !agrees(seat.node).is_some_and(|life| life.continues(*seat));
     let may_be_whole = seats.lives().filter(is_harmed).count() < seats.majority();

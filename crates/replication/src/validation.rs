@@ -13,7 +13,7 @@ use crate::{Group, Message};
 const LIMIT: u64 = 1 << 62;
 
 impl Group {
-    pub(crate) fn is_well_formed(&self, Message { from, body }: &Message) -> bool {
+    pub(crate) fn is_well_formed(&self, Message { from, body, .. }: &Message) -> bool {
         let is_another = from.node != self.life.node && from.id() != self.life.id();
         is_another
             && match *body {
@@ -42,7 +42,11 @@ impl Group {
             }
             Some(_) => true,
         };
-        let numbers = [message.term, message.index, message.reject_hint.unwrap_or(0)];
+        let numbers = [
+            message.term,
+            message.index,
+            message.reject_hint.unwrap_or(0),
+        ];
         is_sound && message.term > 0 && numbers.iter().all(|&it| it < LIMIT)
     }
 }
@@ -74,5 +78,9 @@ fn is_sound(configuration: &Configuration, at: EntryId) -> bool {
     configuration.at == at
         && !configuration.voters.is_empty()
         && halves.iter().all(has_one_seat)
-        && (lives.clone()).all(|it| lives.clone().all(|other| other == it || other.id() != it.id()))
+        && (lives.clone()).all(|it| {
+            lives
+                .clone()
+                .all(|other| other == it || other.id() != it.id())
+        })
 }

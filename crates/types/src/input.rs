@@ -45,7 +45,7 @@ impl Batch {
     }
 }
 
-/// A step in comparing the copies' hashes or in changing the voters.
+/// A step in comparing the copies' hashes, in changing the voters, or in holding a world still.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Check {
     /// Each copy notes its hashes here.
@@ -54,6 +54,19 @@ pub enum Check {
     Attest(Attestation),
     /// These are the voters from here on.
     Configuration(Box<Configuration>),
+    /// No copy runs this entry, and so none catches up or serves, until a later one lifts the fence.
+    Fence,
+    /// Lifts it.
+    Unfence,
+}
+
+impl Check {
+    /// As a log entry of its own: a batch with no inputs, so that whatever reads a log can read this too.
+    pub fn into_entry(self) -> Vec<u8> {
+        let mut batch = Batch::new(Timestamp::default(), [0; 16], Vec::new());
+        batch.checks.push(self);
+        wire::encode(&batch)
+    }
 }
 
 /// A copy's hashes at a round.

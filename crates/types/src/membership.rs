@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::input::{Batch, Check};
-use crate::{Bytes, DiskId, Epoch, LogIndex, NodeId, Timestamp, wire};
+use crate::{Bytes, DiskId, Epoch, LogIndex, NodeId};
 
 /// The most seats that a world has.
 pub const MAX_SEATS: usize = 3;
@@ -153,11 +153,9 @@ impl Configuration {
         self.lives().any(|life| life.node == node)
     }
 
-    /// As a log entry: a batch with no inputs, so that whatever reads a log can read this too.
+    /// As a log entry.
     pub fn to_entry(&self) -> Bytes {
-        let mut batch = Batch::new(Timestamp::default(), [0; 16], Vec::new());
-        batch.checks.push(Check::Configuration(Box::new(*self)));
-        wire::encode(&batch).into()
+        Check::Configuration(Box::new(*self)).into_entry().into()
     }
 
     /// The configuration in a log entry, if it is one.

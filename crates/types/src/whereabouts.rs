@@ -32,6 +32,9 @@ pub struct Stop {
     pub position: Position,
     /// Whether the node has run it before, as with another binary, or cannot be sure that it has not.
     pub may_have_run: bool,
+    /// Whether it knows the world to be fenced, so that no binary can take it further.
+    #[serde(default)]
+    pub is_fenced: bool,
 }
 
 thread_local! {

@@ -10,6 +10,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use reprise_past::Word;
@@ -24,17 +25,25 @@ use crate::api::{Refusal, Request, Target};
 use crate::output::{Output, list, plain};
 
 const AMPLE_QUOTA_BYTES: u64 = 1 << 50;
+/// How long a fence may take to go up or come down.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// The same with `--accept-loss`, when the world may well have no primary.
+const BRIEF_PATIENCE: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(70);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   reprise rewind --world meadow --data /var/lib/reprise")]
 pub(crate) struct Rewind {
     /// The data folder of any of the world's voters, which may be running
-    #[arg(long, value_name = "DIR")]
-    data: PathBuf,
+    #[arg(long, value_name = "DIR", required_unless_present = "cancel")]
+    data: Option<PathBuf>,
     /// Go ahead even if some copy may have run further, so that acknowledged writes may be undone
     #[arg(long)]
     accept_loss: bool,
+    /// Lift the fence of a rewind that was cut short, so that a fixed binary can take the world on
+    #[arg(long, conflicts_with_all = ["data", "accept_loss"])]
+    cancel: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -62,7 +71,10 @@ struct Survey {
 impl Rewind {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let world = &self.target.world;
-        let file = self.data.join(format!("rewind-{world}"));
+        let Some(data) = self.data.as_ref().filter(|_| !self.cancel) else {
+            return self.unfence(output);
+        };
+        let file = data.join(format!("rewind-{world}"));
         // A lesser token might delete the world, and then be unable to make it again.
         let tokens = self.target.cluster.send(&Request::get("tokens"));
         tokens.context("a rewind needs the cluster's own admin token")?;
@@ -73,7 +85,8 @@ impl Rewind {
         } = self.survey()?;
         let saved = match rewind {
             Some(rewind) => {
-                let saved = output.during("replaying", || self.replay(&rewind, read_copies))?;
+                let saved =
+                    output.during("replaying", || self.replay(data, &rewind, read_copies))?;
                 self.make_spare(&saved, output)?;
                 saved
                     .write(&file)
@@ -133,8 +146,13 @@ impl Rewind {
         status.map_or(Word::Silent, |it| Word::in_status(&it))
     }
 
-    fn replay(&self, rewind: &reprise_past::Rewind, read_copies: Vec<String>) -> Result<Saved> {
-        let kept = reprise_server::read_kept_log(&self.data, &self.target.world)?;
+    fn replay(
+        &self,
+        data: &Path,
+        rewind: &reprise_past::Rewind,
+        read_copies: Vec<String>,
+    ) -> Result<Saved> {
+        let kept = reprise_server::read_kept_log(data, &self.target.world)?;
         let threads = thread::available_parallelism().map_or(1, usize::from);
         let world = rewind
             .replay(kept, Runtime::new(Compilation::Parallel)?, threads)?
@@ -186,14 +204,66 @@ impl Rewind {
         }
     }
 
-    /// A replay may be long, and someone may have installed a fixed binary meanwhile.
+    /// Someone may have installed a fixed binary during the replay, or may yet. So the copies are asked
+    /// again, once the world is fenced and their answers can no longer go out of date.
     fn delete_stopped(&self, rewind: &reprise_past::Rewind) -> Result<()> {
         let place = |it: &reprise_past::Rewind| (it.stop.world, it.position());
-        ensure!(
-            self.survey()?.rewind.as_ref().map(place) == Some(place(rewind)),
-            "the world is no longer stopped where it was, so it has been left alone"
-        );
+        let patience = if self.accept_loss {
+            BRIEF_PATIENCE
+        } else {
+            PATIENCE
+        };
+        let deadline = Instant::now() + patience;
+        loop {
+            let now = self
+                .survey()?
+                .rewind
+                .filter(|it| place(it) == place(rewind));
+            let now = now.context(
+                "the world is no longer stopped where it was, so it has not been deleted",
+            )?;
+            if now.is_fenced {
+                break;
+            }
+            if Instant::now() > deadline {
+                ensure!(
+                    self.accept_loss,
+                    "the world cannot be fenced, so it might yet run further. To rewind it all the \
+                     same, add --accept-loss"
+                );
+                break;
+            }
+            self.tell_copies(|| Request::put("fence", ""))?;
+            thread::sleep(POLL);
+        }
         Ok(delete(&self.target)?)
+    }
+
+    fn unfence(&self, output: Output) -> Result<()> {
+        let (world, deadline) = (&self.target.world, Instant::now() + PATIENCE);
+        while self.tell_copies(|| Request::delete("fence"))? {
+            ensure!(
+                Instant::now() < deadline,
+                "{world} is still fenced; has it a primary?"
+            );
+            thread::sleep(POLL);
+        }
+        output.show(&json!({"world": world, "fenced": false}), || {
+            format!("{world} is not fenced")
+        })
+    }
+
+    /// Only the primary acts, and any copy may be that. Returns whether one says that the world is fenced.
+    fn tell_copies(&self, request: impl Fn() -> Request) -> Result<bool> {
+        let copies = self.target.send(Request::get("copies"))?;
+        let send = |copy: &Json| self.target.send_to(&plain(&copy["url"]), request());
+        let answers = Vec::from_iter(list(&copies["copies"]).iter().flat_map(send));
+        ensure!(
+            !answers.is_empty(),
+            "no copy of {} can be reached",
+            self.target.world
+        );
+        Ok(answers.iter().any(|it| !list(&it["worlds"]).is_empty()))
     }
 
     /// Reads what an earlier run left, unless there is a live world by now.

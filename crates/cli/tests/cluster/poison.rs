@@ -186,6 +186,42 @@ fn two_aborts_quarantine_a_world_and_a_fixed_binary_resumes_it() {
 }
 
 #[test]
+fn a_fixed_binary_shows_nothing_of_a_fenced_world_until_the_rewind_is_cancelled() {
+    let mut poisoning = Poisoning::by("abort");
+    let (stage, path) = (&poisoning.stage, format!("worlds/{WORLD}/fence"));
+    wait_until("every copy to know of the fence", || {
+        let is_fenced = |node| {
+            drop(stage.http(node, "PUT", &path, &stage.token, b""));
+            (stage.status(node, WORLD)).is_ok_and(|it| it["stop"]["is_fenced"] == true)
+        };
+        NODES.map(is_fenced) == [true; 3]
+    });
+
+    poisoning.stage.upgrade(0);
+    let stage = &poisoning.stage;
+    wait_until("the fixed binary to run the input", || {
+        (stage.status(0, WORLD))
+            .is_ok_and(|it| it["position"].as_u64() >= poisoning.position.as_u64())
+    });
+    wait_until("the fixed copy to refuse", || {
+        stage.copy(0, WORLD)["refusal"]
+            .to_string()
+            .contains("fenced")
+    });
+    let read = stage.sql(0, WORLD, "SELECT * FROM note");
+    assert!(!read.is_ok_and(|it| it.status == 200));
+    assert_eq!(stage.copy(1, WORLD)["stopped_at"], poisoning.position);
+
+    output(
+        stage
+            .command()
+            .args(["rewind", "--cancel", "--world", WORLD]),
+    )
+    .unwrap();
+    poisoning.assert_ran_everywhere();
+}
+
+#[test]
 fn a_stack_overflow_is_quarantined_too() {
     let poisoning = Poisoning::by("overflow");
     assert_eq!(poisoning.deaths, [2; 3]);

@@ -21,6 +21,8 @@ impl Gateway {
         errand: &Errand,
         request: &RecoveryRequest,
     ) -> Stepped {
+        let world =
+            || (self.listing.world(&errand.name)).ok_or_else(|| unknown_world(&errand.name));
         let loss = match request {
             RecoveryRequest::Lost { name, id } => {
                 let unknown = || format!("no node named `{name:.64}` has joined");
@@ -29,10 +31,8 @@ impl Gateway {
                 Loss::Node(node.ok_or_else(|| ErrorCode::UnknownNode.because(unknown()))?)
             }
             RecoveryRequest::AcceptLoss if errand.name.is_empty() => Loss::Accepted(None),
-            RecoveryRequest::AcceptLoss => {
-                let world = self.listing.world(&errand.name);
-                Loss::Accepted(Some(world.ok_or_else(|| unknown_world(&errand.name))?))
-            }
+            RecoveryRequest::AcceptLoss => Loss::Accepted(Some(world()?)),
+            &RecoveryRequest::Fence(is_up) => Loss::Fence(world()?, is_up),
         };
         let event = ReplicatorEvent::Local(WorldId::DIRECTORY, ToReplicator::Loss(ticket, loss));
         self.effects.push(Effect::Replicator(event));

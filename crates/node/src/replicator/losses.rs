@@ -29,6 +29,11 @@ impl Replicator {
                 self.stirred.extend(&worlds);
                 Ok(worlds)
             }
+            Loss::Fence(world, is_up) => {
+                let is_fenced = self.copies.get_mut(&world).map(|it| it.set_fence(is_up));
+                self.stirred.extend(is_fenced.map(|_| world));
+                Ok(Vec::from_iter((is_fenced == Some(true)).then_some(world)))
+            }
         }
     }
 

@@ -8,6 +8,7 @@ mod archivist;
 mod chores;
 mod copy;
 mod delivery;
+mod fence;
 mod intake;
 mod keeper;
 mod lifecycle;

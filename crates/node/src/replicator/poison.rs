@@ -8,6 +8,7 @@ use reprise_types::whereabouts::{Place, Stop};
 use reprise_types::{LogIndex, WorldId};
 
 use super::delivery::Delivery;
+use super::fence::Fence;
 use super::keeper::Keeper;
 use super::turn::Turn;
 
@@ -44,7 +45,7 @@ impl Poison {
 }
 
 /// The input that the copy has stopped at, if it has, in the terms that `reprise rewind` goes by.
-pub(super) fn stop(keeper: &Keeper, group: &Group, turn: &Turn<'_>) -> Option<Stop> {
+pub(super) fn stop(keeper: &Keeper, fence: &Fence, group: &Group, turn: &Turn<'_>) -> Option<Stop> {
     let (Place { entry, position }, world) = (keeper.stopped_at()?, turn.world);
     Some(Stop {
         world,
@@ -57,6 +58,7 @@ pub(super) fn stop(keeper: &Keeper, group: &Group, turn: &Turn<'_>) -> Option<St
             .breadcrumbs
             .reach(world)
             .may_have_run(world, entry),
+        is_fenced: fence.holds(group),
     })
 }
 

@@ -12,12 +12,15 @@ use reprise_types::{ErrorCode, Moment};
 
 use super::archivist::Archivist;
 use super::delivery::Delivery;
+use super::fence::Fence;
 use super::keeper::Keeper;
 use super::lifecycle::Lifecycle;
 use super::pace::Pace;
 use super::poison;
 use super::reads::Reads;
 use super::turn::Turn;
+
+const FENCED: &str = "the world is fenced by `reprise rewind`; if that was cut short, run it again, or with --cancel";
 
 #[derive(Default)]
 pub(super) struct Service {
@@ -38,6 +41,7 @@ pub(super) struct Parts<'a> {
     pub keeper: &'a Keeper,
     pub delivery: &'a Delivery,
     pub pace: &'a Pace,
+    pub fence: &'a Fence,
     pub lifecycle: &'a Lifecycle,
     pub archivist: &'a Archivist,
 }
@@ -49,10 +53,11 @@ impl Service {
             keeper,
             delivery,
             pace,
+            fence,
             lifecycle,
             archivist,
         } = parts;
-        let stop = poison::stop(keeper, group, turn);
+        let stop = poison::stop(keeper, fence, group, turn);
         let cut_off = self
             .cut_off(group, turn)
             .filter(|_| lifecycle.is_following());
@@ -65,6 +70,7 @@ impl Service {
             None => Role::Replica,
         };
         let trouble = match (stopped, keeper.explain()) {
+            _ if fence.is_up() => Some(FENCED.to_owned()),
             (Some(reason), _) => {
                 let advice = poison::advice(stop, turn);
                 Some(format!("this copy has stopped: {reason}{advice}"))

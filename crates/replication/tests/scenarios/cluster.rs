@@ -37,6 +37,8 @@ pub(crate) struct Cluster {
     era: Epoch,
     /// So may this one, which has reached that epoch and was not asked for its vote.
     pub outvoted: Option<char>,
+    /// Nothing is promised then, but that no copy panics.
+    pub has_liars: bool,
     pub messages_sent: usize,
 }
 
@@ -160,12 +162,19 @@ impl Cluster {
 
     /// A millisecond: each machine flushes, takes a turn, and has its messages delivered.
     pub(crate) fn step(&mut self) {
+        self.step_with(|message| message);
+    }
+
+    /// The same, with messages changed on their way.
+    pub(crate) fn step_with(&mut self, mut change: impl FnMut(Message) -> Message) {
         self.now = self.now + Duration::from_millis(1);
         let running: BTreeSet<_> = self.sides.concat().chars().collect();
         running.iter().for_each(|&name| self.update_links(name));
         for name in running {
             self[name].take_turn();
-            self.check(name);
+            if !self.has_liars {
+                self.check(name);
+            }
             for (addressee, message) in std::mem::take(&mut self[name].node.outbox) {
                 self.messages_sent += 1;
                 let to = self
@@ -173,7 +182,7 @@ impl Cluster {
                     .into_iter()
                     .find(|&it| node(it) == addressee);
                 match to.filter(|&to| !self.lossy.contains(&(name, to))) {
-                    Some(to) => self[to].receive(message),
+                    Some(to) => self[to].receive(change(message)),
                     None => self.undelivered.push((name, addressee, message)),
                 }
             }

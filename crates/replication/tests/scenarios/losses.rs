@@ -6,9 +6,9 @@ use reprise_types::membership::{Configuration, Life};
 
 use crate::cluster::{Cluster, node};
 
-fn accept_loss(cluster: &mut Cluster, name: char) -> bool {
+pub(crate) fn accept_loss(cluster: &mut Cluster, name: char) -> bool {
     let machine = &mut cluster[name];
-    machine.group.accept_loss(&machine.node)
+    machine.group.accept_loss(&mut machine.node)
 }
 
 #[test]
@@ -175,7 +175,7 @@ fn a_voter_that_has_forgotten_its_seat_is_still_asked_after_a_loss() {
 }
 
 #[test]
-fn a_copy_that_accepts_a_loss_but_misses_the_election_does_not_keep_what_was_given_up() {
+fn a_copy_that_reaches_the_new_era_without_a_seat_does_not_keep_what_was_given_up() {
     let mut cluster = Cluster::founded_by("abc");
     cluster.wipe('d');
     cluster.connect("abd");
@@ -184,17 +184,13 @@ fn a_copy_that_accepts_a_loss_but_misses_the_election_does_not_keep_what_was_giv
     cluster.connect("abc");
     cluster.give_up_history_beyond('c');
     assert!(accept_loss(&mut cluster, 'a'));
-
-    // Node d hears of it from a, and by its own listing it may be a voter.
-    (cluster.listed, cluster.outvoted) = ("abd".to_owned(), Some('d'));
-    cluster.lossy.insert(('d', 'a'));
-    cluster.connect("ad");
-    assert_eq!(cluster['d'].group.epoch(), cluster['a'].group.epoch());
-    cluster.lossy.clear();
-    cluster.listed = "abc".to_owned();
-    cluster.connect("abc");
+    cluster.run();
     cluster.commit("ore");
 
+    let mut image = cluster.image('d');
+    image.hard_state = cluster.image('a').hard_state;
+    cluster.roll_back('d', image);
+    cluster.outvoted = Some('d');
     cluster.split("abcd");
     cluster.run_until(|it| it['d'].need == Some(Need::FreshStart));
 }
@@ -205,20 +201,26 @@ fn an_accepted_loss_waits_for_the_best_log_though_it_goes_out_of_reach() {
     assert!(accept_loss(&mut cluster, 'a'));
     cluster.connect("ad e");
     assert_eq!(cluster.primary(), None);
-    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Absent(node('e'))));
+    assert!(!accept_loss(&mut cluster, 'a'));
 
     cluster.connect("ade");
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.run();
     assert!("ade".chars().all(|name| cluster.has_committed(name, "ore")));
 }
 
 #[test]
 fn an_accepted_loss_does_not_wait_for_a_better_log_that_is_declared_lost() {
     let mut cluster = with_one_survivor_of_two_moves();
-    assert!(accept_loss(&mut cluster, 'a'));
     cluster.give_up_history_beyond('a');
-    cluster.declare_lost('e', "ad");
-    cluster.split("ad");
-    cluster.run_until(|it| it['a'].group.is_primary());
+    "bce"
+        .chars()
+        .for_each(|name| cluster.declare_lost(name, "ad"));
+    cluster.connect("ad");
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.run();
+    cluster.assert_seated("ad");
+    cluster.commit("gem");
 }
 
 #[test]
@@ -252,7 +254,7 @@ fn a_copy_that_catches_up_by_snapshot_accepts_no_second_loss() {
 }
 
 #[test]
-fn a_learner_neither_accepts_a_loss_nor_is_drawn_into_one() {
+fn a_learner_that_is_no_better_starts_again_after_a_loss() {
     let mut cluster = Cluster::founded_by("abc");
     cluster.wipe('d');
     cluster.connect("abcd");
@@ -260,9 +262,8 @@ fn a_learner_neither_accepts_a_loss_nor_is_drawn_into_one() {
     cluster.run();
     let epoch = cluster['d'].group.epoch();
     assert_eq!(cluster.obstacle('d'), Some(Obstacle::Incomplete));
-    assert!(!accept_loss(&mut cluster, 'd'));
 
-    assert!(accept_loss(&mut cluster, 'a') && !accept_loss(&mut cluster, 'a'));
+    assert!(accept_loss(&mut cluster, 'c') && !accept_loss(&mut cluster, 'c'));
     cluster.run();
     assert_eq!(
         (cluster['d'].group.epoch(), cluster['d'].need),
@@ -355,6 +356,8 @@ fn an_empty_founder_of_the_directory_does_not_take_founders_that_it_never_met_to
     assert_eq!(cluster.primary(), None);
 
     cluster.connect("abc");
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.run();
     assert!(cluster.has_committed('a', "ore"));
 }
 

@@ -1,8 +1,10 @@
-//! Stories of a few copies of one log, each aimed at one rule of the protocol. Nothing here is random.
+//! Stories of a few copies of one log, each aimed at one rule of the protocol. Only `hostile` is random, from fixed seeds.
 
 mod cluster;
 mod commits;
 mod elections;
+mod forced;
+mod hostile;
 mod logs;
 mod losses;
 mod machine;

@@ -100,7 +100,7 @@ fn logs_that_all_lack_their_floor_are_incomplete() {
     cluster.connect("abc");
     cluster.give_up_history_beyond('a');
     let a = &mut cluster['a'];
-    assert!(a.group.accept_loss(&a.node));
+    assert!(a.group.accept_loss(&mut a.node));
     cluster.run();
     cluster.commit("ore");
 }

@@ -1,6 +1,6 @@
 //! The counting itself, one case to a line.
 
-use reprise_replication::rules::{Losses, commit_index, is_quorum, may_vote_for};
+use reprise_replication::rules::{commit_index, forced, is_quorum, may_vote_for};
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{DiskId, Epoch, LogIndex};
 
@@ -32,30 +32,28 @@ fn configuration(seats: &str) -> Configuration {
 
 #[test]
 fn a_quorum_is_most_seated_lives_or_every_node() {
-    for (seats, agreeing, lost, is_accepted, is_enough) in [
-        ("a b c", "a b", "", false, true),
-        ("a b c", "a", "", false, false),
-        ("a b c", "a b'", "", false, false),
-        ("a b c", "a b'", "", true, false),
-        ("a b c", "a' b' c'", "", false, true),
-        ("a b c", "a' b' c!", "", false, true),
-        ("a b c", "a b! c!", "", false, false),
-        ("a b c", "a b! c!", "", true, true),
-        ("a b c", "a' b'", "c", false, true),
-        ("a b c", "a b!", "c", false, false),
-        ("a b c", "a", "b c", false, false),
-        ("a b", "a", "", false, false),
-        ("a b", "a' b!", "", false, true),
-        ("a", "a!", "", false, false),
-        ("a b d / a b c", "a b", "", false, true),
-        ("a b d / a b c", "a c", "", false, false),
-        ("a b d / a b c", "a d", "", false, false),
-        ("", "a", "", true, false),
+    for (seats, agreeing, lost, is_enough) in [
+        ("a b c", "a b", "", true),
+        ("a b c", "a", "", false),
+        ("a b c", "a b'", "", false),
+        ("a b c", "a' b' c'", "", true),
+        ("a b c", "a' b' c!", "", true),
+        ("a b c", "a b! c!", "", false),
+        ("a b c", "a' b'", "c", true),
+        ("a b c", "a b!", "c", false),
+        ("a b c", "a", "b c", false),
+        ("a b", "a", "", false),
+        ("a b", "a' b!", "", true),
+        ("a", "a!", "", false),
+        ("a b d / a b c", "a b", "", true),
+        ("a b d / a b c", "a c", "", false),
+        ("a b d / a b c", "a d", "", false),
+        ("", "a", "", false),
     ] {
         let disks = &Vec::from_iter(lives(lost).map(|it| it.disk));
         let agrees = |node| lives(agreeing).find(|it| it.node == node);
         assert_eq!(
-            is_quorum(&configuration(seats), Losses { disks, is_accepted }, agrees),
+            is_quorum(&configuration(seats), disks, agrees),
             is_enough,
             "`{agreeing}` of `{seats}`, with `{lost}` lost"
         );
@@ -74,12 +72,8 @@ fn an_entry_is_committed_by_a_quorum_with_the_primary_and_a_second_disk() {
     ] {
         let disks = &Vec::from_iter(lives(lost).map(|it| it.disk));
         let held = Vec::from_iter(lives(holders).zip(flushed.map(LogIndex)));
-        let losses = Losses {
-            disks,
-            is_accepted: false,
-        };
         assert_eq!(
-            commit_index(&configuration(seats), losses, &held),
+            commit_index(&configuration(seats), disks, &held),
             LogIndex(committed),
             "`{holders}` of `{seats}`, with `{lost}` lost"
         );
@@ -95,4 +89,24 @@ fn a_log_that_ends_before_the_floor_gets_no_vote() {
     let floor = entry(2, 5);
     assert!(may_vote_for(floor, floor) && may_vote_for(entry(3, 6), floor));
     assert!(!may_vote_for(entry(2, 4), floor) && !may_vote_for(entry(1, 9), floor));
+}
+
+#[test]
+fn a_forced_configuration_seats_listed_voters_first_and_learners_only_to_make_two() {
+    for (last, listed, answering, seats) in [
+        ("a b c", "a b c", "d c! b! a!", "a! b! c!"),
+        ("a b c", "b d e", "a b c d e", "b d e"),
+        ("a b d", "a b", "a b c d", "a b d"),
+        ("a b c", "a b c", "a b d", "a b"),
+        ("a b c", "a b c", "e d a", "a d"),
+        ("a b c", "a b c", "a", ""),
+    ] {
+        let nodes = Vec::from_iter(lives(listed).map(|it| it.node));
+        let found = forced(&configuration(last), &nodes, lives(answering).collect());
+        assert_eq!(
+            found,
+            (!seats.is_empty()).then(|| configuration(seats)),
+            "`{answering}`"
+        );
+    }
 }

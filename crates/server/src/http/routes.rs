@@ -145,6 +145,9 @@ async fn of_world(
         },
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
         ("POST", ["accept-loss"]) => RequestKind::Recover(RecoveryRequest::AcceptLoss),
+        (method @ ("PUT" | "DELETE"), ["fence"]) => {
+            RequestKind::Recover(RecoveryRequest::Fence(method == "PUT"))
+        }
         ("POST", ["failover"]) => RequestKind::Failover,
         _ => return Err(unknown_path(http)),
     })

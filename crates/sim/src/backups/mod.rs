@@ -2,6 +2,7 @@
 
 mod check;
 mod restorer;
+pub(crate) mod steps;
 mod store;
 
 use std::collections::BTreeSet;

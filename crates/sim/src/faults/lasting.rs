@@ -211,6 +211,7 @@ impl Simulation {
     fn is_stuck(&self, world: WorldId) -> bool {
         let ledger = &self.checker.ledger;
         match ledger.is_forfeit(world) {
+            true if directory::is_deleted(self.directory(), world) => false,
             true => !(self.listed_voters(world).iter()).any(|it| ledger.has_revived(*it, world)),
             false if self.storm.stranded.contains(&world) || self.is_stillborn(world) => false,
             false => !ledger.is_enough(world, &self.sound_machines()),

@@ -79,6 +79,9 @@ impl Simulation {
         }
         let row = directory::worlds(self.directory()).find(|it| it.id == world);
         let name = row.map(|it| it.name).unwrap_or_default();
+        if name.is_empty() {
+            self.checker.ledger.accept_loss_of_deleted_worlds();
+        }
         let text = format!("an operator accepts the loss in world {world}");
         self.trace.note(self.agenda.now(), &[], text);
         self.tell_every_node(|| RecoveryRequest::AcceptLoss, &name);

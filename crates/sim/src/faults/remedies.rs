@@ -20,9 +20,8 @@ impl Simulation {
     pub(super) fn hush(&mut self, node: NodeId) {
         let span = self.dice.millis(500..=5000);
         let until = self.soon(span);
-        let is_rewinding = (self.poison.iter()).any(|it| it.rewinder.has_begun());
         match self.dice.within(0..3) {
-            0 if !is_rewinding => self.swap_binary(node),
+            0 => self.swap_binary(node),
             1 => self.inflict(Fault::Stop(Ending::Crash), node, until),
             _ => self.inflict(Fault::Isolate, node, until),
         }
@@ -60,8 +59,14 @@ impl Simulation {
         let (world, rewinder) = (poison.world, &poison.rewinder);
         match (poison.has_a_fix, is_calm, canary) {
             _ if rewinder.is_done() => return Ok(()),
-            _ if rewinder.has_begun() => self.rewind(world)?,
+            _ if rewinder.has_begun() => {
+                if poison.has_a_fix && !is_calm && self.dice.one_in(3) {
+                    self.swap_binary(node);
+                }
+                self.rewind(world)?;
+            }
             _ if voters.len() < 3 || self.checker.ledger.is_deleted(world) => return Ok(()),
+            (true, true, _) if is_cured && rewinder.has_fenced => self.set_fence(world, false)?,
             (true, true, _) if is_cured => return Ok(()),
             (true, true, _) => self.swap_binary(node),
             (true, false, Some(canary)) if self.dice.one_in(2) => {

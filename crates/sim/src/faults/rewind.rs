@@ -2,19 +2,19 @@
 //!
 //! The new world gets another name, since the old one's players would be judged by the old history.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_disk::Log;
-use reprise_node::{FleetRequest, GatewayEvent, GatewayId, Request, RequestKind};
+use reprise_node::{FleetRequest, GatewayEvent, GatewayId, RecoveryRequest, Request, RequestKind};
 use reprise_past::{KeptLog, Rewind, Word};
-use reprise_types::input::Restoration;
 use reprise_types::probe::reached;
-use reprise_types::{Digest, Error, ErrorCode, NodeId, Position, RequestId, WorldId};
+use reprise_types::{Error, NodeId, Position, RequestId, WorldId};
 use reprise_world::{World, directory};
 use serde_json::Value as Json;
 
 use super::Poison;
+use crate::backups::steps::{Headway, Steps};
 use crate::checks::{Checked, Promise, require};
 use crate::cluster::Mail;
 use crate::disk::Disk;
@@ -33,6 +33,7 @@ pub(super) struct Rewinder {
     /// What each copy has said to the request that it was last sent.
     survey: BTreeMap<RequestId, (NodeId, Word)>,
     decision: Option<Decision>,
+    pub(super) has_fenced: bool,
 }
 
 struct Decision {
@@ -41,20 +42,19 @@ struct Decision {
     is_lossless: bool,
     /// The nodes that had a copy then.
     asked: Vec<NodeId>,
-    hash: Digest,
-    steps: VecDeque<Restoration>,
+    steps: Steps,
     /// The first request that was for the next step.
     step_began: u64,
 }
 
 impl Rewinder {
-    /// Whether the copies are being asked, or have been. The operator does nothing else meanwhile.
+    /// Whether the copies are being asked, or have been.
     pub(super) fn has_begun(&self) -> bool {
         !self.survey.is_empty() || self.decision.is_some()
     }
 
     pub(super) fn is_done(&self) -> bool {
-        (self.decision.as_ref()).is_some_and(|it| it.steps.is_empty())
+        (self.decision.as_ref()).is_some_and(|it| it.steps.left.is_empty())
     }
 }
 
@@ -63,7 +63,7 @@ pub(crate) fn is_rewinders(request: RequestId) -> bool {
 }
 
 impl Simulation {
-    /// Takes the next step: to ask the copies, to decide, to delete the world, or to fill the new one.
+    /// Takes the next step: to ask the copies, to fence the world or decide, to delete the world, or to fill the new one.
     pub(super) fn rewind(&mut self, world: WorldId) -> Checked {
         let survey = std::mem::take(&mut self.rewinder().survey);
         if self.rewinder().decision.is_none() && survey.is_empty() {
@@ -82,7 +82,7 @@ impl Simulation {
 
     pub(crate) fn owed_to_rewinder(&self) -> Option<String> {
         let decision = self.poison.as_ref()?.rewinder.decision.as_ref()?;
-        let left = decision.steps.len();
+        let left = decision.steps.left.len();
         (left > 0).then(|| format!("a rewind has {left} steps to go"))
     }
 
@@ -107,6 +107,19 @@ impl Simulation {
         Ok(())
     }
 
+    pub(super) fn set_fence(&mut self, world: WorldId, is_up: bool) -> Checked {
+        self.rewinder().has_fenced = true;
+        let name = self.checker.history(world)?.name.clone();
+        for node in self.settings.node_ids() {
+            self.ask_as_operator(
+                node,
+                RequestKind::Recover(RecoveryRequest::Fence(is_up)),
+                name.clone(),
+            );
+        }
+        Ok(())
+    }
+
     /// Only once the storm is over is a loss accepted.
     fn decide(&mut self, world: WorldId, words: impl Iterator<Item = (NodeId, Word)>) -> Checked {
         let (asked, words): (Vec<_>, Vec<_>) = words
@@ -116,6 +129,10 @@ impl Simulation {
             return Ok(());
         };
         let is_lossless = rewind.risks.is_empty();
+        if is_lossless && !rewind.is_fenced {
+            self.set_fence(world, true)?;
+            return self.ask_copies(world);
+        }
         if !is_lossless && !self.is_calm() {
             reached("sim: a rewind wants --accept-loss");
             return Ok(());
@@ -138,8 +155,11 @@ impl Simulation {
         rewinder.decision = Some(Decision {
             position,
             is_lossless,
-            hash,
-            steps: steps.expect("a state has a module").collect(),
+            steps: Steps {
+                name: NAME,
+                hash,
+                left: steps.expect("a state has a module").collect(),
+            },
             step_began: rewinder.requests,
             asked,
         });
@@ -178,10 +198,9 @@ impl Simulation {
 
     fn send_rewind_step(&mut self) {
         let decision = self.rewinder().decision.as_ref().expect("it is decided");
-        if let Some(step) = decision.steps.front().cloned() {
-            let key = Some(decision.steps.len().to_string());
+        if let Some(step) = decision.steps.next() {
             let node = self.settings.any_node(&mut self.dice);
-            self.request_for_rewind(node, NAME, RequestKind::Restore { step, key });
+            self.request_for_rewind(node, NAME, step);
         }
     }
 
@@ -205,7 +224,7 @@ impl Simulation {
         id: RequestId,
         answer: Result<Json, Error>,
     ) -> Checked {
-        let rewinder = self.rewinder();
+        let rewinder = &mut self.poison.as_mut().expect("it is being cured").rewinder;
         if let (Some((_, word)), Ok(status)) = (rewinder.survey.get_mut(&id), &answer) {
             *word = Word::in_status(status);
         }
@@ -213,35 +232,17 @@ impl Simulation {
         let Some(decision) = rewinder.decision.as_mut().filter(is_current) else {
             return Ok(());
         };
-        let position = match answer {
-            Ok(answer) => Position(answer["position"].as_u64().unwrap_or_default()),
-            Err(error) if error.code.is_transient() || error.code == ErrorCode::Unknown => {
-                return Ok(());
-            }
-            Err(error) => {
-                decision.steps.clear();
-                return self.excuse_refused_step(NAME, &error);
-            }
-        };
-        decision.steps.pop_front();
+        match (
+            decision.steps.on_answer(answer, &self.checker)?,
+            decision.is_lossless,
+        ) {
+            (Headway::None, _) => return Ok(()),
+            (Headway::Step, _) => {}
+            (Headway::Opened, true) => reached("sim: a world is rewound, and loses nothing"),
+            (Headway::Opened, false) => reached("sim: a world is rewound with --accept-loss"),
+        }
         decision.step_began = rewinder.requests;
-        if !decision.steps.is_empty() {
-            self.send_rewind_step();
-            return Ok(());
-        }
-
-        match decision.is_lossless {
-            true => reached("sim: a world is rewound, and loses nothing"),
-            false => reached("sim: a world is rewound with --accept-loss"),
-        }
-        let hash = decision.hash;
-        let history = self.checker.histories.iter().rfind(|it| it.name == NAME);
-        let opened_with = history.and_then(|it| it.hashes_at(position));
-        require!(
-            Promise::Backup,
-            opened_with.is_some_and(|it| it.state == hash),
-            "a world with the hash {hash} is rewound at position {position} as {opened_with:x?}"
-        );
+        self.send_rewind_step();
         Ok(())
     }
 
@@ -253,7 +254,7 @@ impl Simulation {
             let hashes = history.hashes_at(history.position());
             require!(
                 Promise::Backup,
-                !history.is_open() || hashes.is_some_and(|it| it.state == decision.hash),
+                !history.is_open() || hashes.is_some_and(|it| it.state == decision.steps.hash),
                 "a rewound world has changed before any publish"
             );
         }

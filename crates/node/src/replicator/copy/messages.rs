@@ -56,7 +56,10 @@ impl WorldCopy {
             self.last_primary = Some(from);
         }
         match self.group.on_message(message, turn) {
-            Some(Need::Snapshot(first)) => self.keeper.on_behind(first, &mut self.delivery, turn),
+            Some(Need::Snapshot(first)) => {
+                self.fence.on_trimmed(first);
+                self.keeper.on_behind(first, &mut self.delivery, turn);
+            }
             Some(Need::FreshStart) => {
                 reached("node: a copy has missed the acceptance of a loss");
                 self.lifecycle.drop_now();

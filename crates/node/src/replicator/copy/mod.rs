@@ -8,6 +8,7 @@ use rand::Rng;
 use reprise_actor::{Effect, Fault, Setup, ToReplicator};
 use reprise_disk::WorldLog;
 use reprise_replication::Group;
+use reprise_types::input::Check;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId};
@@ -15,6 +16,7 @@ use reprise_types::{LogIndex, NodeId};
 use super::archivist::{Archivist, Holdings};
 use super::chores::Chores;
 use super::delivery::Delivery;
+use super::fence::Fence;
 use super::intake::Intake;
 use super::keeper::{Keeper, Sources};
 use super::lifecycle::{Lifecycle, Transition};
@@ -35,6 +37,7 @@ pub(super) struct WorldCopy {
     keeper: Keeper,
     archivist: Archivist,
     poison: Poison,
+    fence: Fence,
     pace: Pace,
     reads: Reads,
     service: Service,
@@ -58,6 +61,7 @@ impl WorldCopy {
             keeper: Keeper::new(),
             archivist: Archivist::default(),
             poison: Poison::new(turn),
+            fence: Fence::default(),
             pace: Pace::default(),
             reads: Reads::default(),
             service: Service::default(),
@@ -133,6 +137,7 @@ impl WorldCopy {
             keeper: &self.keeper,
             delivery: &self.delivery,
             pace: &self.pace,
+            fence: &self.fence,
             lifecycle: &self.lifecycle,
             archivist: &self.archivist,
         };
@@ -142,6 +147,7 @@ impl WorldCopy {
 
     fn take_part(&mut self, turn: &mut Turn<'_>) {
         self.replicate(turn);
+        self.fence.review(&self.group);
         self.keep_pace(turn);
         self.put_back_entries(turn);
         if self.group.has_trimmed_past_a_copy(turn) {
@@ -153,7 +159,11 @@ impl WorldCopy {
             commit: self.group.commit(),
             primary: self.last_primary,
         };
-        if let Some(snapshot) = self.keeper.advance(sources, &mut self.delivery, turn) {
+        let stays_stopped = self.fence.is_up() && self.keeper.stopped_at().is_some();
+        if !stays_stopped
+            && let Some(snapshot) = self.keeper.advance(sources, &mut self.delivery, turn)
+        {
+            self.fence.on_trimmed(snapshot.index);
             let old = (self.group).install_snapshot(snapshot.into(), snapshot.configuration, turn);
             if let Some(old) = old {
                 turn.discard(old);
@@ -206,6 +216,20 @@ impl WorldCopy {
         self.service.is_incomplete() && self.group.accept_loss(turn)
     }
 
+    /// Only a primary that has stopped logs a fence, so a late request cannot halt a world that has been
+    /// cured. Returns whether the world is fenced, as yet.
+    pub(super) fn set_fence(&mut self, is_up: bool) -> bool {
+        let check = match (is_up, self.fence.holds(&self.group)) {
+            (true, false) if self.keeper.stopped_at().is_some() => Some(Check::Fence),
+            (false, true) => Some(Check::Unfence),
+            _ => None,
+        };
+        if let Some(check) = check {
+            self.group.propose(check.into_entry());
+        }
+        self.fence.is_up()
+    }
+
     /// Returns how much of what is otherwise dispensable the archive has no more need of.
     fn archive(&mut self, dispensable: LogIndex, turn: &mut Turn<'_>) -> LogIndex {
         let holdings = Holdings {
@@ -224,7 +248,7 @@ impl WorldCopy {
     }
 
     fn execute(&mut self, turn: &mut Turn<'_>) {
-        let (log, commit) = (self.group.log(), self.group.commit());
+        let (log, commit) = (self.group.log(), self.fence.limit(self.group.commit()));
         let through = (self.poison).advance(commit, &mut self.keeper, &mut self.delivery, turn);
         self.delivery.deliver(log, through, turn);
 

@@ -1,11 +1,10 @@
 //! Votes and primaries: promise 6.
 
 use reprise_disk::{Entry, HardState};
-use reprise_types::membership::Life;
 use reprise_types::{Epoch, NodeId, WorldId};
 
 use super::Ledger;
-use super::quorum::{describe, describe_seats, is_quorum};
+use super::quorum::{describe, describe_seats, is_forced, is_quorum};
 use crate::checks::Promise::{OnePrimary, Survival};
 use crate::checks::{Checked, require};
 
@@ -72,17 +71,23 @@ impl Ledger {
     fn has_the_votes(&mut self, node: NodeId, world: WorldId, epoch: Epoch) -> Checked {
         self.copy_mut(node, world);
         let (life, group) = (self.life(node, world), self.group(world)?);
-        let votes = group.votes.get(&epoch).into_iter().flatten();
-        let backers: Vec<Life> = (votes.filter(|it| *it.1 == life.id()).map(|it| *it.0)).collect();
+        let backers = group.backers(epoch, life);
 
         let log = &self.copies[&(node, world)].written;
         let latest: Vec<_> = group.configurations_in(log).take(2).collect();
         let mut committed = latest.iter().filter(|it| group.is_committed(it.at));
+        // Which seats were forced shows only when they are logged, and they are checked then.
+        let has_enough = match is_forced(epoch) {
+            true => group.is_loss_accepted && backers.len() >= 2,
+            false => committed.any(|it| {
+                it.names(life.node)
+                    && it.at.epoch.0 >> 32 == epoch.0 >> 32
+                    && is_quorum(it, &backers, &group.write_offs)
+            }),
+        };
         require!(
             OnePrimary,
-            backers.contains(&life)
-                && committed
-                    .any(|it| it.names(life.node) && is_quorum(it, &backers, &group.write_offs)),
+            backers.contains(&life) && has_enough,
             "{} is primary of world {world} in epoch {epoch}, and only {} have synced a vote for it; \
              its log ends with {:?}",
             describe([life]),

@@ -6,7 +6,7 @@ use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{Epoch, LogIndex, NodeId};
 
 use super::log::Log;
-use super::quorum::{WriteOffs, describe, describe_seats, is_quorum};
+use super::quorum::{WriteOffs, describe, describe_seats, is_forced, is_quorum};
 use crate::checks::Promise::{DurableFirst, Survival};
 use crate::checks::{Checked, require};
 
@@ -29,6 +29,7 @@ pub(super) struct Group {
     /// The lives that have.
     pub(super) caught_up: BTreeSet<Life>,
     pub(super) write_offs: WriteOffs,
+    pub(super) is_loss_accepted: bool,
     pub(super) is_deleted: bool,
     /// The last epoch of its true history, if an operator has given up some of that.
     pub(super) forfeit_after: Option<Epoch>,
@@ -47,6 +48,7 @@ impl Group {
             catching_up: BTreeMap::new(),
             caught_up: BTreeSet::new(),
             write_offs,
+            is_loss_accepted: false,
             is_deleted: false,
             forfeit_after: None,
         }
@@ -150,7 +152,10 @@ impl Group {
                 self.primaries.get(&epoch).is_some_and(|(_, primary)| {
                     lives.contains(primary)
                         && lives.iter().any(|it| it.node != primary.node)
-                        && is_quorum(configuration, lives, &self.write_offs)
+                        && match self.is_forcing(epoch) {
+                            true => self.has_most_backers(epoch, *primary, lives),
+                            false => is_quorum(configuration, lives, &self.write_offs),
+                        }
                 })
             };
             let latest_first = self.configurations.iter().rev();
@@ -158,6 +163,23 @@ impl Group {
             epoch >= entry.epoch
                 && in_force.any(|it| is_enough(it, holders) && is_enough(it, later_holders))
         })
+    }
+
+    /// Whether an epoch's primary goes by a forced configuration, which is not committed yet.
+    pub(super) fn is_forcing(&self, epoch: Epoch) -> bool {
+        is_forced(epoch) && self.configuration().at.epoch < epoch
+    }
+
+    /// The lives that have synced a vote for a candidate.
+    pub(super) fn backers(&self, epoch: Epoch, candidate: Life) -> Vec<Life> {
+        let votes = self.votes.get(&epoch).into_iter().flatten();
+        let votes = votes.filter(|it| *it.1 == candidate.id());
+        votes.map(|it| *it.0).collect()
+    }
+
+    fn has_most_backers(&self, epoch: Epoch, primary: Life, lives: &[Life]) -> bool {
+        let backers = self.backers(epoch, primary);
+        2 * backers.iter().filter(|it| lives.contains(it)).count() > backers.len()
     }
 
     fn holders_of(&self, entry: EntryId) -> &[Life] {

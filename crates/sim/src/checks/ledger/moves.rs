@@ -8,7 +8,7 @@ use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
 
 use super::Ledger;
 use super::group::Group;
-use super::quorum::{describe, describe_seats};
+use super::quorum::{describe, describe_seats, is_forced};
 use crate::checks::Promise::{CatchUpFirst, OnePrimary, Survival, ThreeCopies};
 use crate::checks::{Checked, require};
 
@@ -99,7 +99,7 @@ impl Ledger {
         let era = |epoch: Epoch| epoch.0 >> 32;
         let own_era = own.entry(own.last()).map_or(0, |it| era(it.epoch));
         let is_from_before = group.primaries.keys().any(|&it| era(it) > own_era);
-        if group.write_offs.accepted_in.is_some() && is_from_before {
+        if group.is_loss_accepted && is_from_before {
             return Ok(());
         }
         let name = self.life(node, world).node;
@@ -163,6 +163,9 @@ impl Ledger {
         self.commit_through(node, world, before.at.index)?;
 
         let set = |seats: Seats| BTreeSet::from_iter(seats.lives());
+        if is_forced(next.at.epoch) && before.at.epoch < next.at.epoch {
+            return self.may_force(node, world, next);
+        }
         let is_one_step = match next.is_joint() {
             true => !before.is_joint() && set(next.outgoing) == set(before.voters),
             false => set(next.voters) == set(before.voters),
@@ -196,6 +199,25 @@ impl Ledger {
             true => Ok(()),
             false => self.may_be_seated(life, world, before.names(life.node)),
         })
+    }
+
+    /// Every seat of a forced configuration has voted for it. It has two only if a machine has been lost.
+    fn may_force(&self, node: NodeId, world: WorldId, forced: &Configuration) -> Checked {
+        let backers = (self.group(world)?).backers(forced.at.epoch, self.life(node, world));
+        require!(
+            OnePrimary,
+            forced.voters == forced.outgoing && forced.lives().all(|it| backers.contains(&it)),
+            "in world {world}, {} is forced with the votes of {}",
+            describe_seats(forced),
+            describe(backers)
+        );
+        require!(
+            ThreeCopies,
+            forced.voters.len() == 3 || forced.voters.len() == 2 && self.has_lost_a_voter(world),
+            "in world {world}, {} is forced",
+            describe_seats(forced)
+        );
+        Ok(())
     }
 
     /// Promise 10, or for a node that had no seat, the promise of three copies.

@@ -50,14 +50,7 @@ impl Ledger {
         gone: NodeId,
     ) -> bool {
         let disks = self.disks_of(gone).collect();
-        self.is_enough_given(
-            world,
-            machines,
-            &WriteOffs {
-                disks,
-                accepted_in: None,
-            },
-        )
+        self.is_enough_given(world, machines, &WriteOffs { disks })
     }
 
     /// An operator says that a machine is gone for good.
@@ -74,19 +67,24 @@ impl Ledger {
     }
 
     /// An operator tells a world to go on with what these machines have. Returns whether it is forfeit,
-    /// because none of those that have a seat has every committed entry.
+    /// because none of them has every committed entry.
     pub(crate) fn accept_loss(&mut self, world: WorldId, machines: &[NodeId]) -> bool {
-        let is_whole = |it: &NodeId| machines.contains(it) && self.holds_all(*it, world);
-        let is_forfeit =
-            self.has_committed(world) && !self.lasting_voters(world).iter().any(is_whole);
+        let is_whole = |it: &NodeId| self.holds_all(*it, world);
+        let is_forfeit = self.has_committed(world) && !machines.iter().any(is_whole);
         let group = self.groups.get_mut(&world).expect("it has been listed");
-        let latest = *group.configuration();
-        group.write_offs.accepted_in.get_or_insert(latest);
+        group.is_loss_accepted = true;
         if is_forfeit {
             group.is_deleted = true;
             group.forfeit_after = group.primaries.keys().next_back().copied();
         }
         is_forfeit
+    }
+
+    /// The command names no world, and so reaches old copies of deleted ones, of which nothing is promised.
+    pub(crate) fn accept_loss_of_deleted_worlds(&mut self) {
+        for group in self.groups.values_mut().filter(|it| it.is_deleted) {
+            group.forfeit_after.get_or_insert_default();
+        }
     }
 
     /// Nothing is promised of such a world, as of one that has been deleted.

@@ -4,16 +4,13 @@
 use std::collections::BTreeSet;
 
 use reprise_types::membership::{Configuration, Life, Seats};
-use reprise_types::{DiskId, NodeId};
+use reprise_types::{DiskId, Epoch, NodeId};
 
 /// What an operator has given up.
 #[derive(Clone, Default)]
 pub(super) struct WriteOffs {
     /// Every disk that a machine had, if it has been declared lost.
     pub(super) disks: BTreeSet<(NodeId, DiskId)>,
-    /// The world's configuration when it was told to go on however many of its disks are gone. From then
-    /// on, a copy with an older one need not hear from a node that had left.
-    pub(super) accepted_in: Option<Configuration>,
 }
 
 impl WriteOffs {
@@ -40,13 +37,17 @@ fn carries(seats: &Seats, lives: &[Life], lost: &WriteOffs) -> bool {
             (it.disk, it.incarnation) == (seat.disk, seat.incarnation)
                 || seat == Life::unknown(seat.node)
         };
-        let has_left = lost.accepted_in.is_some_and(|it| !it.names(seat.node));
         seated += usize::from(lives.contains(&seat));
-        accounted_for += usize::from(present.peek().is_some() || lost.covers(seat) || has_left);
+        accounted_for += usize::from(present.peek().is_some() || lost.covers(seat));
         same_disk += usize::from(present.any(has_its_log));
     }
-    let is_whole = same_disk + 1 >= seats.len() || lost.accepted_in.is_some();
+    let is_whole = same_disk + 1 >= seats.len();
     seated >= 2 || accounted_for == seats.len() && is_whole
+}
+
+/// Whether an election in this epoch is a forced one, which only an accepted loss may bring about.
+pub(super) fn is_forced(epoch: Epoch) -> bool {
+    epoch.0.is_multiple_of(1 << 32)
 }
 
 /// For a person to read.

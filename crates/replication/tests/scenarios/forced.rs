@@ -1,0 +1,134 @@
+//! The forced election that follows an accepted loss.
+
+use reprise_replication::{Need, Obstacle};
+
+use crate::cluster::{Cluster, node};
+use crate::losses::accept_loss;
+
+/// Every voter is empty. The learner `d` has "ore", and `e` has "gem" too. Neither hears the other.
+fn with_only_learners_left() -> Cluster {
+    let mut cluster = Cluster::founded_by("abc");
+    "de".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abcde");
+    cluster.commit("ore");
+    cluster.connect("abce");
+    cluster.commit("gem");
+    "abc".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abcd abce");
+    cluster
+}
+
+/// Only `c` has the log, and it has been told to go on.
+fn with_a_loss_accepted() -> Cluster {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.commit("ore");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.run();
+    assert!(accept_loss(&mut cluster, 'c'));
+    cluster
+}
+
+#[test]
+fn the_best_log_wins_though_a_learner_has_it_and_the_voters_get_the_seats() {
+    let mut cluster = with_only_learners_left();
+    assert!(accept_loss(&mut cluster, 'a'));
+    cluster.run();
+    cluster.assert_seated("abc");
+    assert!("abc".chars().all(|name| cluster.has_committed(name, "gem")));
+    cluster.commit("jewel");
+}
+
+#[test]
+fn a_learner_that_takes_its_log_for_the_best_gets_no_votes_from_those_who_know_better() {
+    let mut cluster = with_only_learners_left();
+    assert!(accept_loss(&mut cluster, 'd'));
+    cluster.assert_never(|it| it.primary().is_some());
+
+    assert!(accept_loss(&mut cluster, 'b'));
+    cluster.run();
+    assert!("abc".chars().all(|name| cluster.has_committed(name, "gem")));
+    assert_eq!(cluster['d'].need, Some(Need::FreshStart));
+}
+
+#[test]
+fn the_best_log_wins_though_it_knows_that_its_node_has_left() {
+    let mut cluster = Cluster::founded_by("abc");
+    cluster.wipe('d');
+    cluster.connect("abcd");
+    let before_the_move = cluster.image('d');
+    cluster.commit("ore");
+    cluster.change("dbc");
+    assert!(!cluster['a'].group.configuration().names(node('a')));
+    cluster.listed = "abc".to_owned();
+    cluster.reboot('a');
+    cluster.roll_back('d', before_the_move);
+    "bc".chars().for_each(|name| cluster.wipe(name));
+    cluster.run();
+
+    assert!(accept_loss(&mut cluster, 'b'));
+    cluster.run();
+    assert!("abc".chars().all(|name| cluster.has_committed(name, "ore")));
+    cluster.commit("gem");
+}
+
+#[test]
+fn a_copy_that_is_alone_is_not_forced_to_lead() {
+    let mut cluster = Cluster::founded_by("abc");
+    "ab".chars()
+        .for_each(|name| cluster.declare_lost(name, "c"));
+    cluster.connect("c");
+    assert_eq!(cluster.obstacle('c'), Some(Obstacle::Incomplete));
+    assert!(!accept_loss(&mut cluster, 'c'));
+
+    cluster.wipe('d');
+    cluster.connect("cd");
+    assert!(accept_loss(&mut cluster, 'c'));
+    cluster.run();
+    cluster.assert_seated("cd");
+}
+
+#[test]
+fn the_word_changes_nothing_unless_every_seat_agrees() {
+    let mut cluster = with_a_loss_accepted();
+    let epoch = cluster['c'].group.epoch();
+    cluster.lossy.insert(('b', 'c'));
+    cluster.assert_never(|it| it['c'].group.epoch() != epoch);
+
+    cluster.wipe('b');
+    cluster.lossy.clear();
+    cluster.assert_never(|it| it['c'].group.epoch() != epoch);
+    assert_eq!(cluster.obstacle('c'), Some(Obstacle::Incomplete));
+}
+
+#[test]
+fn a_forced_primary_that_dies_at_any_step_loses_nothing_more() {
+    for steps in 0..16 {
+        let mut cluster = with_a_loss_accepted();
+        (0..steps).for_each(|_| cluster.step());
+        cluster.reboot('c');
+        for _ in 0..2 {
+            cluster.run();
+            if cluster['a'].need.is_some() || cluster['b'].need.is_some() {
+                "ab".chars().for_each(|name| cluster.wipe(name));
+                cluster.run();
+            }
+            accept_loss(&mut cluster, 'a');
+        }
+        cluster.run();
+        cluster.assert_seated("abc");
+        assert!(cluster.has_committed('a', "ore"), "after {steps} steps");
+    }
+}
+
+#[test]
+fn an_old_quorum_that_hears_of_the_new_era_elects_no_one() {
+    let mut cluster = Cluster::founded_by("abc");
+    for name in "abc".chars() {
+        let mut image = cluster.image(name);
+        image.hard_state.epoch.0 = 1 << 32;
+        let life = cluster[name].node.life;
+        cluster.start(name, life, image);
+    }
+    cluster.assert_never(|it| it.primary().is_some());
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Incomplete));
+}

@@ -1,0 +1,52 @@
+//! Messages that no sound copy sends. They may mislead a copy, but none may make it panic.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use reprise_replication::Message;
+use reprise_types::wire;
+
+use crate::cluster::Cluster;
+
+/// Numbers at the edges, as the wire has them.
+const EDGES: [u64; 7] = [0, 1, 2, 40, 1 << 32, (1 << 62) - 1, u64::MAX];
+
+/// Changes a few bytes, or puts another number in the place of a small one.
+fn spoil(message: &Message, random: &mut ChaCha8Rng) -> Option<Message> {
+    let mut bytes = wire::encode(message);
+    for _ in 0..random.random_range(1..=3) {
+        let place = random.random_range(0..bytes.len());
+        let number = match random.random() {
+            true => EDGES[random.random_range(0..EDGES.len())],
+            false => random.random_range(0..12),
+        };
+        bytes.splice(place..=place, wire::encode(&number));
+    }
+    wire::decode(&bytes).ok()
+}
+
+#[test]
+fn no_message_makes_a_copy_panic() {
+    let mut spoiled = 0;
+    for seed in 0..400 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut cluster = Cluster::founded_by("abc");
+        cluster.has_liars = true;
+        cluster.wipe('d');
+        cluster.split("abcd");
+        for step in 0..300_u32 {
+            let name = ['a', 'b', 'c', 'd'][random.random_range(0..4)];
+            match random.random_range(0..40) {
+                0 => cluster.reboot(name),
+                1 => cluster[name].group.read_index(step.to_le_bytes().into()),
+                2..8 => _ = cluster[name].group.propose(b"ore".into()),
+                _ => {}
+            }
+            cluster.step_with(|message| {
+                let bad = spoil(&message, &mut random).filter(|_| random.random_ratio(1, 6));
+                spoiled += u32::from(bad.is_some());
+                bad.unwrap_or(message)
+            });
+        }
+    }
+    assert!(spoiled > 1000);
+}

@@ -1,0 +1,78 @@
+//! The steps of a restore that are left to send, and what to make of their answers.
+
+use std::collections::VecDeque;
+
+use reprise_node::RequestKind;
+use reprise_types::input::Restoration;
+use reprise_types::probe::reached;
+use reprise_types::{Digest, Error, ErrorCode, Position};
+use serde_json::Value as Json;
+
+use crate::checks::{Checked, Checker, Promise, require};
+
+pub(crate) struct Steps {
+    /// The new world's.
+    pub(crate) name: &'static str,
+    /// That of the state which it must open with.
+    pub(crate) hash: Digest,
+    pub(crate) left: VecDeque<Restoration>,
+}
+
+pub(crate) enum Headway {
+    /// The step is to be sent again in time, unless it was refused and none is left.
+    None,
+    Step,
+    /// That was the last, and the world is open.
+    Opened,
+}
+
+impl Steps {
+    /// A repeat of a step has the same key.
+    pub(crate) fn next(&self) -> Option<RequestKind> {
+        let (step, key) = (
+            self.left.front()?.clone(),
+            Some(self.left.len().to_string()),
+        );
+        Some(RequestKind::Restore { step, key })
+    }
+
+    /// Takes the answer to the [next](Self::next) step.
+    pub(crate) fn on_answer(
+        &mut self,
+        answer: Result<Json, Error>,
+        checker: &Checker,
+    ) -> Checked<Headway> {
+        let Self { name, hash, .. } = *self;
+        let mut histories = checker.histories.iter().filter(|it| it.name == name);
+        let position = match answer {
+            Ok(answer) => Position(answer["position"].as_u64().unwrap_or_default()),
+            Err(error) if error.code.is_transient() || error.code == ErrorCode::Unknown => {
+                return Ok(Headway::None);
+            }
+            // A quota may be too small. And once a step's receipt has expired, a repeat of it can begin
+            // the restore afresh or find the world open.
+            Err(error) => {
+                reached("sim: a step of a restore is refused");
+                self.left.clear();
+                require!(
+                    Promise::Backup,
+                    error.message.contains("quota")
+                        || histories.any(|it| it.receipt_ages.has_expired_any()),
+                    "a step of a restore fails: {error}"
+                );
+                return Ok(Headway::None);
+            }
+        };
+        self.left.pop_front();
+        if !self.left.is_empty() {
+            return Ok(Headway::Step);
+        }
+        let opened_with = histories.next_back().and_then(|it| it.hashes_at(position));
+        require!(
+            Promise::Backup,
+            opened_with.is_some_and(|it| it.state == hash),
+            "a world with the hash {hash} opens as `{name}` at position {position} with {opened_with:x?}"
+        );
+        Ok(Headway::Opened)
+    }
+}
