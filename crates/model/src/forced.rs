@@ -77,7 +77,7 @@ impl State {
             return false;
         }
         *copy = Replica {
-            epoch: copy.epoch.max(floor.epoch()),
+            epoch: copy.epoch.max(floor.epoch()).max(message.epoch),
             ..Replica::new(floor)
         };
         machine.life.incarnation += 1;

@@ -51,6 +51,8 @@ pub(crate) struct Poison {
     /// The nodes that have served a state from beyond the input.
     pub(super) shown_by: BTreeSet<NodeId>,
     pub(super) rewinder: Rewinder,
+    /// While a scenario is in charge, no voter loses its snapshots, and the world is not deleted.
+    pub(super) is_scripted: bool,
 }
 
 impl Simulation {
@@ -78,6 +80,7 @@ impl Simulation {
             fixed,
             shown_by: BTreeSet::new(),
             rewinder: Rewinder::default(),
+            is_scripted: false,
         });
         Blow::sudden([], format!("an input of world {world} will be poison"))
     }
@@ -158,8 +161,11 @@ impl Simulation {
             entry: index,
             position: Some(Position(position)),
         });
+        let is_scripted = poison.is_scripted;
         self.call_operator();
-        self.strip_a_voter_now_and_then(world);
+        if !is_scripted {
+            self.strip_a_voter_now_and_then(world);
+        }
         Ok(())
     }
 

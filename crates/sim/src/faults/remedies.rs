@@ -88,7 +88,7 @@ impl Simulation {
             .at(self.soon(wait), Event::Fault(FaultEvent::Operator));
     }
 
-    fn swap_binary(&mut self, node: NodeId) {
+    pub(super) fn swap_binary(&mut self, node: NodeId) {
         let fixed = &mut self.poison.as_mut().expect("it is being cured").fixed;
         let which = match fixed.insert(node) || !fixed.remove(&node) {
             true => "the fixed binary",

@@ -53,6 +53,10 @@ impl Rewinder {
         !self.survey.is_empty() || self.decision.is_some()
     }
 
+    pub(super) fn has_decided(&self) -> bool {
+        self.decision.is_some()
+    }
+
     pub(super) fn is_done(&self) -> bool {
         (self.decision.as_ref()).is_some_and(|it| it.steps.left.is_empty())
     }
@@ -70,6 +74,8 @@ impl Simulation {
             self.ask_copies(world)
         } else if self.rewinder().decision.is_none() {
             self.decide(world, survey.into_values())
+        } else if self.poison.iter().any(|it| it.is_scripted) {
+            Ok(())
         } else if !self.checker.ledger.is_deleted(world) {
             let name = self.checker.history(world)?.name.clone();
             self.give_order(FleetRequest::DeleteWorld, name);

@@ -5,6 +5,7 @@
 
 mod damage;
 mod moves;
+mod operators;
 mod outages;
 mod returns;
 mod script;
@@ -43,6 +44,8 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     rolled_back_witness on 3,
     old_disk_beside_a_lost_machine on 3,
     two_wiped_disks on 3,
+    only_learners_have_the_directory on 6,
+    fixed_binary_during_a_rewind on 3,
     a_hole_in_every_log on 3,
     rot_under_each_node on 3,
     flipped_directory on 3,
