@@ -88,7 +88,7 @@ simulator then had an empty founder elect itself, alone, beside a voter that had
 one behind, it skipped a present voter. Now a seat is skipped only if its node says that it has no copy, or is away and not
 listed, and no copy stands while any voter has told it of a better log. A copy keeps its log only if it voted for the
 winner. This is the least tidy part of the protocol, and the model does not cover the skipping. It has since
-[needed another patch](simulator-bugs.md#500000-seeds-at-b2f4cbd), so it should become one forced configuration of the copies that answer.
+[needed another patch](simulator-bugs.md#500000-seeds-at-b2f4cbd), and has been replaced by [one forced election](forced-election.md).
 
 ## A notice that could be lost
 

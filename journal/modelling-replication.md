@@ -98,7 +98,7 @@ leaver has the best log. We stopped there, so B is unfinished: that search fails
 
 ## Broken variants
 
-There are 42, one for each clause of `rules.rs` and each rule of the protocol; `flaw.rs` lists them. 39 fail, each in a named
+There are 44, one for each clause of `rules.rs` and each rule of the protocol; `flaw.rs` lists them. 41 fail, each in a named
 scenario, and the tests run them all. Three break nothing in seven scenarios and the walks that check progress:
 
 | Without | Why it may stay |
@@ -123,8 +123,8 @@ configuration has no variant, because the model's new copies know the founding o
   Item 5 shows how a model can differ from the code in a way that matters. The simulator runs the real thing.
 - Time. Progress is shown to be reachable, not to be reached under real timeouts. There is no handing over of the primary.
 - A pre-vote does nothing here but carry a commit index.
-- `--accept-loss` reaches every copy at once, so a copy that missed it is not modelled. Nor are deletion, restoring,
-  read copies, or the contents of snapshots.
+- [An accepted loss](forced-election.md) is modelled without its pre-vote, and only once for a world. Deletion, restoring,
+  read copies and the contents of snapshots are not modelled.
 - The directory is a single sound row, even when the world is the directory's own.
 - Anything past the budgets, except at random. States are told apart by a 64-bit hash, and which walks are taken depends on the
   number of threads.
@@ -143,6 +143,6 @@ Someone who did not write the model read the changes that had made it pass.
 The broken variants use a copy of the rules, so three clauses were also broken in `rules.rs` itself: the bound on harmed
 stand-ins, a majority of lives and not of names, and the floor. The model lost a committed entry with each.
 
-It differs from the product in two more ways than are listed above. It has none of the rules for who stands and who is asked
-after an accepted loss, which is where the simulator has found most of its bugs. And its damage takes a whole log, where the
+It differs from the product in two more ways than are listed above. It had none of the rules for who stands and who is asked
+after an accepted loss, which is where the simulator found most of its bugs; it [has now](forced-election.md). And its damage takes a whole log, where the
 product's may leave a hole, or a configuration that is later than the log's end.

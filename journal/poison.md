@@ -95,6 +95,26 @@ seed failed (1143): a request that raced the world's deletion was refused as `ma
 `unknown_world`. The gateway now checks the request again when the directory refuses it. Three planted bugs are
 caught: ignoring a silent copy after 2 seeds, trusting the word after a reboot after 493, and ignoring it after 757.
 
+## The fence
+
+A sweep of 500,000 seeds had five in which a node got a fixed binary after the copies had been asked and before the
+deletion. The world ran on, and the rewind then undid what players had done. Asking a second time had only narrowed
+that window. The missing rule was that an answer must not be able to go out of date.
+
+| Option | Why not, or why |
+|---|---|
+| The deletion names the position, and is refused if the world has passed it | The directory deletes, and does not know a world's position. Whoever tells it is out of date in the same way |
+| A flag in the directory's row | A world serves while the directory is down, so a restarted node could serve before it read the flag |
+| Each copy notes the survey, in shared memory or on its disk | The first does not outlive a reboot. The second misses a copy that is made afterwards |
+| **An entry in the world's own log, which no copy runs** | Chosen. Stopped copies still commit entries. A copy serves only after it has run all that a primary says is committed, so one rule covers restarts, wipes and new copies |
+
+Two more rules were needed. A copy that has stopped takes no snapshot while it is fenced, since it may still hold requests from
+before. And only a primary that has stopped logs a fence, so a late request cannot halt a world that has been cured. The price
+is a flag, `--cancel`, for a rewind that was cut short between the fence and the deletion.
+
+The simulated operator used to leave the binaries alone during a rewind, and those seeds got round that only by a rolling
+upgrade. It now changes them on purpose.
+
 ## What went wrong with the first design
 
 - **A world with three different hashes still answered over HTTP.** A request that has been brought up

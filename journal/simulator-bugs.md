@@ -423,10 +423,10 @@ these. The table has the 39 others of the first sweep. They are sorted by their 
 |---|---|---|---|
 | 16 | 1127915, 1203732, 1163726, 1217471 | A bit flips in an *index* of one node's directory. The hash covers rows, so a majority attests a listing that this node then reads wrongly. It takes a wrong floor or another world's founders, refuses a world that exists, or exits as if retired | **Open**, and the commonest. It is within the limit on corrupted memory in [GUARANTEES.md](../docs/GUARANTEES.md#their-limits), but a wrong floor, configuration or order (1141264) is written to the log and outlives the rebuild. Placement should read rows in a way that the hash covers |
 | 6 | 1318216 | A wiped node's disk is stalled, so its new life never reaches the disk or the mark. It is then given back the disk that the mark still describes, and resumes that life | By our reading harmless: the life between could flush nothing, so it neither voted nor acknowledged. The check is unchanged |
-| 5 | 1459239, 1426781 | A node is given another binary after a rewind has asked the copies and before it deletes the world, and the world runs on | **Open.** [RECOVERY.md](../docs/RECOVERY.md#a-poison-input) warns against it, but what players did meanwhile is lost. The deletion should name the position, and be refused if the world has passed it |
-| 4 | 1055527, 1286032 | After `--accept-loss`, a primary is elected by fewer votes than the check allows. In 26219, at `e954853`, that was a rolled-back copy of a deleted world | Not diagnosed |
+| 5 | 1459239, 1426781 | A node is given another binary after a rewind has asked the copies and before it deletes the world, and the world runs on | Fixed by [a fence in the log](poison.md#the-fence) |
+| 4 | 1055527, 1286032 | After `--accept-loss`, a primary is elected by fewer votes than the check allows. In 26219, at `e954853`, that was a rolled-back copy of a deleted world | In these two as well, the world had been asked to be deleted. [The command for the directory reaches every world](forced-election.md#the-seeds), and the check did not know |
 | 1 | 1157452 | After `--accept-loss`, two empty founders elected one of themselves, although a voter that the directory did not yet list had told them of the whole log | Fixed: any better log that has been heard from is waited for |
-| 1 | 1061828 | All three voters of the directory were wiped, and `--accept-loss` started it empty although other nodes follow its log | **Open.** Only a voter's log is considered |
+| 1 | 1061828 | All three voters of the directory were wiped, and `--accept-loss` started it empty although other nodes follow its log | Fixed by [the forced election](forced-election.md) |
 | 1 | 1197260 | A copy was dropped and made again in one epoch, and its disk then held no vote | By our reading harmless, since it is a new life. It was meant to inherit the vote |
 | 2 | 1175833 | A query that the check calls good is refused as too costly | Not diagnosed |
 | 2 | 1471024 | An order is refused as malformed. In this one a directory had run a call differently | Not diagnosed |
@@ -435,16 +435,10 @@ these. The table has the 39 others of the first sweep. They are sorted by their 
 In the second sweep 2046627 is new: a proven snapshot's pack is missing, on a node whose snapshots had been made to vanish. It is not diagnosed.
 Nor are the liveness failures, one by one. Of seven that we looked at, five had a node gone or cut off for good, and a world that asked for `node lost`.
 
-With 1157452, accepting a loss has had five patches, and six of these seeds and 19219 are in it. It should now be redesigned, as
-[we said that it would be](lives.md#accepting-a-loss-took-four-tries): one forced configuration of the copies that answer, modelled first.
+With 1157452, accepting a loss has had five patches, and six of these seeds and 19219 are in it. It has since been
+[redesigned](forced-election.md).
 
 ## Still open
-
-**The best log is with a node that knows it has left** (liveness; 19219 at `520c24d`). A move from 1, 2, 3 to 4, 2, 3 had just ended when every node
-lost power, and then 2 and 3 lost their copies. They were made again with the old configuration, and 4 had not yet received the change. After
-`--accept-loss`, 2 and 3 need the vote of 1, which refuses their shorter logs. Neither 1 nor 4 may stand, since neither has a seat in its own
-configuration. The world stays stopped, and 1 keeps its log. Letting such a copy stand should cure it, but that changes who may lead, so it needs the model first.
-The seed passes since the fix for 26078, only because that changed its course.
 
 Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read; it was later rebased as `252b478`), 9 at `edb7fe5`, and 1 at `590de58`.
 Each change reshuffles the seeds, so each sweep was a new sample. The second still found a way to lose data, so a longer one may find more.
