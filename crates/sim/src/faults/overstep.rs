@@ -72,8 +72,15 @@ impl Simulation {
     pub(super) fn accept_loss(&mut self, world: WorldId) {
         probe::reached("sim: an operator accepts a loss");
         self.storm.has_needed_operator |= !self.storm.has_overstepped;
-        let sound = self.sound_machines();
-        if self.checker.ledger.accept_loss(world, &sound) {
+        // A copy that the directory has taken away may be gone, or out of touch, at any moment.
+        let (tables, voters) = (self.directory(), self.checker.ledger.lasting_voters(world));
+        let is_listed = |node| match world {
+            WorldId::DIRECTORY => !directory::is_retired(tables, node),
+            _ => directory::copy(tables, world, node).is_some(),
+        };
+        let mut kept = self.sound_machines();
+        kept.retain(|&node| voters.contains(&node) || is_listed(node));
+        if self.checker.ledger.accept_loss(world, &kept) {
             probe::reached("sim: a world goes on without committed entries");
             self.cut_off_deleted_games();
         }
