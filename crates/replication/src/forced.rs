@@ -48,8 +48,8 @@ impl Group {
         best.filter(|(_, hello)| hello.last > last)
     }
 
-    /// Whether the configuration is a forced one.
-    pub(crate) fn is_forced(&self) -> bool {
+    /// Whether the configuration is a forced one. This copy may then be alone in having the best log.
+    pub fn is_forced(&self) -> bool {
         self.recovery.displaced.is_some()
     }
 

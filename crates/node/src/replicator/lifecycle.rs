@@ -64,6 +64,13 @@ impl Lifecycle {
         std::mem::replace(&mut self.is_wanted, is_wanted) != is_wanted
     }
 
+    /// Starts the wait again, if the copy is on its way out.
+    pub(super) fn linger(&mut self, turn: &Turn<'_>) {
+        if let Step::Leaving(until) = &mut self.step {
+            *until = turn.now() + turn.tuning().request_timeout;
+        }
+    }
+
     /// Drops the copy without waiting for its clients. If it is still wanted, it is then made again.
     pub(super) fn drop_now(&mut self) {
         if self.is_following() {

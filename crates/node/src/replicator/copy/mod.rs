@@ -124,6 +124,10 @@ impl WorldCopy {
     }
 
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
+        // A leaver that has won a forced election must first hand its log to the voters.
+        if self.group.is_forced() && self.group.is_primary() {
+            self.lifecycle.linger(turn);
+        }
         match self.lifecycle.advance(turn) {
             Some(Transition::Create) => self.create(turn),
             Some(Transition::Drop) => self.vacate(turn),
