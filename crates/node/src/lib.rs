@@ -89,7 +89,9 @@ fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
 
 impl Process {
     fn empty_listing(&self) -> listing::Listing {
-        listing::Listing::of(&empty_world(WorldId::DIRECTORY, &self.runtime))
+        let empty = empty_world(WorldId::DIRECTORY, &self.runtime);
+        let listing = listing::UnauditedListing::of(&empty).audit();
+        listing.expect("it has no rows")
     }
 
     fn tell_gateways(

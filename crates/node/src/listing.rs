@@ -1,10 +1,13 @@
 //! What the directory says, as of one position. Its executor hands a frozen view of its tables to
 //! the other actors whenever they change, so that no one ever has to ask it anything.
+//!
+//! Each view is audited first. The hash that copies compare follows the writes, so a flipped bit does not
+//! change it, and what a node does by a listing is logged and outlives any rebuild of the directory.
 
 use std::sync::Arc;
 
 use reprise_archive::Life;
-use reprise_store::Tables;
+use reprise_store::{Audit, Corruption, Tables};
 use reprise_types::Revision;
 use reprise_types::{NodeId, Position, WorldId};
 use reprise_world::{World, directory};
@@ -25,15 +28,27 @@ impl std::fmt::Debug for Listing {
     }
 }
 
-impl Listing {
+/// A listing that no one can read yet.
+#[derive(Clone)]
+pub(crate) struct UnauditedListing(Listing);
+
+impl UnauditedListing {
     pub(crate) fn of(directory: &World) -> Self {
-        Self {
+        Self(Listing {
             position: directory.position(),
             revision: directory.revision(),
             tables: Arc::new(directory.tables().clone()),
-        }
+        })
     }
 
+    /// Checks every row against the hash, and every index against the rows.
+    pub(crate) fn audit(self) -> Result<Listing, Corruption> {
+        let audit = Audit::new(self.0.tables().clone());
+        audit.finish().map(|_| self.0)
+    }
+}
+
+impl Listing {
     /// Takes the news and returns what it replaces, unless it comes from a copy of the directory
     /// that is being rebuilt and has not yet got back to where it was.
     pub(crate) fn update(&mut self, news: Self) -> Option<Self> {

@@ -101,6 +101,11 @@ impl Group {
         Epoch(self.raft.raft.term)
     }
 
+    /// The epoch and vote that its disk has been given. A copy that is made again goes on from them.
+    pub fn written_hard_state(&self) -> HardState {
+        self.hard_state.0
+    }
+
     /// The node whose copy it takes for the primary.
     pub fn primary(&self) -> Option<NodeId> {
         self.find(self.raft.raft.leader_id).map(|life| life.node)

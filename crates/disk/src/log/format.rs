@@ -123,6 +123,12 @@ pub(super) struct Link {
 }
 
 impl Link {
+    /// Names no frame, so a mark that holds it disagrees with every log.
+    pub(super) const NONE: Self = Self {
+        sequence: 0,
+        checksum: u64::MAX,
+    };
+
     /// As a mark holds it.
     pub(super) fn to_bytes(self) -> [u8; 16] {
         (u128::from(self.checksum) << 64 | u128::from(self.sequence)).to_le_bytes()

@@ -98,7 +98,6 @@ impl Log {
         let doubt = found.doubt(marked);
         let doubt = doubt.filter(|it| *it == Doubt::Empty || !probe::planted("trust-any-disk"));
 
-        // The mark is left as it is until the new segment, which names the new life, is durable.
         if let Some(doubt) = &doubt {
             if *doubt != Doubt::NoMark {
                 found.condemn(&*folder)?;
@@ -107,8 +106,10 @@ impl Log {
         }
         found.keep_evidence(&*folder)?;
         found.make_durable(&*folder, marked)?;
-        if let (None, Some(mark)) = (&doubt, &mark) {
-            mark.store(&found.last().to_bytes())?;
+        // A life that has ended must not go on, even if the next never reaches the disk and the old disk returns.
+        if let (Some(mark), Some(_)) = (&mark, marked) {
+            let link = doubt.as_ref().map_or(found.last(), |_| Link::NONE);
+            mark.store(&link.to_bytes())?;
         }
 
         let recovered = contents.recovered(doubt, damage);

@@ -13,7 +13,7 @@ use reprise_types::{LogIndex, NodeId, Position, Schema, TableId};
 use reprise_world::{Footprint, Hashes, World};
 
 use crate::limits::{MAX_OPEN_ROUNDS, MAX_TRAIL};
-use crate::listing::Listing;
+use crate::listing::UnauditedListing;
 
 pub(crate) struct Checks {
     jury: Jury,
@@ -21,8 +21,8 @@ pub(crate) struct Checks {
     rounds: VecDeque<Round>,
     /// The last position at which a majority had our hashes.
     agreed: Option<Position>,
-    /// What the directory said there, if this is the directory.
-    agreed_listing: Option<Listing>,
+    /// What the directory said there, if this is the directory, until it is taken.
+    agreed_listing: Option<UnauditedListing>,
     /// Every write since then.
     trail: VecDeque<Footprint>,
     /// The latest round that each node has attested.
@@ -52,7 +52,7 @@ impl Jury {
 
 struct Round {
     position: Position,
-    listing: Option<Listing>,
+    listing: Option<UnauditedListing>,
     own: Attestation,
     testimony: BTreeMap<NodeId, Attestation>,
 }
@@ -63,7 +63,6 @@ pub(crate) struct CheckProgress {
     /// Where the latest round was.
     pub checked: Option<Position>,
     pub agreed: Option<Position>,
-    pub agreed_listing: Option<Listing>,
     /// Ours for the latest round, until it is in the log.
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.
@@ -109,6 +108,10 @@ impl Checks {
     /// Where the latest round was.
     pub(super) fn checked(&self) -> Option<Position> {
         self.rounds.back().map(|round| round.position)
+    }
+
+    pub(super) fn take_agreed_listing(&mut self) -> Option<UnauditedListing> {
+        self.agreed_listing.take()
     }
 
     pub(super) fn follow(&mut self, footprints: &mut Vec<Footprint>) {
@@ -160,7 +163,7 @@ impl Checks {
             }
             Some(_) => {
                 self.agreed = Some(round.position);
-                self.agreed_listing.clone_from(&round.listing);
+                self.agreed_listing = round.listing.take().or(self.agreed_listing.take());
                 Ok(())
             }
             None => Ok(()),
@@ -190,7 +193,7 @@ impl Checks {
             .drain(..(self.rounds.len() + 1).saturating_sub(MAX_OPEN_ROUNDS));
         self.rounds.push_back(Round {
             position: world.position(),
-            listing: world.is_directory().then(|| Listing::of(world)),
+            listing: world.is_directory().then(|| UnauditedListing::of(world)),
             own,
             testimony: BTreeMap::new(),
         });
@@ -231,7 +234,6 @@ impl Checks {
         CheckProgress {
             checked: self.checked(),
             agreed: self.agreed,
-            agreed_listing: self.agreed_listing.clone(),
             owed: latest.filter(is_owed).map(|round| round.own.clone()),
             is_disputed: unsettled.any(|round| round.has_dissent(&self.jury)),
             held_by_all: held.min().unwrap_or(LogIndex(u64::MAX)),

@@ -84,6 +84,8 @@ pub struct Progress {
     /// The tables' logical size.
     pub(crate) bytes: u64,
     pub(crate) checks: CheckProgress,
+    /// What the directory said when a majority last had its hashes.
+    pub(crate) agreed_listing: Option<Listing>,
 }
 
 /// What it would take to replay all that a state has run since it was loaded.

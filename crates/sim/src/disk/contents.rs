@@ -123,6 +123,7 @@ impl Contents {
     pub(super) fn lose(&mut self, is_lost: impl Fn(&str) -> bool) {
         self.names.retain(|name, _| !is_lost(name));
         self.durable_names.retain(|name, _| !is_lost(name));
+        (self.unsynced).retain(|naming| !naming.to.as_deref().is_some_and(&is_lost));
     }
 
     fn of(files: impl Iterator<Item = (String, Vec<u8>)>) -> Self {

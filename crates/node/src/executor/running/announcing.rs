@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use reprise_disk::snapshot::Label;
+use reprise_types::probe::reached;
 use reprise_types::{Moment, WorldId};
 
 use super::Running;
 use crate::executor::offenders;
 use crate::gateway::{Advance, Ticket, ToGateway};
 use crate::limits::MAX_LOG_LINES;
-use crate::listing::Listing;
-use crate::replicator::{Progress, ToReplicator};
+use crate::listing::{Listing, UnauditedListing};
+use crate::replicator::{Fault, Progress, ToReplicator};
 use crate::{Effect, GatewayEvent, Process, ReplicatorEvent};
 
 impl Running {
@@ -29,9 +30,6 @@ impl Running {
             return;
         }
         self.process.breadcrumbs.reach(world).note_run(index);
-        if world == WorldId::DIRECTORY {
-            self.list(effects);
-        }
         self.announce_upgrade(effects);
         if let Some(since) = self.waiting_since.take() {
             self.fan_out(since, effects);
@@ -74,21 +72,41 @@ impl Running {
             effort: self.effort,
             bytes: self.world.tables().logical_bytes(),
             checks: self.checks.progress(),
+            agreed_listing: self.agreed_listing.clone(),
         }));
         effects.push(Effect::Replicator(ReplicatorEvent::Local(world, progress)));
     }
 
-    /// Even if the tables are as they were: a copy that is rebuilt must replace what its wrong state listed.
-    fn list(&mut self, effects: &mut Vec<Effect>) {
+    /// Tells the other actors what the directory says, if this is the directory and passes its audit. It does
+    /// so even if the tables are as they were: a copy that is rebuilt must replace what its wrong state listed.
+    pub(super) fn list(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
+        if self.applied.world != WorldId::DIRECTORY {
+            return Ok(());
+        }
+        if let Some(agreed) = self.checks.take_agreed_listing() {
+            self.agreed_listing = Some(self.audit(agreed)?);
+        }
         let gist = (self.world.position(), self.world.revision());
         if self.listed.replace(gist) != Some(gist) {
-            let (world, listing) = (WorldId::DIRECTORY, Listing::of(&self.world));
+            let listing = self.audit(UnauditedListing::of(&self.world))?;
+            let world = WorldId::DIRECTORY;
             self.process.metrics.on_listed(&listing);
             let listed = ToReplicator::Listed(listing.clone());
             effects.push(Effect::Replicator(ReplicatorEvent::Local(world, listed)));
             let news = || ToGateway::Listed(listing.clone());
             self.process.tell_gateways(world, effects, news);
         }
+        Ok(())
+    }
+
+    fn audit(&self, listing: UnauditedListing) -> Result<Listing, Fault> {
+        listing.audit().map_err(|corruption| {
+            reached("node: a listing fails its audit");
+            Fault {
+                reason: format!("the audit found memory corrupted: {corruption}"),
+                ..self.fault(corruption)
+            }
+        })
     }
 
     fn fan_out(&mut self, waiting_since: Moment, effects: &mut Vec<Effect>) {

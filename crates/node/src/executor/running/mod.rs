@@ -25,6 +25,7 @@ use super::timings::{Timings, apply_timed};
 use super::views::Views;
 use super::{Edition, Incarnation, State};
 use crate::limits::{FIRST_UNANNOUNCED, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
+use crate::listing::Listing;
 use crate::metrics::CopyMeter;
 use crate::pending::Promise;
 use crate::replicator::{Effort, Fault};
@@ -58,6 +59,8 @@ pub(super) struct Running {
     upgrade: Option<Arc<Standing>>,
     /// The position and the revision when the directory last told the other actors.
     listed: Option<(Position, Revision)>,
+    /// What it said when a majority last had its hashes.
+    agreed_listing: Option<Listing>,
     logs: VecDeque<LogLine>,
     /// When the first of the entries after `announced` was handed over.
     waiting_since: Option<Moment>,
@@ -112,6 +115,7 @@ impl Running {
             views_since: Edition::default(),
             upgrade: None,
             listed: None,
+            agreed_listing: None,
             logs: VecDeque::new(),
             waiting_since: None,
             quotas: Quotas::default(),
@@ -124,10 +128,10 @@ impl Running {
     }
 
     pub(super) fn begin(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
-        match self.world.is_published() {
-            true => self.replan(None, effects),
-            false => Ok(()),
+        if self.world.is_published() {
+            self.replan(None, effects)?;
         }
+        self.list(effects)
     }
 
     pub(super) fn apply(
@@ -162,10 +166,11 @@ impl Running {
             }
             if self.output.changes.len() + self.output.notices.len() > self.unannounced_limit {
                 self.unannounced_limit = MAX_UNANNOUNCED.min(self.unannounced_limit * 3);
+                self.list(effects)?;
                 self.announce(effects);
             }
         }
-        Ok(())
+        self.list(effects)
     }
 
     fn run(

@@ -1,6 +1,6 @@
 //! The beginning and the end of a copy's log.
 
-use reprise_disk::{HardState, RecordBody, WorldLog};
+use reprise_disk::{RecordBody, WorldLog};
 use reprise_replication::{Group, Settings};
 use reprise_types::WorldId;
 use reprise_types::membership::{Configuration, Life};
@@ -17,10 +17,7 @@ impl WorldCopy {
     /// of is its floor, since this node may once have helped to commit it.
     pub(super) fn create(&mut self, turn: &mut Turn<'_>) {
         let placement = directory::placement(turn.host.agreed_listing.tables(), turn.world);
-        let floor = placement
-            .filter(|it| it.world == turn.world)
-            .map(|it| it.seating.at())
-            .unwrap_or_default();
+        let floor = placement.map(|it| it.seating.at()).unwrap_or_default();
         let configuration = founding(turn);
         turn.write(RecordBody::Create { floor });
         turn.write(RecordBody::Configuration(Box::new(configuration)));
@@ -57,10 +54,7 @@ impl WorldCopy {
                 .life()
                 .incarnation
                 .wrapping_add(incarnations_later),
-            hard_state: HardState {
-                epoch: self.group.epoch(),
-                vote: None,
-            },
+            hard_state: self.group.written_hard_state(),
             ..WorldLog::default()
         }
     }
@@ -70,8 +64,6 @@ impl WorldCopy {
 fn founding(turn: &Turn<'_>) -> Configuration {
     if turn.world != WorldId::DIRECTORY {
         let row = directory::world(turn.host.agreed_listing.tables(), turn.world);
-        // A flipped bit in an index escapes the hashes, and leads to another world's row.
-        let row = row.filter(|row| row.id == turn.world);
         return row.map(|row| row.founding()).unwrap_or_default();
     }
     let founders = turn.config().founders.iter().map(|it| Life::unknown(it.id));

@@ -39,7 +39,7 @@ impl WorldCopy {
 
     /// For the copy of the directory.
     pub(in crate::replicator) fn agreed_listing(&self) -> Option<&Listing> {
-        self.delivery.progress().checks.agreed_listing.as_ref()
+        self.delivery.progress().agreed_listing.as_ref()
     }
 
     pub(in crate::replicator) fn primary(&self) -> Option<NodeId> {
