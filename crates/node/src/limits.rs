@@ -93,3 +93,6 @@ pub(crate) const STEADY_ROUNDS: u32 = 10;
 pub(crate) const PLANS_PER_ROUND: u32 = 4;
 /// Over about how many a world's work is averaged.
 pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;
+
+/// The longest pause between two steps of a snapshot or an audit.
+pub(crate) const MAX_REST: Duration = Duration::from_secs(2);

@@ -51,7 +51,7 @@ impl Simulation {
 
     /// A world that has been deleted owes nothing, and nor does one that has lost two voters.
     pub(crate) fn owes_service(&self, realm: Realm) -> bool {
-        let is_stranded = |world| self.storm.stranded.contains(&world) || self.is_stillborn(world);
+        let is_stranded = |world| self.storm.is_stranded(world) || self.is_stillborn(world);
         !self.is_deleted(realm) && !self.checker.world(realm).is_ok_and(is_stranded)
     }
 

@@ -287,3 +287,17 @@ fn the_mark_of_a_wiped_log_does_not_vouch_for_an_image_from_before_the_wipe() {
 
     assert_eq!(open(&disk).1.doubt, Some(Doubt::Old));
 }
+
+#[test]
+fn a_life_stays_ended_even_if_the_next_never_reaches_the_disk() {
+    let disk = disk_with(2);
+    let life = open(&disk).1.life;
+    let image = disk.state().clone();
+    disk.restore(&Disk::default().state());
+    disk.state().room = Some(0);
+    assert_eq!(open(&disk).1.doubt, Some(Doubt::Empty));
+
+    disk.restore(&image);
+    disk.state().room = None;
+    assert_ne!(open(&disk).1.life, life);
+}

@@ -14,6 +14,12 @@ impl Replicator {
     /// A node keeps links to the voters of its worlds. The directory's voters keep one to every
     /// node, since any of them may have to be the steward.
     pub(super) fn review_wanted_links(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if let Some(kept) = self.address_file.poll() {
+            for (node, address) in kept.iter().cloned() {
+                self.told_addresses.entry(node).or_insert(address);
+            }
+            self.host.are_links_stale = true;
+        }
         if !std::mem::take(&mut self.host.are_links_stale) {
             return;
         }
@@ -48,6 +54,14 @@ impl Replicator {
         self.lacks_addresses = voters
             .nodes()
             .any(|it| wanted.contains(&it) && address(it).is_none());
+        if voters.names(config.node) && !self.lacks_addresses {
+            let is_given = |node| config.founders.iter().any(|it| it.id == node);
+            let others = voters
+                .nodes()
+                .filter(|&it| it != config.node && !is_given(it));
+            let folder = self.host.process.folder.clone();
+            (self.address_file).save(others.filter_map(address).collect(), folder, effects);
+        }
         let addresses: Vec<_> = linked.filter_map(address).collect();
         if addresses != self.dialled {
             self.dialled.clone_from(&addresses);
@@ -122,6 +136,7 @@ impl Replicator {
             let has_left = self.is_unwanted(world);
             let answer = Body::World(world, Message::NoCopy { has_left });
             self.host.peers.send(from, answer, effects);
+            self.seek_fresh_listing(now, effects);
         }
     }
 

@@ -4,6 +4,7 @@
 //! life, and a copy gets a turn only when something has happened to it or it has set an alarm. So
 //! an idle world costs no time and no messages.
 
+mod address_file;
 mod archivist;
 mod chores;
 mod copy;
@@ -38,6 +39,7 @@ use reprise_disk::{Recovered, WorldLog};
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, WorldId};
 
+use self::address_file::AddressFile;
 use self::copy::WorldCopy;
 use self::lifecycle::Lifecycle;
 use self::message::Health;
@@ -59,8 +61,9 @@ pub struct Replicator {
     steward: Steward,
     /// What the shell was last told to dial.
     dialled: Vec<(NodeId, String)>,
-    /// Addresses that peers have given, for as long as the listing may not have them.
+    /// Addresses from peers or from the file, for as long as the listing may not have them.
     told_addresses: BTreeMap<NodeId, String>,
+    address_file: AddressFile,
     lacks_addresses: bool,
     /// Copies that get a turn at the next poll.
     stirred: BTreeSet<WorldId>,
@@ -180,6 +183,7 @@ impl Replicator {
             steward: Steward::default(),
             dialled: Vec::new(),
             told_addresses: BTreeMap::new(),
+            address_file: AddressFile::default(),
             lacks_addresses: false,
             host: Host {
                 listing: process.empty_listing(),
@@ -228,6 +232,7 @@ impl Replicator {
             self.add_copy(world, log, lifecycle, now, effects);
         }
         self.seek_leftovers(effects);
+        (self.address_file).load(self.host.process.folder.clone(), effects);
     }
 
     fn add_copy(

@@ -4,15 +4,17 @@
 //! could bring back a copy that the node has dropped, with no memory of why. One that no majority's hashes
 //! have borne out could come from corrupted memory, and found a world with voters of its own.
 
+use rand::seq::IteratorRandom;
 use reprise_actor::{Effect, Listing, Now, Pending, Report};
 use reprise_disk::{WorldLog, snapshot};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Position, WorldId};
+use reprise_types::{Moment, Position, WorldId};
 use reprise_world::directory;
 
 use super::Replicator;
 use super::copy::WorldCopy;
 use super::lifecycle::Lifecycle;
+use super::message::{Body, Message};
 
 #[derive(Default)]
 pub(super) struct Placement {
@@ -20,6 +22,8 @@ pub(super) struct Placement {
     fresh_from: Option<Position>,
     /// Whether the copies have been told of a listing from there on.
     is_fresh: bool,
+    /// When to ask for another primary of the directory, if there is still none within reach.
+    nominate_at: Option<Moment>,
     has_retired: bool,
     /// The worlds that had snapshots here when the process started.
     leftovers: Option<Pending<Vec<WorldId>>>,
@@ -40,6 +44,9 @@ impl Replicator {
     }
 
     pub(super) fn obey_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if self.directory().primary().is_some() {
+            self.placement.nominate_at = None;
+        }
         // The listing goes back only when a loss has been accepted.
         (self.placement.fresh_from).take_if(|from| *from > self.host.listing.position());
         if self.placement.fresh_from.is_none() && self.directory().is_serving() {
@@ -70,6 +77,23 @@ impl Replicator {
         }
         if is_fresh {
             self.adopt_leftovers(now, effects);
+        }
+    }
+
+    /// A world is asking for a copy that this node lacks, and only the directory's primary can say whether to
+    /// make one. If that stays out of reach, the node asks a voter that it does reach to take over.
+    pub(super) fn seek_fresh_listing(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let next = now.steady + self.host.process.config.tuning.node_lost;
+        if now.steady < *self.placement.nominate_at.get_or_insert(next) {
+            return;
+        }
+        self.placement.nominate_at = Some(next);
+        let peers = &mut self.host.peers;
+        let voters = peers.directory_voters().filter(|&it| peers.is_up(it));
+        if let Some(voter) = voters.choose(&mut self.host.random) {
+            reached("node: a node asks for a primary of the directory that it can reach");
+            let nomination = Body::World(WorldId::DIRECTORY, Message::Nominate);
+            peers.send(voter, nomination, effects);
         }
     }
 

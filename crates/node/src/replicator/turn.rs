@@ -20,7 +20,7 @@ use super::message::{Body, Message};
 use super::peers::Peers;
 use super::time::{Calendars, WorldClock};
 use super::writes::Writes;
-use crate::limits::MAX_UNFLUSHED_BYTES;
+use crate::limits::{MAX_REST, MAX_UNFLUSHED_BYTES};
 
 /// What a node's copies share.
 pub(super) struct Host {
@@ -171,6 +171,12 @@ impl Turn<'_> {
         let moment = self.now() + wait;
         self.wake_at(moment);
         moment
+    }
+
+    /// When to go on with background work, so that it takes half of the time. A step that began at `since`
+    /// may only seem long, if the process was frozen meanwhile.
+    pub(super) fn rest_after(&mut self, since: Moment) -> Moment {
+        self.wake_after(self.now().since(since).min(MAX_REST))
     }
 
     /// Asks for another turn straight after this one.

@@ -3,18 +3,22 @@
 //! Besides the log's order there is real time: whatever is asked after someone has seen a position
 //! must be answered from beyond it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use reprise_client::Verdict;
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{Freshness, Rows};
-use reprise_types::{ErrorCode, Identity, Position, Sequence, SessionId, Type, Value, json};
+use reprise_types::{Error, ErrorCode, Identity, Position, Sequence, SessionId, Type, Value, json};
 use serde_json::Value as Json;
 
 use super::Promise::{OnlyForward, RunOnce, SerialOrder};
 use super::{Checked, History, require, unpack_rows};
 use crate::model::{Fate, Row, Run, pack_all};
-use crate::workloads::Question;
+use crate::workloads::{Count, Question};
+
+/// A player's query has 8 MiB, which this many matches use up at about 400 bytes each.
+const COSTLY_MATCHES: usize = 20_000;
 
 /// Every call that one client has made. It is checked again at the end of the run, since "refused"
 /// is a promise about the future.
@@ -107,6 +111,8 @@ impl SessionCalls {
 #[derive(Default)]
 pub(crate) struct KeyedCalls {
     answered: usize,
+    /// The keys of calls that were refused while an earlier attempt was in doubt.
+    in_doubt: BTreeSet<u128>,
 }
 
 impl KeyedCalls {
@@ -122,7 +128,7 @@ impl KeyedCalls {
         self.answered += 1;
         self.nothing_else_ran(caller, history)?;
 
-        let (_, positions) = &history.keys_of(caller)[self.answered - 1];
+        let (_, positions) = self.settled_keys(caller, history)[self.answered - 1];
         let runs: Vec<&Run> = positions.iter().map(|it| history.run_at(*it)).collect();
         let schema = history.model().state.schema();
         let returns = schema.reducer_id(&invocation.reducer);
@@ -143,25 +149,33 @@ impl KeyedCalls {
         runs_after(runs[0], seen_before)
     }
 
-    /// A call that was in doubt is refused for good. It may have run only if that receipt has lived out
-    /// its lifetime, and the world has since kept this very refusal under the same key.
+    /// A call that was in doubt is refused for good. Its earlier attempt may have run, or may yet, only if the
+    /// world has kept this very refusal under its key, and so only a receipt's lifetime away from it.
     pub(crate) fn refused_in_doubt(
         &mut self,
         caller: Identity,
-        invocation: &Invocation,
+        key: &str,
         code: ErrorCode,
         history: &History,
     ) {
-        if let Some((key, positions)) = history.keys_of(caller).get(self.answered)
-            && history.run_at(positions[0]).invocation == *invocation
-            && history.model().receipt(caller, *key) == Some(&Fate::NotRun(code))
-        {
-            self.answered += 1;
+        let hash = blake3::hash(key.as_bytes());
+        let key = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+        if history.model().receipt(caller, key) == Some(&Fate::NotRun(code)) {
+            self.in_doubt.insert(key);
         }
     }
 
+    fn settled_keys<'a>(
+        &self,
+        caller: Identity,
+        history: &'a History,
+    ) -> Vec<&'a (u128, Vec<Position>)> {
+        let keys = history.keys_of(caller).iter();
+        keys.filter(|it| !self.in_doubt.contains(&it.0)).collect()
+    }
+
     pub(crate) fn nothing_else_ran(&self, caller: Identity, history: &History) -> Checked {
-        let keys = history.keys_of(caller);
+        let keys = self.settled_keys(caller, history);
         require!(
             RunOnce,
             keys.len() == self.answered,
@@ -204,6 +218,13 @@ impl Asked {
             Freshness::Local => self.seen_by_asker,
             _ => self.seen_by_anyone,
         }
+    }
+
+    /// Whether the model bears out a refusal for cost: three small tables can join into millions of rows.
+    pub(crate) fn is_too_costly(&self, error: &Error, history: &History) -> bool {
+        let is_huge = |count: &Rc<Count>| count(&history.model().state) >= COSTLY_MATCHES;
+        error.code == ErrorCode::QueryTooCostly
+            && self.question.matches.as_ref().is_some_and(is_huge)
     }
 
     /// Promises 3 and 5, for an answer over a WebSocket.

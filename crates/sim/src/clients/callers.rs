@@ -195,6 +195,7 @@ impl Caller {
         };
         task.is_in_doubt |= error.code == ErrorCode::Unknown;
         match &mut task.errand {
+            Errand::Query(asked) if asked.is_too_costly(error, history) => Ok(true),
             Errand::Query(_) if !may_lag => excuse(error, history).map(|()| true),
             // After a mishap it is tried afresh. A world that is out of room stays as it is.
             Errand::Publish(module, key, _)
@@ -217,9 +218,9 @@ impl Caller {
             Errand::Call { .. } if may_lag => {
                 Ok(!task.is_in_doubt && self.opening.is_empty() && error.code.is_transient())
             }
-            Errand::Call { invocation, .. } => {
+            Errand::Call { key, .. } => {
                 if let Some((caller, _)) = self.credentials.as_ref().filter(|_| task.is_in_doubt) {
-                    (self.keyed).refused_in_doubt(*caller, invocation, error.code, history);
+                    (self.keyed).refused_in_doubt(*caller, key, error.code, history);
                 }
                 self.has_got_through |= task.began_in_calm;
                 Ok(true)

@@ -188,6 +188,7 @@ impl Client {
                 history.seen = history.seen.max(rows.position);
                 asked.answered(&rows, history)
             }
+            Err(error) if asked.is_too_costly(&error, history) => Ok(()),
             Err(error) => self.excuse(&error, history),
         }
     }

@@ -93,7 +93,8 @@ impl Simulation {
         id: RequestId,
         answer: Result<Json, Error>,
     ) -> Checked {
-        let has_wrong_directory = self.is_unreliable(node, 0);
+        let has_wrong_directory =
+            id == OPERATOR && self.is_doubtful_answer(node) || self.is_unreliable(node, 0);
         match answer {
             _ if self.administrator.has_sent(id) && has_wrong_directory => Ok(()),
             _ if self.administrator.has_sent(id) => self.administered(id, answer),

@@ -26,6 +26,9 @@ pub(crate) struct Process {
     pub(super) dialled: BTreeSet<NodeId>,
     pub(crate) paused_until: Moment,
     pub(crate) is_exiting: bool,
+    /// The operator's orders that it has yet to answer, and how many of those a wrong directory has seen.
+    pub(crate) open_orders: usize,
+    pub(crate) doubtful_orders: usize,
 }
 
 /// Which actor of a process.
@@ -126,6 +129,8 @@ impl Process {
             dialled: BTreeSet::new(),
             paused_until: Moment(0),
             is_exiting: false,
+            open_orders: 0,
+            doubtful_orders: 0,
         }
     }
 

@@ -102,3 +102,14 @@ fn the_mark_outlives_a_process_but_not_a_power_cut() {
     disk.cut_power();
     assert_eq!(disk.load(), None);
 }
+
+#[test]
+fn a_power_cut_brings_back_no_file_that_has_vanished() {
+    let found = outcomes(|disk| {
+        drop(durable_file(disk, "b", b"old"));
+        disk.rename("b", "a").unwrap();
+        disk.lose_files("a");
+    });
+
+    assert_eq!(found, [None].into());
+}

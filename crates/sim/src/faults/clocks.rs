@@ -1,5 +1,7 @@
 //! Wrong calendars, and outages that last for minutes.
 
+use std::time::Duration;
+
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{Moment, NodeId, probe};
 
@@ -57,8 +59,12 @@ impl Simulation {
     /// Every machine is off, or frozen, for minutes. Nothing happens in those, so the clocks leap them.
     pub(super) fn long_outage(&mut self, until: Moment) -> Option<Blow> {
         let span = RECEIPT_LIFETIME * self.dice.within(2..=30) / 10;
-        let nodes: Vec<_> = self.settings.node_ids().collect();
         let is_frozen = self.dice.one_in(2);
+        self.leap(span, is_frozen, until)
+    }
+
+    pub(super) fn leap(&mut self, span: Duration, is_frozen: bool, until: Moment) -> Option<Blow> {
+        let nodes: Vec<_> = self.settings.node_ids().collect();
         if !is_frozen {
             self.black_out(until);
         }

@@ -194,6 +194,8 @@ impl Simulation {
         let mut culprits = worlds.iter().filter_map(|&it| self.culprit(it, &sound));
         if let Some(ailing) = culprits.find(|&it| !is_off && self.storm.is_casualty(it)) {
             probe::reached("sim: an operator switches off a machine that cannot write or be heard");
+            // The other end of a cut link has nothing wrong with it any more.
+            self.storm.casualties.clear();
             // It is gone for good, and its peers have seen it go, by the time that the operator says so.
             return self.inflict(Fault::Stop(Ending::PowerCut), ailing, NEVER);
         }
@@ -212,7 +214,7 @@ impl Simulation {
         let ledger = &self.checker.ledger;
         match ledger.is_forfeit(world) {
             true => !(self.listed_voters(world).iter()).any(|it| ledger.has_revived(*it, world)),
-            false if self.storm.stranded.contains(&world) || self.is_stillborn(world) => false,
+            false if self.storm.is_stranded(world) || self.is_stillborn(world) => false,
             false => !ledger.is_enough(world, &self.sound_machines()),
         }
     }

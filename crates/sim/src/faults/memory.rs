@@ -191,7 +191,10 @@ impl Simulation {
         };
 
         match verdict {
-            None => drop(stray.tainted.remove(&node)),
+            None if stray.tainted.remove(&node) && world == WorldId::DIRECTORY => {
+                self.doubt_open_orders(node)
+            }
+            None => {}
             Some(Err(_)) if node == stray.node => self.taint(node),
             Some(verdict) => return verdict,
         }

@@ -104,7 +104,9 @@ pub(crate) struct Storm {
     casualties: Vec<NodeId>,
     /// Whether that is the end of two of the directory's voters, and the worlds that go with them.
     pub(crate) has_felled_directory: bool,
-    pub(crate) stranded: Vec<WorldId>,
+    stranded: Vec<WorldId>,
+    /// The newest world then. No node can be sure of one that is created by the directory's last entries.
+    last_world: Option<WorldId>,
     /// Whether some world could not go on until an operator declared a machine lost.
     pub(crate) has_needed_operator: bool,
     /// Whether two copies of some world have been harmed at once.
@@ -133,6 +135,7 @@ impl Storm {
             casualties: Vec::new(),
             has_felled_directory: false,
             stranded: Vec::new(),
+            last_world: None,
             has_needed_operator: false,
             has_overstepped: false,
         }
@@ -154,6 +157,10 @@ impl Storm {
     pub(crate) fn has_ailing_node(&self) -> bool {
         let is_total = |it| matches!(it, Fault::Stop(_) | Fault::Pause | Fault::Isolate);
         self.lasting.is_some_and(|fault| !is_total(fault))
+    }
+
+    pub(crate) fn is_stranded(&self, world: WorldId) -> bool {
+        self.stranded.contains(&world) || self.last_world.is_some_and(|last| world > last)
     }
 
     /// Whether the mix has anything that could make a snapshot fail.

@@ -120,6 +120,7 @@ impl Simulation {
         probe::reached("sim: the directory is down for good");
         let fault = Fault::Stop(*self.dice.pick(&[Ending::Crash, Ending::PowerCut]));
         (self.storm.has_felled_directory, self.storm.stranded) = (true, stranded);
+        self.storm.last_world = Some(directory::newest_world(self.directory()));
         (victims.into_iter()).for_each(|node| self.inflict(fault, node, NEVER));
         true
     }

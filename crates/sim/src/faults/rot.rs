@@ -31,6 +31,10 @@ impl Simulation {
     pub(super) fn rot_every_log(&mut self, until: Moment) -> Option<Blow> {
         let has_gap = self.checker.worlds().any(|(world, _)| self.has_gap(world));
         (self.is_sound() && !has_gap).then_some(())?;
+        self.make_holes(until)
+    }
+
+    pub(super) fn make_holes(&mut self, until: Moment) -> Option<Blow> {
         let mut blow = self.black_out(until)?;
 
         let mut lost = Entries::new();

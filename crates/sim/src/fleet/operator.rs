@@ -164,6 +164,22 @@ impl Simulation {
         let (id, gateway) = (OPERATOR, self.dice.within(0..self.settings.gateways));
         let event = GatewayEvent::Request { id, request };
         self.deliver(node, Mail::Gateway(GatewayId(gateway), event));
+        (self.machine(node).process.iter_mut()).for_each(|it| it.open_orders += 1);
+    }
+
+    /// A wrong directory has been given up, and its answers may still be on their way to a gateway.
+    pub(crate) fn doubt_open_orders(&mut self, node: NodeId) {
+        (self.machine(node).process.iter_mut()).for_each(|it| it.doubtful_orders = it.open_orders);
+    }
+
+    /// Counts an answer to an order, and says whether it may be one of those.
+    pub(crate) fn is_doubtful_answer(&mut self, node: NodeId) -> bool {
+        self.machine(node).process.as_mut().is_some_and(|it| {
+            let is_doubtful = it.doubtful_orders > 0;
+            it.open_orders -= 1;
+            it.doubtful_orders -= usize::from(is_doubtful);
+            is_doubtful
+        })
     }
 
     /// An order may come too early for its world, or too late for its node. In a fleet the directory

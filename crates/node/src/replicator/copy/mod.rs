@@ -43,7 +43,7 @@ pub(super) struct WorldCopy {
     lifecycle: Lifecycle,
     moves: Moves,
     scale: Scale,
-    /// The steward has asked it to lead.
+    /// Another node has asked it to lead.
     is_nominated: bool,
 }
 

@@ -55,7 +55,7 @@ impl Auditor {
             Step::Reading(result, since) => match result.take() {
                 None => Step::Reading(result, since),
                 Some(Ok(Some(audit))) => {
-                    self.resume_at = Some(turn.wake_after(turn.now().since(since)));
+                    self.resume_at = Some(turn.rest_after(since));
                     Step::Resting(audit)
                 }
                 Some(Ok(None)) => {

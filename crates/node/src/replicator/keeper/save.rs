@@ -153,8 +153,7 @@ impl Saver {
             Step::Writing(ref written, since) => match written.take().transpose()? {
                 None => step,
                 Some(Written::More(writer)) => {
-                    // Resting as long as it worked leaves the disk to the log half of the time.
-                    self.rest_until = Some(turn.wake_after(turn.now().since(since)));
+                    self.rest_until = Some(turn.rest_after(since));
                     Step::Resting(writer)
                 }
                 Some(Written::Done(snapshot)) => {

@@ -10,13 +10,18 @@ use crate::checks::Promise::{OnePrimary, Survival};
 use crate::checks::{Checked, require};
 
 impl Ledger {
-    /// A life votes once in an epoch, and never goes back to one `before`. A new life inherits a vote.
-    pub(super) fn count_vote(&mut self, node: NodeId, world: WorldId, before: Epoch) -> Checked {
+    /// A life votes once in an epoch, and never goes back on what it said `before`. A new life inherits a vote.
+    pub(super) fn count_vote(
+        &mut self,
+        node: NodeId,
+        world: WorldId,
+        before: HardState,
+    ) -> Checked {
         let HardState { epoch, vote } = self.copies[&(node, world)].synced.hard_state;
         require!(
             OnePrimary,
-            epoch >= before,
-            "node {node} goes back from epoch {before} to {epoch} in world {world}"
+            (epoch, vote.is_some()) >= (before.epoch, before.vote.is_some()),
+            "node {node} goes back from {before:x?} to epoch {epoch} and {vote:x?} in world {world}"
         );
         let (life, Some(vote)) = (self.durable_life(node, world), vote) else {
             return Ok(());
@@ -128,6 +133,11 @@ impl Ledger {
                 }
             }
         }
+    }
+
+    /// Whether a node's disk has a vote in its latest epoch.
+    pub(crate) fn has_voted(&self, node: NodeId, world: WorldId) -> bool {
+        (self.copies.get(&(node, world))).is_some_and(|it| it.synced.hard_state.vote.is_some())
     }
 
     /// Whether the latest primary has committed an entry of its own.

@@ -134,16 +134,17 @@ impl Ledger {
     pub(crate) fn synced(&mut self, node: NodeId, records: &[Record]) -> Checked {
         for &Record { world, ref body } in records {
             let log = &mut self.copy_mut(node, world).synced;
-            let (unchanged, epoch) = match *body {
-                RecordBody::Entries { first, .. } => (LogIndex(first.0 - 1), log.hard_state.epoch),
+            let unchanged = match *body {
+                RecordBody::Entries { first, .. } => LogIndex(first.0 - 1),
                 RecordBody::Lost(_) => continue,
-                _ => (log.last(), log.hard_state.epoch),
+                _ => log.last(),
             };
+            let before = log.hard_state;
             log.apply(body);
             if let RecordBody::Drop = body {
                 self.copy_mut(node, world).owes = LogIndex(0);
             }
-            self.count_vote(node, world, epoch)?;
+            self.count_vote(node, world, before)?;
             self.count_entries(node, world, unchanged)?;
         }
         Ok(())

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use reprise_disk::{Recovered, WorldLog};
+use reprise_disk::{HardState, Recovered, WorldLog};
 use reprise_types::membership::EntryId;
-use reprise_types::{Epoch, LogIndex, NodeId, WorldId};
+use reprise_types::{LogIndex, NodeId, WorldId};
 
 use super::Ledger;
 use super::log::Log;
@@ -36,7 +36,7 @@ impl Ledger {
             if log.is_held {
                 self.begin_life(node, world)?;
             }
-            self.count_vote(node, world, Epoch(0))?;
+            self.count_vote(node, world, HardState::default())?;
             self.count_entries(node, world, LogIndex(0))?;
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! A scenario waits for conditions and not for times, and fails if one does not come about, so it does
 //! what it says under any seed. It has the tuning that ships, no storm, and every check.
 
+mod copies;
 mod damage;
 mod moves;
 mod outages;
@@ -44,9 +45,15 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     old_disk_beside_a_lost_machine on 3,
     two_wiped_disks on 3,
     a_hole_in_every_log on 3,
+    holes_in_a_moved_directory on 6,
     rot_under_each_node on 3,
     flipped_directory on 3,
+    flipped_founders on 6,
+    flipped_floor on 6,
+    wiped_voter_cut_off_from_the_directory on 6,
+    voter_returns_in_its_epoch on 4,
     blackout_and_a_lost_machine on 5,
+    frozen_in_a_snapshot on 3,
     hung_executor on 3,
     failover_without_the_directory on 6,
 ];

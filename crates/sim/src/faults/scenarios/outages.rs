@@ -1,11 +1,12 @@
 //! Scenarios in which every disk is sound, and the world must not stay down.
 
+use reprise_disk::Folder;
 use reprise_node::FleetRequest;
 use reprise_types::{NodeId, WorldId};
 use reprise_world::directory;
 
 use super::script::ms;
-use crate::checks::Checked;
+use crate::checks::{Checked, Promise, require};
 use crate::cluster::Ending;
 use crate::faults::Fault;
 use crate::simulation::Simulation;
@@ -44,6 +45,29 @@ impl Simulation {
         self.run_for(ms(3000))?;
         self.declare_lost(lost);
         self.until_served(world)?;
+        self.finish()
+    }
+
+    /// Every machine is frozen for ten minutes, just as one has written the first part of a snapshot.
+    pub(super) fn frozen_in_a_snapshot(&mut self) -> Checked {
+        self.settings.tuning.snapshot_log_bytes = 20_000;
+        self.settings.tuning.snapshots.step_bytes = 1;
+        let world = self.play()?;
+        let [node, ..] = self.cast(world);
+        let disk = self.machine(node).disk.clone();
+        let has_file = |ending: &str| {
+            let is_it = |name: &String| {
+                name.starts_with(&format!("snapshot-{world}-")) && name.ends_with(ending)
+            };
+            disk.list().is_ok_and(|names| names.iter().any(is_it))
+        };
+        self.until("a snapshot to begin", |_| has_file(".pack"))?;
+        require!(Promise::Progress, !has_file(".manifest"), "it has ended");
+
+        let until = self.now() + ms(100);
+        let blow = self.leap(ms(600_000), true, until);
+        self.record(Fault::LongOutage, blow, until);
+        self.until("the snapshot to end", |_| has_file(".manifest"))?;
         self.finish()
     }
 

@@ -114,18 +114,30 @@ impl Simulation {
     }
 
     pub(super) fn drain(&mut self, node: NodeId) -> Checked {
+        let order = || FleetRequest::Drain(node.to_string(), true);
+        self.insist(order, "", |it| {
+            directory::node(it.directory(), node).is_some_and(|it| it.is_draining)
+        })
+    }
+
+    /// Gives an order until the directory shows its effect.
+    pub(super) fn insist(
+        &mut self,
+        order: impl Fn() -> FleetRequest,
+        world: &str,
+        is_done: impl Fn(&Self) -> bool,
+    ) -> Checked {
         let deadline = self.now() + PATIENCE;
-        let is_draining =
-            |it: &Self| directory::node(it.directory(), node).is_some_and(|it| it.is_draining);
-        while !is_draining(self) {
+        while !is_done(self) {
             require!(
                 Promise::Upkeep,
                 self.now() < deadline,
-                "node {node} cannot be drained"
+                "{:?} is not carried out",
+                order()
             );
-            self.give_order(FleetRequest::Drain(node.to_string(), true), String::new());
+            self.give_order(order(), world.into());
             let again = self.now() + ms(500);
-            self.until("an order", |it| is_draining(it) || it.now() > again)?;
+            self.until("an order", |it| is_done(it) || it.now() > again)?;
         }
         Ok(())
     }

@@ -1,0 +1,84 @@
+//! Scenarios in which a node must make a copy, and has little to go by.
+
+use reprise_node::FleetRequest;
+use reprise_store::Tables;
+use reprise_types::{NodeId, WorldId};
+use reprise_world::directory;
+
+use super::script::ms;
+use crate::checks::Checked;
+use crate::faults::Fault;
+use crate::simulation::Simulation;
+
+impl Simulation {
+    /// A bit flips in the founders that a node's directory has for a world, and it is then given a copy.
+    pub(super) fn flipped_founders(&mut self) -> Checked {
+        self.give_a_copy_after_a_flip(|tables, world| {
+            let row = directory::worlds(tables).find(|it| it.id == world)?;
+            Some(row.founders.first()?.nonce)
+        })
+    }
+
+    /// The same, in the entry that would be the copy's floor.
+    pub(super) fn flipped_floor(&mut self) -> Checked {
+        self.give_a_copy_after_a_flip(|tables, world| {
+            Some(directory::placement(tables, world)?.seating.index)
+        })
+    }
+
+    fn give_a_copy_after_a_flip(&mut self, read: fn(&Tables, WorldId) -> Option<u64>) -> Checked {
+        let (world, voters) = self.play_apart_from_the_directory()?;
+        let node = (self.settings.node_ids().find(|it| !voters.contains(it))).expect("six nodes");
+        self.until("the node to have no copy", |it| {
+            it.leftover(node, world).is_none()
+        })?;
+
+        let truth = read(self.directory(), world);
+        self.flip_until(node, |tables| {
+            // Most other flips leave a row that cannot be read at all.
+            let read = std::panic::AssertUnwindSafe(|| read(tables, world));
+            std::panic::catch_unwind(read).is_ok_and(|it| it.is_some() && it != truth)
+        });
+        self.add_read_copy(node, world)?;
+        self.finish()
+    }
+
+    /// A voter is wiped, and cannot reach the directory's primary. Another reboots, so the world needs them all.
+    pub(super) fn wiped_voter_cut_off_from_the_directory(&mut self) -> Checked {
+        let (world, [_, rebooted, wiped]) = self.play_apart_from_the_directory()?;
+        self.until_settled()?;
+        let [primary, ..] = self.cast(WorldId::DIRECTORY);
+        self.sever(wiped, &[primary]);
+        self.inflict(Fault::Wipe, wiped, self.now() + ms(300));
+        self.reboot(rebooted, ms(300));
+        self.run_for(ms(1000))?;
+
+        self.until_served(world)?;
+        self.mend(wiped, &[primary]);
+        self.finish()
+    }
+
+    /// A replica is moved off a world, and given a copy again in the epoch in which it voted. That copy
+    /// starts from a snapshot, and so writes its epoch and its vote.
+    pub(super) fn voter_returns_in_its_epoch(&mut self) -> Checked {
+        self.settings.tuning.snapshot_log_bytes = 1000;
+        self.gather()?;
+        let world = self.play()?;
+        let [_, voters @ ..] = self.cast(world);
+        let has_voted = |it: &NodeId| self.checker.ledger.has_voted(*it, world);
+        let node = voters.into_iter().find(has_voted).expect("one has");
+
+        self.drain(node)?;
+        self.until("the copy to be dropped", |it| {
+            it.leftover(node, world).is_none()
+        })?;
+        self.add_read_copy(node, world)?;
+        self.finish()
+    }
+
+    fn add_read_copy(&mut self, node: NodeId, world: WorldId) -> Checked {
+        let name = self.checker.history(world)?.name.clone();
+        let order = || FleetRequest::AddCopy(node.to_string());
+        self.insist(order, &name, |it| it.is_placed(node, world))
+    }
+}
