@@ -72,6 +72,10 @@ impl Simulation {
         self.until("the copy to be dropped", |it| {
             it.leftover(node, world).is_none()
         })?;
+        let order = || FleetRequest::Drain(node.to_string(), false);
+        self.insist(order, "", |it| {
+            directory::node(it.directory(), node).is_some_and(|it| !it.is_draining)
+        })?;
         self.add_read_copy(node, world)?;
         self.finish()
     }

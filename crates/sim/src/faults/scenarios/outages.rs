@@ -51,7 +51,7 @@ impl Simulation {
     /// Every machine is frozen for ten minutes, just as one has written the first part of a snapshot.
     pub(super) fn frozen_in_a_snapshot(&mut self) -> Checked {
         self.settings.tuning.snapshot_log_bytes = 20_000;
-        self.settings.tuning.snapshots.step_bytes = 1;
+        self.settings.tuning.snapshots.step_bytes = 4096;
         let world = self.play()?;
         let [node, ..] = self.cast(world);
         let disk = self.machine(node).disk.clone();
