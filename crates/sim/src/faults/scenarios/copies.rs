@@ -62,8 +62,9 @@ impl Simulation {
     /// starts from a snapshot, and so writes its epoch and its vote.
     pub(super) fn voter_returns_in_its_epoch(&mut self) -> Checked {
         self.settings.tuning.snapshot_log_bytes = 1000;
-        self.gather()?;
-        let world = self.play()?;
+        let (world, _) = self.play_apart_from_the_directory()?;
+        self.until_settled()?;
+        self.run_for(ms(3000))?;
         let [_, voters @ ..] = self.cast(world);
         let has_voted = |it: &NodeId| self.checker.ledger.has_voted(*it, world);
         let node = voters.into_iter().find(has_voted).expect("one has");

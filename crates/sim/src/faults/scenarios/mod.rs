@@ -51,7 +51,7 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     flipped_founders on 6,
     flipped_floor on 6,
     wiped_voter_cut_off_from_the_directory on 6,
-    voter_returns_in_its_epoch on 4,
+    voter_returns_in_its_epoch on 6,
     blackout_and_a_lost_machine on 5,
     frozen_in_a_snapshot on 3,
     hung_executor on 3,
