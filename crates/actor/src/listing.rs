@@ -42,6 +42,11 @@ impl UnauditedListing {
         })
     }
 
+    /// Whether it is of the same point in the directory's history as that one.
+    pub fn is_at(&self, other: &Listing) -> bool {
+        (self.0.position, self.0.revision) == (other.position, other.revision)
+    }
+
     /// Checks every row against the hash, and every index against the rows.
     pub fn audit(self) -> Result<Listing, Corruption> {
         let audit = Audit::new(self.0.tables().clone());

@@ -134,8 +134,19 @@ impl Group {
             // The joint entry is committed by the old seats alone, and nothing after it is.
             self.settled_configuration().is_some()
                 && self.count_present(seats, host) >= seats.majority()
+                && !self.is_premature(seats, host)
         });
         seats.is_some_and(|seats| self.propose_change(seats, self.configuration.voters, order))
+    }
+
+    /// Whether these seats leave out a node that is within reach, while one that stays has yet to be seated
+    /// again. The change could not end if the joiner failed, and waiting costs nothing.
+    fn is_premature(&self, seats: &Seats, host: &impl Host) -> bool {
+        let is_returning = |seat: Life| {
+            seat != self.life && host.is_up(seat.node) && self.peers.get(&seat.node) != Some(&seat)
+        };
+        let mut leavers = (self.configuration.nodes()).filter(|&it| seats.of(it).is_none());
+        leavers.any(|it| host.is_up(it)) && seats.lives().any(is_returning)
     }
 
     /// Takes the primary's next step in a change, or begins one to seat the new life of a seated node.

@@ -84,11 +84,13 @@ impl Running {
             return Ok(());
         }
         if let Some(agreed) = self.checks.take_agreed_listing() {
-            self.agreed_listing = Some(self.audit(agreed)?);
+            let audited = self.listing.clone().filter(|it| agreed.is_at(it));
+            self.agreed_listing = Some(audited.map_or_else(|| self.audit(agreed), Ok)?);
         }
-        let gist = (self.world.position(), self.world.revision());
-        if self.listed.replace(gist) != Some(gist) {
-            let listing = self.audit(UnauditedListing::of(&self.world))?;
+        let latest = UnauditedListing::of(&self.world);
+        if !self.listing.as_ref().is_some_and(|it| latest.is_at(it)) {
+            let listing = self.audit(latest)?;
+            self.listing = Some(listing.clone());
             let world = WorldId::DIRECTORY;
             self.process.metrics.on_listed(&listing);
             let listed = ToReplicator::Listed(listing.clone());

@@ -18,7 +18,7 @@ use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
-use reprise_types::{LogIndex, LogLine, Moment, Position, Revision, WorldId, whereabouts, wire};
+use reprise_types::{LogIndex, LogLine, Moment, WorldId, whereabouts, wire};
 use reprise_world::{Frozen, Output, World};
 
 use self::editions::is_step_of_upgrade;
@@ -56,8 +56,8 @@ pub(super) struct Running {
     views_since: Edition,
     /// What the gateways were last told of it.
     upgrade: Option<Arc<Standing>>,
-    /// The position and the revision when the directory last told the other actors.
-    listed: Option<(Position, Revision)>,
+    /// What the directory last told the other actors.
+    listing: Option<Listing>,
     /// What it said when a majority last had its hashes.
     agreed_listing: Option<Listing>,
     logs: VecDeque<LogLine>,
@@ -113,7 +113,7 @@ impl Running {
             },
             views_since: Edition::default(),
             upgrade: None,
-            listed: None,
+            listing: None,
             agreed_listing: None,
             logs: VecDeque::new(),
             waiting_since: None,

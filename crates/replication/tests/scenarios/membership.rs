@@ -40,6 +40,20 @@ fn no_life_is_seated_before_it_has_flushed_the_log() {
 }
 
 #[test]
+fn a_sound_voter_is_not_moved_off_until_a_wiped_one_is_seated() {
+    let mut cluster = with_learner();
+    cluster.commit("ore");
+    cluster.wipe('b');
+    cluster['b'].node.is_stalled = true;
+    cluster.run();
+    assert!(!cluster.begin_change("abd"));
+
+    cluster['b'].node.is_stalled = false;
+    cluster.run();
+    cluster.change("abd");
+}
+
+#[test]
 fn a_primary_can_give_up_its_own_seat() {
     let mut cluster = with_learner();
     cluster.change("dbc");
