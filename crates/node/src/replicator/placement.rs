@@ -182,7 +182,7 @@ impl Replicator {
         if !placement.has_retired
             && placement.leftovers.is_none()
             && worlds.all(WorldCopy::is_vacant)
-            && directory::is_retired(host.listing.tables(), host.process.config.node)
+            && directory::is_retired(host.agreed_listing.tables(), host.process.config.node)
         {
             reached("node: a node has retired");
             placement.has_retired = true;

@@ -126,6 +126,11 @@ impl Simulation {
         self.record(Fault::BitFlip, Blow::sudden([node], text), self.now());
     }
 
+    pub(super) fn mislead_directory(&mut self, node: NodeId) {
+        self.stray = Some(Stray::new(node, WorldId::DIRECTORY));
+        self.inflict(Fault::Misstep, node, self.now());
+    }
+
     fn flip_bit(&mut self, node: NodeId, world: WorldId) -> Option<String> {
         (self.settings.tuning.audit_interval <= LONGEST_AUDIT_INTERVAL).then_some(())?;
         // Finding a second bit to flip would mean walking a tree that may be broken.

@@ -1,4 +1,4 @@
-//! Scenarios in which a node must make a copy, and has little to go by.
+//! Scenarios in which a node must act on the directory, and has little to go by.
 
 use reprise_node::FleetRequest;
 use reprise_store::Tables;
@@ -78,6 +78,28 @@ impl Simulation {
             directory::node(it.directory(), node).is_some_and(|it| !it.is_draining)
         })?;
         self.add_read_copy(node, world)?;
+        self.finish()
+    }
+
+    /// Node 5 is retired, and node 4 runs that call with one bit changed. It must not exit.
+    pub(super) fn wrong_node_retired(&mut self) -> Checked {
+        let (stray, retired) = (NodeId(4), NodeId(5));
+        self.gather()?;
+        self.drain(stray)?;
+        self.drain(retired)?;
+        let world = self.play()?;
+        self.until("both nodes to be empty", |it| {
+            [stray, retired].iter().all(|&node| {
+                directory::votes_of(it.directory(), node).is_empty()
+                    && it.leftover(node, world).is_none()
+            })
+        })?;
+
+        self.mislead_directory(stray);
+        let order = || FleetRequest::Retire(retired.to_string());
+        self.insist(order, "", |it| {
+            directory::is_retired(it.directory(), retired)
+        })?;
         self.finish()
     }
 

@@ -50,6 +50,7 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     flipped_directory on 3,
     flipped_founders on 6,
     flipped_floor on 6,
+    wrong_node_retired on 5,
     wiped_voter_cut_off_from_the_directory on 6,
     voter_returns_in_its_epoch on 6,
     blackout_and_a_lost_machine on 5,
