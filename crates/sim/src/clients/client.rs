@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reprise_client::{Core, Event as News, Verdict, ViewChange};
 use reprise_node::ConnectionId;
 use reprise_types::protocol::Rows;
-use reprise_types::{Error, ErrorCode, Identity, Moment, RequestId, Sequence};
+use reprise_types::{Error, ErrorCode, Identity, Moment, RequestId, Sequence, probe};
 
 use super::{choose_call, choose_query, excuse};
 use crate::checks::{Asked, Checked, History, Promise, SessionCalls, ViewCheck};
@@ -62,6 +62,16 @@ impl Client {
         if !self.has_got_through && self.outstanding() == 0 {
             let call = self.call(None, history, dice);
             self.calm_calls.extend(call);
+        }
+    }
+
+    /// Does as a node says, when it has closed the connection because the view is too costly to follow.
+    pub(super) fn watch_less(&mut self, news: &News) {
+        let is_about_cost = |error: &Error| error.message.ends_with("too costly to follow");
+        if matches!(news, News::Disconnected(error) if is_about_cost(error)) {
+            probe::reached("sim: a player gives up a view that is too costly");
+            self.core.change_view(ViewChange::Replace(Vec::new()));
+            self.view_changes += 1;
         }
     }
 

@@ -1,7 +1,7 @@
 //! Players, and what drives their clients: sockets, alarms, pauses and crashes.
 
 use reprise_client::{Config, Core, Event as News, LinkId, Output};
-use reprise_node::ConnectionId;
+use reprise_node::{ConnectionId, Tuning};
 use reprise_types::{Bytes, Identity, Moment, Position, SessionId, probe};
 
 use super::SocketEvent;
@@ -192,6 +192,10 @@ impl Simulation {
             }
             Output::Event(news) => {
                 self.trace.detail(now, || format!("player {id}: {news:?}"));
+                // Under a cut-down limit, a game's timers alone can keep an ordinary view beyond it.
+                if is_calm && self.settings.tuning.advance_bytes < Tuning::default().advance_bytes {
+                    client.watch_less(&news);
+                }
                 client.hear(news, &mut self.checker.histories[player.realm])?;
             }
         }
