@@ -66,10 +66,12 @@ impl Chores {
         };
         let is_due = is_wanted && turn.has_come(self.next_round_at);
         if is_due {
+            // A copy attests no oftener than this. With more rounds, two could pick different ones for ever.
+            let least = turn.tuning().peer_retry;
             let interval = match turn.world {
                 // No copy of a new world is made until the directory has had a round.
-                WorldId::DIRECTORY => turn.tuning().peer_retry,
-                _ => turn.tuning().check_interval,
+                WorldId::DIRECTORY => least,
+                _ => turn.tuning().check_interval.max(least),
             };
             self.next_round_at = turn.wake_after(interval);
         }

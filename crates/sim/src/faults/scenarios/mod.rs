@@ -55,6 +55,7 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     voter_returns_in_its_epoch on 6,
     blackout_and_a_lost_machine on 5,
     frozen_in_a_snapshot on 3,
+    two_voters_out_of_step on 3,
     hung_executor on 3,
     failover_without_the_directory on 6,
 ];

@@ -7,7 +7,7 @@ use reprise_world::directory;
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
-use crate::cluster::Ending;
+use crate::cluster::{Ending, proven_snapshots};
 use crate::faults::Fault;
 use crate::simulation::Simulation;
 
@@ -68,6 +68,29 @@ impl Simulation {
         let blow = self.leap(ms(600_000), true, until);
         self.record(Fault::LongOutage, blow, until);
         self.until("the snapshot to end", |_| has_file(".manifest"))?;
+        self.finish()
+    }
+
+    /// A busy world is asked to compare hashes far oftener than its copies attest, and one voter is gone. The
+    /// other two must still come to agree on a round, or they could never prove a snapshot.
+    pub(super) fn two_voters_out_of_step(&mut self) -> Checked {
+        let tuning = &mut self.settings.tuning;
+        (tuning.check_interval, tuning.peer_retry) = (ms(1), ms(150));
+        (tuning.snapshot_log_bytes, self.settings.thought) = (20_000, ms(10));
+        let world = self.play()?;
+        let [primary, replica, gone] = self.cast(world);
+        self.inflict(Fault::Stop(Ending::Crash), replica, self.now() + ms(75));
+        self.doom(Fault::Stop(Ending::Crash), gone);
+        self.run_for(ms(1000))?;
+
+        let before = self.checker.ledger.last_entry(primary, world);
+        self.run_for(ms(2000))?;
+        let newest = proven_snapshots(&self.machine(primary).disk, world).last();
+        require!(
+            Promise::Progress,
+            newest.is_some_and(|it| it.label().index > before),
+            "no snapshot has been proven since entry {before}"
+        );
         self.finish()
     }
 
