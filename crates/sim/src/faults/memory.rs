@@ -58,6 +58,7 @@ impl Simulation {
         let is_allowed = self.stray.is_none()
             && ledger.harmed().is_empty()
             && self.storm.holed.is_empty()
+            && self.storm.lasting.is_none()
             && !self.is_calm();
         if let ([_], &[lender]) = (&behind[..], &lenders[..])
             && is_allowed
