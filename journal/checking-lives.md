@@ -74,6 +74,9 @@ Eleven planted bugs of replication were tried on 250 seeds. Seven were caught wi
 | An archive's gap beside a lost machine | Kept. It applies only if *every* voter is gone or has lost those entries. The world has lost nothing, and `docs/BACKUPS.md` promises no more. It is a limit of the archive, and can come about within the fault model |
 | A retired node need not exit | Kept, and **not** outside the fault model. Without it 29 of 2,000 seeds fail. No one calls a retired node, so one that has lost its disk or missed a move of the directory has no one to ask. `docs/FLEET.md` says to stop it by hand |
 
+We looked at the last two again, and could remove neither. Each excuses a limit that the documents state, and no promise. A retired node that has lost its
+disk knows no address, so only calling it for ever could reach it. And the archive could be spared its gap only by stopping worlds while it is down.
+
 ## How often an operator is needed
 
 | Seeds 4000 to 5499 | Needed an operator | Failed |

@@ -120,6 +120,19 @@ beside a stale one, so no protocol that assumes one unnoticed harm can go on una
 stand-in's vote must be flushed, so a disk that stalls or fills for good, beside a reboot, now needs an operator too. That
 was 49 of 131 calls in 2,000 seeds. What has changed is the call itself: one command, with no restart.
 
+### Letting a stalled disk answer from memory
+
+We then sorted 221 calls in 3,600 seeds. In 86 the missing voter was a stand-in with a stalled or full disk, and in all but a few of the others it was
+dead. So no rule for disks can bring the 67 in 1,000 below about 40.
+
+We built the rule that might have come closest. A stand-in whose disk has stalled votes and acknowledges from memory, and counts towards a quorum of
+every node if it has no seat and the other two have flushed. The model bears that out, in 11 million states with stalls, rollbacks and two machines of
+one name. It also shows both conditions to be needed: a seated life may not do it, and a request must reach only the process that it was meant for.
+
+It brought the calls from 67 to 62 in 1,000, over 20,000 seeds. In four of five remaining cases that we read, the stalled node had been wiped earlier,
+and had no copy to answer for. Nor does it help when that node has the best log. That is too little for a new message and a new exception in the safety
+argument, so **we did not keep it**. The target of 30 cannot be met under this storm and this fault model.
+
 ## It is not smaller
 
 We expected the successor to be far smaller than 8,772 lines. It is larger.

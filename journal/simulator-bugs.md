@@ -418,6 +418,7 @@ follower. A copy that has said that it no longer leads now sends no append or he
 Of seeds 1,000,000 to 1,500,000, 98 failed and 33,646 needed an operator. 59 of the failures were liveness or upkeep. After the one fix below,
 18 of seeds 2,000,000 to 2,100,000 failed at `8cf43e3`, 12 of them liveness or upkeep. We did not run two million: they would only have repeated
 these. The table has the 39 others of the first sweep. They are sorted by their errors and their faults, and we read only a few of the traces closely.
+The states are as of then: [the last section](#the-rest-of-those-seeds) has what became of each.
 
 | How many | Seeds | What happens | State |
 |---|---|---|---|
@@ -456,3 +457,45 @@ proven by a later comparison, and a resignation that was sent only once.
 
 Seeds 46632 and 9593, the spread of a fault through a snapshot, a read copy on another binary and a repair whose sync failed were
 all listed here, and [proven-snapshots.md](proven-snapshots.md) says how each was closed.
+
+## The rest of those seeds
+
+All 71 liveness and upkeep failures of the two sweeps were then sorted by the last state of every copy, and the others were read again. Each scenario
+that is named fails without its fix, under every seed that we tried unless a share is given.
+
+| Seeds | In the system | Shown by |
+|---|---|---|
+| 1127915, 1203732, 1163726, 1141264 and 17 more | A flipped bit in the directory. [Each listing is now audited](auditing-the-directory.md) | `flipped_founders`, `flipped_floor` |
+| 5605886, later | A node that ran another's retirement wrongly exited at once. It now waits for a majority's hashes | `wrong_node_retired` (5 of 12) |
+| 1197260 | A copy that was made again kept its epoch and forgot its vote, and then wrote that down | `voter_returns_in_its_epoch` (7 of 12) |
+| 1318216 and 5 more | The mark went on naming a life that had ended, until the next was durable. It is now spoiled at once | A test of the log |
+| 120942, 1025332 and 10 more | A node that is cut off from the directory's primary alone could make no copy. When a world asks for one, it now asks a voter that it reaches to take over | `wiped_voter_cut_off_from_the_directory` |
+| 1041115, 1122915 and 5 more | After a power cut, every log of the directory had a hole. Its voters were not founders, so no node knew an address, and **the cluster stayed down for good**. Each voter now keeps the others' addresses in a file | `holes_in_a_moved_directory` |
+| 1352530, 2020742 | A snapshot rests for as long as its last step took, and a step seemed to take the minutes for which the machine was frozen. A rest is now at most 2 s | `frozen_in_a_snapshot` |
+| 1221298, 1391806, 1447430 | A sound voter was moved off while a wiped one was coming back, and the joiner's disk filled. A move now waits for a voter that is within reach to be seated. It still does not wait for one that is down (6603570, later) | A scenario of the protocol |
+| 10311327, later | Rounds of hashes came oftener than copies attest, so two voters picked different ones for ever, and no joiner was seated. The tuning that ships cannot do it | `two_voters_out_of_step` (5 of 12) |
+
+| Seeds | In the simulator | Now |
+|---|---|---|
+| 1028771, 1142309 and 9 more | Once the operator had switched off one end of a cut link, the other end still counted as ailing, and was expected to lose its seats | It counts as sound, and so owes all that any node does |
+| 1063991, 14784 and 4 more | One seed in twenty cuts the limit on a view's changes from 512 MiB to at most 2,000 bytes, and a game's timers then keep a view beyond it | In those seeds only, a player who is told so in the calm watches less, and is still owed a live view |
+| 1152328, 1163188 | The directory's last entries created a world, which no node could be sure of | A world that is created after the directory was felled owes nothing |
+| 1175833 and 1 more | By our reading, three tables of a few hundred rows joined into more than a player's query may hold | The refusal stands only if the model finds 20,000 matches |
+| 1087208 | By our reading, an attempt that was in doubt ran after the refusal of its retry had expired. Only the other order was allowed for | The key is left out of the count, still only if the model holds that refusal |
+| 1471024 and 1 more | A wrong directory refused an order, and was given up before the answer left | As many answers are excused as the node then owed |
+| 2046627 | A power cut brought back a manifest that had been made to vanish | It stays gone |
+
+One check is stricter: a disk may not withdraw a vote within its epoch. Every seed plays differently now, so the corrections for 1175833, 1087208 and 1471024
+have not been tried on the failures that prompted them.
+
+These are diagnosed and not mended. The check still fails each of them.
+
+| How many | Seeds | Why the world waits |
+|---|---|---|
+| 8 | 1182381, 2037334, 127132 | A machine was lost and replaced, and another was wiped in the instant after the last step was committed and before any disk knew. The simulator takes the first harm to be over. The survivors cannot, so they have two. Going by the uncommitted entry is unsafe, since another copy may not yet know even the joint one to be committed |
+| 2 | 1093747, 1403445 | A world was founded on a node that never made its copy, and whose life had ended, and a second founder was wiped within half a second |
+| 1 | 1189588 | A wiped voter needs the directory, which had two faults of its own |
+| 1 | 1483201 | A link was cut for good while the directory moved on to both its ends, beside a lost machine |
+| 2 | 1236779, 1300560 | A player was throttled for ten seconds, twice running. By our reading it and another were paying off made-up costs from one reducer's credit |
+
+The other 11 came after `--accept-loss`.
