@@ -1,7 +1,7 @@
 # Auditing the directory before it is read
 
 **The problem.** One flipped bit in one node's directory made that node log a wrong floor, wrong founders or a wrong order, refuse a world
-that exists, or exit as if it had been retired. **The choice.** A listing is audited before anyone can read it. **The figure.** That was 21 of
+that exists, or exit as if it had been retired. **The choice.** A listing is audited before anyone can read it. **The figure.** That was 19 of
 the 98 failures in 500,000 seeds, and has not been seen since. It makes `sim --fleet 12 600` take 22 s of processor time in place of 15.
 
 ## How we knew

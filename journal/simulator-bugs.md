@@ -492,7 +492,7 @@ These are diagnosed and not mended. The check still fails each of them.
 
 | How many | Seeds | Why the world waits |
 |---|---|---|
-| 8 | 1182381, 2037334, 127132 | A machine was lost and replaced, and another was wiped in the instant after the last step was committed and before any disk knew. The simulator takes the first harm to be over. The survivors cannot, so they have two. Going by the uncommitted entry is unsafe, since another copy may not yet know even the joint one to be committed |
+| 8 | 1182381, 2037334, as in 127132 | A machine was lost and replaced, and another was wiped in the instant after the last step was committed and before any disk knew. The simulator takes the first harm to be over. The survivors cannot, so they have two. Going by the uncommitted entry is unsafe, since another copy may not yet know even the joint one to be committed |
 | 2 | 1093747, 1403445 | A world was founded on a node that never made its copy, and whose life had ended, and a second founder was wiped within half a second |
 | 1 | 1189588 | A wiped voter needs the directory, which had two faults of its own |
 | 1 | 1483201 | A link was cut for good while the directory moved on to both its ends, beside a lost machine |
