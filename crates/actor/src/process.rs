@@ -43,7 +43,8 @@ pub fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
 impl Process {
     /// What a node knows before it has heard from the directory.
     pub fn empty_listing(&self) -> Listing {
-        Listing::of(&empty_world(WorldId::DIRECTORY, &self.runtime))
+        let empty = empty_world(WorldId::DIRECTORY, &self.runtime);
+        (crate::UnauditedListing::of(&empty).audit()).expect("it has no rows")
     }
 
     /// Sends every gateway the same news of a world.

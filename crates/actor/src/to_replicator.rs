@@ -86,6 +86,8 @@ pub struct Progress {
     /// The tables' logical size.
     pub bytes: u64,
     pub checks: CheckProgress,
+    /// What the directory said when a majority last had its hashes.
+    pub agreed_listing: Option<Listing>,
 }
 
 /// What it would take to replay all that a state has run since it was loaded.
@@ -115,7 +117,6 @@ pub struct CheckProgress {
     /// Where the latest round was.
     pub checked: Option<Position>,
     pub agreed: Option<Position>,
-    pub agreed_listing: Option<Listing>,
     /// Ours for the latest round, until it is in the log.
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.

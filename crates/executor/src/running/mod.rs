@@ -11,14 +11,14 @@ use std::sync::Arc;
 
 use reprise_actor::metrics::CopyMeter;
 use reprise_actor::{
-    Divergence, Edition, Effect, Effort, Fault, Incarnation, Process, Promise, Report, State,
-    Stopwatch, Timings,
+    Divergence, Edition, Effect, Effort, Fault, Incarnation, Listing, Process, Promise, Report,
+    State, Stopwatch, Timings,
 };
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
-use reprise_types::{LogIndex, LogLine, Moment, Position, Revision, WorldId, whereabouts, wire};
+use reprise_types::{LogIndex, LogLine, Moment, WorldId, whereabouts, wire};
 use reprise_world::{Frozen, Output, World};
 
 use self::editions::is_step_of_upgrade;
@@ -56,8 +56,10 @@ pub(super) struct Running {
     views_since: Edition,
     /// What the gateways were last told of it.
     upgrade: Option<Arc<Standing>>,
-    /// The position and the revision when the directory last told the other actors.
-    listed: Option<(Position, Revision)>,
+    /// What the directory last told the other actors.
+    listing: Option<Listing>,
+    /// What it said when a majority last had its hashes.
+    agreed_listing: Option<Listing>,
     logs: VecDeque<LogLine>,
     /// When the first of the entries after `announced` was handed over.
     waiting_since: Option<Moment>,
@@ -111,7 +113,8 @@ impl Running {
             },
             views_since: Edition::default(),
             upgrade: None,
-            listed: None,
+            listing: None,
+            agreed_listing: None,
             logs: VecDeque::new(),
             waiting_since: None,
             quotas: Quotas::default(),
@@ -124,10 +127,10 @@ impl Running {
     }
 
     pub(super) fn begin(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
-        match self.world.is_published() {
-            true => self.replan(None, effects),
-            false => Ok(()),
+        if self.world.is_published() {
+            self.replan(None, effects)?;
         }
+        self.list(effects)
     }
 
     pub(super) fn apply(
@@ -162,10 +165,11 @@ impl Running {
             }
             if self.output.changes.len() + self.output.notices.len() > self.unannounced_limit {
                 self.unannounced_limit = MAX_UNANNOUNCED.min(self.unannounced_limit * 3);
+                self.list(effects)?;
                 self.announce(effects);
             }
         }
-        Ok(())
+        self.list(effects)
     }
 
     fn run(

@@ -58,6 +58,7 @@ impl Simulation {
         let is_allowed = self.stray.is_none()
             && ledger.harmed().is_empty()
             && self.storm.holed.is_empty()
+            && self.storm.lasting.is_none()
             && !self.is_calm();
         if let ([_], &[lender]) = (&behind[..], &lenders[..])
             && is_allowed
@@ -126,6 +127,11 @@ impl Simulation {
         self.record(Fault::BitFlip, Blow::sudden([node], text), self.now());
     }
 
+    pub(super) fn mislead_directory(&mut self, node: NodeId) {
+        self.stray = Some(Stray::new(node, WorldId::DIRECTORY));
+        self.inflict(Fault::Misstep, node, self.now());
+    }
+
     fn flip_bit(&mut self, node: NodeId, world: WorldId) -> Option<String> {
         (self.settings.tuning.audit_interval <= LONGEST_AUDIT_INTERVAL).then_some(())?;
         // Finding a second bit to flip would mean walking a tree that may be broken.
@@ -191,7 +197,10 @@ impl Simulation {
         };
 
         match verdict {
-            None => drop(stray.tainted.remove(&node)),
+            None if stray.tainted.remove(&node) && world == WorldId::DIRECTORY => {
+                self.doubt_open_orders(node)
+            }
+            None => {}
             Some(Err(_)) if node == stray.node => self.taint(node),
             Some(verdict) => return verdict,
         }
