@@ -43,6 +43,9 @@ pub const MAX_ADVANCE_BYTES: usize = 512 << 20;
 pub(crate) const MAX_SHARED_PLANS: usize = 16 << 10;
 pub(crate) const MAX_SHARED_PLAN_TEXT: usize = 160;
 
+/// The room that a change log keeps for its next entries.
+pub(crate) const MAX_KEPT_LOG_BYTES: usize = 64 << 10;
+
 /// Log entries that a client can resume across.
 pub(crate) const MAX_HISTORY_ENTRIES: usize = 16 << 10;
 /// Changes in a segment of history, which is indexed and forgotten as a whole.

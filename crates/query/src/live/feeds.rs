@@ -85,6 +85,11 @@ impl Feeds {
         self.by_query.is_empty()
     }
 
+    /// The tables that the open queries read.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.tables.keys().copied()
+    }
+
     /// Starts following a query, or takes another hold on the feed of an equal one.
     pub fn open(&mut self, query: LiveQuery) -> Result<FeedId, Error> {
         if let Some(&id) = self.by_query.get(&query) {

@@ -51,6 +51,18 @@ impl History {
         changes: &[Change],
         events: impl IntoIterator<Item = (TableId, &'a [u8])>,
     ) {
+        let events = events.into_iter();
+        let events = events.map(|(table, event)| Step::event(table, event));
+        self.record_steps(from, to, changes.iter().map(Step::from), events);
+    }
+
+    pub(super) fn record_steps<'a, 'b>(
+        &mut self,
+        from: Position,
+        to: Position,
+        changes: impl Iterator<Item = Step<'a>>,
+        events: impl Iterator<Item = Step<'b>>,
+    ) {
         if self.boundaries.back() != Some(&from) {
             self.clear();
             self.boundaries.push_back(from);
@@ -59,20 +71,8 @@ impl History {
             self.boundaries.push_back(to);
         }
 
-        changes
-            .iter()
-            .for_each(|change| self.push(to, &change.into()));
-        for (table, event) in events {
-            self.push(
-                to,
-                &Step {
-                    table,
-                    key: &[],
-                    before: None,
-                    after: Some(event),
-                },
-            );
-        }
+        changes.for_each(|step| self.push(to, &step));
+        events.for_each(|step| self.push(to, &step));
         if self.boundaries.len() > MAX_HISTORY_ENTRIES {
             self.boundaries.pop_front();
         }

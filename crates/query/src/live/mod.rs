@@ -6,6 +6,7 @@
 
 mod anchor;
 mod carry;
+mod change_log;
 mod feeds;
 mod history;
 mod join;
@@ -19,6 +20,7 @@ mod segment;
 mod step;
 
 pub use carry::Passage;
+pub use change_log::ChangeLog;
 pub use feeds::Feeds;
 pub use history::History;
 pub use merge::merge_delta;

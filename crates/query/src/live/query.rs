@@ -109,6 +109,11 @@ impl LiveQuery {
         self.definition.output.table
     }
 
+    /// Every table that is read to load it, follow it or resume it.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.sides().map(|side| side.table)
+    }
+
     /// Its rows as they stand, as `Put` operations. A stream of events starts empty.
     pub fn load(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
         let mut operations = Vec::new();

@@ -31,7 +31,17 @@ impl<'a> From<&'a Change> for Step<'a> {
     }
 }
 
-impl Step<'_> {
+impl<'a> Step<'a> {
+    /// An event is kept as a change with no key.
+    pub(super) fn event(table: TableId, event: &'a [u8]) -> Self {
+        Self {
+            table,
+            key: &[],
+            before: None,
+            after: Some(event),
+        }
+    }
+
     /// Whether it adds or removes its row, or alters one of these columns.
     pub(super) fn touches(&self, table: &Table, columns: ColumnSet) -> bool {
         let (Some(before), Some(after)) = (self.before, self.after) else {

@@ -92,6 +92,17 @@ impl Tree {
         let leaf = self.root.descend(|_| 0);
         (leaf.len() > 0).then(|| self.layout.key(leaf.entry(0)))
     }
+
+    /// The size of the leaf that `key` belongs in, unless that has been written in this generation.
+    #[inline]
+    pub(crate) fn unwritten_bytes(&self, key: &[u8], now: Generation) -> usize {
+        let probe = Probe::new(key);
+        let leaf = self.root.descend(|branch| branch.route(probe));
+        match leaf.age().marked == now {
+            true => 0,
+            false => leaf::size(leaf.len(), leaf.entry_bytes()),
+        }
+    }
 }
 
 impl Node {

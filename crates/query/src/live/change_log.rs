@@ -1,0 +1,166 @@
+//! The changes and events of a run of log entries, as flat bytes that other threads can share.
+//!
+//! Each step is a header and then its key, its row before and its row after. A stored row has a
+//! key, so it is never empty, and a length of zero stands for no row. An event has no key.
+
+use reprise_store::{Change, Mirror, Tables};
+use reprise_types::{Position, TableId};
+
+use super::step::Step;
+use super::{FeedChanges, Feeds, History};
+
+/// The table and the key's length in two bytes each, and each row's length in four.
+const HEADER_BYTES: usize = 12;
+
+/// What some consecutive log entries did to the tables, under one schema.
+#[derive(Default)]
+pub struct ChangeLog {
+    changes: Vec<u8>,
+    events: Vec<u8>,
+    entries: Vec<Entry>,
+    /// How many changes and events there are.
+    len: usize,
+}
+
+struct Entry {
+    from: Position,
+    to: Position,
+    /// Where its changes and its events end.
+    ends: (usize, usize),
+}
+
+/// Reads steps.
+struct Steps<'a> {
+    bytes: &'a [u8],
+    /// There are no more than this.
+    most: usize,
+}
+
+impl ChangeLog {
+    /// Adds the entry that took the world from one position to another.
+    pub fn push<'a>(
+        &mut self,
+        from: Position,
+        to: Position,
+        changes: &[Change],
+        events: impl IntoIterator<Item = (TableId, &'a [u8])>,
+    ) {
+        for change in changes {
+            write(&mut self.changes, &change.into());
+        }
+        self.len += changes.len();
+        for (table, event) in events {
+            write(&mut self.events, &Step::event(table, event));
+            self.len += 1;
+        }
+        let ends = (self.changes.len(), self.events.len());
+        self.entries.push(Entry { from, to, ends });
+    }
+
+    /// Takes all that it holds, and keeps its room for the next entries.
+    pub fn take(&mut self) -> Self {
+        Self {
+            changes: take_small(&mut self.changes),
+            events: take_small(&mut self.events),
+            entries: self.entries.drain(..).collect(),
+            len: std::mem::take(&mut self.len),
+        }
+    }
+
+    /// How many changes and events it holds.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether it holds none. Its entries may still have moved the position on.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// The memory that it holds.
+    pub fn bytes(&self) -> usize {
+        self.changes.len() + self.events.len() + size_of_val(&self.entries[..])
+    }
+
+    /// Makes its changes in a mirror that stands where its first entry began.
+    pub fn write_to(&self, mirror: &mut Mirror) {
+        (self.steps(&self.changes)).for_each(|step| mirror.write(step.table, step.key, step.after));
+    }
+
+    fn steps<'a>(&self, bytes: &'a [u8]) -> Steps<'a> {
+        let most = self.len;
+        Steps { bytes, most }
+    }
+}
+
+impl Feeds {
+    /// As [`Feeds::advance`], for the entries of a change log.
+    pub fn advance_by(&mut self, tables: &Tables, log: &ChangeLog) -> FeedChanges {
+        let events = log.steps(&log.events);
+        let events = events.filter_map(|step| Some((step.table, step.after?)));
+        self.follow(tables, log.steps(&log.changes), events)
+    }
+}
+
+impl History {
+    /// As [`History::record`], for each entry of a change log.
+    pub fn record_all(&mut self, log: &ChangeLog) {
+        let mut starts = (0, 0);
+        for &Entry { from, to, ends } in &log.entries {
+            let changes = log.steps(&log.changes[starts.0..ends.0]);
+            let events = log.steps(&log.events[starts.1..ends.1]);
+            self.record_steps(from, to, changes, events);
+            starts = ends;
+        }
+    }
+}
+
+impl<'a> Iterator for Steps<'a> {
+    type Item = Step<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Step<'a>> {
+        let (header, rest) = self.bytes.split_first_chunk::<HEADER_BYTES>()?;
+        let short = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
+        let long = |at: usize| usize::from(short(at)) | usize::from(short(at + 2)) << 16;
+
+        let (key, rest) = rest.split_at(short(2).into());
+        let (before, rest) = rest.split_at(long(4));
+        let (after, rest) = rest.split_at(long(8));
+        self.bytes = rest;
+        Some(Step {
+            table: TableId(short(0)),
+            key,
+            before: (!before.is_empty()).then_some(before),
+            after: (!after.is_empty() || key.is_empty()).then_some(after),
+        })
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (0, Some(self.most))
+    }
+}
+
+#[inline]
+fn write(bytes: &mut Vec<u8>, step: &Step<'_>) {
+    let [before, after] = [step.before, step.after].map(Option::unwrap_or_default);
+    let key_length = u16::try_from(step.key.len()).expect("keys are short");
+    let mut header = [0; HEADER_BYTES];
+    header[..2].copy_from_slice(&step.table.0.to_le_bytes());
+    header[2..4].copy_from_slice(&key_length.to_le_bytes());
+    header[4..8].copy_from_slice(&(before.len() as u32).to_le_bytes());
+    header[8..].copy_from_slice(&(after.len() as u32).to_le_bytes());
+    for part in [&header[..], step.key, before, after] {
+        bytes.extend_from_slice(part);
+    }
+}
+
+/// Copies the bytes out, so that the buffer stays in this thread's cache, unless it is a large one.
+fn take_small(buffer: &mut Vec<u8>) -> Vec<u8> {
+    if buffer.capacity() > crate::limits::MAX_KEPT_LOG_BYTES {
+        return std::mem::take(buffer);
+    }
+    let bytes = buffer.clone();
+    buffer.clear();
+    bytes
+}

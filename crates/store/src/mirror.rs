@@ -1,0 +1,80 @@
+//! A second copy of some tables, which follows the first from its changes on another thread.
+//!
+//! A mirror starts as a frozen view, and so shares every node with the store. A node that has been
+//! written since exists twice, so whoever keeps a mirror starts it afresh when those weigh too much.
+
+use std::collections::BTreeSet;
+
+use reprise_types::TableId;
+
+use crate::Tables;
+use crate::table::Scratch;
+
+/// Some of a store's tables. The others read as if they were empty.
+pub struct Mirror {
+    tables: Tables,
+    held: BTreeSet<TableId>,
+    own_bytes: usize,
+    scratch: Scratch,
+}
+
+impl Mirror {
+    /// Keeps these tables of a frozen view, and lets go of the rest.
+    pub fn new(mut tables: Tables, held: BTreeSet<TableId>) -> Self {
+        for (id, table) in (0..).map(TableId).zip(&mut tables.tables) {
+            if !held.contains(&id) {
+                table.trees.clear();
+            }
+        }
+        tables.generation = tables.generation.next();
+        Self {
+            tables,
+            held,
+            own_bytes: 0,
+            scratch: Scratch::default(),
+        }
+    }
+
+    /// The rows as they are now.
+    pub fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
+    /// The tables that it follows.
+    pub fn held(&self) -> &BTreeSet<TableId> {
+        &self.held
+    }
+
+    /// Makes the next of the store's changes, if it is to a table that is held. The store has
+    /// checked the row, so this does not.
+    #[inline]
+    pub fn write(&mut self, table: TableId, key: &[u8], row: Option<&[u8]>) {
+        let (now, scratch) = (self.tables.generation, &mut self.scratch);
+        let stored = &mut self.tables.tables[usize::from(table.0)];
+        let Some(rows) = stored.trees.first() else {
+            return;
+        };
+        self.own_bytes += rows.unwritten_bytes(key, now);
+        let before = stored.swap_row(key, row, |_| true, now, scratch);
+        let before = before.as_deref();
+        if (before.zip(row)).is_some_and(|(before, row)| stored.keeps_indexes(before, row)) {
+            return;
+        }
+
+        self.own_bytes += row.filter(|_| before.is_none()).map_or(0, <[u8]>::len);
+        for (index, tree) in stored.plan.secondaries().zip(&stored.trees[1..]) {
+            for row in [before, row].into_iter().flatten() {
+                let written = stored.plan.tree_key(&mut scratch.key, index, row);
+                written.expect("the row's keys were checked");
+                self.own_bytes += tree.unwritten_bytes(&scratch.key, now);
+            }
+        }
+        stored.reindex(key, (before, row), now, scratch);
+    }
+
+    /// About how much memory it does not share with the store: the leaves that have been written,
+    /// and the rows that have been added.
+    pub fn own_bytes(&self) -> usize {
+        self.own_bytes
+    }
+}
