@@ -9,6 +9,7 @@ use reprise_world::directory::Machine;
 use serde::{Deserialize, Serialize};
 
 use crate::Archiving;
+use crate::ViewActorId;
 use crate::{GatewayId, SignIn};
 
 /// Who a node is, and who its peers are.
@@ -35,6 +36,8 @@ pub struct Config {
     pub sign_in: SignIn,
     /// How many gateways share the clients; at least one.
     pub gateways: u8,
+    /// How many view actors of each world share the gateways; at least one, and no more than those.
+    pub view_actors: u8,
     /// Where its worlds are backed up, if anywhere.
     pub archiving: Option<Archiving>,
     /// Intervals and sizes. None but the receipts' lifetime bears on safety.
@@ -102,6 +105,10 @@ pub struct Tuning {
     pub inline_rows: usize,
     /// What one batch may yield for all live queries together, before the largest are closed.
     pub advance_bytes: usize,
+    /// The memory that a view actor's mirror may take for each feed, beyond its share of the world.
+    pub mirror_bytes_per_feed: usize,
+    /// Whether view actors get a frozen view with each batch, in place of keeping a mirror.
+    pub freezes_views: bool,
     /// How much is kept for a client that is not reading before its updates are merged.
     pub merge_bytes: usize,
     /// How much is kept for it before it is disconnected.
@@ -171,6 +178,8 @@ impl Default for Tuning {
             write_delay: Duration::from_millis(19),
             inline_rows: 2000,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
+            mirror_bytes_per_feed: 2 << 10,
+            freezes_views: false,
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
             quota_bytes: 32 << 30,
@@ -212,5 +221,15 @@ impl Config {
 
     pub(crate) fn gateway_ids(&self) -> impl Iterator<Item = GatewayId> + use<> {
         (0..self.gateways).map(GatewayId)
+    }
+
+    pub(crate) fn view_actor_ids(&self) -> impl Iterator<Item = ViewActorId> + use<> {
+        (0..self.view_actors).map(ViewActorId)
+    }
+
+    /// Neighbours share one, since sockets fill the first gateways first.
+    pub(crate) fn view_actor_of(&self, gateway: GatewayId) -> ViewActorId {
+        let place = u16::from(gateway.0) * u16::from(self.view_actors) / u16::from(self.gateways);
+        ViewActorId(place as u8)
     }
 }

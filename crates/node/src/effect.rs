@@ -4,7 +4,7 @@ use reprise_disk::Record;
 use reprise_types::protocol::Rows;
 use reprise_types::{Error, Identity, Moment, NodeId, RequestId, Timestamp, WorldId};
 
-use crate::{Executor, ExecutorEvent, GatewayEvent, ReplicatorEvent, Report};
+use crate::{Executor, ExecutorEvent, GatewayEvent, ReplicatorEvent, Report, ViewEvent};
 
 /// Both clocks, read at once.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +34,10 @@ pub trait Actor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GatewayId(pub u8);
 
+/// One of a world's view actors on a node, from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ViewActorId(pub u8);
+
 /// The shell's name for a client's socket. It is never used again by the same gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -44,6 +48,8 @@ pub enum Effect {
     Replicator(ReplicatorEvent),
     /// Delivers an event to a world's executor, or drops it if there is none.
     Executor(WorldId, ExecutorEvent),
+    /// Delivers an event to one of a world's view actors.
+    Views(WorldId, ViewActorId, ViewEvent),
     /// Delivers an event to a gateway.
     Gateway(GatewayId, GatewayEvent),
     /// Gives a world its executor, which needs polling once. Only the replicator does this.

@@ -27,6 +27,7 @@ mod report;
 mod scheduler;
 mod status;
 mod verify;
+mod views;
 
 use std::sync::Arc;
 
@@ -44,7 +45,7 @@ use self::refusals::Refusals;
 pub use access::{Account, Bearer, Issuer, SignIn};
 pub use breadcrumbs::{Breadcrumbs, Reach};
 pub use config::{Config, Member, OtherSecrets, Tuning};
-pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
+pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
 pub use executor::{Executor, ExecutorEvent};
 pub use gateway::{
     FleetRequest, Gateway, GatewayEvent, Publication, RecoveryRequest, Request, RequestKind,
@@ -57,6 +58,7 @@ pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer}
 pub use scheduler::Stopwatch;
 pub use status::Role;
 pub use verify::{Verified, Verifier};
+pub use views::{ViewActor, ViewActors, ViewEvent};
 
 /// The actors that a node starts with. Executors follow as [`Effect::StartExecutor`].
 pub struct Node {
@@ -64,6 +66,8 @@ pub struct Node {
     pub replicator: Replicator,
     /// Numbered by [`GatewayId`].
     pub gateways: Vec<Gateway>,
+    /// Makes the view actors.
+    pub view_actors: ViewActors,
     /// Where they all leave their figures.
     pub metrics: Arc<Metrics>,
 }
@@ -131,10 +135,12 @@ impl Node {
         let gateway = |id| Gateway::new(id, process.clone(), ChaCha12Rng::from_rng(&mut random));
         let gateways = process.config.gateway_ids().map(gateway).collect();
         let metrics = process.metrics.clone();
+        let view_actors = ViewActors::new(process.clone(), random.random());
         let replicator = Replicator::new(process, recovered, random, now);
         Self {
             replicator,
             gateways,
+            view_actors,
             metrics,
         }
     }

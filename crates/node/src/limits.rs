@@ -148,6 +148,16 @@ pub(crate) const MAX_LOG_LINES: usize = 4096;
 pub(crate) const FIRST_UNANNOUNCED: usize = 24;
 /// ...and the most that it ever does.
 pub(crate) const MAX_UNANNOUNCED: usize = 256;
+/// An executor pings its view actors after handing over this much, so they hold about twice as much...
+pub(crate) const MAX_UNPINGED_BYTES: usize = 8 << 20;
+/// ...where each hand-over and each notice counts as this.
+pub(crate) const HANDOVER_BYTES: usize = 128;
+/// The events that an executor takes at a time from those that it has held back.
+pub(crate) const HELD_EVENTS_AT_ONCE: usize = 8;
+/// A view actor's mirror may take one part in this many of the size of the world's rows...
+pub(crate) const MIRROR_ONE_IN: usize = 16;
+/// ...up to this.
+pub(crate) const MAX_MIRROR_BYTES: usize = 128 << 20;
 /// The writes that are merely due which a gateway makes before it looks for calls and replies again.
 pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 4;
 /// The recent changes that a copy keeps, so that clients can resume their views.

@@ -37,6 +37,7 @@ mod stopwatch;
 mod supervisor;
 mod tls;
 mod verify;
+mod views;
 mod visitors;
 
 pub use bucket::open_bucket;

@@ -129,6 +129,13 @@ pub(crate) const STACK_BYTES: usize = reprise_sandbox::THREAD_STACK_BYTES + (4 <
 /// Executors get a thread for each core, within these bounds. The least leaves room for worlds to
 /// run while others compile a module.
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
+/// The same for view actors.
+pub(crate) const VIEW_THREADS: (usize, usize) = (2, 16);
+/// A world's view actors run on its executor's thread while they take less than one part in this
+/// many of the time...
+pub(crate) const LIGHT_VIEWS_ONE_IN: u32 = 20;
+/// ...over periods of this length.
+pub(crate) const VIEW_LOAD_PERIOD: Duration = Duration::from_millis(200);
 /// An executor lets others have its thread after this long, as soon as an entry ends.
 pub(crate) const EXECUTOR_SLICE: Duration = Duration::from_millis(1);
 /// The same bounds for one world's jobs. There is one thread more.

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use reprise_node::{Effect, ExecutorEvent, Job, ReplicatorEvent};
+use reprise_node::{Effect, ExecutorEvent, Job, ReplicatorEvent, ViewActorId, ViewEvent};
 use reprise_types::{Escaped, Identity, WorldId};
 use rustc_hash::FxHashMap;
 
@@ -12,12 +12,14 @@ use crate::executors::Executors;
 use crate::jobs::Jobs;
 use crate::mailbox::Mailbox;
 use crate::supervisor::{Supervisor, panic_message};
+use crate::views::Views;
 
 /// How to reach every thread.
 pub(crate) struct Addresses {
     pub(crate) replicator: Arc<Mailbox<ReplicatorEvent>>,
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
     pub(crate) executors: Executors,
+    pub(crate) views: Views,
     pub(crate) jobs: Jobs,
     pub(crate) remote_jobs: Jobs,
     pub(crate) compilations: Jobs<Identity>,
@@ -30,8 +32,9 @@ pub(crate) struct Router {
     to_replicator: Vec<ReplicatorEvent>,
     to_gateways: Vec<Vec<Mail>>,
     to_executors: FxHashMap<WorldId, Vec<ExecutorEvent>>,
+    to_views: FxHashMap<(WorldId, ViewActorId), Vec<ViewEvent>>,
     jobs: Vec<Job>,
-    /// The world that the sender runs, if it is an executor.
+    /// The world that the sender runs, if it is an executor or a view actor.
     world: Option<WorldId>,
 }
 
@@ -41,6 +44,7 @@ impl Router {
             to_replicator: Vec::new(),
             to_gateways: addresses.gateways.iter().map(|_| Vec::new()).collect(),
             to_executors: FxHashMap::default(),
+            to_views: FxHashMap::default(),
             jobs: Vec::new(),
             world: None,
             addresses,
@@ -66,6 +70,9 @@ impl Router {
             Effect::Replicator(event) => self.to_replicator.push(event),
             Effect::Executor(world, event) => {
                 self.to_executors.entry(world).or_default().push(event)
+            }
+            Effect::Views(world, actor, event) => {
+                (self.to_views.entry((world, actor)).or_default()).push(event)
             }
             Effect::Gateway(gateway, event) => {
                 self.to_gateways[usize::from(gateway.0)].push(Mail::Event(event));
@@ -98,6 +105,10 @@ impl Router {
             if !mail.is_empty() {
                 gateway.post(mail.drain(..));
             }
+        }
+        for (actor, events) in self.to_views.drain() {
+            let is_executor = self.world.is_some();
+            (self.addresses.views).post(actor, events, is_executor, &self.addresses);
         }
         for job in self.jobs.drain(..) {
             let jobs = match job.is_remote {

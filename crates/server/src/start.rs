@@ -23,6 +23,7 @@ use crate::reactor::Reactor;
 use crate::router::{Addresses, Router};
 use crate::settings::{Settings, random};
 use crate::supervisor::Supervisor;
+use crate::views::Views;
 use crate::{clock, compiler, limits, socket};
 
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
@@ -114,6 +115,10 @@ fn start_threads(
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
         executors: Executors::new(pool("executor", threads(limits::EXECUTOR_THREADS))?),
+        views: Views::new(
+            node.view_actors,
+            pool("views", threads(limits::VIEW_THREADS))?,
+        ),
         jobs: jobs("job", threads(limits::JOB_THREADS))?,
         remote_jobs: match settings.config.archiving {
             Some(_) => jobs("archive", threads(limits::ARCHIVE_THREADS))?,

@@ -30,6 +30,8 @@ pub(crate) struct Settings {
     pub(crate) worlds: usize,
     pub(crate) players: usize,
     pub(crate) gateways: u8,
+    /// Of each world. There are never more than gateways.
+    pub(crate) view_actors: u8,
     /// Whether the machines have anywhere to keep a mark.
     pub(crate) has_marks: bool,
     pub(crate) drift_ppm: i64,
@@ -71,6 +73,7 @@ impl Settings {
             weather,
             segment_bytes: dice.magnitude(2 << 10..=1 << 20),
             tuning: draw_tuning(weather.delay, dice),
+            view_actors: dice.within(1..=3),
         }
     }
 
@@ -85,6 +88,7 @@ impl Settings {
             worlds: played,
             players: played,
             gateways: 1,
+            view_actors: 1,
             has_marks: true,
             drift_ppm: 100,
             hand_over: Duration::from_micros(20),
@@ -158,6 +162,7 @@ impl Settings {
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
             gateways: self.gateways,
+            view_actors: self.view_actors.min(self.gateways),
             archiving: None,
             tuning: self.tuning.clone(),
         }
@@ -227,6 +232,8 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),
+        mirror_bytes_per_feed: dice.magnitude(1..=2048) as usize,
+        freezes_views: dice.one_in(4),
         drop_absent_after: usual.drop_absent_after,
     }
 }

@@ -30,6 +30,7 @@ use crate::output::Output;
 
 /// A gateway for every so many cores, unless the operator chooses.
 const CORES_PER_GATEWAY: usize = 8;
+const GATEWAYS_PER_VIEW_ACTOR: u8 = 2;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -111,6 +112,10 @@ struct Node {
     /// The threads that serve clients [default: one for every eight cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
+    /// The threads that a busy world may use to keep views up to date, at most one for each gateway
+    /// [default: one for every two gateways]
+    #[arg(long, env = "REPRISE_VIEW_ACTORS", value_parser = clap::value_parser!(u8).range(1..))]
+    view_actors: Option<u8>,
     /// Where to keep the mark that vouches for the log after a restart. It must never be restored
     /// along with the data folder [default: in /dev/shm]
     #[arg(long, value_name = "DIR")]
@@ -246,6 +251,8 @@ impl Node {
     fn config(&self, node: NodeId, founders: Vec<Member>, secrets: Secrets) -> Result<Config> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let gateways = u8::try_from(cores.div_ceil(CORES_PER_GATEWAY)).unwrap_or(u8::MAX);
+        let gateways = self.gateways.unwrap_or(gateways);
+        let view_actors = (self.view_actors).unwrap_or(gateways.div_ceil(GATEWAYS_PER_VIEW_ACTOR));
         Ok(Config {
             cluster: secrets.cluster(),
             node,
@@ -256,7 +263,8 @@ impl Node {
             also_accepted: secrets.also_accepted(),
             admin_token: secrets.token,
             sign_in: self.security.sign_in()?,
-            gateways: self.gateways.unwrap_or(gateways),
+            gateways,
+            view_actors: view_actors.min(gateways),
             archiving: self.archive.open()?,
             tuning: self.tuning(),
         })

@@ -1,18 +1,17 @@
 //! What can happen to an executor.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use reprise_disk::Entry;
 use reprise_disk::snapshot::{Label, Proof};
-use reprise_query::{FeedId, LiveQuery, Query};
+use reprise_query::Query;
 use reprise_store::Tables;
 use reprise_types::membership::{Configuration, Seats};
-use reprise_types::{Bytes, Epoch, Error, Identity, LogIndex, Moment, Position, Timestamp};
+use reprise_types::{Epoch, Identity, LogIndex, Moment, Position, TableId, Timestamp};
 use reprise_world::{Frozen, World};
 
 use super::Divergence;
-use super::Purpose;
-use super::resumes::Missed;
+use crate::ViewActorId;
 use crate::gateway::Ticket;
 use crate::pending::Promise;
 
@@ -36,7 +35,7 @@ pub enum ExecutorEvent {
     Local(ToExecutor),
 }
 
-/// From a gateway, the replicator or a job.
+/// From a gateway, a view actor or the replicator.
 pub enum ToExecutor {
     /// Tells the ticket's gateway that everything before this event has been executed.
     Sync(Ticket),
@@ -49,26 +48,12 @@ pub enum ToExecutor {
         viewer: Identity,
         query: Box<Query>,
     },
-    /// Opens feeds and reads their first rows.
-    Watch(Watch),
-    /// A job has read the first rows for a `Watch`.
-    Loaded {
-        ticket: Ticket,
-        edition: Edition,
-        rows: Result<Vec<Bytes>, Error>,
-    },
-    /// Gives back feeds that a `Watch` opened.
-    Release {
-        ticket: Ticket,
-        edition: Edition,
-        viewer: Identity,
-        feeds: Vec<FeedId>,
-    },
-    /// A job has worked out what some views had missed.
-    Resumed {
-        edition: Edition,
-        views: Vec<(Ticket, Missed)>,
-    },
+    /// Asks for a frozen view of the tables, for a view actor's mirror.
+    Share(ViewActorId, BTreeSet<TableId>),
+    /// A view actor has come to the last ping of this state.
+    Pong(Incarnation),
+    /// Has the executor go on with the events that it has held back.
+    Continue,
     /// This player watched a feed that was too costly to follow.
     Blame(Identity),
     /// Freezes the world for a snapshot: at once, or, if it is to be proven, at a position where a
@@ -90,16 +75,6 @@ pub struct Admit {
     pub(crate) time: Timestamp,
 }
 
-/// Queries that a connection wants to add to its view.
-pub struct Watch {
-    pub(crate) ticket: Ticket,
-    pub(crate) edition: Edition,
-    pub(crate) viewer: Identity,
-    pub(crate) queries: Arc<[LiveQuery]>,
-    pub(crate) resume_from: Option<Position>,
-    pub(crate) purpose: Purpose,
-}
-
 /// A world, ready to run.
 pub struct State {
     pub(crate) incarnation: Incarnation,
@@ -117,6 +92,12 @@ pub struct State {
 /// Counts the states that a copy has had in this process, so that news of an old one is ignored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Incarnation(pub(crate) u32);
+
+impl Incarnation {
+    pub(crate) fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
 
 /// Rises whenever a copy's plans become void.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,5 +1,5 @@
-//! The actor that runs one world: it applies committed entries, works out what they change for
-//! each live query, and reads on behalf of the gateways.
+//! The actor that runs one world: it applies committed entries, hands their changes to the view
+//! actors, and runs one-off queries for the gateways.
 //!
 //! It is only ever given what is committed, so nothing that it produces needs holding back.
 
@@ -9,11 +9,10 @@ mod event;
 mod offenders;
 mod quotas;
 mod reader;
-mod resumes;
 mod running;
 mod timings;
-mod views;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reprise_sandbox::Interrupt;
@@ -22,22 +21,25 @@ use reprise_world::World;
 
 pub(crate) use self::checks::{CheckProgress, Checks, Divergence, Jury};
 pub use self::event::ExecutorEvent;
-pub(crate) use self::event::{Admit, Edition, Incarnation, State, ToExecutor, Watch};
-pub(crate) use self::quotas::Purpose;
+pub(crate) use self::event::{Admit, Edition, Incarnation, State, ToExecutor};
+pub(crate) use self::quotas::{Permit, Purpose, Quotas};
+pub(crate) use self::reader::{Reader, is_too_costly};
 use self::running::Running;
 use self::timings::Metered;
 pub(crate) use self::timings::Timings;
+use crate::limits::HELD_EVENTS_AT_ONCE;
 use crate::replicator::{Fault, ToReplicator};
+use crate::views::FromExecutor;
 use crate::{Actor, Effect, Now, Process, ReplicatorEvent, Stopwatch};
 
 /// Runs one world on this node.
 pub struct Executor {
     id: WorldId,
     process: Arc<Process>,
-    /// Keeps clients from choosing queries that collide in a hash table.
-    seed: u64,
     /// `None` until it is given a state, and after that state is found wanting.
     running: Option<Box<Running>>,
+    /// Events that wait, in order, for the view actors to catch up.
+    held: VecDeque<ExecutorEvent>,
     stopwatch: Box<dyn Stopwatch>,
 }
 
@@ -45,15 +47,94 @@ impl Actor for Executor {
     type Event = ExecutorEvent;
 
     fn handle(&mut self, event: ExecutorEvent, now: Now, effects: &mut Vec<Effect>) {
+        use ToExecutor::{Continue, Pong, Share};
+
+        match event {
+            ExecutorEvent::Retire | ExecutorEvent::Local(Continue | Pong(_) | Share(..)) => {
+                self.act(event, now, effects)
+            }
+            _ => self.held.push_back(event),
+        }
+        for _ in 0..HELD_EVENTS_AT_ONCE {
+            if self.may_go_on(now, effects)
+                && let Some(event) = self.held.pop_front()
+            {
+                self.act(event, now, effects);
+            }
+        }
+    }
+
+    fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if let Some(running) = &mut self.running {
+            running.end_turn(now.steady, effects);
+        }
+        if self.may_go_on(now, effects) {
+            let again = ExecutorEvent::Local(ToExecutor::Continue);
+            effects.push(Effect::Executor(self.id, again));
+        }
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        None
+    }
+}
+
+impl Executor {
+    pub(crate) fn new(id: WorldId, process: Arc<Process>) -> Self {
+        Self {
+            id,
+            process,
+            running: None,
+            held: VecDeque::new(),
+            stopwatch: Box::new(Metered),
+        }
+    }
+
+    /// Has it time its inputs with this. Without one, calls are scheduled by their metered work.
+    pub fn set_stopwatch(&mut self, stopwatch: Box<dyn Stopwatch>) {
+        self.stopwatch = stopwatch;
+    }
+
+    /// This copy of the world, as of the last entry that it was given, if it has a state.
+    pub fn world(&self) -> Option<&World> {
+        self.running.as_ref().map(|running| &running.world)
+    }
+
+    /// The world, for a simulator that means to corrupt it.
+    pub fn world_mut(&mut self) -> Option<&mut World> {
+        self.running.as_mut().map(|running| &mut running.world)
+    }
+
+    /// Whether an event is held that need wait no longer.
+    fn may_go_on(&mut self, now: Now, effects: &mut Vec<Effect>) -> bool {
+        match (self.held.front(), &mut self.running) {
+            (Some(ExecutorEvent::Committed { .. }), Some(running)) => {
+                running.make_room(now.steady, effects)
+            }
+            (next, _) => next.is_some(),
+        }
+    }
+
+    fn act(&mut self, event: ExecutorEvent, now: Now, effects: &mut Vec<Effect>) {
         match (event, &mut self.running) {
             (ExecutorEvent::Restore(state), _) => {
                 self.retire(effects);
-                let running = Running::new(self.id, self.process.clone(), self.seed, *state);
+                let running = Running::new(self.id, self.process.clone(), *state);
                 if let Err(fault) = self.running.insert(Box::new(running)).begin(effects) {
                     self.give_up(fault, effects);
                 }
             }
-            (ExecutorEvent::Retire, _) => self.retire(effects),
+            (ExecutorEvent::Retire, _) => {
+                let held = std::mem::take(&mut self.held);
+                effects.extend((!held.is_empty()).then(|| Effect::discard(held)));
+                self.retire(effects);
+            }
+            (ExecutorEvent::Local(ToExecutor::Pong(incarnation)), Some(running)) => {
+                if incarnation == running.incarnation() {
+                    running.on_pong();
+                }
+            }
+            (ExecutorEvent::Local(ToExecutor::Continue), _) => {}
             (ExecutorEvent::Committed { first, entries, at }, Some(running)) => {
                 self.stopwatch.start();
                 let applied = running.apply(first, &entries, at, &mut *self.stopwatch, effects);
@@ -74,43 +155,6 @@ impl Actor for Executor {
         }
     }
 
-    fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        if let Some(running) = &mut self.running {
-            running.end_turn(now.steady, effects);
-        }
-    }
-
-    fn deadline(&self) -> Option<Moment> {
-        None
-    }
-}
-
-impl Executor {
-    pub(crate) fn new(id: WorldId, process: Arc<Process>, seed: u64) -> Self {
-        Self {
-            id,
-            process,
-            seed,
-            running: None,
-            stopwatch: Box::new(Metered),
-        }
-    }
-
-    /// Has it time its inputs with this. Without one, calls are scheduled by their metered work.
-    pub fn set_stopwatch(&mut self, stopwatch: Box<dyn Stopwatch>) {
-        self.stopwatch = stopwatch;
-    }
-
-    /// This copy of the world, as of the last entry that it was given, if it has a state.
-    pub fn world(&self) -> Option<&World> {
-        self.running.as_ref().map(|running| &running.world)
-    }
-
-    /// The world, for a simulator that means to corrupt it.
-    pub fn world_mut(&mut self) -> Option<&mut World> {
-        self.running.as_mut().map(|running| &mut running.world)
-    }
-
     /// Nothing that the faulty state has done since it last spoke is ever seen.
     fn give_up(&mut self, fault: Fault, effects: &mut Vec<Effect>) {
         let incarnation = self
@@ -124,6 +168,9 @@ impl Executor {
     }
 
     fn retire(&mut self, effects: &mut Vec<Effect>) {
-        effects.extend(self.running.take().map(Effect::discard));
+        if let Some(running) = self.running.take() {
+            running.tell_view_actors(effects, || FromExecutor::Retired);
+            effects.push(Effect::discard(running));
+        }
     }
 }

@@ -7,22 +7,32 @@
 //! wait for a debt to be paid. A player with no view may load one now and then, whatever they owe.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use reprise_query::Budget;
 use reprise_types::probe::reached;
-use reprise_types::{Error, ErrorCode, Identity, Moment};
+use reprise_types::{Error, ErrorCode, Identity, Moment, WorldId};
 
-use crate::Tuning;
+use super::offenders::Offenders;
 use crate::limits::{
     BYTES_PER_ROW, FIRST_VIEW_GAP, MAX_QUERY_JOBS, MAX_READER_JOBS, OVERRUN_PENALTY, READER_BURST,
     ROWS_PER_QUERY,
 };
+use crate::metrics::CopyMeter;
+use crate::{Effect, Tuning};
+
+/// A copy's executor and its view actors share one, so that a player has one allowance.
+#[derive(Clone)]
+pub(crate) struct Quotas {
+    world: WorldId,
+    meter: Arc<CopyMeter>,
+    shared: Arc<Mutex<(Debts, Offenders)>>,
+}
 
 #[derive(Default)]
-pub(super) struct Quotas {
+struct Debts {
     debts: BTreeMap<Identity, Debt>,
     /// The number of debts at which those that have been paid are next dropped.
     sweep_length: usize,
@@ -49,7 +59,7 @@ pub(crate) enum Purpose {
 
 /// Leave to make one read.
 #[derive(Clone)]
-pub(super) struct Permit {
+pub(crate) struct Permit {
     pub is_owners: bool,
     /// Whether it is an administrator's who is not the cluster's owner.
     pub is_for_issued_token: bool,
@@ -58,7 +68,49 @@ pub(super) struct Permit {
 }
 
 impl Quotas {
-    pub(super) fn permit(
+    pub(crate) fn new(world: WorldId, meter: Arc<CopyMeter>) -> Self {
+        let shared = Arc::default();
+        Self {
+            world,
+            meter,
+            shared,
+        }
+    }
+
+    pub(crate) fn permit(
+        &self,
+        viewer: Identity,
+        purpose: Purpose,
+        tuning: &Tuning,
+        now: Moment,
+        effects: &mut Vec<Effect>,
+    ) -> Result<Permit, Error> {
+        let permit = self.lock().0.permit(viewer, purpose, tuning, now);
+        permit.inspect_err(|_| {
+            let offence = format!("the queries of {viewer} have been reading too much");
+            effects.extend(self.report(viewer, offence, now));
+        })
+    }
+
+    /// The viewer watched a feed that was too costly to follow.
+    pub(crate) fn penalise(&self, viewer: Identity, now: Moment) -> Option<Effect> {
+        self.lock().0.penalise(viewer, now);
+        let offence = format!("a live query of {viewer} was too costly to follow");
+        self.report(viewer, offence, now)
+    }
+
+    fn report(&self, viewer: Identity, offence: String, now: Moment) -> Option<Effect> {
+        self.meter.on_throttled_reader(viewer, now);
+        self.lock().1.report(self.world, offence, now)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, (Debts, Offenders)> {
+        self.shared.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Debts {
+    fn permit(
         &mut self,
         viewer: Identity,
         purpose: Purpose,
@@ -88,7 +140,7 @@ impl Quotas {
         })
     }
 
-    pub(super) fn penalise(&mut self, viewer: Identity, now: Moment) {
+    fn penalise(&mut self, viewer: Identity, now: Moment) {
         let debt = self.debts.entry(viewer).or_default();
         debt.paid_at = debt.paid_at.max(now + READER_BURST + OVERRUN_PENALTY);
         debt.next_first_view_at = now + OVERRUN_PENALTY;
@@ -116,7 +168,7 @@ impl Debt {
 
 impl Permit {
     /// Reads within a budget, and charges for what is used of it.
-    pub(super) fn spend<T>(&self, budget: Budget, read: impl FnOnce(&mut Budget) -> T) -> T {
+    pub(crate) fn spend<T>(&self, budget: Budget, read: impl FnOnce(&mut Budget) -> T) -> T {
         let mut left = budget;
         let result = read(&mut left);
         let (rows, bytes) = (budget.rows - left.rows, budget.bytes - left.bytes);
@@ -124,12 +176,12 @@ impl Permit {
         result
     }
 
-    pub(super) fn charge(&self, rows: usize) {
+    pub(crate) fn charge(&self, rows: usize) {
         self.rows.fetch_add(rows as u64, Relaxed);
     }
 
     /// Whether the read may move to a job. No number of players can leave the owner without one.
-    pub(super) fn check_room_for_job(&self) -> Result<(), Error> {
+    pub(crate) fn check_room_for_job(&self) -> Result<(), Error> {
         let others = |holders: usize| holders.saturating_sub(2);
         let (own, all) = (
             others(Arc::strong_count(&self.rows)),
@@ -151,7 +203,7 @@ mod tests {
 
     #[test]
     fn a_player_deep_in_debt_gets_a_view_back_but_not_over_and_over() {
-        let (mut quotas, tuning) = (Quotas::default(), Tuning::default());
+        let (mut quotas, tuning) = (Debts::default(), Tuning::default());
         let mut ask =
             |purpose, after| quotas.permit(Identity(7), purpose, &tuning, Moment(0) + after);
         let a_minute_of_rows = tuning.reader_rows_per_s as usize * 60;

@@ -1,26 +1,23 @@
 //! Reading a world without holding it up.
 //!
-//! A read is first tried on the world's own thread with a small budget, which nearly all fit. One
+//! A read is first tried on the actor's own thread with a small budget, which nearly all fit. One
 //! that does not is run again on another thread, over a frozen view. Freezing is not free: while a
 //! view lives, the world copies each node that it changes.
 
-use reprise_query::{Budget, Query};
+use reprise_query::Budget;
 use reprise_store::Tables;
 use reprise_types::probe::reached;
-use reprise_types::protocol::Rows;
 use reprise_types::{Error, ErrorCode, Position, WorldId};
 
 use super::Edition;
 use super::quotas::Permit;
-use crate::Effect;
-use crate::gateway::{Done, Ticket};
 use crate::limits::{
-    MAX_OWNER_QUERY_BYTES, MAX_OWNER_QUERY_ROWS, MAX_PLAYER_QUERY_BYTES, MAX_QUERY_BYTES,
-    MAX_QUERY_ROWS,
+    MAX_INLINE_BYTES, MAX_OWNER_QUERY_BYTES, MAX_OWNER_QUERY_ROWS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
 };
+use crate::{Effect, Tuning};
 
 /// A world as it stands between two entries.
-pub(super) struct Reader<'a> {
+pub(crate) struct Reader<'a> {
     pub world: WorldId,
     pub tables: &'a Tables,
     pub position: Position,
@@ -28,46 +25,29 @@ pub(super) struct Reader<'a> {
     pub inline: Budget,
 }
 
-impl Reader<'_> {
-    pub(super) fn query(
-        &self,
-        ticket: Ticket,
+impl<'a> Reader<'a> {
+    pub(crate) fn new(
+        world: WorldId,
+        tables: &'a Tables,
+        position: Position,
         edition: Edition,
-        permit: Permit,
-        query: Query,
-    ) -> Effect {
-        let (world, position) = (self.world, self.position);
-        let respond = move |rows| ticket.done(world, Done::Queried(rows));
-        if edition != self.edition {
-            return ticket.done(world, Done::Outdated);
-        }
-        let run = move |tables: &Tables, budget: Budget, permit: &Permit| {
-            let bytes = match permit.is_owners {
-                true => budget.bytes,
-                false => budget.bytes.min(MAX_PLAYER_QUERY_BYTES),
-            };
-            let rows =
-                permit.spend(Budget { bytes, ..budget }, |left| query.spend(tables, left))?;
-            Ok(Rows {
-                position,
-                columns: query.columns().to_vec(),
-                rows,
-            })
+        tuning: &Tuning,
+    ) -> Self {
+        let inline = Budget {
+            rows: tuning.inline_rows,
+            bytes: MAX_INLINE_BYTES,
         };
-
-        match run(self.tables, self.inline, &permit) {
-            Err(error) if is_too_costly(&error) => {
-                let job = self.elsewhere(permit, move |tables, budget, permit| {
-                    respond(run(tables, budget, permit))
-                });
-                job.unwrap_or_else(|error| respond(Err(error)))
-            }
-            rows => respond(rows),
+        Self {
+            world,
+            tables,
+            position,
+            edition,
+            inline,
         }
     }
 
     /// A job that reads a frozen view with the viewer's whole budget.
-    pub(super) fn elsewhere(
+    pub(crate) fn elsewhere(
         &self,
         permit: Permit,
         read: impl FnOnce(&Tables, Budget, &Permit) -> Effect + Send + 'static,
@@ -91,6 +71,6 @@ impl Reader<'_> {
     }
 }
 
-pub(super) fn is_too_costly(error: &Error) -> bool {
+pub(crate) fn is_too_costly(error: &Error) -> bool {
     error.code == ErrorCode::QueryTooCostly
 }

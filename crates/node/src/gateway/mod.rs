@@ -47,6 +47,7 @@ use crate::limits::UNHURRIED_WRITES_PER_POLL;
 use crate::listing::Listing;
 use crate::replicator::ToReplicator;
 use crate::status::Status;
+use crate::views::{ToViews, ViewEvent};
 use crate::{Actor, ConnectionId, Effect, ExecutorEvent, GatewayId, Now, Process, ReplicatorEvent};
 
 /// Serves some of a node's clients, whichever worlds they want.
@@ -275,6 +276,11 @@ impl Gateway {
     fn tell_replicator(&mut self, world: WorldId, message: ToReplicator) {
         self.effects
             .push(Effect::Replicator(ReplicatorEvent::Local(world, message)));
+    }
+
+    fn tell_view_actor(&mut self, world: WorldId, message: ToViews) {
+        let actor = self.process.config.view_actor_of(self.id);
+        (self.effects).push(Effect::Views(world, actor, ViewEvent::Local(message)));
     }
 
     fn tell_executor(&mut self, world: WorldId, message: ToExecutor) {

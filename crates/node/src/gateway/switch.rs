@@ -16,7 +16,7 @@ pub struct Switch {
     pub(crate) edition: Edition,
     pub(crate) position: Position,
     pub(crate) catalog: Arc<Catalog>,
-    pub(crate) passage: Passage,
+    pub(crate) passage: Arc<Passage>,
     /// The feeds that could not be carried over, in order. They are silent until they are released.
     pub(crate) ended: Vec<FeedId>,
 }
@@ -48,7 +48,7 @@ impl Gateway {
                 if !outbox.is_scheduled() {
                     self.schedule.soon(slot, outbox, self.now, delay);
                 }
-                // The executor has dropped whatever was planned under the old schema.
+                // The view actor has dropped whatever was planned under the old schema.
                 self.begin_view_change(slot);
             } else {
                 reached("node: a view is dropped by an upgrade");

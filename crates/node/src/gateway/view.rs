@@ -10,13 +10,14 @@ use reprise_types::{Error, ErrorCode, Identity, QueryId, TableId, WorldId};
 
 use super::venue::Watcher;
 use super::{Gateway, Switch, Ticket, Watching};
-use crate::executor::{Edition, Purpose, ToExecutor, Watch};
+use crate::executor::{Edition, Purpose};
 use crate::limits::MAX_WAITING_VIEW_CHANGES;
+use crate::views::{ToViews, Watch};
 
 #[derive(Default)]
 pub(super) struct View {
     queries: BTreeMap<QueryId, (FeedId, TableId)>,
-    /// The first is with the executor. The others wait, since each depends on the one before.
+    /// The first is with the view actor. The others wait, since each depends on the one before.
     changes: VecDeque<Subscribe>,
     /// What each query that the first adds reads.
     adding: Vec<TableId>,
@@ -117,7 +118,7 @@ impl Gateway {
                     resume_from,
                     purpose: player.view.purpose(),
                 };
-                self.tell_executor(world, ToExecutor::Watch(watch));
+                self.tell_view_actor(world, ToViews::Watch(watch));
             }
             Err(error) => self.on_watching(world, ticket, Err(error)),
         }
@@ -143,7 +144,7 @@ impl Gateway {
             return;
         };
         let change = self.connections[slot].player().view.changes.pop_front();
-        let change = change.expect("the executor answers each change once");
+        let change = change.expect("the view actor answers each change once");
         let request = change.request;
 
         match result.map(|watching| self.swap(world, ticket, change, watching)) {
@@ -250,9 +251,9 @@ impl Gateway {
         feeds: Vec<FeedId>,
     ) {
         if !feeds.is_empty() {
-            self.tell_executor(
+            self.tell_view_actor(
                 world,
-                ToExecutor::Release {
+                ToViews::Release {
                     ticket,
                     edition,
                     viewer,

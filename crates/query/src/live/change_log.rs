@@ -67,14 +67,9 @@ impl ChangeLog {
         }
     }
 
-    /// How many changes and events it holds.
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    /// Whether it holds none. Its entries may still have moved the position on.
+    /// Whether its entries have left even the position as it was.
     pub fn is_empty(&self) -> bool {
-        self.len == 0
+        self.len == 0 && self.entries.iter().all(|entry| entry.from == entry.to)
     }
 
     /// The memory that it holds.

@@ -142,6 +142,7 @@ impl Gauges {
                 threads.gateways.iter().map(|it| it.waiting()).sum(),
             ),
             ("executor", threads.executors.waiting()),
+            ("views", threads.views.waiting()),
             ("job", threads.jobs.waiting()),
         ] {
             page.add(QUEUE, &[("queue", queue)], length);

@@ -33,6 +33,9 @@ impl Simulation {
                 let generation = self.process(node).generation(world);
                 self.pass(node, sender, Mail::Executor(world, generation, event));
             }
+            Effect::Views(world, actor, event) => {
+                self.pass(node, sender, Mail::Views(world, actor, event))
+            }
             Effect::StartExecutor(world, executor) => self.start_executor(node, world, *executor),
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);

@@ -14,7 +14,7 @@ mod writer;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use reprise_node::{Effect, Job, Now, ReplicatorEvent};
+use reprise_node::{Effect, Job, Now, ReplicatorEvent, ViewActorId};
 use reprise_types::{Moment, NodeId, WorldId, probe};
 use reprise_world::World;
 
@@ -266,6 +266,11 @@ impl Simulation {
                 self.fail_executor(node, world, reason, None);
                 return Ok(());
             }
+            (Err(reason), Address::Views(world, actor)) => {
+                probe::reached("sim: corrupt memory makes a view actor panic");
+                self.fail_view_actor(node, world, actor, reason);
+                return Ok(());
+            }
             (Err(_), _) => {
                 self.stop(node, Ending::Crash);
                 return Ok(());
@@ -274,6 +279,24 @@ impl Simulation {
         self.review_harm(node);
         self.set_alarm(node, address);
         self.finish_step(node, Some(address), effects)
+    }
+
+    /// Does what the server does when a view actor panics.
+    pub(crate) fn fail_view_actor(
+        &mut self,
+        node: NodeId,
+        world: WorldId,
+        actor: ViewActorId,
+        reason: String,
+    ) {
+        drop(self.process(node).recover(world, actor));
+        self.wake(node, Address::Views(world, actor));
+        let panicked = ReplicatorEvent::Panicked {
+            world,
+            reason,
+            place: None,
+        };
+        self.deliver(node, Mail::Replicator(panicked));
     }
 
     /// The jobs that a world cannot do without are those that use the disk.

@@ -1,12 +1,12 @@
 //! One run of a node: its actors, and what is waiting for each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use reprise_disk::Log;
 use reprise_node::{
     Actor, Effect, Executor, ExecutorEvent, Gateway, GatewayEvent, GatewayId, Node, Now,
-    Replicator, ReplicatorEvent,
+    Replicator, ReplicatorEvent, ViewActor, ViewActorId, ViewActors, ViewEvent,
 };
 use reprise_types::{Moment, NodeId, WorldId};
 
@@ -17,6 +17,8 @@ pub(crate) struct Process {
     replicator: Seat<Replicator>,
     gateways: Vec<Seat<Gateway>>,
     executors: BTreeMap<WorldId, Seat<Executor>>,
+    view_actors: BTreeMap<(WorldId, ViewActorId), Seat<ViewActor>>,
+    maker: ViewActors,
     /// Counts each world's executors, since mail for one that has been replaced is lost with it.
     generations: BTreeMap<WorldId, u32>,
     /// Only what passes between the same two actors keeps its order.
@@ -34,6 +36,7 @@ pub(crate) enum Address {
     Replicator,
     Gateway(GatewayId),
     Executor(WorldId),
+    Views(WorldId, ViewActorId),
 }
 
 /// An event, and who it is for.
@@ -41,12 +44,13 @@ pub(crate) enum Mail {
     Replicator(ReplicatorEvent),
     Gateway(GatewayId, GatewayEvent),
     Executor(WorldId, u32, ExecutorEvent),
+    Views(WorldId, ViewActorId, ViewEvent),
 }
 
 struct Seat<A: Actor> {
     actor: A,
     has_panicked: bool,
-    inbox: Vec<A::Event>,
+    inbox: VecDeque<A::Event>,
     schedule: Schedule,
 }
 
@@ -66,7 +70,7 @@ impl<A: Actor> Seat<A> {
         Self {
             actor,
             has_panicked: false,
-            inbox: Vec::new(),
+            inbox: VecDeque::new(),
             schedule: Schedule::default(),
         }
     }
@@ -76,7 +80,7 @@ impl<A: Actor> Seat<A> {
         if self.has_panicked {
             return self.inbox.clear();
         }
-        for event in self.inbox.drain(..) {
+        while let Some(event) = self.inbox.pop_front() {
             self.actor.handle(event, now, effects);
         }
         self.actor.poll(now, effects);
@@ -89,6 +93,7 @@ impl Mail {
             Self::Replicator(_) => Address::Replicator,
             Self::Gateway(gateway, _) => Address::Gateway(*gateway),
             Self::Executor(world, ..) => Address::Executor(*world),
+            Self::Views(world, actor, _) => Address::Views(*world, *actor),
         }
     }
 }
@@ -110,6 +115,10 @@ macro_rules! with_seat {
                 let $seat = $seat.expect("an executor is never taken away");
                 $body
             }
+            Address::Views(world, actor) => {
+                let $seat = $process.view_actor(world, actor);
+                $body
+            }
         }
     };
 }
@@ -120,6 +129,8 @@ impl Process {
             replicator: Seat::new(node.replicator),
             gateways: node.gateways.into_iter().map(Seat::new).collect(),
             executors: BTreeMap::new(),
+            view_actors: BTreeMap::new(),
+            maker: node.view_actors,
             generations: BTreeMap::new(),
             channels: BTreeMap::new(),
             writer: Writer::new(log),
@@ -133,7 +144,9 @@ impl Process {
         let gateways = (0..self.gateways.len() as u8).map(|it| Address::Gateway(GatewayId(it)));
         let executors = self.executors.keys().copied().map(Address::Executor);
         let all = [Address::Replicator].into_iter().chain(gateways);
-        all.chain(executors).collect()
+        let views = self.view_actors.keys();
+        let views = views.map(|&(world, actor)| Address::Views(world, actor));
+        all.chain(executors).chain(views).collect()
     }
 
     pub(crate) fn executor(&self, world: WorldId) -> Option<&Executor> {
@@ -148,6 +161,18 @@ impl Process {
 
     pub(crate) fn end_executor(&mut self, world: WorldId) {
         (self.executors.entry(world)).and_modify(|seat| seat.has_panicked = true);
+    }
+
+    fn view_actor(&mut self, world: WorldId, actor: ViewActorId) -> &mut Seat<ViewActor> {
+        let make = || Seat::new(self.maker.make(world, actor));
+        self.view_actors.entry((world, actor)).or_insert_with(make)
+    }
+
+    /// Has a view actor go on after a panic.
+    pub(super) fn recover(&mut self, world: WorldId, actor: ViewActorId) -> Vec<Effect> {
+        let mut effects = Vec::new();
+        self.view_actor(world, actor).actor.recover(&mut effects);
+        effects
     }
 
     pub(super) fn start_executor(&mut self, world: WorldId, executor: Executor) {
@@ -167,14 +192,19 @@ impl Process {
     pub(super) fn post(&mut self, mail: Mail) -> Option<Address> {
         let address = mail.address();
         match mail {
-            Mail::Replicator(event) => self.replicator.inbox.push(event),
+            Mail::Replicator(event) => self.replicator.inbox.push_back(event),
             Mail::Gateway(gateway, event) => {
-                self.gateways[usize::from(gateway.0)].inbox.push(event)
+                self.gateways[usize::from(gateway.0)].inbox.push_back(event)
+            }
+            Mail::Views(world, actor, event) => {
+                self.view_actor(world, actor).inbox.push_back(event)
             }
             Mail::Executor(world, generation, _) if generation != self.generation(world) => {
                 return None;
             }
-            Mail::Executor(world, _, event) => self.executors.get_mut(&world)?.inbox.push(event),
+            Mail::Executor(world, _, event) => {
+                self.executors.get_mut(&world)?.inbox.push_back(event)
+            }
         }
         Some(address)
     }

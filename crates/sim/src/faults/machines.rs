@@ -94,11 +94,13 @@ impl Simulation {
             true => self.settings.node_ids().collect(),
             false => vec![node],
         };
-        let (gap, are_gateways) = (self.dice.millis(20..=2000), self.dice.one_in(2));
+        let gap = self.dice.millis(20..=2000);
+        let who = *self.dice.pick(&["gateways", "executors", "view actors"]);
         let is_starved = |address: &Address| match address {
             Address::Replicator => false,
-            Address::Gateway(_) => are_gateways,
-            Address::Executor(_) => !are_gateways,
+            Address::Gateway(_) => who == "gateways",
+            Address::Executor(_) => who == "executors",
+            Address::Views(..) => who == "view actors",
         };
         for &node in &nodes {
             if let Some(process) = &mut self.machine(node).process {
@@ -107,11 +109,6 @@ impl Simulation {
                 }
             }
         }
-        let who = if are_gateways {
-            "gateways"
-        } else {
-            "executors"
-        };
         let whose = match nodes[..] {
             [node] => format!("node {node}"),
             _ => "every node".into(),

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_disk::Entry;
-use reprise_node::ReplicatorEvent;
+use reprise_node::{ReplicatorEvent, ViewActorId};
 use reprise_store::{Audit, Tables};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
@@ -93,6 +93,13 @@ impl Simulation {
                 "will run its next call differently".into()
             }
             Fault::BitFlip => self.flip_bit(node, world)?,
+            _ if self.dice.one_in(3) => {
+                self.copy(node, world)?;
+                let actors = self.settings.config(node).view_actors;
+                let actor = ViewActorId(self.dice.within(0..actors));
+                self.fail_view_actor(node, world, actor, "the simulator says so".into());
+                "has a view actor panic".into()
+            }
             _ => {
                 self.copy(node, world)?;
                 self.fail_executor(node, world, "the simulator says so".into(), None);

@@ -1,28 +1,23 @@
-//! Telling the gateways and the replicator what the latest entries did.
-
-use std::sync::Arc;
+//! Telling the view actors and the replicator what the latest entries did.
 
 use reprise_disk::snapshot::Label;
 use reprise_types::{Moment, WorldId};
 
 use super::Running;
 use crate::executor::offenders;
-use crate::gateway::{Advance, Ticket, ToGateway};
+use crate::gateway::ToGateway;
 use crate::limits::MAX_LOG_LINES;
 use crate::listing::Listing;
 use crate::replicator::{Progress, ToReplicator};
-use crate::{Effect, GatewayEvent, Process, ReplicatorEvent};
+use crate::{Effect, ReplicatorEvent};
 
 impl Running {
     pub(in crate::executor) fn end_turn(&mut self, now: Moment, effects: &mut Vec<Effect>) {
         self.announce(effects);
         self.rested_at = Some(now);
-        if let (reader, Some(views)) = self.reader() {
-            views.resume(&reader, effects);
-        }
     }
 
-    /// Tells the gateways and the replicator what the latest entries did.
+    /// Tells the view actors and the replicator what the latest entries did.
     pub(in crate::executor) fn announce(&mut self, effects: &mut Vec<Effect>) {
         let Label { world, index, .. } = self.applied;
         if self.announced.replace(index) == Some(index) {
@@ -34,12 +29,8 @@ impl Running {
         }
         self.announce_upgrade(effects);
         if let Some(since) = self.waiting_since.take() {
-            self.fan_out(since, effects);
+            self.hand_over(since, effects);
             self.report_offenders(since, effects);
-            if let Some(views) = &mut self.views {
-                views.age_history(self.world.tables(), self.world.position(), since);
-                views.age_charges(since);
-            }
             (self.meter).on_work(self.world.tables().schema(), &self.output, since);
         }
 
@@ -87,43 +78,7 @@ impl Running {
             let listed = ToReplicator::Listed(listing.clone());
             effects.push(Effect::Replicator(ReplicatorEvent::Local(world, listed)));
             let news = || ToGateway::Listed(listing.clone());
-            self.process.tell_gateways(world, effects, news);
-        }
-    }
-
-    fn fan_out(&mut self, waiting_since: Moment, effects: &mut Vec<Effect>) {
-        let Process { config, boot, .. } = &*self.process;
-        let notices = self.output.notices.drain(..);
-        let notices = notices.filter(|it| (it.to.node, it.to.boot) == (config.node, *boot));
-        let notices: Vec<_> = notices.collect();
-
-        let views = self.views.as_mut();
-        let changes = views.map(|views| views.advance(self.world.tables(), &self.output));
-        let changes = changes.unwrap_or_default();
-        let has_changes = changes.iter().next().is_some() || !changes.overrun().is_empty();
-        let advance = Arc::new(Advance {
-            position: self.world.position(),
-            waiting_since,
-            changes,
-            notices,
-        });
-
-        for gateway in config.gateway_ids() {
-            let is_watching = self
-                .views
-                .as_ref()
-                .is_some_and(|it| it.is_watched_by(gateway));
-            let mut tickets = advance
-                .notices
-                .iter()
-                .map(|notice| Ticket(notice.to.ticket));
-            if has_changes && is_watching || tickets.any(|it| it.gateway() == gateway) {
-                let news = ToGateway::Advanced(advance.clone());
-                effects.push(Effect::Gateway(
-                    gateway,
-                    GatewayEvent::Local(self.applied.world, news),
-                ));
-            }
+            self.tell_gateways(effects, news);
         }
     }
 

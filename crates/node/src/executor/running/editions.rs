@@ -9,9 +9,9 @@ use reprise_types::upgrade::Plan;
 
 use super::Running;
 use crate::Effect;
-use crate::executor::views::Views;
-use crate::gateway::{Switch, ToGateway};
+use crate::gateway::ToGateway;
 use crate::replicator::Fault;
+use crate::views::{FromExecutor, Published};
 
 /// Everything before such a batch is announced before it runs, while the old tables are still there.
 pub(super) fn is_step_of_upgrade(batch: &Batch) -> bool {
@@ -19,7 +19,7 @@ pub(super) fn is_step_of_upgrade(batch: &Batch) -> bool {
 }
 
 impl Running {
-    /// Gives the gateways the world's present schema. Without a plan, every feed ends.
+    /// Gives the view actors the world's present schema. Without a plan, every feed ends.
     pub(super) fn replan(
         &mut self,
         plan: Option<Arc<Plan>>,
@@ -28,32 +28,29 @@ impl Running {
         let catalog = Catalog::new(self.world.tables().schema().clone());
         let catalog = Arc::new(catalog.map_err(|error| self.fault(error))?);
         self.edition.publishes += 1;
-        let (world, edition, position) = (self.applied.world, self.edition, self.world.position());
 
         let (changes, events) = (&mut self.output.changes, &mut self.output.events);
-        if let Some((plan, views)) = plan.zip(self.views.as_mut()) {
-            let is_written = |table: TableId| {
-                changes.iter().any(|it| it.table == table)
-                    || events.iter().any(|it| it.table == table)
-            };
-            let passage = Passage::new(&plan, is_written);
-            let ended = views.carry_over(&passage, position);
-            let switch = Arc::new(Switch {
-                edition,
-                position,
-                catalog,
-                passage,
-                ended,
-            });
-            (self.process).tell_gateways(world, effects, || ToGateway::Switched(switch.clone()));
-        } else {
-            self.views = Some(Views::new(position, &self.process.config, self.seed));
-            self.views_since = edition;
-            let news = || ToGateway::Catalog(edition, catalog.clone());
-            self.process.tell_gateways(world, effects, news);
-        }
+        let is_written = |table: TableId| {
+            changes.iter().any(|it| it.table == table) || events.iter().any(|it| it.table == table)
+        };
+        let published = Arc::new(Published {
+            edition: self.edition,
+            position: self.world.position(),
+            catalog,
+            tables: self.world.tables().clone(),
+            passage: plan.map(|plan| Arc::new(Passage::new(&plan, is_written))),
+            quotas: self.quotas.clone(),
+        });
         changes.clear();
         events.clear();
+        self.handover.changes = Default::default();
+        self.joined = match self.joined.is_empty() {
+            true => Default::default(),
+            false => (0..published.tables.schema().tables.len() as u16)
+                .map(TableId)
+                .collect(),
+        };
+        self.tell_view_actors(effects, || FromExecutor::Published(published.clone()));
         Ok(())
     }
 
@@ -67,8 +64,7 @@ impl Running {
         {
             self.upgrade = Some(standing.clone());
             let news = || ToGateway::Upgrade(standing.clone());
-            self.process
-                .tell_gateways(self.applied.world, effects, news);
+            self.tell_gateways(effects, news);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod announcing;
 mod editions;
+mod handover;
 mod revisions;
 mod serving;
 mod snapshots;
@@ -17,12 +18,12 @@ use reprise_types::{LogIndex, LogLine, Moment, Position, Revision, WorldId, wher
 use reprise_world::{Frozen, Output, World};
 
 use self::editions::is_step_of_upgrade;
+use self::handover::Handover;
 use super::candidates::Candidates;
 use super::checks::{Checks, Divergence, Jury};
 use super::offenders::Offenders;
 use super::quotas::Quotas;
 use super::timings::{Timings, apply_timed};
-use super::views::Views;
 use super::{Edition, Incarnation, State};
 use crate::limits::{FIRST_UNANNOUNCED, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
 use crate::metrics::CopyMeter;
@@ -35,7 +36,6 @@ pub(super) struct Running {
     /// The world, and the last entry that it has run.
     applied: Label,
     process: Arc<Process>,
-    seed: u64,
     /// What the entries after `announced` did.
     output: Output,
     timings: Timings,
@@ -49,11 +49,9 @@ pub(super) struct Running {
     checks: Checks,
     /// The request for a snapshot, while it waits for a majority's hashes.
     wanted_snapshot: Option<(Candidates, Promise<(Label, Frozen)>)>,
-    /// `None` until the world has a module.
-    views: Option<Views>,
+    handover: Handover,
+    joined: std::collections::BTreeSet<reprise_types::TableId>,
     edition: Edition,
-    /// The edition in which `views` began. Feeds outlive an upgrade.
-    views_since: Edition,
     /// What the gateways were last told of it.
     upgrade: Option<Arc<Standing>>,
     /// The position and the revision when the directory last told the other actors.
@@ -67,7 +65,7 @@ pub(super) struct Running {
 }
 
 impl Running {
-    pub(super) fn new(id: WorldId, process: Arc<Process>, seed: u64, state: State) -> Self {
+    pub(super) fn new(id: WorldId, process: Arc<Process>, state: State) -> Self {
         let State {
             incarnation,
             world,
@@ -85,6 +83,7 @@ impl Running {
             },
             suspicion,
         );
+        let meter = process.metrics.meter(id);
         Self {
             world: *world,
             applied: Label {
@@ -93,9 +92,9 @@ impl Running {
                 epoch,
                 configuration,
             },
-            meter: process.metrics.meter(id),
+            quotas: Quotas::new(id, meter.clone()),
+            meter,
             process,
-            seed,
             output: Output::default(),
             timings: Timings::new(),
             announced: None,
@@ -104,17 +103,16 @@ impl Running {
             effort: Effort::default(),
             checks,
             wanted_snapshot: None,
-            views: None,
+            handover: Handover::default(),
+            joined: Default::default(),
             edition: Edition {
                 incarnation,
                 publishes: 0,
             },
-            views_since: Edition::default(),
             upgrade: None,
             listed: None,
             logs: VecDeque::new(),
             waiting_since: None,
-            quotas: Quotas::default(),
             offenders: Offenders::default(),
         }
     }
@@ -205,13 +203,10 @@ impl Running {
                 .take()
                 .filter(|_| is_step_of_upgrade(&batch));
             self.replan(plan, effects)?;
-        } else if let Some(views) = &mut self.views {
-            views.remember(
-                from,
-                to,
-                &self.output.changes[changes..],
-                &self.output.events[events..],
-            );
+        } else {
+            let events = self.output.events[events..].iter();
+            let events = events.map(|event| (event.table, &event.row[..]));
+            (self.handover.changes).push(from, to, &self.output.changes[changes..], events);
         }
 
         self.checks.follow(&mut self.output.footprints);

@@ -1,16 +1,18 @@
-//! Reading on behalf of the other actors, between entries: queries, views, logs and frozen states.
+//! Reading on behalf of the other actors, between entries: queries, logs and frozen states.
 
-use reprise_query::Budget;
+use reprise_query::{Budget, Query};
+use reprise_store::Tables;
+use reprise_types::protocol::Rows;
 use reprise_types::{Error, ErrorCode, Identity, Moment};
 
 use super::Running;
-use crate::Effect;
 use crate::executor::quotas::{Permit, Purpose};
-use crate::executor::reader::Reader;
-use crate::executor::views::Views;
+use crate::executor::reader::{Reader, is_too_costly};
 use crate::executor::{Admit, ToExecutor};
-use crate::gateway::Done;
-use crate::limits::{MAX_INLINE_BYTES, ROWS_PER_WORK_US};
+use crate::gateway::{Done, Ticket};
+use crate::limits::{MAX_PLAYER_QUERY_BYTES, ROWS_PER_WORK_US};
+use crate::views::FromExecutor;
+use crate::{Effect, ViewEvent};
 
 impl Running {
     pub(in crate::executor) fn serve(
@@ -21,80 +23,45 @@ impl Running {
     ) {
         self.announce(effects);
 
-        let (world, position) = (self.applied.world, self.world.position());
+        let position = self.world.position();
         let effect = match request {
             ToExecutor::Freeze(proof, promise) => self.freeze(proof, promise, effects),
             ToExecutor::Lend(promise) => Some(promise.keep(self.world.tables().clone())),
-            ToExecutor::Sync(ticket) => Some(ticket.done(world, Done::Synced)),
-            ToExecutor::Inspect(ticket) => Some(ticket.done(world, self.inspect())),
+            ToExecutor::Sync(ticket) => Some(self.answer(ticket, Done::Synced)),
+            ToExecutor::Inspect(ticket) => Some(self.answer(ticket, self.inspect())),
             ToExecutor::Logs { ticket, after } => {
                 let lines = self
                     .logs
                     .iter()
                     .filter(|line| line.position > after)
                     .cloned();
-                Some(ticket.done(world, Done::Logs(position, lines.collect())))
+                Some(self.answer(ticket, Done::Logs(position, lines.collect())))
             }
-            ToExecutor::Blame(viewer) => {
-                self.quotas.penalise(viewer, now);
-                self.meter.on_throttled_reader(viewer, now);
-                let offence = format!("a live query of {viewer} was too costly to follow");
-                self.offenders.report(world, offence, now)
-            }
+            ToExecutor::Blame(viewer) => self.quotas.penalise(viewer, now),
             ToExecutor::Admit(admit) => Some(self.admit(&admit, now, effects)),
             ToExecutor::Query {
                 ticket,
                 edition,
                 viewer,
                 query,
-            } => Some(match self.permit(viewer, Purpose::Other, now, effects) {
-                Ok(permit) => self.reader().0.query(ticket, edition, permit, *query),
-                Err(error) => ticket.done(world, Done::Queried(Err(error))),
+            } => Some(match self.permit(viewer, now, effects) {
+                Ok(_) if edition != self.edition => self.answer(ticket, Done::Outdated),
+                Ok(permit) => self.query(ticket, permit, *query),
+                Err(error) => self.answer(ticket, Done::Queried(Err(error))),
             }),
-            ToExecutor::Watch(watch) if watch.edition == self.edition => {
-                match self.permit(watch.viewer, watch.purpose, now, effects) {
-                    Ok(permit) => {
-                        self.with_views(|views, reader| views.watch(watch, permit, reader))
-                    }
-                    Err(error) => Some(watch.ticket.done(world, Done::Watching(Err(error)))),
-                }
+            ToExecutor::Share(actor, joined) => {
+                self.joined.extend(joined);
+                let tables = FromExecutor::Tables(self.world.tables().clone());
+                Some(self.tell_view_actor(actor, tables))
             }
-            ToExecutor::Loaded {
-                ticket,
-                edition,
-                rows,
-            } if edition == self.edition => {
-                self.with_views(|views, reader| views.on_loaded(ticket, rows, reader))
-            }
-            ToExecutor::Resumed {
-                edition,
-                views: resumed,
-            } if edition == self.edition => self.with_views(|views, reader| {
-                let finish = |(ticket, missed)| views.on_resumed(ticket, missed, reader);
-                effects.extend(resumed.into_iter().map(finish));
-                None
-            }),
-            ToExecutor::Release {
-                ticket,
-                edition,
-                viewer,
-                feeds,
-            } if edition >= self.views_since => self.with_views(|views, _| {
-                views.release(ticket.gateway(), viewer, &feeds);
-                None
-            }),
-            // Their gateways have since been told of a new schema, and know what became of these.
-            ToExecutor::Watch(_)
-            | ToExecutor::Loaded { .. }
-            | ToExecutor::Resumed { .. }
-            | ToExecutor::Release { .. } => None,
+            ToExecutor::Pong(_) | ToExecutor::Continue => unreachable!("they read nothing"),
         };
         effects.extend(effect);
     }
 
     /// The game's work is part of what the player's read costs them.
     fn admit(&mut self, admit: &Admit, now: Moment, effects: &mut Vec<Effect>) -> Effect {
-        let permit = self.permit(admit.player, Purpose::Other, now, effects);
+        let permit = self.permit(admit.player, now, effects);
         let verdict = permit.and_then(|permit| {
             let admission = self
                 .world
@@ -106,7 +73,7 @@ impl Running {
             permit.charge(admission.work_us as usize * ROWS_PER_WORK_US);
             admission.verdict
         });
-        (admit.ticket).done(self.applied.world, Done::Admitted(verdict))
+        self.answer(admit.ticket, Done::Admitted(verdict))
     }
 
     fn inspect(&self) -> Done {
@@ -115,41 +82,43 @@ impl Running {
     }
 
     fn permit(
-        &mut self,
+        &self,
         viewer: Identity,
-        purpose: Purpose,
         now: Moment,
         effects: &mut Vec<Effect>,
     ) -> Result<Permit, Error> {
-        let permit = self
-            .quotas
-            .permit(viewer, purpose, &self.process.config.tuning, now);
-        permit.inspect_err(|_| {
-            self.meter.on_throttled_reader(viewer, now);
-            let offence = format!("the queries of {viewer} have been reading too much");
-            effects.extend(self.offenders.report(self.applied.world, offence, now));
-        })
+        let tuning = &self.process.config.tuning;
+        (self.quotas).permit(viewer, Purpose::Other, tuning, now, effects)
     }
 
-    fn with_views(
-        &mut self,
-        act: impl FnOnce(&mut Views, &Reader<'_>) -> Option<Effect>,
-    ) -> Option<Effect> {
-        let (reader, views) = self.reader();
-        act(views?, &reader)
-    }
-
-    pub(super) fn reader(&mut self) -> (Reader<'_>, Option<&mut Views>) {
-        let reader = Reader {
-            world: self.applied.world,
-            tables: self.world.tables(),
-            position: self.world.position(),
-            edition: self.edition,
-            inline: Budget {
-                rows: self.process.config.tuning.inline_rows,
-                bytes: MAX_INLINE_BYTES,
-            },
+    fn query(&self, ticket: Ticket, permit: Permit, query: Query) -> Effect {
+        let (world, position) = (self.applied.world, self.world.position());
+        let run = move |tables: &Tables, budget: Budget, permit: &Permit| {
+            let bytes = match permit.is_owners {
+                true => budget.bytes,
+                false => budget.bytes.min(MAX_PLAYER_QUERY_BYTES),
+            };
+            let rows =
+                permit.spend(Budget { bytes, ..budget }, |left| query.spend(tables, left))?;
+            Ok(Rows {
+                position,
+                columns: query.columns().to_vec(),
+                rows,
+            })
         };
-        (reader, self.views.as_mut())
+
+        let (config, tables) = (&self.process.config, self.world.tables());
+        let reader = Reader::new(world, tables, position, self.edition, &config.tuning);
+        let actor = config.view_actor_of(ticket.gateway());
+        match run(tables, reader.inline, &permit) {
+            Err(error) if is_too_costly(&error) => {
+                let job = reader.elsewhere(permit, move |tables, budget, permit| {
+                    let done = Done::Queried(run(tables, budget, permit));
+                    Effect::Views(world, actor, ViewEvent::Done(ticket, done))
+                });
+                job.unwrap_or_else(|error| self.answer(ticket, Done::Queried(Err(error))))
+            }
+            rows => self.answer(ticket, Done::Queried(rows)),
+        }
     }
 }

@@ -4,7 +4,6 @@ mod creation;
 mod messages;
 mod seat;
 
-use rand::Rng;
 use reprise_disk::WorldLog;
 use reprise_replication::Group;
 use reprise_types::probe::reached;
@@ -277,11 +276,7 @@ impl WorldCopy {
 }
 
 fn start_executor(turn: &mut Turn<'_>) {
-    let executor = Executor::new(
-        turn.world,
-        turn.host.process.clone(),
-        turn.host.random.random(),
-    );
+    let executor = Executor::new(turn.world, turn.host.process.clone());
     turn.effects
         .push(Effect::StartExecutor(turn.world, Box::new(executor)));
 }

@@ -1,4 +1,4 @@
-//! The feeds that this node's clients watch, and bringing a new watcher up to date.
+//! The feeds that a view actor's clients watch, and bringing a new watcher up to date.
 //!
 //! A gateway gets a feed's first rows in the same stream as its later changes, so nothing is missed
 //! or seen twice. If the rows are read on another thread, the changes made meanwhile wait here.
@@ -6,24 +6,24 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use reprise_query::{Budget, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
-use reprise_store::{Change, Tables};
+use reprise_query::{Budget, ChangeLog, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
+use reprise_store::Tables;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, Position, TableId, TableKind};
-use reprise_world::{Event, Output};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, Position, TableKind};
 
-use super::quotas::Permit;
-use super::reader::{Reader, is_too_costly};
-use super::resumes::{Missed, Resume, Resumes};
-use super::{ExecutorEvent, ToExecutor, Watch};
+use super::event::Missed;
+use super::resumes::{Resume, Resumes};
+use super::{Place, ToViews, Watch};
+use crate::executor::{Permit, Reader, is_too_costly};
 use crate::gateway::{Done, Ticket, Watching};
 use crate::limits::{
     FRESH_HISTORY, IDLE_WORK_WINDOW, LEAST_HISTORY_BYTES, MAX_HISTORY_BYTES,
     MAX_LOAD_BACKLOG_BYTES, MAX_READER_UNINDEXED, ROWS_PER_QUERY,
 };
-use crate::{Config, Effect, GatewayId};
+use crate::{Effect, GatewayId};
 
-pub(super) struct Views {
+pub(super) struct Watches {
+    place: Place,
     feeds: Feeds,
     history: History,
     /// A position, and when the changes up to it will no longer be fresh.
@@ -48,9 +48,10 @@ struct Loading {
     backlog: Option<Vec<Vec<u8>>>,
 }
 
-impl Views {
-    pub(super) fn new(position: Position, config: &Config, seed: u64) -> Self {
-        let mut views = Self {
+impl Watches {
+    pub(super) fn new(place: Place, position: Position, seed: u64) -> Self {
+        let config = &place.process.config;
+        let mut watches = Self {
             feeds: Feeds::new(seed, config.tuning.advance_bytes),
             history: History::new(MAX_HISTORY_BYTES),
             ageing: (position, Moment(0)),
@@ -59,9 +60,10 @@ impl Views {
             unindexed: BTreeMap::new(),
             loading: BTreeMap::new(),
             resumes: Resumes::default(),
+            place,
         };
-        views.remember(position, position, &[], &[]);
-        views
+        watches.history.record(position, position, &[], []);
+        watches
     }
 
     /// Goes on under a new schema, and returns the feeds that cannot. Views that were being loaded
@@ -74,7 +76,7 @@ impl Views {
             self.release(watch.ticket.gateway(), watch.viewer, &feeds);
         }
         self.history.clear();
-        self.remember(position, position, &[], &[]);
+        self.history.record(position, position, &[], []);
         self.feeds.carry_over(passage)
     }
 
@@ -82,37 +84,37 @@ impl Views {
         self.held[usize::from(gateway.0)] > 0
     }
 
-    pub(super) fn remember(
-        &mut self,
-        from: Position,
-        to: Position,
-        changes: &[Change],
-        events: &[Event],
-    ) {
-        self.history.record(from, to, changes, rows_of(events));
+    pub(super) fn feeds(&self) -> &Feeds {
+        &self.feeds
+    }
+
+    pub(super) fn has_waiting_resumes(&self) -> bool {
+        self.resumes.has_waiting()
+    }
+
+    pub(super) fn is_resume_due(&self) -> bool {
+        self.resumes.is_due()
+    }
+
+    pub(super) fn remember(&mut self, changes: &ChangeLog) {
+        self.history.record_all(changes);
     }
 
     /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
-    pub(super) fn age_history(&mut self, tables: &Tables, position: Position, now: Moment) {
+    pub(super) fn age(&mut self, world_bytes: usize, position: Position, now: Moment) {
         let (through, stale_at) = self.ageing;
         if now >= stale_at {
-            let bytes = LEAST_HISTORY_BYTES.max(tables.logical_bytes() as usize);
-            self.history.shrink(bytes, through);
+            (self.history).shrink(LEAST_HISTORY_BYTES.max(world_bytes), through);
             self.ageing = (position, now + FRESH_HISTORY);
         }
-    }
-
-    pub(super) fn age_charges(&mut self, now: Moment) {
         if now >= self.forgive_at {
             self.feeds.forgive();
             self.forgive_at = now + IDLE_WORK_WINDOW;
         }
     }
 
-    pub(super) fn advance(&mut self, tables: &Tables, output: &Output) -> FeedChanges {
-        let changes = self
-            .feeds
-            .advance(tables, &output.changes, rows_of(&output.events));
+    pub(super) fn advance(&mut self, tables: &Tables, changes: &ChangeLog) -> FeedChanges {
+        let changes = self.feeds.advance_by(tables, changes);
         if !planted("load-misses-changes") {
             self.loading
                 .values_mut()
@@ -158,7 +160,8 @@ impl Views {
                 }
             }
         }
-        self.resumes.begin_round(round, reader, effects);
+        self.resumes
+            .begin_round(round, &self.place, reader, effects);
     }
 
     pub(super) fn on_resumed(
@@ -200,7 +203,7 @@ impl Views {
         if !rows.as_ref().is_err_and(is_too_costly) {
             return self.finish((ticket, viewer), feeds, rows, false, reader);
         }
-        let (world, edition) = (reader.world, reader.edition);
+        let (place, edition) = (self.place.clone(), reader.edition);
         let kind = |query: &LiveQuery| &reader.tables.schema().table(query.table()).kind;
         let are_events = queries
             .iter()
@@ -208,14 +211,11 @@ impl Views {
             .collect();
         let job = reader.elsewhere(permit, move |tables, budget, permit| {
             let rows = load(&queries, tables, budget, permit);
-            Effect::Executor(
-                world,
-                ExecutorEvent::Local(ToExecutor::Loaded {
-                    ticket,
-                    edition,
-                    rows,
-                }),
-            )
+            place.tell_self(ToViews::Loaded {
+                ticket,
+                edition,
+                rows,
+            })
         });
         match job {
             Ok(job) => {
@@ -362,8 +362,4 @@ fn load(
 ) -> Result<Vec<Bytes>, Error> {
     let load_all = |left: &mut _| queries.iter().map(|it| it.load(tables, left)).collect();
     permit.spend(budget, load_all)
-}
-
-fn rows_of(events: &[Event]) -> impl Iterator<Item = (TableId, &[u8])> {
-    events.iter().map(|event| (event.table, &event.row[..]))
 }

@@ -1,7 +1,7 @@
 //! Resuming views on other threads, a round at a time.
 //!
 //! When a node is lost, thousands of its players come here at once, and each resume is as much work
-//! as a hundred transactions. So those who are waiting are taken together: the world is frozen once
+//! as a hundred transactions. So those who are waiting are taken together: the tables are frozen once
 //! for all of them, jobs work out what each has missed, and what changes meanwhile is kept by feed.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,18 +12,15 @@ use reprise_types::probe::planted;
 use reprise_types::{Bytes, Position};
 use rustc_hash::FxHashMap;
 
-use super::quotas::Permit;
-use super::reader::Reader;
-use super::{ExecutorEvent, ToExecutor, Watch};
+use super::event::Missed;
+use super::{Place, ToViews, Watch};
 use crate::Effect;
+use crate::executor::{Permit, Reader};
 use crate::gateway::Ticket;
 use crate::limits::{
     MAX_LOAD_BACKLOG_BYTES, MAX_WAITING_RESUMES, RESUME_ROWS_FACTOR, RESUMES_PER_JOB,
     RESUMES_PER_ROUND,
 };
-
-/// For each of a view's queries, the operations that it has missed. `None` if it must be reloaded.
-pub(super) type Missed = Option<Vec<Bytes>>;
 
 #[derive(Default)]
 pub(super) struct Resumes {
@@ -59,6 +56,15 @@ impl Resumes {
         self.waiting.push_back((from, watch, permit));
     }
 
+    pub(super) fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Whether a round could begin.
+    pub(super) fn is_due(&self) -> bool {
+        self.has_waiting() && self.running.is_empty()
+    }
+
     /// The next to join a round that has `size` so far, once the last round is over.
     pub(super) fn take_due(&mut self, size: usize) -> Option<(Position, Watch, Permit)> {
         let has_room = self.running.is_empty() && size < RESUMES_PER_ROUND;
@@ -68,6 +74,7 @@ impl Resumes {
     pub(super) fn begin_round(
         &mut self,
         round: Vec<(Resume, Past)>,
+        place: &Place,
         reader: &Reader<'_>,
         effects: &mut Vec<Effect>,
     ) {
@@ -89,7 +96,7 @@ impl Resumes {
         }
         while !tasks.is_empty() {
             let share = tasks.drain(..tasks.len().min(RESUMES_PER_JOB));
-            effects.push(job(share.collect(), budget, reader));
+            effects.push(job(share.collect(), budget, place.clone(), reader));
         }
     }
 
@@ -129,7 +136,7 @@ impl Resumes {
 }
 
 /// It is vital, since no other round could begin if it never answered.
-fn job(tasks: Vec<Task>, budget: Budget, reader: &Reader<'_>) -> Effect {
+fn job(tasks: Vec<Task>, budget: Budget, place: Place, reader: &Reader<'_>) -> Effect {
     let (world, edition, tables) = (reader.world, reader.edition, reader.tables.clone());
     Effect::vital_job(world, "resume views", move || {
         let resume = |task: &Task| {
@@ -137,9 +144,6 @@ fn job(tasks: Vec<Task>, budget: Budget, reader: &Reader<'_>) -> Effect {
             (task.ticket, task.permit.spend(budget, read))
         };
         let views = tasks.iter().map(resume).collect();
-        Effect::Executor(
-            world,
-            ExecutorEvent::Local(ToExecutor::Resumed { edition, views }),
-        )
+        place.tell_self(ToViews::Resumed { edition, views })
     })
 }

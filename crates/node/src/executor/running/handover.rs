@@ -1,0 +1,123 @@
+//! What the executor gives its view actors, and how far behind they may fall.
+//!
+//! Now and then it pings them, behind its changes. If the next ping is due and the last has not been
+//! answered, it runs no more entries until it is. So their queues are bounded, and a copy whose views
+//! are slow is behind like any other: its gateways refuse calls, and then its clients go elsewhere.
+
+use std::sync::Arc;
+
+use reprise_query::ChangeLog;
+use reprise_store::Mirror;
+use reprise_types::Moment;
+use reprise_types::probe::{planted, reached};
+
+use super::Running;
+use crate::gateway::{Done, Ticket, ToGateway};
+use crate::limits::{HANDOVER_BYTES, MAX_UNPINGED_BYTES};
+use crate::views::{FromExecutor, Ran};
+use crate::{Effect, GatewayEvent, GatewayId, ViewActorId, ViewEvent};
+
+#[derive(Default)]
+pub(super) struct Handover {
+    /// The entries since the last one.
+    pub changes: ChangeLog,
+    /// What has been handed over since the last ping.
+    unpinged_bytes: usize,
+    pinged_at: Moment,
+    unanswered_pings: usize,
+}
+
+impl Running {
+    /// Pings the view actors if that is due, and says whether they have room for more entries.
+    pub(in crate::executor) fn make_room(
+        &mut self,
+        now: Moment,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        let (config, handover) = (&self.process.config, &mut self.handover);
+        let is_late = now >= handover.pinged_at + config.tuning.peer_timeout;
+        if handover.unpinged_bytes <= if is_late { 0 } else { MAX_UNPINGED_BYTES } {
+            return true;
+        }
+        if handover.unanswered_pings > 0 {
+            reached("node: an executor waits for its view actors");
+            return false;
+        }
+        (handover.unpinged_bytes, handover.pinged_at) = (0, now);
+        handover.unanswered_pings = config.view_actor_ids().count();
+        self.tell_view_actors(effects, || FromExecutor::Ping);
+        true
+    }
+
+    pub(in crate::executor) fn on_pong(&mut self) {
+        self.handover.unanswered_pings -= 1;
+    }
+
+    pub(super) fn hand_over(&mut self, waiting_since: Moment, effects: &mut Vec<Effect>) {
+        let (config, boot) = (&self.process.config, self.process.boot);
+        let mut notices: Vec<_> = config.view_actor_ids().map(|_| Vec::new()).collect();
+        for notice in self.output.notices.drain(..) {
+            if (notice.to.node, notice.to.boot) == (config.node, boot) {
+                let actor = config.view_actor_of(Ticket(notice.to.ticket).gateway());
+                notices[usize::from(actor.0)].push(notice);
+                self.handover.unpinged_bytes += HANDOVER_BYTES;
+            }
+        }
+        let changes = self.handover.changes.take();
+        if changes.is_empty() && notices.iter().all(Vec::is_empty) {
+            return;
+        }
+
+        self.handover.unpinged_bytes += HANDOVER_BYTES + changes.bytes();
+        let frozen = (config.tuning.freezes_views).then(|| {
+            Arc::new(Mirror::new(
+                self.world.tables().clone(),
+                self.joined.clone(),
+            ))
+        });
+        let changes = Arc::new(changes);
+        for (actor, notices) in config.view_actor_ids().zip(notices) {
+            let ran = Ran {
+                changes: changes.clone(),
+                notices,
+                position: self.world.position(),
+                waiting_since,
+                world_bytes: self.world.tables().logical_bytes() as usize,
+                frozen: frozen.clone(),
+            };
+            effects.push(self.tell_view_actor(actor, FromExecutor::Ran(ran)));
+        }
+    }
+
+    /// Answers a gateway, behind everything that it has been told.
+    pub(super) fn answer(&self, ticket: Ticket, done: Done) -> Effect {
+        self.tell_gateway(ticket.gateway(), ToGateway::Done(ticket, done))
+    }
+
+    pub(super) fn tell_gateways(&self, effects: &mut Vec<Effect>, news: impl Fn() -> ToGateway) {
+        let gateways = self.process.config.gateway_ids();
+        effects.extend(gateways.map(|gateway| self.tell_gateway(gateway, news())));
+    }
+
+    fn tell_gateway(&self, gateway: GatewayId, news: ToGateway) -> Effect {
+        if planted("news-overtakes-changes") {
+            return Effect::Gateway(gateway, GatewayEvent::Local(self.applied.world, news));
+        }
+        let actor = self.process.config.view_actor_of(gateway);
+        self.tell_view_actor(actor, FromExecutor::Forward(gateway, news))
+    }
+
+    pub(in crate::executor) fn tell_view_actors(
+        &self,
+        effects: &mut Vec<Effect>,
+        news: impl Fn() -> FromExecutor,
+    ) {
+        let actors = self.process.config.view_actor_ids();
+        effects.extend(actors.map(|actor| self.tell_view_actor(actor, news())));
+    }
+
+    pub(super) fn tell_view_actor(&self, actor: ViewActorId, news: FromExecutor) -> Effect {
+        let event = ViewEvent::Executor(self.incarnation(), news);
+        Effect::Views(self.applied.world, actor, event)
+    }
+}

@@ -1,0 +1,101 @@
+//! What can happen to a view actor.
+
+use std::sync::Arc;
+
+use reprise_query::{Catalog, ChangeLog, FeedId, LiveQuery, Passage};
+use reprise_store::{Mirror, Tables};
+use reprise_types::{Bytes, Error, Identity, Moment, Position};
+use reprise_world::Notice;
+
+use crate::GatewayId;
+use crate::executor::{Edition, Incarnation, Purpose, Quotas};
+use crate::gateway::{Done, Ticket, ToGateway};
+
+/// An event for a [`ViewActor`](super::ViewActor).
+pub enum ViewEvent {
+    /// News of one of the copy's states.
+    Executor(Incarnation, FromExecutor),
+    /// What one of the executor's jobs has found, for a gateway.
+    Done(Ticket, Done),
+    /// A gateway wants something, or one of its own jobs has ended.
+    Local(ToViews),
+}
+
+/// What an executor says, in the order of the log.
+pub enum FromExecutor {
+    /// The state has a module: its first, or the next.
+    Published(Arc<Published>),
+    /// It has run some entries.
+    Ran(Ran),
+    /// The tables as they are at this point, which the view actor asked for.
+    Tables(Tables),
+    /// For a gateway, once it has had everything before.
+    Forward(GatewayId, ToGateway),
+    /// To be answered at once, so that the executor knows that everything before has been handled.
+    Ping,
+    /// The state has been given up.
+    Retired,
+}
+
+/// A world as it is just after a module became live.
+pub struct Published {
+    pub(crate) edition: Edition,
+    pub(crate) position: Position,
+    pub(crate) catalog: Arc<Catalog>,
+    pub(crate) tables: Tables,
+    /// How feeds carry over, if it was an upgrade. Otherwise they all end.
+    pub(crate) passage: Option<Arc<Passage>>,
+    pub(crate) quotas: Quotas,
+}
+
+/// What some entries did.
+pub struct Ran {
+    /// The same for every view actor.
+    pub(crate) changes: Arc<ChangeLog>,
+    /// Only those for this one's gateways.
+    pub(crate) notices: Vec<Notice>,
+    pub(crate) position: Position,
+    /// When the first of the entries was handed to the executor.
+    pub(crate) waiting_since: Moment,
+    /// The size of the world's rows.
+    pub(crate) world_bytes: usize,
+    /// The joined tables after the entries, if views are frozen and not mirrored.
+    pub(crate) frozen: Option<Arc<Mirror>>,
+}
+
+/// From a gateway or a job.
+pub enum ToViews {
+    /// Opens feeds and reads their first rows.
+    Watch(Watch),
+    /// A job has read the first rows for a `Watch`.
+    Loaded {
+        ticket: Ticket,
+        edition: Edition,
+        rows: Result<Vec<Bytes>, Error>,
+    },
+    /// A job has worked out what some views had missed.
+    Resumed {
+        edition: Edition,
+        views: Vec<(Ticket, Missed)>,
+    },
+    /// Gives back feeds that a `Watch` opened.
+    Release {
+        ticket: Ticket,
+        edition: Edition,
+        viewer: Identity,
+        feeds: Vec<FeedId>,
+    },
+}
+
+/// Queries that a connection wants to add to its view.
+pub struct Watch {
+    pub(crate) ticket: Ticket,
+    pub(crate) edition: Edition,
+    pub(crate) viewer: Identity,
+    pub(crate) queries: Arc<[LiveQuery]>,
+    pub(crate) resume_from: Option<Position>,
+    pub(crate) purpose: Purpose,
+}
+
+/// For each of a view's queries, the operations that it has missed. `None` if it must be reloaded.
+pub(crate) type Missed = Option<Vec<Bytes>>;

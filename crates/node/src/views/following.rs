@@ -1,0 +1,202 @@
+//! A view actor whose world has a module.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use reprise_query::{LiveQuery, Passage};
+use reprise_store::Tables;
+use reprise_types::probe::reached;
+use reprise_types::{Moment, Position, TableId};
+
+use super::rows::Rows;
+use super::watches::Watches;
+use super::{Place, Published, Ran, ToViews};
+use crate::Effect;
+use crate::executor::{Edition, Quotas, Reader, ToExecutor};
+use crate::gateway::{Advance, Done, Switch, ToGateway};
+
+pub(super) struct Following {
+    place: Place,
+    position: Position,
+    edition: Edition,
+    /// The edition in which `watches` began. Feeds outlive an upgrade.
+    first_edition: Edition,
+    watches: Watches,
+    rows: Rows,
+    /// Requests that wait for a table to be mirrored. A connection has one at a time.
+    waiting: VecDeque<ToViews>,
+    quotas: Quotas,
+    joined: BTreeSet<TableId>,
+}
+
+impl Following {
+    /// Tells the gateways that every feed has ended.
+    pub(super) fn new(
+        place: Place,
+        published: &Published,
+        seed: u64,
+        effects: &mut Vec<Effect>,
+    ) -> Self {
+        let (edition, position) = (published.edition, published.position);
+        let news = || ToGateway::Catalog(edition, published.catalog.clone());
+        effects.extend(place.gateways().map(|gateway| place.tell(gateway, news())));
+        Self {
+            watches: Watches::new(place.clone(), position, seed),
+            place,
+            position,
+            edition,
+            first_edition: edition,
+            rows: Rows::default(),
+            waiting: VecDeque::new(),
+            quotas: published.quotas.clone(),
+            joined: BTreeSet::new(),
+        }
+    }
+
+    /// Goes on under a new schema. The gateways ask again for the changes of view that are dropped.
+    pub(super) fn switch(
+        &mut self,
+        published: &Published,
+        passage: &Arc<Passage>,
+        effects: &mut Vec<Effect>,
+    ) {
+        (self.edition, self.position) = (published.edition, published.position);
+        self.waiting.clear();
+        let switch = Arc::new(Switch {
+            edition: self.edition,
+            position: self.position,
+            catalog: published.catalog.clone(),
+            passage: passage.clone(),
+            ended: self.watches.carry_over(passage, self.position),
+        });
+        self.rows.want_only(self.watches.feeds().tables());
+        self.rows.restart(published.tables.clone(), effects);
+        self.joined.clear();
+
+        let place = &self.place;
+        let tell = |gateway| place.tell(gateway, ToGateway::Switched(switch.clone()));
+        effects.extend(place.gateways().map(tell));
+    }
+
+    pub(super) fn on_ran(&mut self, ran: Ran, effects: &mut Vec<Effect>) {
+        self.position = ran.position;
+        let tables = match &ran.frozen {
+            Some(frozen) => {
+                self.rows.thaw();
+                Some(frozen.tables())
+            }
+            None => self.rows.follow(&ran.changes),
+        };
+        let changes = tables.map(|tables| self.watches.advance(tables, &ran.changes));
+        let advance = Advance {
+            position: ran.position,
+            waiting_since: ran.waiting_since,
+            changes: changes.unwrap_or_default(),
+            notices: ran.notices,
+        };
+        (self.place).hand_out(advance, |it| self.watches.is_watched_by(it), effects);
+
+        self.watches.remember(&ran.changes);
+        (self.watches).age(ran.world_bytes, ran.position, ran.waiting_since);
+
+        let (feeds, tuning) = (self.watches.feeds(), &self.place.process.config.tuning);
+        if self.rows.is_too_large(ran.world_bytes, feeds.len(), tuning) {
+            if !self.has_waiting_views() {
+                self.rows.want_only(feeds.tables());
+            }
+            self.ask_for_tables(effects);
+        }
+    }
+
+    pub(super) fn on_tables(&mut self, tables: Tables, now: Moment, effects: &mut Vec<Effect>) {
+        self.rows.restart(tables, effects);
+        for request in std::mem::take(&mut self.waiting) {
+            self.on_request(request, now, effects);
+        }
+        self.end_turn(effects);
+    }
+
+    pub(super) fn on_request(&mut self, request: ToViews, now: Moment, effects: &mut Vec<Effect>) {
+        match &request {
+            ToViews::Release {
+                ticket,
+                edition,
+                viewer,
+                feeds,
+            } => {
+                if *edition >= self.first_edition {
+                    self.watches.release(ticket.gateway(), *viewer, feeds);
+                }
+                return;
+            }
+            ToViews::Watch(watch) if watch.edition == self.edition => {
+                (self.rows).want(watch.queries.iter().flat_map(LiveQuery::tables));
+                let joins = watch.queries.iter().filter(|it| it.tables().count() > 1);
+                self.joined.extend(joins.flat_map(LiveQuery::tables));
+            }
+            ToViews::Loaded { edition, .. } | ToViews::Resumed { edition, .. }
+                if *edition == self.edition => {}
+            // Their gateways have since been told of a new schema, and know what became of these.
+            _ => return,
+        }
+        self.serve(request, now, effects);
+    }
+
+    fn serve(&mut self, request: ToViews, now: Moment, effects: &mut Vec<Effect>) {
+        let Some(tables) = self.rows.tables() else {
+            reached("views: a change of view waits for a table");
+            self.waiting.push_back(request);
+            return self.ask_for_tables(effects);
+        };
+        let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
+        let reader = Reader::new(world, tables, self.position, self.edition, tuning);
+        let watches = &mut self.watches;
+        match request {
+            ToViews::Watch(watch) => {
+                match (self.quotas).permit(watch.viewer, watch.purpose, tuning, now, effects) {
+                    Ok(permit) => effects.extend(watches.watch(watch, permit, &reader)),
+                    Err(error) => {
+                        effects.push(watch.ticket.done(world, Done::Watching(Err(error))))
+                    }
+                }
+            }
+            ToViews::Loaded { ticket, rows, .. } => {
+                effects.extend(watches.on_loaded(ticket, rows, &reader))
+            }
+            ToViews::Resumed { views, .. } => {
+                let finish = |(ticket, missed)| watches.on_resumed(ticket, missed, &reader);
+                effects.extend(views.into_iter().map(finish));
+            }
+            ToViews::Release { .. } => unreachable!("it reads no table"),
+        }
+    }
+
+    pub(super) fn end_turn(&mut self, effects: &mut Vec<Effect>) {
+        if self.watches.is_resume_due() {
+            let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
+            match self.rows.tables() {
+                Some(tables) => {
+                    let reader = Reader::new(world, tables, self.position, self.edition, tuning);
+                    self.watches.resume(&reader, effects);
+                }
+                None => self.ask_for_tables(effects),
+            }
+        }
+        if self.watches.feeds().is_empty() && !self.has_waiting_views() {
+            self.rows.clear(effects);
+        } else if self.place.process.config.tuning.freezes_views {
+            self.rows.thaw();
+        }
+    }
+
+    fn has_waiting_views(&self) -> bool {
+        !self.waiting.is_empty() || self.watches.has_waiting_resumes()
+    }
+
+    fn ask_for_tables(&mut self, effects: &mut Vec<Effect>) {
+        if self.rows.ask() {
+            let share = ToExecutor::Share(self.place.id, self.joined.clone());
+            effects.push(self.place.tell_executor(share));
+        }
+    }
+}

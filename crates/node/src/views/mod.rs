@@ -1,0 +1,197 @@
+//! The actor that keeps live queries up to date, so that a world's thread only runs reducers.
+//!
+//! A world has one for each group of the node's gateways. It matches the executor's changes to
+//! its gateways' queries, loads and resumes their views, and keeps the history that resuming needs.
+//!
+//! All that an executor tells a gateway goes through that gateway's view actor, in order. So a
+//! reply, the result of a query or a new schema never overtakes the changes before it (promises 5
+//! and 9), however far behind the view actor is.
+
+mod event;
+mod following;
+mod resumes;
+mod rows;
+mod watches;
+
+use std::sync::Arc;
+
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Moment, WorldId};
+
+pub use self::event::ViewEvent;
+pub(crate) use self::event::{FromExecutor, Published, Ran, ToViews, Watch};
+use self::following::Following;
+use crate::executor::{Incarnation, ToExecutor};
+use crate::gateway::{Advance, Ticket, ToGateway};
+use crate::{Actor, Effect, ExecutorEvent, GatewayEvent, GatewayId, Now, Process, ViewActorId};
+
+/// Makes a node's view actors. A shell makes each when it first has mail, and never replaces it.
+#[derive(Clone)]
+pub struct ViewActors {
+    process: Arc<Process>,
+    seed: u64,
+}
+
+/// Serves the views of one world to some of a node's gateways.
+pub struct ViewActor {
+    place: Place,
+    /// Keeps clients from choosing queries that collide in a hash table.
+    seed: u64,
+    /// News of any state before this one is ignored.
+    incarnation: Incarnation,
+    /// `None` until that state has a module.
+    following: Option<Box<Following>>,
+}
+
+/// Which view actor this is.
+#[derive(Clone)]
+struct Place {
+    world: WorldId,
+    id: ViewActorId,
+    process: Arc<Process>,
+}
+
+impl ViewActors {
+    pub(crate) fn new(process: Arc<Process>, seed: u64) -> Self {
+        Self { process, seed }
+    }
+
+    /// Each world's.
+    pub fn ids(&self) -> impl Iterator<Item = ViewActorId> + use<> {
+        self.process.config.view_actor_ids()
+    }
+
+    /// One that has heard nothing yet.
+    pub fn make(&self, world: WorldId, id: ViewActorId) -> ViewActor {
+        let process = self.process.clone();
+        ViewActor {
+            place: Place { world, id, process },
+            seed: self.seed,
+            incarnation: Incarnation::default(),
+            following: None,
+        }
+    }
+}
+
+impl Actor for ViewActor {
+    type Event = ViewEvent;
+
+    fn handle(&mut self, event: ViewEvent, now: Now, effects: &mut Vec<Effect>) {
+        match event {
+            ViewEvent::Executor(incarnation, _) if incarnation < self.incarnation => {}
+            ViewEvent::Executor(incarnation, news) => {
+                if incarnation > self.incarnation {
+                    self.await_state(incarnation, effects);
+                }
+                self.on_news(news, now.steady, effects);
+            }
+            ViewEvent::Done(ticket, done) => effects.push(ticket.done(self.place.world, done)),
+            ViewEvent::Local(request) => {
+                // Otherwise the gateways are told that there is no state, and give up what they asked.
+                if let Some(following) = &mut self.following {
+                    following.on_request(request, now.steady, effects);
+                }
+            }
+        }
+    }
+
+    fn poll(&mut self, _: Now, effects: &mut Vec<Effect>) {
+        if let Some(following) = &mut self.following {
+            following.end_turn(effects);
+        }
+    }
+
+    fn deadline(&self) -> Option<Moment> {
+        None
+    }
+}
+
+impl ViewActor {
+    /// A shell calls this after a panic, and reports [`Panicked`](crate::ReplicatorEvent::Panicked).
+    /// Changes may have been lost, so nothing more is passed on until the copy has a new state.
+    pub fn recover(&mut self, effects: &mut Vec<Effect>) {
+        match planted("views-outlive-panic") {
+            true => self.following = None,
+            false => self.await_state(self.incarnation.next(), effects),
+        }
+    }
+
+    fn await_state(&mut self, incarnation: Incarnation, effects: &mut Vec<Effect>) {
+        self.incarnation = incarnation;
+        effects.extend(self.following.take().map(Effect::discard));
+    }
+
+    fn on_news(&mut self, news: FromExecutor, now: Moment, effects: &mut Vec<Effect>) {
+        let place = &self.place;
+        match (news, &mut self.following) {
+            (FromExecutor::Ran(ran), Some(following)) => following.on_ran(ran, effects),
+            (FromExecutor::Ran(ran), None) => {
+                let advance = Advance {
+                    position: ran.position,
+                    waiting_since: ran.waiting_since,
+                    changes: Default::default(),
+                    notices: ran.notices,
+                };
+                place.hand_out(advance, |_| false, effects);
+            }
+            (FromExecutor::Published(published), following) => {
+                match (&published.passage, following) {
+                    (Some(passage), Some(following)) => {
+                        following.switch(&published, passage, effects)
+                    }
+                    (_, following) => {
+                        let new = Following::new(place.clone(), &published, self.seed, effects);
+                        effects.extend(following.replace(Box::new(new)).map(Effect::discard));
+                    }
+                }
+            }
+            (FromExecutor::Tables(tables), Some(following)) => {
+                following.on_tables(tables, now, effects)
+            }
+            (FromExecutor::Tables(_), None) => reached("views: a frozen view comes too late"),
+            (FromExecutor::Forward(gateway, news), _) => effects.push(place.tell(gateway, news)),
+            (FromExecutor::Ping, _) => {
+                effects.push(place.tell_executor(ToExecutor::Pong(self.incarnation)))
+            }
+            (FromExecutor::Retired, _) => self.await_state(self.incarnation.next(), effects),
+        }
+    }
+}
+
+impl Place {
+    fn gateways(&self) -> impl Iterator<Item = GatewayId> {
+        let config = &self.process.config;
+        (config.gateway_ids()).filter(|&gateway| config.view_actor_of(gateway) == self.id)
+    }
+
+    /// Wakes only the gateways that have something to do.
+    fn hand_out(
+        &self,
+        advance: Advance,
+        is_watching: impl Fn(GatewayId) -> bool,
+        effects: &mut Vec<Effect>,
+    ) {
+        let advance = Arc::new(advance);
+        for gateway in self.gateways() {
+            let mut tickets = advance.notices.iter().map(|it| Ticket(it.to.ticket));
+            if !advance.changes.is_empty() && is_watching(gateway)
+                || tickets.any(|it| it.gateway() == gateway)
+            {
+                effects.push(self.tell(gateway, ToGateway::Advanced(advance.clone())));
+            }
+        }
+    }
+
+    fn tell(&self, gateway: GatewayId, news: ToGateway) -> Effect {
+        Effect::Gateway(gateway, GatewayEvent::Local(self.world, news))
+    }
+
+    fn tell_executor(&self, message: ToExecutor) -> Effect {
+        Effect::Executor(self.world, ExecutorEvent::Local(message))
+    }
+
+    /// For a job's result.
+    fn tell_self(&self, message: ToViews) -> Effect {
+        Effect::Views(self.world, self.id, ViewEvent::Local(message))
+    }
+}
