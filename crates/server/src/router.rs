@@ -77,7 +77,8 @@ impl Router {
             Effect::Gateway(gateway, event) => {
                 self.to_gateways[usize::from(gateway.0)].push(Mail::Event(event));
             }
-            Effect::StartExecutor(world, executor) => {
+            Effect::StartExecutor(world, process) => {
+                let executor = Box::new(reprise_node::Executor::new(world, process));
                 self.flush_executors();
                 let addresses = self.addresses.clone();
                 self.addresses.executors.start(world, executor, addresses);

@@ -36,7 +36,9 @@ impl Simulation {
             Effect::Views(world, actor, event) => {
                 self.pass(node, sender, Mail::Views(world, actor, event))
             }
-            Effect::StartExecutor(world, executor) => self.start_executor(node, world, *executor),
+            Effect::StartExecutor(world, process) => {
+                self.start_executor(node, world, Executor::new(world, process))
+            }
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);
                 if let Some((world, epoch)) = reprise_node::leadership_claimed(&message) {

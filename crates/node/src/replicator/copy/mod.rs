@@ -4,6 +4,7 @@ mod creation;
 mod messages;
 mod seat;
 
+use reprise_actor::{Effect, Fault, ToReplicator};
 use reprise_disk::WorldLog;
 use reprise_replication::Group;
 use reprise_types::probe::reached;
@@ -13,7 +14,6 @@ use reprise_types::{LogIndex, NodeId};
 use super::archivist::{Archivist, Holdings};
 use super::chores::Chores;
 use super::delivery::Delivery;
-use super::event::{Fault, ToReplicator};
 use super::intake::Intake;
 use super::keeper::{Keeper, Sources};
 use super::lifecycle::{Lifecycle, Transition};
@@ -25,7 +25,6 @@ use super::service::{Parts, Service};
 use super::steward::Scale;
 use super::turn::Turn;
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
-use crate::{Effect, Executor};
 
 pub(super) struct WorldCopy {
     group: Group,
@@ -276,7 +275,7 @@ impl WorldCopy {
 }
 
 fn start_executor(turn: &mut Turn<'_>) {
-    let executor = Executor::new(turn.world, turn.host.process.clone());
+    let process = turn.host.process.clone();
     turn.effects
-        .push(Effect::StartExecutor(turn.world, Box::new(executor)));
+        .push(Effect::StartExecutor(turn.world, process));
 }

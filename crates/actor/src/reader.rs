@@ -1,0 +1,77 @@
+//! Reading a world without holding it up.
+//!
+//! A read is first tried on the actor's own thread with a small budget, which nearly all fit. One
+//! that does not is run again on another thread, over a frozen view. Freezing is not free: while a
+//! view lives, the world copies each node that it changes.
+
+use reprise_query::Budget;
+use reprise_store::Tables;
+use reprise_types::probe::reached;
+use reprise_types::{Error, ErrorCode, Position, WorldId};
+
+use crate::limits::{
+    MAX_INLINE_BYTES, MAX_OWNER_QUERY_BYTES, MAX_OWNER_QUERY_ROWS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
+};
+use crate::{Edition, Effect, Permit, Tuning};
+
+/// A world as it stands between two entries.
+#[allow(missing_docs)]
+pub struct Reader<'a> {
+    pub world: WorldId,
+    pub tables: &'a Tables,
+    pub position: Position,
+    pub edition: Edition,
+    pub inline: Budget,
+}
+
+impl<'a> Reader<'a> {
+    /// With the budget for a read on the present thread.
+    pub fn new(
+        world: WorldId,
+        tables: &'a Tables,
+        position: Position,
+        edition: Edition,
+        tuning: &Tuning,
+    ) -> Self {
+        let inline = Budget {
+            rows: tuning.inline_rows,
+            bytes: MAX_INLINE_BYTES,
+        };
+        Self {
+            world,
+            tables,
+            position,
+            edition,
+            inline,
+        }
+    }
+
+    /// A job that reads a frozen view with the viewer's whole budget.
+    pub fn elsewhere(
+        &self,
+        permit: Permit,
+        read: impl FnOnce(&Tables, Budget, &Permit) -> Effect + Send + 'static,
+    ) -> Result<Effect, Error> {
+        permit.check_room_for_job()?;
+        reached("node: a read moves to a frozen view");
+        let (rows, bytes) = match permit.is_owners {
+            // A job cannot be stopped, and its thread is shared with other worlds. This is enough to
+            // read every row many times over, and not to pair each with every other.
+            true if permit.is_for_issued_token => (
+                MAX_QUERY_ROWS + self.tables.logical_bytes() as usize,
+                MAX_OWNER_QUERY_BYTES,
+            ),
+            true => (MAX_OWNER_QUERY_ROWS, MAX_OWNER_QUERY_BYTES),
+            false => (MAX_QUERY_ROWS, MAX_QUERY_BYTES),
+        };
+        let frozen = self.tables.clone();
+        Ok(Effect::job("read", move || {
+            read(&frozen, Budget { rows, bytes }, &permit)
+        }))
+    }
+}
+
+/// Whether a read ran out of its budget.
+pub fn is_too_costly(error: &Error) -> bool {
+    error.code == ErrorCode::QueryTooCostly
+}

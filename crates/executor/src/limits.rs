@@ -1,0 +1,23 @@
+//! The bounds on an executor's queues and reads. Those that are worth changing are in `Tuning`.
+
+/// Asking the game to let its reader in counts as this many for each nominal microsecond.
+pub(crate) const ROWS_PER_WORK_US: usize = 10;
+/// The module's log lines that a copy remembers.
+pub(crate) const MAX_LOG_LINES: usize = 4096;
+/// The changes and notices that an executor gathers before it hands them over, after a rest...
+pub(crate) const FIRST_UNANNOUNCED: usize = 24;
+/// ...and the most that it ever does.
+pub(crate) const MAX_UNANNOUNCED: usize = 256;
+/// An executor pings its view actors after handing over this much, so they hold about twice as much...
+pub(crate) const MAX_UNPINGED_BYTES: usize = 8 << 20;
+/// ...where each hand-over and each notice counts as this.
+pub(crate) const HANDOVER_BYTES: usize = 128;
+/// The events that an executor takes at a time from those that it has held back.
+pub(crate) const HELD_EVENTS_AT_ONCE: usize = 8;
+
+/// What replaying one transaction is taken to cost, unless it was a costly one.
+pub(crate) const REPLAY_US_PER_POSITION: u64 = 4;
+/// The rounds of hash checks that a late attestation can still count in.
+pub(crate) const MAX_OPEN_ROUNDS: usize = 16;
+/// The writes that a copy remembers since its hashes were last borne out, as evidence.
+pub(crate) const MAX_TRAIL: usize = 1 << 20;

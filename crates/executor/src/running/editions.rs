@@ -1,0 +1,67 @@
+//! Telling the gateways of a world's modules: the one that it has, and the one that is on its way.
+
+use std::sync::Arc;
+
+use reprise_actor::{Effect, Fault, FromExecutor, Published, ToGateway};
+use reprise_query::{Catalog, Passage};
+use reprise_types::TableId;
+use reprise_types::input::{Batch, Input};
+use reprise_types::upgrade::Plan;
+
+use super::Running;
+
+/// Everything before such a batch is announced before it runs, while the old tables are still there.
+pub(super) fn is_step_of_upgrade(batch: &Batch) -> bool {
+    matches!(batch.inputs[..], [Input::Upgrade { .. }])
+}
+
+impl Running {
+    /// Gives the view actors the world's present schema. Without a plan, every feed ends.
+    pub(super) fn replan(
+        &mut self,
+        plan: Option<Arc<Plan>>,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Fault> {
+        let catalog = Catalog::new(self.world.tables().schema().clone());
+        let catalog = Arc::new(catalog.map_err(|error| self.fault(error))?);
+        self.edition.publishes += 1;
+
+        let (changes, events) = (&mut self.output.changes, &mut self.output.events);
+        let is_written = |table: TableId| {
+            changes.iter().any(|it| it.table == table) || events.iter().any(|it| it.table == table)
+        };
+        let published = Arc::new(Published {
+            edition: self.edition,
+            position: self.world.position(),
+            catalog,
+            tables: self.world.tables().clone(),
+            passage: plan.map(|plan| Arc::new(Passage::new(&plan, is_written))),
+            quotas: self.quotas.clone(),
+        });
+        changes.clear();
+        events.clear();
+        self.handover.changes = Default::default();
+        self.joined = match self.joined.is_empty() {
+            true => Default::default(),
+            false => (0..published.tables.schema().tables.len() as u16)
+                .map(TableId)
+                .collect(),
+        };
+        self.tell_view_actors(effects, || FromExecutor::Published(published.clone()));
+        Ok(())
+    }
+
+    /// This comes before the answer to the publish that began the upgrade.
+    pub(super) fn announce_upgrade(&mut self, effects: &mut Vec<Effect>) {
+        if !self.output.spent.is_empty() {
+            effects.push(Effect::discard(std::mem::take(&mut self.output.spent)));
+        }
+        if let Some(standing) = self.world.upgrade()
+            && self.upgrade.as_ref() != Some(standing)
+        {
+            self.upgrade = Some(standing.clone());
+            let news = || ToGateway::Upgrade(standing.clone());
+            self.tell_gateways(effects, news);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Reading on behalf of the other actors, between entries: queries, logs and frozen states.
+
+use reprise_actor::limits::MAX_PLAYER_QUERY_BYTES;
+use reprise_actor::{
+    Admit, Done, Effect, FromExecutor, Permit, Purpose, Reader, Ticket, ToExecutor, ViewEvent,
+    is_too_costly,
+};
+use reprise_query::{Budget, Query};
+use reprise_store::Tables;
+use reprise_types::protocol::Rows;
+use reprise_types::{Error, ErrorCode, Identity, Moment};
+
+use super::Running;
+use crate::limits::ROWS_PER_WORK_US;
+
+impl Running {
+    pub(crate) fn serve(&mut self, request: ToExecutor, now: Moment, effects: &mut Vec<Effect>) {
+        self.announce(effects);
+
+        let position = self.world.position();
+        let effect = match request {
+            ToExecutor::Freeze(proof, promise) => self.freeze(proof, promise, effects),
+            ToExecutor::Lend(promise) => Some(promise.keep(self.world.tables().clone())),
+            ToExecutor::Sync(ticket) => Some(self.answer(ticket, Done::Synced)),
+            ToExecutor::Inspect(ticket) => Some(self.answer(ticket, self.inspect())),
+            ToExecutor::Logs { ticket, after } => {
+                let lines = self
+                    .logs
+                    .iter()
+                    .filter(|line| line.position > after)
+                    .cloned();
+                Some(self.answer(ticket, Done::Logs(position, lines.collect())))
+            }
+            ToExecutor::Blame(viewer) => self.quotas.penalise(viewer, now),
+            ToExecutor::Admit(admit) => Some(self.admit(&admit, now, effects)),
+            ToExecutor::Query {
+                ticket,
+                edition,
+                viewer,
+                query,
+            } => Some(match self.permit(viewer, now, effects) {
+                Ok(_) if edition != self.edition => self.answer(ticket, Done::Outdated),
+                Ok(permit) => self.query(ticket, permit, *query),
+                Err(error) => self.answer(ticket, Done::Queried(Err(error))),
+            }),
+            ToExecutor::Share(actor, joined) => {
+                self.joined.extend(joined);
+                let tables = FromExecutor::Tables(self.world.tables().clone());
+                Some(self.tell_view_actor(actor, tables))
+            }
+            ToExecutor::Pong(_) | ToExecutor::Continue => unreachable!("they read nothing"),
+        };
+        effects.extend(effect);
+    }
+
+    /// The game's work is part of what the player's read costs them.
+    fn admit(&mut self, admit: &Admit, now: Moment, effects: &mut Vec<Effect>) -> Effect {
+        let permit = self.permit(admit.player, now, effects);
+        let verdict = permit.and_then(|permit| {
+            let admission = self
+                .world
+                .admit(admit.player, admit.time)
+                .map_err(|fault| {
+                    ErrorCode::Unavailable
+                        .because(format!("this node cannot run the module: {fault}"))
+                })?;
+            permit.charge(admission.work_us as usize * ROWS_PER_WORK_US);
+            admission.verdict
+        });
+        self.answer(admit.ticket, Done::Admitted(verdict))
+    }
+
+    fn inspect(&self) -> Done {
+        let world = &self.world;
+        Done::Inspected(world.position(), world.hashes(), world.room())
+    }
+
+    fn permit(
+        &self,
+        viewer: Identity,
+        now: Moment,
+        effects: &mut Vec<Effect>,
+    ) -> Result<Permit, Error> {
+        let tuning = &self.process.config.tuning;
+        (self.quotas).permit(viewer, Purpose::Other, tuning, now, effects)
+    }
+
+    fn query(&self, ticket: Ticket, permit: Permit, query: Query) -> Effect {
+        let (world, position) = (self.applied.world, self.world.position());
+        let run = move |tables: &Tables, budget: Budget, permit: &Permit| {
+            let bytes = match permit.is_owners {
+                true => budget.bytes,
+                false => budget.bytes.min(MAX_PLAYER_QUERY_BYTES),
+            };
+            let rows =
+                permit.spend(Budget { bytes, ..budget }, |left| query.spend(tables, left))?;
+            Ok(Rows {
+                position,
+                columns: query.columns().to_vec(),
+                rows,
+            })
+        };
+
+        let (config, tables) = (&self.process.config, self.world.tables());
+        let reader = Reader::new(world, tables, position, self.edition, &config.tuning);
+        let actor = config.view_actor_of(ticket.gateway());
+        match run(tables, reader.inline, &permit) {
+            Err(error) if is_too_costly(&error) => {
+                let job = reader.elsewhere(permit, move |tables, budget, permit| {
+                    let done = Done::Queried(run(tables, budget, permit));
+                    Effect::Views(world, actor, ViewEvent::Done(ticket, done))
+                });
+                job.unwrap_or_else(|error| self.answer(ticket, Done::Queried(Err(error))))
+            }
+            rows => self.answer(ticket, Done::Queried(rows)),
+        }
+    }
+}
