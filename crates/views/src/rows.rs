@@ -63,8 +63,8 @@ impl Rows {
         if self.mirror.is_some() {
             reached("views: a mirror starts again");
         }
-        let new = (!self.wanted.is_empty()).then(|| Mirror::new(tables, self.wanted.clone()));
-        effects.extend(std::mem::replace(&mut self.mirror, new).map(Effect::discard));
+        let new = Mirror::new(tables, self.wanted.clone());
+        effects.extend(self.mirror.replace(new).map(Effect::discard));
         self.has_asked = false;
     }
 
