@@ -56,6 +56,9 @@ fn the_fixed_seeds_keep_every_promise() {
         "sim: a scrub mends a log",
         "sim: three logs lose different entries",
         "sim: the game turns a reader away",
+        "views: a change of view waits for a table",
+        "views: a mirror starts again",
+        "node: an executor waits for its view actors",
         "world: a keyed call was turned away by the game",
     ] {
         assert!(summary.reached.contains_key(path), "no seed reached {path}");

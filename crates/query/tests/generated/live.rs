@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use reprise_query::{Budget, FeedId, Feeds, History, LiveQuery, merge_delta};
-use reprise_store::{Change, Tables};
+use reprise_query::{Budget, ChangeLog, FeedId, Feeds, History, LiveQuery, merge_delta};
+use reprise_store::{Change, Mirror, Tables};
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::{ErrorCode, Identity, Position, QueryId, Table, TableId};
 
@@ -40,6 +40,39 @@ fn a_view_kept_by_advancing_equals_its_query_run_afresh() {
         }
         watching.iter().for_each(|(feed, ..)| feeds.close(*feed));
         assert!(feeds.is_empty());
+    });
+}
+
+#[test]
+fn a_change_log_and_a_mirror_of_the_watched_tables_give_the_same_operations() {
+    for_each_seed(|dice| {
+        let (mut story, mut feeds) = (Story::new(dice, usize::MAX), Feeds::default());
+        let (mut others, mut history) = (Feeds::default(), History::new(usize::MAX));
+        let watching = (0..3).filter_map(|_| story.watch(dice, &mut feeds));
+        let queries: Vec<_> = watching.map(|(_, watch, _)| watch.query).collect();
+        queries.iter().for_each(|it| _ = others.open(it.clone()));
+        let mut mirror = Mirror::new(story.tables().clone(), others.tables().collect());
+
+        for _ in 0..8 {
+            let (changes, events) = story.run_entries(dice);
+            let log = story.log.take();
+            log.write_to(&mut mirror);
+            history.record_all(&log);
+
+            let expected = feeds.advance(story.tables(), &changes, as_events(&events));
+            let found = others.advance_by(mirror.tables(), &log);
+            assert!(found.iter().eq(expected.iter()));
+        }
+
+        let from = position(dice.random_range(0..story.past.len()));
+        let resume = |history: &mut History, tables| {
+            let past = history.since(from).unwrap();
+            (past.resume(tables, &queries, &mut { Budget::UNLIMITED })).unwrap()
+        };
+        assert_eq!(
+            resume(&mut history, mirror.tables()),
+            resume(&mut story.history, story.world.store.tables())
+        );
     });
 }
 
@@ -126,6 +159,7 @@ fn as_events(events: &[Vec<u8>]) -> impl Iterator<Item = (TableId, &[u8])> {
 struct Story {
     world: World,
     history: History,
+    log: ChangeLog,
     events: Vec<Vec<u8>>,
     /// After each log entry: the tables, and how many events there had been.
     past: Vec<(Tables, usize)>,
@@ -138,6 +172,7 @@ impl Story {
         Self {
             world,
             history: History::new(history_bytes),
+            log: ChangeLog::default(),
             events: Vec::new(),
             past,
         }
@@ -166,6 +201,8 @@ impl Story {
                 &changes[change_count..],
                 as_events(&self.events[event_count..]),
             );
+            let events = as_events(&self.events[event_count..]);
+            self.log.push(from, to, &changes[change_count..], events);
             self.past
                 .push((self.world.store.freeze(), self.events.len()));
         }

@@ -52,8 +52,8 @@ pub(crate) struct Machine {
     pub(crate) serving: Vec<WorldId>,
     /// The old ones are kept, since a world may have had other voters altogether then.
     pub(crate) backups: Vec<Image>,
-    /// The world whose executor gets no thread.
-    pub(crate) hung: Option<WorldId>,
+    /// The actors that get no thread.
+    pub(crate) hung: Vec<Address>,
     pub(crate) crumbs: Crumbs,
     pub(crate) binary: Binary,
 }
@@ -100,7 +100,7 @@ impl Machine {
             is_rotting: false,
             serving: Vec::new(),
             backups: Vec::new(),
-            hung: None,
+            hung: Vec::new(),
             crumbs: Crumbs::default(),
             binary: Binary::NEWEST,
         }
@@ -214,7 +214,7 @@ impl Simulation {
     }
 
     fn wake(&mut self, node: NodeId, address: Address) {
-        if self.machine(node).hung.map(Address::Executor) == Some(address) {
+        if self.machine(node).hung.contains(&address) {
             return;
         }
         let now = self.now();

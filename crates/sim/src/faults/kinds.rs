@@ -17,7 +17,10 @@ pub(crate) enum Fault {
     Pause,
     BusyThread,
     Starvation,
+    /// The same, for view actors.
+    SlowViews,
     HungExecutor(WorldId),
+    HungViews(WorldId),
     DiskStall,
     EveryDiskStalls,
     DiskError,
@@ -42,6 +45,7 @@ pub(crate) enum Fault {
     Misstep,
     BitFlip,
     ExecutorPanic,
+    ViewActorPanic,
     Poison,
     ClockJump,
     TwoClocksJump,
@@ -75,6 +79,7 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::Pause, 6),
     (Fault::BusyThread, 5),
     (Fault::Starvation, 5),
+    (Fault::SlowViews, 4),
     (Fault::DiskStall, 6),
     (Fault::EveryDiskStalls, 1),
     (Fault::DiskError, 3),
@@ -92,6 +97,7 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::Misstep, 2),
     (Fault::BitFlip, 2),
     (Fault::ExecutorPanic, 1),
+    (Fault::ViewActorPanic, 1),
     (Fault::Poison, 4),
     (Fault::ClockJump, 3),
     (Fault::TwoClocksJump, 3),
@@ -124,6 +130,7 @@ impl Fault {
             Self::HandOver => ("process", "exit"),
             Self::Pause => ("process", "pause"),
             Self::BusyThread | Self::Starvation | Self::HungExecutor(_) => ("process", "busy"),
+            Self::SlowViews | Self::HungViews(_) => ("process", "busy"),
             Self::ClockJump | Self::EveryClockLeaps => ("process", "clock"),
             Self::TwoClocksJump | Self::ClockIsSet => ("process", "clock"),
             Self::LongOutage => ("process", "outage"),
@@ -137,7 +144,9 @@ impl Fault {
             Self::Damage | Self::Rot | Self::EveryLogRots | Self::LostSnapshots => {
                 ("loss", "damage")
             }
-            Self::Misstep | Self::BitFlip | Self::ExecutorPanic => ("loss", "astray"),
+            Self::Misstep | Self::BitFlip | Self::ExecutorPanic | Self::ViewActorPanic => {
+                ("loss", "astray")
+            }
             Self::Poison => ("loss", "poison"),
             Self::Isolate => ("network", "cut off"),
             Self::OneWayCut => ("network", "one way"),

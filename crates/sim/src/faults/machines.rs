@@ -81,26 +81,34 @@ impl Simulation {
 
     /// The world's executor never gets a turn again, though its node answers every message.
     pub(super) fn hang_executor(&mut self, node: NodeId, world: WorldId) -> Option<Blow> {
-        self.machine(node).hung = Some(world);
+        self.machine(node).hung = vec![Address::Executor(world)];
         Blow::lasting(
             [node],
             format!("the executor of world {world} hangs on node {node}"),
         )
     }
 
+    /// The same for all of its view actors.
+    pub(super) fn hang_views(&mut self, node: NodeId, world: WorldId) -> Option<Blow> {
+        let actors = self.settings.config(node).view_actor_ids();
+        self.machine(node).hung = actors.map(|it| Address::Views(world, it)).collect();
+        Blow::lasting(
+            [node],
+            format!("the view actors of world {world} hang on node {node}"),
+        )
+    }
+
     /// Overload, as the actors see it: they still get turns, but each is a long time coming.
-    pub(super) fn starve(&mut self, node: NodeId, until: Moment) -> Option<Blow> {
+    pub(super) fn starve(&mut self, fault: Fault, node: NodeId, until: Moment) -> Option<Blow> {
         let nodes: Vec<_> = match self.dice.one_in(2) {
             true => self.settings.node_ids().collect(),
             false => vec![node],
         };
         let gap = self.dice.millis(20..=2000);
-        let who = *self.dice.pick(&["gateways", "executors", "view actors"]);
-        let is_starved = |address: &Address| match address {
-            Address::Replicator => false,
-            Address::Gateway(_) => who == "gateways",
-            Address::Executor(_) => who == "executors",
-            Address::Views(..) => who == "view actors",
+        let (who, is_starved): (_, fn(&Address) -> bool) = match fault {
+            Fault::SlowViews => ("view actors", |it| matches!(it, Address::Views(..))),
+            _ if self.dice.one_in(2) => ("gateways", |it| matches!(it, Address::Gateway(_))),
+            _ => ("executors", |it| matches!(it, Address::Executor(_))),
         };
         for &node in &nodes {
             if let Some(process) = &mut self.machine(node).process {

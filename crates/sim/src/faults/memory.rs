@@ -93,7 +93,7 @@ impl Simulation {
                 "will run its next call differently".into()
             }
             Fault::BitFlip => self.flip_bit(node, world)?,
-            _ if self.dice.one_in(3) => {
+            Fault::ViewActorPanic => {
                 self.copy(node, world)?;
                 let actors = self.settings.config(node).view_actors;
                 let actor = ViewActorId(self.dice.within(0..actors));

@@ -260,8 +260,9 @@ impl Simulation {
             Fault::HandOver => self.hand_over(node, until),
             Fault::Pause => self.pause(node, until),
             Fault::BusyThread => self.busy_thread(node, until),
-            Fault::Starvation => self.starve(node, until),
+            Fault::Starvation | Fault::SlowViews => self.starve(fault, node, until),
             Fault::HungExecutor(world) => self.hang_executor(node, world),
+            Fault::HungViews(world) => self.hang_views(node, world),
             Fault::Twin => self.duplicate_machine(node, until),
             Fault::DiskStall => self.stall_disks(vec![node], until),
             Fault::EveryDiskStalls => self.stall_disks(self.settings.node_ids().collect(), until),
@@ -276,7 +277,9 @@ impl Simulation {
             Fault::EveryLogRots => self.rot_every_log(until),
             Fault::Loss => self.lose_machine(node),
             Fault::Ambush => return self.storm.has_ambush = true,
-            Fault::Misstep | Fault::BitFlip | Fault::ExecutorPanic => self.lead_astray(fault, node),
+            Fault::Misstep | Fault::BitFlip | Fault::ExecutorPanic | Fault::ViewActorPanic => {
+                self.lead_astray(fault, node)
+            }
             Fault::Poison => self.brew_poison(),
             Fault::ClockJump => self.jump_clock(node),
             Fault::EveryClockLeaps => self.leap_clocks(),

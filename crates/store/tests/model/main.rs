@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use proptest::prelude::*;
-use reprise_store::{Audit, Direction, Generation, KeyRange, Row, Span, Store, Tables};
+use reprise_store::{Audit, Direction, Generation, KeyRange, Mirror, Row, Span, Store, Tables};
 use reprise_types::{IndexId, TableId, Value};
 
 use self::plain::{Model, Write};
@@ -75,12 +75,16 @@ struct Trial {
     /// The rows according to the committed changes alone.
     followed: BTreeMap<(TableId, Row), Row>,
     views: Vec<(Tables, Model)>,
+    /// Follows the committed changes, since the last migration.
+    mirror: Mirror,
 }
 
 impl Trial {
     fn new() -> Self {
+        let store = Store::new(schema(0));
         Self {
-            store: Store::new(schema(0)),
+            mirror: mirror_of(&store),
+            store,
             model: Model::new(schema(0)),
             committed: Model::new(schema(0)),
             followed: BTreeMap::new(),
@@ -116,6 +120,7 @@ impl Trial {
                 self.commit();
                 let is_allowed = self.model.migrate(schema(version));
                 assert_eq!(self.store.migrate(schema(version)).is_ok(), is_allowed);
+                self.mirror = mirror_of(&self.store);
                 self.committed = self.model.clone();
             }
             Step::Scan {
@@ -154,6 +159,7 @@ impl Trial {
         self.committed = self.model.clone();
         for change in changes {
             assert_ne!(change.before, change.after);
+            (self.mirror).write(change.table, &change.key, change.after.as_deref());
             let before = match change.after {
                 Some(after) => self.followed.insert((change.table, change.key), after),
                 None => self.followed.remove(&(change.table, change.key)),
@@ -195,6 +201,7 @@ impl Trial {
         let rows = (0..TABLES).flat_map(|id| self.store.tables().rows(TableId(id)));
         assert!(rows.eq(self.followed.values().map(|row| &row[..])));
 
+        check_rows(self.mirror.tables(), &self.model);
         self.views.push((self.store.checkpoint(), self.model));
         for (place, (view, model)) in self.views.iter().enumerate() {
             check_view(view, model);
@@ -205,7 +212,19 @@ impl Trial {
     }
 }
 
+fn mirror_of(store: &Store) -> Mirror {
+    let tables = 0..store.tables().schema().tables.len() as u16;
+    Mirror::new(store.freeze(), tables.map(TableId).collect())
+}
+
 fn check_view(view: &Tables, model: &Model) {
+    check_rows(view, model);
+    for id in (0..model.schema.tables.len() as u16).map(TableId) {
+        assert_eq!(view.counter(id), model.counter(id));
+    }
+}
+
+fn check_rows(view: &Tables, model: &Model) {
     let mut bytes = 0;
     for (id, table) in (0..).map(TableId).zip(&model.schema.tables) {
         for index in (0..table.indexes.len() as u16).map(IndexId) {
@@ -216,7 +235,6 @@ fn check_view(view: &Tables, model: &Model) {
             );
             assert_eq!(view.len(id), expected.len() as u64);
         }
-        assert_eq!(view.counter(id), model.counter(id));
         bytes += view.rows(id).map(|row| row.len() as u64).sum::<u64>();
     }
     assert_eq!(view.logical_bytes(), bytes);

@@ -1,6 +1,6 @@
 //! Edges that random steps would seldom reach.
 
-use reprise_store::{Audit, Span, Store, WriteError};
+use reprise_store::{Audit, Mirror, Span, Store, WriteError};
 use reprise_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
 use reprise_types::{IndexId, Table, TableId, TableKind, Type, Value};
 
@@ -157,4 +157,22 @@ fn a_migration_follows_tables_by_name_and_refuses_to_reinterpret_rows() {
     store.migrate(checked(vec![other(), notes()])).unwrap();
     assert_eq!(store.tables().get(TableId(1), &[1]), Some(&note(1, 3)[..]));
     assert_eq!(store.tables().len(FIRST), 0);
+}
+
+#[test]
+fn a_mirror_weighs_only_the_leaves_that_have_been_written() {
+    let store = store_of_numbers(0..100_000);
+    let mut mirror = Mirror::new(store.freeze(), [FIRST].into());
+    let mut write = |number: u32, value: u64| {
+        let row = (u64::from(number) << 32 | value).to_be_bytes();
+        mirror.write(FIRST, &row[..4], Some(&row));
+        mirror.own_bytes()
+    };
+
+    let one_leaf = write(7, 1);
+    assert!((8..=8192).contains(&one_leaf));
+    assert_eq!(write(7, 2), one_leaf);
+    let all = (0..100_000).map(|number| write(number, 3)).last().unwrap();
+    let rows = store.tables().logical_bytes() as usize;
+    assert!((rows..2 * rows).contains(&all), "{all} bytes for {rows}");
 }

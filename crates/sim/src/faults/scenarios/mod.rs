@@ -48,6 +48,7 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     flipped_directory on 3,
     blackout_and_a_lost_machine on 5,
     hung_executor on 3,
+    hung_view_actors on 3,
     failover_without_the_directory on 6,
 ];
 

@@ -49,9 +49,18 @@ impl Simulation {
 
     /// The primary's executor gets no thread, while its node answers every ping.
     pub(super) fn hung_executor(&mut self) -> Checked {
+        self.hang_on_primary(Fault::HungExecutor)
+    }
+
+    /// Its executor must stop for them, so that the copy is seen to be behind.
+    pub(super) fn hung_view_actors(&mut self) -> Checked {
+        self.hang_on_primary(Fault::HungViews)
+    }
+
+    fn hang_on_primary(&mut self, fault: fn(WorldId) -> Fault) -> Checked {
         let world = self.play()?;
         let [primary, ..] = self.cast(world);
-        self.doom(Fault::HungExecutor(world), primary);
+        self.doom(fault(world), primary);
         self.until("another primary", |it| {
             it.checker.ledger.primary(world) != Some(primary)
         })?;
