@@ -3,11 +3,14 @@
 //! Each step is a header and then its key, its row before and its row after. A stored row has a
 //! key, so it is never empty, and a length of zero stands for no row. An event has no key.
 
+use std::slice::SliceIndex;
+
 use reprise_store::{Change, Mirror, Tables};
 use reprise_types::{Position, TableId};
 
 use super::step::Step;
 use super::{FeedChanges, Feeds, History};
+use crate::limits::MAX_KEPT_LOG_BYTES;
 
 /// The table and the key's length in two bytes each, and each row's length in four.
 const HEADER_BYTES: usize = 12;
@@ -15,8 +18,7 @@ const HEADER_BYTES: usize = 12;
 /// What some consecutive log entries did to the tables, under one schema.
 #[derive(Default)]
 pub struct ChangeLog {
-    changes: Vec<u8>,
-    events: Vec<u8>,
+    steps: Vec<u8>,
     entries: Vec<Entry>,
     /// How many changes and events there are.
     len: usize,
@@ -25,8 +27,8 @@ pub struct ChangeLog {
 struct Entry {
     from: Position,
     to: Position,
-    /// Where its changes and its events end.
-    ends: (usize, usize),
+    /// Where its steps end.
+    end: usize,
 }
 
 /// Reads steps.
@@ -45,23 +47,16 @@ impl ChangeLog {
         changes: &[Change],
         events: impl IntoIterator<Item = (TableId, &'a [u8])>,
     ) {
-        for change in changes {
-            write(&mut self.changes, &change.into());
-        }
-        self.len += changes.len();
-        for (table, event) in events {
-            write(&mut self.events, &Step::event(table, event));
-            self.len += 1;
-        }
-        let ends = (self.changes.len(), self.events.len());
-        self.entries.push(Entry { from, to, ends });
+        changes.iter().for_each(|change| self.write(&change.into()));
+        (events.into_iter()).for_each(|(table, event)| self.write(&Step::event(table, event)));
+        let end = self.steps.len();
+        self.entries.push(Entry { from, to, end });
     }
 
     /// Takes all that it holds, and keeps its room for the next entries.
     pub fn take(&mut self) -> Self {
         Self {
-            changes: take_small(&mut self.changes),
-            events: take_small(&mut self.events),
+            steps: take_small(&mut self.steps),
             entries: self.entries.drain(..).collect(),
             len: std::mem::take(&mut self.len),
         }
@@ -74,38 +69,56 @@ impl ChangeLog {
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.changes.len() + self.events.len() + size_of_val(&self.entries[..])
+        self.steps.len() + size_of_val(&self.entries[..])
     }
 
     /// Makes its changes in a mirror that stands where its first entry began.
     pub fn write_to(&self, mirror: &mut Mirror) {
-        (self.steps(&self.changes)).for_each(|step| mirror.write(step.table, step.key, step.after));
+        for step in self.read(..) {
+            mirror.write(step.table, step.key, step.after);
+        }
     }
 
-    fn steps<'a>(&self, bytes: &'a [u8]) -> Steps<'a> {
-        let most = self.len;
-        Steps { bytes, most }
+    #[inline]
+    fn write(&mut self, step: &Step<'_>) {
+        let [before, after] = [step.before, step.after].map(Option::unwrap_or_default);
+        let key_length = u16::try_from(step.key.len()).expect("keys are short");
+        let mut header = [0; HEADER_BYTES];
+        header[..2].copy_from_slice(&step.table.0.to_le_bytes());
+        header[2..4].copy_from_slice(&key_length.to_le_bytes());
+        header[4..8].copy_from_slice(&(before.len() as u32).to_le_bytes());
+        header[8..].copy_from_slice(&(after.len() as u32).to_le_bytes());
+        for part in [&header[..], step.key, before, after] {
+            self.steps.extend_from_slice(part);
+        }
+        self.len += 1;
+    }
+
+    fn read(&self, range: impl SliceIndex<[u8], Output = [u8]>) -> Steps<'_> {
+        Steps {
+            bytes: &self.steps[range],
+            most: self.len,
+        }
     }
 }
 
 impl Feeds {
     /// As [`Feeds::advance`], for the entries of a change log.
     pub fn advance_by(&mut self, tables: &Tables, log: &ChangeLog) -> FeedChanges {
-        let events = log.steps(&log.events);
+        let changes = log.read(..).filter(|step| !step.key.is_empty());
+        let events = log.read(..).filter(|step| step.key.is_empty());
         let events = events.filter_map(|step| Some((step.table, step.after?)));
-        self.follow(tables, log.steps(&log.changes), events)
+        self.follow(tables, changes, events)
     }
 }
 
 impl History {
     /// As [`History::record`], for each entry of a change log.
     pub fn record_all(&mut self, log: &ChangeLog) {
-        let mut starts = (0, 0);
-        for &Entry { from, to, ends } in &log.entries {
-            let changes = log.steps(&log.changes[starts.0..ends.0]);
-            let events = log.steps(&log.events[starts.1..ends.1]);
-            self.record_steps(from, to, changes, events);
-            starts = ends;
+        let mut start = 0;
+        for &Entry { from, to, end } in &log.entries {
+            self.record_steps(from, to, log.read(start..end));
+            start = end;
         }
     }
 }
@@ -136,23 +149,9 @@ impl<'a> Iterator for Steps<'a> {
     }
 }
 
-#[inline]
-fn write(bytes: &mut Vec<u8>, step: &Step<'_>) {
-    let [before, after] = [step.before, step.after].map(Option::unwrap_or_default);
-    let key_length = u16::try_from(step.key.len()).expect("keys are short");
-    let mut header = [0; HEADER_BYTES];
-    header[..2].copy_from_slice(&step.table.0.to_le_bytes());
-    header[2..4].copy_from_slice(&key_length.to_le_bytes());
-    header[4..8].copy_from_slice(&(before.len() as u32).to_le_bytes());
-    header[8..].copy_from_slice(&(after.len() as u32).to_le_bytes());
-    for part in [&header[..], step.key, before, after] {
-        bytes.extend_from_slice(part);
-    }
-}
-
 /// Copies the bytes out, so that the buffer stays in this thread's cache, unless it is a large one.
 fn take_small(buffer: &mut Vec<u8>) -> Vec<u8> {
-    if buffer.capacity() > crate::limits::MAX_KEPT_LOG_BYTES {
+    if buffer.capacity() > MAX_KEPT_LOG_BYTES {
         return std::mem::take(buffer);
     }
     let bytes = buffer.clone();

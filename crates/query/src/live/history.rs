@@ -51,17 +51,16 @@ impl History {
         changes: &[Change],
         events: impl IntoIterator<Item = (TableId, &'a [u8])>,
     ) {
-        let events = events.into_iter();
-        let events = events.map(|(table, event)| Step::event(table, event));
-        self.record_steps(from, to, changes.iter().map(Step::from), events);
+        let events: Vec<_> = events.into_iter().collect();
+        let events = events.iter().map(|&(id, event)| Step::event(id, event));
+        self.record_steps(from, to, changes.iter().map(Step::from).chain(events));
     }
 
-    pub(super) fn record_steps<'a, 'b>(
+    pub(super) fn record_steps<'a>(
         &mut self,
         from: Position,
         to: Position,
-        changes: impl Iterator<Item = Step<'a>>,
-        events: impl Iterator<Item = Step<'b>>,
+        steps: impl Iterator<Item = Step<'a>>,
     ) {
         if self.boundaries.back() != Some(&from) {
             self.clear();
@@ -71,8 +70,7 @@ impl History {
             self.boundaries.push_back(to);
         }
 
-        changes.for_each(|step| self.push(to, &step));
-        events.for_each(|step| self.push(to, &step));
+        steps.for_each(|step| self.push(to, &step));
         if self.boundaries.len() > MAX_HISTORY_ENTRIES {
             self.boundaries.pop_front();
         }
