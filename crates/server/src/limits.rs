@@ -131,11 +131,11 @@ pub(crate) const STACK_BYTES: usize = reprise_sandbox::THREAD_STACK_BYTES + (4 <
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 /// The same for view actors.
 pub(crate) const VIEW_THREADS: (usize, usize) = (2, 16);
-/// A world's view actors run on its executor's thread while they take less than one part in this
-/// many of the time...
-pub(crate) const LIGHT_VIEWS_ONE_IN: u32 = 20;
+/// A world's view actors run on its executor's thread while all of them together take less than
+/// one part in this many of a core...
+pub(crate) const LIGHT_WORLD_ONE_IN: u32 = 4;
 /// ...over periods of this length.
-pub(crate) const VIEW_LOAD_PERIOD: Duration = Duration::from_millis(200);
+pub(crate) const WORLD_LOAD_PERIOD: Duration = Duration::from_millis(200);
 /// An executor lets others have its thread after this long, as soon as an entry ends.
 pub(crate) const EXECUTOR_SLICE: Duration = Duration::from_millis(1);
 /// The same bounds for one world's jobs. There is one thread more.

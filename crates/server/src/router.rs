@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use reprise_node::{Effect, ExecutorEvent, Job, ReplicatorEvent, ViewActorId, ViewEvent};
-use reprise_types::{Escaped, Identity, WorldId};
+use reprise_types::{Escaped, Identity, Moment, WorldId};
 use rustc_hash::FxHashMap;
 
 use crate::clients::Mail;
@@ -55,6 +55,13 @@ impl Router {
         Self {
             world: Some(world),
             ..Self::new(addresses)
+        }
+    }
+
+    /// Adds a turn that has just ended to the load of the sender's world.
+    pub(crate) fn count_turn(&self, began_at: Moment) {
+        if let Some(world) = self.world {
+            (self.addresses.views).count_turn(world, began_at);
         }
     }
 

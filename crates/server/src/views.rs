@@ -1,7 +1,7 @@
 //! Runs each world's view actors, each on one thread at a time and only while it has events.
 //!
-//! Waking a thread costs more than a small world's views do. So while they are light, the executor's
-//! thread runs them itself as it hands over its changes. Otherwise they take turns on a pool.
+//! Waking a thread costs more than a small world's views do. So while a world is light, the
+//! executor's thread runs them itself as it hands over its changes. Otherwise they take turns on a pool.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -15,7 +15,7 @@ use reprise_types::{Moment, WorldId};
 use rustc_hash::FxHashMap;
 
 use crate::clock;
-use crate::limits::{EXECUTOR_SLICE, LIGHT_VIEWS_ONE_IN, VIEW_LOAD_PERIOD};
+use crate::limits::{EXECUTOR_SLICE, LIGHT_WORLD_ONE_IN, WORLD_LOAD_PERIOD};
 use crate::pool::Pool;
 use crate::router::{Addresses, Router};
 use crate::supervisor::panic_message;
@@ -47,7 +47,7 @@ struct Running {
     effects: Vec<Effect>,
 }
 
-/// The time that a world's view actors have been taking, together.
+/// The time that a world's executor and view actors have been taking, together.
 #[derive(Default)]
 struct Load {
     period_began_at: Moment,
@@ -87,9 +87,18 @@ impl Views {
         }
         if running.is_some() {
             self.pool.submit(move || {
+                let began_at = clock::steady();
                 running = running.take().and_then(|running| views.take_turn(running));
+                views.load.lock().add(began_at, clock::steady());
                 running.is_some()
             });
+        }
+    }
+
+    /// An executor's turn has just ended. It includes any view actors that it ran.
+    pub(crate) fn count_turn(&self, world: WorldId, began_at: Moment) {
+        if let Some(views) = self.worlds.read().get(&world) {
+            views.load.lock().add(began_at, clock::steady());
         }
     }
 
@@ -126,11 +135,9 @@ impl WorldViews {
         if running.events.is_empty() {
             mem::swap(&mut inbox.lock().events, &mut running.events);
         }
-        let start = clock::steady();
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| running.run())) {
             running.recover(self.world, panic_message(&*panic));
         }
-        self.load.lock().add(start, clock::steady());
 
         let mut inbox = inbox.lock();
         if inbox.events.is_empty() && running.events.is_empty() {
@@ -173,14 +180,14 @@ impl Running {
 
 impl Load {
     fn is_light(&self) -> bool {
-        !self.was_heavy && self.used * LIGHT_VIEWS_ONE_IN < VIEW_LOAD_PERIOD
+        !self.was_heavy && self.used * LIGHT_WORLD_ONE_IN < WORLD_LOAD_PERIOD
     }
 
     fn add(&mut self, start: Moment, end: Moment) {
         self.used += end.since(start);
         let length = end.since(self.period_began_at);
-        if length >= VIEW_LOAD_PERIOD {
-            self.was_heavy = mem::take(&mut self.used) * LIGHT_VIEWS_ONE_IN >= length;
+        if length >= WORLD_LOAD_PERIOD {
+            self.was_heavy = mem::take(&mut self.used) * LIGHT_WORLD_ONE_IN >= length;
             self.period_began_at = end;
         }
     }
@@ -199,20 +206,20 @@ mod tests {
     }
 
     #[test]
-    fn views_leave_the_executors_thread_only_while_they_are_heavy() {
+    fn views_leave_the_executors_thread_only_while_the_world_is_heavy() {
         let mut load = Load::default();
-        work(&mut load, 0, 2);
+        work(&mut load, 0, 15);
         assert!(load.is_light());
-        work(&mut load, 1, 20);
+        work(&mut load, 1, 40);
         assert!(!load.is_light());
-        work(&mut load, 2, 2);
+        work(&mut load, 2, 15);
         assert!(load.is_light());
     }
 
     #[test]
     fn one_long_turn_is_enough_to_send_them_away() {
         let mut load = Load::default();
-        load.add(Moment(0), Moment(0) + VIEW_LOAD_PERIOD / 2);
+        load.add(Moment(0), Moment(0) + WORLD_LOAD_PERIOD / 2);
         assert!(!load.is_light());
     }
 }
