@@ -108,8 +108,6 @@ pub struct Tuning {
     pub advance_bytes: usize,
     /// The memory that a view actor's mirror may take for each feed, beyond its share of the world.
     pub mirror_bytes_per_feed: usize,
-    /// Whether view actors get a frozen view with each batch, in place of keeping a mirror.
-    pub freezes_views: bool,
     /// How much is kept for a client that is not reading before its updates are merged.
     pub merge_bytes: usize,
     /// How much is kept for it before it is disconnected.
@@ -180,7 +178,6 @@ impl Default for Tuning {
             inline_rows: 2000,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             mirror_bytes_per_feed: 2 << 10,
-            freezes_views: false,
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
             quota_bytes: 32 << 30,

@@ -5,14 +5,12 @@
     reason = "most fields of a message are what their types say"
 )]
 
-use std::collections::BTreeSet;
-
 use reprise_disk::Entry;
 use reprise_disk::snapshot::{Label, Proof};
 use reprise_query::Query;
 use reprise_store::Tables;
 use reprise_types::membership::{Configuration, Seats};
-use reprise_types::{Epoch, Identity, LogIndex, Moment, Position, TableId, Timestamp};
+use reprise_types::{Epoch, Identity, LogIndex, Moment, Position, Timestamp};
 use reprise_world::{Frozen, World};
 
 use crate::{Divergence, Promise, Ticket, ViewActorId};
@@ -51,7 +49,7 @@ pub enum ToExecutor {
         query: Box<Query>,
     },
     /// Asks for a frozen view of the tables, for a view actor's mirror.
-    Share(ViewActorId, BTreeSet<TableId>),
+    Share(ViewActorId),
     /// A view actor has come to the last ping of this state.
     Pong(Incarnation),
     /// Has the executor go on with the events that it has held back.

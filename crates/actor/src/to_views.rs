@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use reprise_query::{Catalog, ChangeLog, FeedId, LiveQuery, Passage};
-use reprise_store::{Mirror, Tables};
+use reprise_store::Tables;
 use reprise_types::{Bytes, Error, Identity, Moment, Position};
 use reprise_world::Notice;
 
@@ -62,8 +62,6 @@ pub struct Ran {
     pub waiting_since: Moment,
     /// The size of the world's rows.
     pub world_bytes: usize,
-    /// The joined tables after the entries, if views are frozen and not mirrored.
-    pub frozen: Option<Arc<Mirror>>,
 }
 
 /// From a gateway or a job.

@@ -233,7 +233,6 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),
         mirror_bytes_per_feed: dice.magnitude(1..=2048) as usize,
-        freezes_views: dice.one_in(4),
         drop_absent_after: usual.drop_absent_after,
     }
 }

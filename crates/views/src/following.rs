@@ -1,6 +1,6 @@
 //! A view actor whose world has a module.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reprise_actor::{
@@ -10,7 +10,7 @@ use reprise_actor::{
 use reprise_query::{LiveQuery, Passage};
 use reprise_store::Tables;
 use reprise_types::probe::reached;
-use reprise_types::{Moment, Position, TableId};
+use reprise_types::{Moment, Position};
 
 use super::Place;
 use super::rows::Rows;
@@ -27,7 +27,6 @@ pub(super) struct Following {
     /// Requests that wait for a table to be mirrored. A connection has one at a time.
     waiting: VecDeque<ToViews>,
     quotas: Quotas,
-    joined: BTreeSet<TableId>,
 }
 
 impl Following {
@@ -50,7 +49,6 @@ impl Following {
             rows: Rows::default(),
             waiting: VecDeque::new(),
             quotas: published.quotas.clone(),
-            joined: BTreeSet::new(),
         }
     }
 
@@ -72,7 +70,6 @@ impl Following {
         });
         self.rows.want_only(self.watches.feeds().tables());
         self.rows.restart(published.tables.clone(), effects);
-        self.joined.clear();
 
         let place = &self.place;
         let tell = |gateway| place.tell(gateway, ToGateway::Switched(switch.clone()));
@@ -81,13 +78,7 @@ impl Following {
 
     pub(super) fn on_ran(&mut self, ran: Ran, effects: &mut Vec<Effect>) {
         self.position = ran.position;
-        let tables = match &ran.frozen {
-            Some(frozen) => {
-                self.rows.thaw();
-                Some(frozen.tables())
-            }
-            None => self.rows.follow(&ran.changes),
-        };
+        let tables = self.rows.follow(&ran.changes);
         let changes = tables.map(|tables| self.watches.advance(tables, &ran.changes));
         let advance = Advance {
             position: ran.position,
@@ -114,7 +105,6 @@ impl Following {
         for request in std::mem::take(&mut self.waiting) {
             self.on_request(request, now, effects);
         }
-        self.end_turn(effects);
     }
 
     pub(super) fn on_request(&mut self, request: ToViews, now: Moment, effects: &mut Vec<Effect>) {
@@ -132,8 +122,6 @@ impl Following {
             }
             ToViews::Watch(watch) if watch.edition == self.edition => {
                 (self.rows).want(watch.queries.iter().flat_map(LiveQuery::tables));
-                let joins = watch.queries.iter().filter(|it| it.tables().count() > 1);
-                self.joined.extend(joins.flat_map(LiveQuery::tables));
             }
             ToViews::Loaded { edition, .. } | ToViews::Resumed { edition, .. }
                 if *edition == self.edition => {}
@@ -173,20 +161,13 @@ impl Following {
     }
 
     pub(super) fn end_turn(&mut self, effects: &mut Vec<Effect>) {
-        if self.watches.is_resume_due() {
+        if let Some(tables) = self.rows.tables() {
             let (world, tuning) = (self.place.world, &self.place.process.config.tuning);
-            match self.rows.tables() {
-                Some(tables) => {
-                    let reader = Reader::new(world, tables, self.position, self.edition, tuning);
-                    self.watches.resume(&reader, effects);
-                }
-                None => self.ask_for_tables(effects),
-            }
+            let reader = Reader::new(world, tables, self.position, self.edition, tuning);
+            self.watches.resume(&reader, effects);
         }
         if self.watches.feeds().is_empty() && !self.has_waiting_views() {
             self.rows.clear(effects);
-        } else if self.place.process.config.tuning.freezes_views {
-            self.rows.thaw();
         }
     }
 
@@ -196,7 +177,7 @@ impl Following {
 
     fn ask_for_tables(&mut self, effects: &mut Vec<Effect>) {
         if self.rows.ask() {
-            let share = ToExecutor::Share(self.place.id, self.joined.clone());
+            let share = ToExecutor::Share(self.place.id);
             effects.push(self.place.tell_executor(share));
         }
     }

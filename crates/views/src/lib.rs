@@ -19,7 +19,7 @@ use reprise_actor::{
     Actor, Advance, Effect, ExecutorEvent, FromExecutor, GatewayEvent, GatewayId, Incarnation, Now,
     Process, Ticket, ToExecutor, ToGateway, ToViews, ViewActorId, ViewEvent,
 };
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::planted;
 use reprise_types::{Moment, WorldId};
 
 use self::following::Following;
@@ -148,7 +148,8 @@ impl ViewActor {
             (FromExecutor::Tables(tables), Some(following)) => {
                 following.on_tables(tables, now, effects)
             }
-            (FromExecutor::Tables(_), None) => reached("views: a frozen view comes too late"),
+            // It was asked for under an earlier state.
+            (FromExecutor::Tables(_), None) => {}
             (FromExecutor::Forward(gateway, news), _) => effects.push(place.tell(gateway, news)),
             (FromExecutor::Ping, _) => {
                 effects.push(place.tell_executor(ToExecutor::Pong(self.incarnation)))

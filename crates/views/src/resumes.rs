@@ -57,11 +57,6 @@ impl Resumes {
         !self.waiting.is_empty()
     }
 
-    /// Whether a round could begin.
-    pub(super) fn is_due(&self) -> bool {
-        self.has_waiting() && self.running.is_empty()
-    }
-
     /// The next to join a round that has `size` so far, once the last round is over.
     pub(super) fn take_due(&mut self, size: usize) -> Option<(Position, Watch, Permit)> {
         let has_room = self.running.is_empty() && size < RESUMES_PER_ROUND;

@@ -72,9 +72,4 @@ impl Rows {
         self.wanted.clear();
         effects.extend(self.mirror.take().map(Effect::discard));
     }
-
-    /// With frozen views, nothing is kept from one batch to the next.
-    pub(super) fn thaw(&mut self) {
-        self.mirror = None;
-    }
 }

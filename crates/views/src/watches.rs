@@ -93,10 +93,6 @@ impl Watches {
         self.resumes.has_waiting()
     }
 
-    pub(super) fn is_resume_due(&self) -> bool {
-        self.resumes.is_due()
-    }
-
     pub(super) fn remember(&mut self, changes: &ChangeLog) {
         self.history.record_all(changes);
     }

@@ -271,10 +271,7 @@ impl Node {
     }
 
     fn tuning(&self) -> Tuning {
-        let usual = Tuning {
-            freezes_views: std::env::var_os("REPRISE_FREEZES_VIEWS").is_some(),
-            ..Tuning::default()
-        };
+        let usual = Tuning::default();
         Tuning {
             snapshot_replay: (self.snapshot_replay_ms)
                 .map_or(usual.snapshot_replay, Duration::from_millis),

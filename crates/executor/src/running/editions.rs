@@ -41,12 +41,6 @@ impl Running {
         changes.clear();
         events.clear();
         self.handover.changes = Default::default();
-        self.joined = match self.joined.is_empty() {
-            true => Default::default(),
-            false => (0..published.tables.schema().tables.len() as u16)
-                .map(TableId)
-                .collect(),
-        };
         self.tell_view_actors(effects, || FromExecutor::Published(published.clone()));
         Ok(())
     }

@@ -11,7 +11,6 @@ use reprise_actor::{
     ViewEvent,
 };
 use reprise_query::ChangeLog;
-use reprise_store::Mirror;
 use reprise_types::Moment;
 use reprise_types::probe::{planted, reached};
 
@@ -66,12 +65,6 @@ impl Running {
         }
 
         self.handover.unpinged_bytes += HANDOVER_BYTES + changes.bytes();
-        let frozen = (config.tuning.freezes_views).then(|| {
-            Arc::new(Mirror::new(
-                self.world.tables().clone(),
-                self.joined.clone(),
-            ))
-        });
         let changes = Arc::new(changes);
         for (actor, notices) in config.view_actor_ids().zip(notices) {
             let ran = Ran {
@@ -80,7 +73,6 @@ impl Running {
                 position: self.world.position(),
                 waiting_since,
                 world_bytes: self.world.tables().logical_bytes() as usize,
-                frozen: frozen.clone(),
             };
             effects.push(self.tell_view_actor(actor, FromExecutor::Ran(ran)));
         }

@@ -48,7 +48,6 @@ pub(super) struct Running {
     /// The request for a snapshot, while it waits for a majority's hashes.
     wanted_snapshot: Option<(Candidates, Promise<(Label, Frozen)>)>,
     handover: Handover,
-    joined: std::collections::BTreeSet<reprise_types::TableId>,
     edition: Edition,
     /// What the gateways were last told of it.
     upgrade: Option<Arc<Standing>>,
@@ -102,7 +101,6 @@ impl Running {
             checks,
             wanted_snapshot: None,
             handover: Handover::default(),
-            joined: Default::default(),
             edition: Edition {
                 incarnation,
                 publishes: 0,

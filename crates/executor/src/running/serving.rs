@@ -43,8 +43,7 @@ impl Running {
                 Ok(permit) => self.query(ticket, permit, *query),
                 Err(error) => self.answer(ticket, Done::Queried(Err(error))),
             }),
-            ToExecutor::Share(actor, joined) => {
-                self.joined.extend(joined);
+            ToExecutor::Share(actor) => {
                 let tables = FromExecutor::Tables(self.world.tables().clone());
                 Some(self.tell_view_actor(actor, tables))
             }
