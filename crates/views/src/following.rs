@@ -76,7 +76,7 @@ impl Following {
         effects.extend(place.gateways().map(tell));
     }
 
-    pub(super) fn on_ran(&mut self, ran: Ran, effects: &mut Vec<Effect>) {
+    pub(super) fn on_ran(&mut self, mut ran: Ran, effects: &mut Vec<Effect>) {
         self.position = ran.position;
         let tables = self.rows.follow(&ran.changes);
         let changes = tables.map(|tables| self.watches.advance(tables, &ran.changes));
@@ -84,7 +84,7 @@ impl Following {
             position: ran.position,
             waiting_since: ran.waiting_since,
             changes: changes.unwrap_or_default(),
-            notices: ran.notices,
+            notices: std::mem::take(&mut ran.notices),
         };
         (self.place).hand_out(advance, |it| self.watches.is_watched_by(it), effects);
 
@@ -92,7 +92,7 @@ impl Following {
         (self.watches).age(ran.world_bytes, ran.position, ran.waiting_since);
 
         let (feeds, tuning) = (self.watches.feeds(), &self.place.process.config.tuning);
-        if self.rows.is_too_large(ran.world_bytes, feeds.len(), tuning) {
+        if self.rows.is_due_to_restart(&ran, feeds.len(), tuning) {
             if !self.has_waiting_views() {
                 self.rows.want_only(feeds.tables());
             }
@@ -103,7 +103,7 @@ impl Following {
     pub(super) fn on_tables(&mut self, tables: Tables, now: Moment, effects: &mut Vec<Effect>) {
         self.rows.restart(tables, effects);
         for request in std::mem::take(&mut self.waiting) {
-            self.on_request(request, now, effects);
+            self.serve(request, now, effects);
         }
     }
 

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 /// A mirror may take one part in this many of the size of the world's rows...
 pub(crate) const MIRROR_ONE_IN: usize = 16;
-/// ...up to this.
+/// ...up to this, which any may take for a while after it has started again...
 pub(crate) const MAX_MIRROR_BYTES: usize = 128 << 20;
+/// ...so that a small, busy world does not keep copying its leaves.
+pub(crate) const MIRROR_RESTART_GAP: Duration = Duration::from_secs(1);
 
 /// Live queries are judged by the work that they have caused for nothing in at most this long.
 pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);

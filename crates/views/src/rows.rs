@@ -6,13 +6,13 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{Effect, Tuning};
+use reprise_actor::{Effect, Ran, Tuning};
 use reprise_query::ChangeLog;
 use reprise_store::{Mirror, Tables};
-use reprise_types::TableId;
 use reprise_types::probe::{planted, reached};
+use reprise_types::{Moment, TableId};
 
-use crate::limits::{MAX_MIRROR_BYTES, MIRROR_ONE_IN};
+use crate::limits::{MAX_MIRROR_BYTES, MIRROR_ONE_IN, MIRROR_RESTART_GAP};
 
 #[derive(Default)]
 pub(super) struct Rows {
@@ -21,6 +21,8 @@ pub(super) struct Rows {
     wanted: BTreeSet<TableId>,
     /// Whether the executor has been asked for a frozen view that has yet to come.
     has_asked: bool,
+    /// Until then, it starts again only if it is as large as any may be.
+    spared_until: Moment,
 }
 
 impl Rows {
@@ -46,11 +48,19 @@ impl Rows {
         Some(mirror.tables())
     }
 
-    /// Each feed may keep a leaf or so hot, which a new mirror would only have to copy again.
-    pub(super) fn is_too_large(&self, world_bytes: usize, feeds: usize, tuning: &Tuning) -> bool {
-        let share = MAX_MIRROR_BYTES.min(world_bytes / MIRROR_ONE_IN);
+    /// Whether to start again. Each feed may keep a leaf or so hot, which the world's thread would
+    /// only have to copy again.
+    pub(super) fn is_due_to_restart(&mut self, ran: &Ran, feeds: usize, tuning: &Tuning) -> bool {
+        let share = match ran.waiting_since < self.spared_until {
+            true => MAX_MIRROR_BYTES,
+            false => MAX_MIRROR_BYTES.min(ran.world_bytes / MIRROR_ONE_IN),
+        };
         let allowance = share + feeds * tuning.mirror_bytes_per_feed;
-        (self.mirror.as_ref()).is_some_and(|mirror| mirror.own_bytes() > allowance)
+        let is_due = (self.mirror.as_ref()).is_some_and(|it| it.own_bytes() > allowance);
+        if is_due {
+            self.spared_until = ran.waiting_since + MIRROR_RESTART_GAP;
+        }
+        is_due
     }
 
     /// Says whether a frozen view should be asked for, which it should be only once.
