@@ -1,5 +1,7 @@
 # Where views are matched
 
+This decision has been [reversed](view-actors.md).
+
 ## The problem
 
 The design said to do all of the fan-out off the transaction thread. But a live join has to look up
