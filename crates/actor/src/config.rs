@@ -102,7 +102,7 @@ pub struct Tuning {
     pub heartbeat_interval: Duration,
     /// How long after its commit a change may wait for others to share a write to a client.
     pub write_delay: Duration,
-    /// The rows that a query may read on the world's thread before it moves to another.
+    /// The rows that a read may take on an actor's thread before it moves to another.
     pub inline_rows: usize,
     /// What one batch may yield for all live queries together, before the largest are closed.
     pub advance_bytes: usize,

@@ -56,7 +56,7 @@ pub enum GatewayEvent {
     Local(WorldId, ToGateway),
 }
 
-/// From the replicator, an executor or a job.
+/// From the replicator, a view actor or a job. An executor speaks through a view actor.
 pub enum ToGateway {
     /// The directory has changed.
     Listed(Listing),

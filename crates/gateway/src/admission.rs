@@ -1,7 +1,7 @@
 //! How many calls a gateway lets in when its world has more work than time.
 //!
-//! The sign of overload is how long entries wait for the executor and then for this gateway, after
-//! they are committed. That leaves out elections, the network and the disks, whose delays refusing
+//! The sign of overload is how long entries wait for the executor, a view actor and this gateway,
+//! after they are committed. That leaves out elections, the network and the disks, whose delays refusing
 //! calls would not cure. Only a wait that stays long counts, since a burst drains by itself.
 //!
 //! The gateway then keeps as many calls in flight as it has lately seen answered in the time that

@@ -18,7 +18,7 @@ pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
 
 /// The recent changes that it keeps, so that clients can resume their views.
 pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
-/// A smaller world keeps only as much as its rows weigh, or this...
+/// A smaller world's view actors together keep only as much as its rows weigh, or this...
 pub(crate) const LEAST_HISTORY_BYTES: usize = 1 << 20;
 /// ...of the changes that are older than this, which is longer than a failover.
 pub(crate) const FRESH_HISTORY: Duration = Duration::from_secs(3);

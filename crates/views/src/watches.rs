@@ -101,7 +101,8 @@ impl Watches {
     pub(super) fn age(&mut self, world_bytes: usize, position: Position, now: Moment) {
         let (through, stale_at) = self.ageing;
         if now >= stale_at {
-            (self.history).shrink(LEAST_HISTORY_BYTES.max(world_bytes), through);
+            let sharers = usize::from(self.place.process.config.view_actors);
+            (self.history).shrink(LEAST_HISTORY_BYTES.max(world_bytes) / sharers, through);
             self.ageing = (position, now + FRESH_HISTORY);
         }
         if now >= self.forgive_at {
