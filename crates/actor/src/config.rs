@@ -10,6 +10,7 @@ use reprise_types::{ClusterId, NodeId, Revision};
 use reprise_world::directory::Machine;
 use serde::{Deserialize, Serialize};
 
+use crate::ViewActorId;
 use crate::{GatewayId, SignIn};
 
 /// Who a node is, and who its peers are.
@@ -36,6 +37,8 @@ pub struct Config {
     pub sign_in: SignIn,
     /// How many gateways share the clients; at least one.
     pub gateways: u8,
+    /// How many view actors of each world share the gateways; at least one, and no more than those.
+    pub view_actors: u8,
     /// Where its worlds are backed up, if anywhere.
     pub archiving: Option<Archiving>,
     /// Intervals and sizes. None but the receipts' lifetime bears on safety.
@@ -99,10 +102,12 @@ pub struct Tuning {
     pub heartbeat_interval: Duration,
     /// How long after its commit a change may wait for others to share a write to a client.
     pub write_delay: Duration,
-    /// The rows that a query may read on the world's thread before it moves to another.
+    /// The rows that a read may take on an actor's thread before it moves to another.
     pub inline_rows: usize,
     /// What one batch may yield for all live queries together, before the largest are closed.
     pub advance_bytes: usize,
+    /// The memory that a view actor's mirror may take for each feed, beyond its share of the world.
+    pub mirror_bytes_per_feed: usize,
     /// How much is kept for a client that is not reading before its updates are merged.
     pub merge_bytes: usize,
     /// How much is kept for it before it is disconnected.
@@ -172,6 +177,7 @@ impl Default for Tuning {
             write_delay: Duration::from_millis(19),
             inline_rows: 2000,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
+            mirror_bytes_per_feed: 2 << 10,
             merge_bytes: 32 << 10,
             client_backlog_bytes: 4 << 20,
             quota_bytes: 32 << 30,
@@ -215,6 +221,17 @@ impl Config {
     /// All of this node's gateways.
     pub fn gateway_ids(&self) -> impl Iterator<Item = GatewayId> + use<> {
         (0..self.gateways).map(GatewayId)
+    }
+
+    /// Each of a world's view actors.
+    pub fn view_actor_ids(&self) -> impl Iterator<Item = ViewActorId> + use<> {
+        (0..self.view_actors).map(ViewActorId)
+    }
+
+    /// The one that serves a gateway. Neighbours share one, since sockets fill the first gateways first.
+    pub fn view_actor_of(&self, gateway: GatewayId) -> ViewActorId {
+        let place = u16::from(gateway.0) * u16::from(self.view_actors) / u16::from(self.gateways);
+        ViewActorId(place as u8)
     }
 }
 

@@ -13,9 +13,12 @@ mod effect;
 pub mod limits;
 mod listing;
 pub mod metrics;
+mod offenders;
 mod pending;
 mod process;
 mod proposal;
+mod quotas;
+mod reader;
 mod refusals;
 mod report;
 mod request;
@@ -25,16 +28,20 @@ mod timing;
 mod to_executor;
 mod to_gateway;
 mod to_replicator;
+mod to_views;
 
 pub use access::{Account, Bearer, Issuer, Need, SignIn, only_reads, revoked};
 pub use breadcrumbs::{Breadcrumbs, Reach, quarantine_reason, quarantines};
 pub use config::{Archiving, Config, Member, OtherSecrets, Tuning};
 pub use divergence::Divergence;
-pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
+pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now, ViewActorId};
 pub use listing::{Listing, UnauditedListing, unknown_world};
+pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
-pub use process::{Process, Setup, empty_world};
+pub use process::{Process, empty_world};
 pub use proposal::{Payer, Proposal};
+pub use quotas::{Permit, Quotas};
+pub use reader::{Reader, is_too_costly};
 pub use refusals::Refusals;
 pub use report::{ArchiveNews, INCOMPLETE, Report, Severity, Shortfall};
 pub use request::{
@@ -43,10 +50,9 @@ pub use request::{
 pub use status::{ArchiveStatus, Role, Status};
 pub use ticket::{MAX_SLOTS, Ticket};
 pub use timing::{Stopwatch, Timing, Timings};
-pub use to_executor::{
-    Admit, Edition, ExecutorEvent, Incarnation, Missed, Purpose, State, ToExecutor, Watch,
-};
+pub use to_executor::{Admit, Edition, ExecutorEvent, Incarnation, Purpose, State, ToExecutor};
 pub use to_gateway::{Advance, Done, GatewayEvent, Switch, ToGateway, Watching};
 pub use to_replicator::{
     CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
 };
+pub use to_views::{FromExecutor, Missed, Published, Ran, ToViews, ViewEvent, Watch};

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use reprise_actor::{Edition, Purpose, Switch, Ticket, ToExecutor, Watch, Watching};
+use reprise_actor::{Edition, Purpose, Switch, Ticket, ToViews, Watch, Watching};
 use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
 use reprise_types::probe::planted;
@@ -16,7 +16,7 @@ use crate::limits::MAX_WAITING_VIEW_CHANGES;
 #[derive(Default)]
 pub(super) struct View {
     queries: BTreeMap<QueryId, (FeedId, TableId)>,
-    /// The first is with the executor. The others wait, since each depends on the one before.
+    /// The first is with the view actor. The others wait, since each depends on the one before.
     changes: VecDeque<Subscribe>,
     /// What each query that the first adds reads.
     adding: Vec<TableId>,
@@ -117,7 +117,7 @@ impl Gateway {
                     resume_from,
                     purpose: player.view.purpose(),
                 };
-                self.tell_executor(world, ToExecutor::Watch(watch));
+                self.tell_view_actor(world, ToViews::Watch(watch));
             }
             Err(error) => self.on_watching(world, ticket, Err(error)),
         }
@@ -143,7 +143,7 @@ impl Gateway {
             return;
         };
         let change = self.connections[slot].player().view.changes.pop_front();
-        let change = change.expect("the executor answers each change once");
+        let change = change.expect("the view actor answers each change once");
         let request = change.request;
 
         match result.map(|watching| self.swap(world, ticket, change, watching)) {
@@ -250,9 +250,9 @@ impl Gateway {
         feeds: Vec<FeedId>,
     ) {
         if !feeds.is_empty() {
-            self.tell_executor(
+            self.tell_view_actor(
                 world,
-                ToExecutor::Release {
+                ToViews::Release {
                     ticket,
                     edition,
                     viewer,

@@ -37,7 +37,9 @@ pub(crate) struct Cluster {
 struct Process {
     replicator: Replicator,
     gateway: Gateway,
-    executors: BTreeMap<WorldId, Box<Executor>>,
+    executors: BTreeMap<WorldId, Executor>,
+    view_actors: BTreeMap<WorldId, ViewActor>,
+    maker: ViewActors,
 }
 
 impl Cluster {
@@ -142,7 +144,14 @@ impl Cluster {
                     executor.handle(event, now, &mut next);
                 }
             }
-            Effect::StartExecutor(world, it) => drop(process.executors.insert(world, it)),
+            Effect::Views(world, id, event) => {
+                let make = || process.maker.make(world, id);
+                let actor = process.view_actors.entry(world).or_insert_with(make);
+                actor.handle(event, now, &mut next);
+            }
+            Effect::StartExecutor(world, shared) => {
+                (process.executors).insert(world, Executor::new(world, shared));
+            }
             Effect::SendPeer(peer, _) if !(1..=count).contains(&peer.0) => {}
             Effect::SendPeer(peer, bytes) => {
                 self.peer_messages.push(bytes.clone());
@@ -200,6 +209,7 @@ impl Process {
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
             gateways: 1,
+            view_actors: 1,
             archiving: None,
             tuning,
         };
@@ -221,6 +231,8 @@ impl Process {
             replicator: node.replicator,
             gateway: node.gateways.remove(0),
             executors: BTreeMap::new(),
+            view_actors: BTreeMap::new(),
+            maker: node.view_actors,
         }
     }
 
@@ -229,6 +241,7 @@ impl Process {
         self.gateway.poll(now, &mut effects);
         self.replicator.poll(now, &mut effects);
         (self.executors.values_mut()).for_each(|it| it.poll(now, &mut effects));
+        (self.view_actors.values_mut()).for_each(|it| it.poll(now, &mut effects));
         effects
     }
 

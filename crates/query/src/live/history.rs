@@ -51,6 +51,17 @@ impl History {
         changes: &[Change],
         events: impl IntoIterator<Item = (TableId, &'a [u8])>,
     ) {
+        let events: Vec<_> = events.into_iter().collect();
+        let events = events.iter().map(|&(id, event)| Step::event(id, event));
+        self.record_steps(from, to, changes.iter().map(Step::from).chain(events));
+    }
+
+    pub(super) fn record_steps<'a>(
+        &mut self,
+        from: Position,
+        to: Position,
+        steps: impl Iterator<Item = Step<'a>>,
+    ) {
         if self.boundaries.back() != Some(&from) {
             self.clear();
             self.boundaries.push_back(from);
@@ -59,20 +70,7 @@ impl History {
             self.boundaries.push_back(to);
         }
 
-        changes
-            .iter()
-            .for_each(|change| self.push(to, &change.into()));
-        for (table, event) in events {
-            self.push(
-                to,
-                &Step {
-                    table,
-                    key: &[],
-                    before: None,
-                    after: Some(event),
-                },
-            );
-        }
+        steps.for_each(|step| self.push(to, &step));
         if self.boundaries.len() > MAX_HISTORY_ENTRIES {
             self.boundaries.pop_front();
         }

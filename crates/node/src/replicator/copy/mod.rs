@@ -4,8 +4,7 @@ mod creation;
 mod messages;
 mod seat;
 
-use rand::Rng;
-use reprise_actor::{Effect, Fault, Setup, ToReplicator};
+use reprise_actor::{Effect, Fault, ToReplicator};
 use reprise_disk::WorldLog;
 use reprise_replication::Group;
 use reprise_types::input::Check;
@@ -304,9 +303,7 @@ impl WorldCopy {
 }
 
 fn start_executor(turn: &mut Turn<'_>) {
-    let setup = Setup {
-        process: turn.host.process.clone(),
-        seed: turn.host.random.random(),
-    };
-    turn.effects.push(Effect::StartExecutor(turn.world, setup));
+    let process = turn.host.process.clone();
+    turn.effects
+        .push(Effect::StartExecutor(turn.world, process));
 }

@@ -60,6 +60,7 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     frozen_in_a_snapshot on 3,
     two_voters_out_of_step on 3,
     hung_executor on 3,
+    hung_view_actors on 3,
     failover_without_the_directory on 6,
 ];
 

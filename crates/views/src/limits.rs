@@ -1,0 +1,32 @@
+//! The bounds on a view actor's memory and work. Those that are worth changing are in `Tuning`.
+
+use std::time::Duration;
+
+/// A mirror may take one part in this many of the size of the world's rows...
+pub(crate) const MIRROR_ONE_IN: usize = 16;
+/// ...up to this, which any may take for a while after it has started again...
+pub(crate) const MAX_MIRROR_BYTES: usize = 128 << 20;
+/// ...so that a small, busy world does not keep copying its leaves.
+pub(crate) const MIRROR_RESTART_GAP: Duration = Duration::from_secs(1);
+
+/// Live queries are judged by the work that they have caused for nothing in at most this long.
+pub(crate) const IDLE_WORK_WINDOW: Duration = Duration::from_secs(1);
+/// One player's comparisons in live queries that have to be tried on every change.
+pub(crate) const MAX_READER_UNINDEXED: usize = reprise_query::limits::MAX_UNINDEXED_COMPARISONS / 4;
+/// The changes that may pile up for one change of view while its rows are read.
+pub(crate) const MAX_LOAD_BACKLOG_BYTES: usize = 8 << 20;
+
+/// The recent changes that it keeps, so that clients can resume their views.
+pub(crate) const MAX_HISTORY_BYTES: usize = 32 << 20;
+/// A smaller world's view actors together keep only as much as its rows weigh, or this...
+pub(crate) const LEAST_HISTORY_BYTES: usize = 1 << 20;
+/// ...of the changes that are older than this, which is longer than a failover.
+pub(crate) const FRESH_HISTORY: Duration = Duration::from_secs(3);
+/// A resume may read this many times what a query may on an actor's own thread, since a player in
+/// a crowd misses thousands of changes in a second.
+pub(crate) const RESUME_ROWS_FACTOR: usize = 25;
+/// Views that wait to be resumed. More are reloaded.
+pub(crate) const MAX_WAITING_RESUMES: usize = 1 << 15;
+/// The views that are resumed from one frozen state, and by one job.
+pub(crate) const RESUMES_PER_ROUND: usize = 256;
+pub(crate) const RESUMES_PER_JOB: usize = 8;
