@@ -39,21 +39,21 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
         _ = open::that_detached(&page);
     }
 
-    game.take_notes();
+    game.take_notes()?;
     for second in 0..options.seconds.unwrap_or(u64::MAX) {
         if second % LINES_PER_HEADING == 0 {
             println!("\n{HEADING}");
         }
         let start = clock::now();
         std::thread::sleep(Duration::from_secs(1));
-        let (notes, seconds) = (game.take_notes(), clock::seconds(&(start..clock::now())));
+        let (notes, seconds) = (game.take_notes()?, clock::seconds(&(start..clock::now())));
 
         let replies = Replies::of(notes.iter().flat_map(|notes| &notes.deeds));
         let rows_seen: u64 = notes.iter().map(|notes| notes.rows_seen).sum();
         println!(
             "{:>5}s  {:>7}  {:>9.0}  {:>11.0}  {:>6.1} ms  {:>6.1} ms  {:>6}   {}",
             second + 1,
-            game.players_present(),
+            game.players_present()?,
             replies.answers() as f64 / seconds,
             rows_seen as f64 / seconds,
             replies.waits.percentile_ms(50.0),
@@ -65,7 +65,9 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<()> {
         faults.take(1).for_each(|fault| eprintln!("{fault}"));
 
         let offers = owner.query(PEOPLES_OFFERS).unwrap_or_default();
-        offers.into_iter().for_each(|offer| game.advertise(offer));
+        offers
+            .into_iter()
+            .try_for_each(|offer| game.advertise(offer))?;
     }
     Ok(())
 }

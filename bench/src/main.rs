@@ -41,12 +41,12 @@ struct Arguments {
 enum Scenario {
     /// Lanternfall: 5,000 players at 6 actions a second each, over 1 GB of state
     BusyWorld(scenarios::busy_world::Plan),
+    /// The busy world with 500 players
+    SmallWorld,
     /// The busy world with more and more players, until it is no longer prompt
     Capacity(scenarios::capacity::Search),
     /// The busy world with 1,000 of its players in one place
     Crowd,
-    /// One machine's share of the busy world's players, on a cluster that is running elsewhere
-    Share(scenarios::share::Plan),
     /// The busy world, while its nodes are killed, paused, cut off, stalled and handed over from
     Failover(scenarios::failover::Plan),
     /// 400 worlds of every size on 12 nodes, and then the loss of a node
@@ -63,6 +63,8 @@ enum Scenario {
     Transfer(scenarios::transfer::Plan),
     /// Lanternfall with live figures, until Ctrl-C
     Demo,
+    /// Plays some of the players of a scenario that runs elsewhere: see --generators
+    Generator(lanternfall::GeneratorPlan),
 }
 
 #[derive(Args, Clone)]
@@ -88,6 +90,22 @@ struct Options {
     /// Threads for the simulated players [default: a quarter to a half of the cores]
     #[arg(long, global = true, value_parser = clap::value_parser!(u32).range(1..))]
     threads: Option<u32>,
+    /// Processes for them on this machine [default: one for each 5,000, or one with --generators]
+    #[arg(long, global = true, value_parser = clap::value_parser!(u32).range(1..))]
+    processes: Option<u32>,
+    /// Shares them with the `generator --listen` at each of these addresses, separated by commas
+    #[arg(long, global = true, value_delimiter = ',', value_name = "HOST:PORT")]
+    generators: Vec<String>,
+    /// One player in this many keeps their whole view [default: 16 where speed is all that is
+    /// measured, and otherwise 1]
+    #[arg(long, global = true, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=20))]
+    check_one_in: Option<u32>,
+    /// Runs this `reprise`, such as an older one [default: the one that was built with the benchmark]
+    #[arg(long, global = true, value_name = "FILE")]
+    binary: Option<std::path::PathBuf>,
+    /// Starts this many more nodes, each with a read copy of the world
+    #[arg(long, global = true, default_value_t = 0, conflicts_with = "url")]
+    readers: usize,
     /// Drives the cluster with these nodes, separated by commas, instead of starting one
     #[arg(long, global = true, value_delimiter = ',')]
     url: Vec<String>,
@@ -139,11 +157,7 @@ fn main() -> ExitCode {
             &options,
             seed,
         ),
-        Scenario::Share(plan) => measure(
-            |options, seed| scenarios::share::run(&plan, options, seed),
-            &options,
-            seed,
-        ),
+        Scenario::SmallWorld => measure(scenarios::busy_world::run_small, &options, seed),
         Scenario::LargeWorld => measure(scenarios::large_world::run, &options, seed),
         Scenario::Runaway => measure(scenarios::runaway::run, &options, seed),
         Scenario::Hostile(plan) => measure(
@@ -157,6 +171,7 @@ fn main() -> ExitCode {
             &options,
             seed,
         ),
+        Scenario::Generator(plan) => lanternfall::serve(&plan).map(|()| ExitCode::SUCCESS),
         Scenario::Demo => demo::run(&options, seed).map(|()| ExitCode::SUCCESS),
     };
     result.unwrap_or_else(|error| {

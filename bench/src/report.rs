@@ -108,6 +108,11 @@ impl Report {
         self.findings.count == 0
     }
 
+    /// Whether its timings can be believed, for better or for worse.
+    pub(crate) fn counts(&self) -> bool {
+        self.figures().get("counts") != Some(&Json::Bool(false))
+    }
+
     fn figures(&self) -> Map<String, Json> {
         let figures = self.lines.iter().filter_map(|line| match line {
             Line::Figure { key, value, .. } => Some((key.clone(), value.clone())),
@@ -193,7 +198,9 @@ pub(crate) fn table(runs: &[Report]) -> String {
 pub(crate) fn json(runs: &[Report]) -> Json {
     let by_badness = |left: &&Report, right: &&Report| {
         let by_findings = left.findings.count.cmp(&right.findings.count);
-        by_findings.then(left.badness.total_cmp(&right.badness))
+        by_findings
+            .then(left.counts().cmp(&right.counts()))
+            .then(left.badness.total_cmp(&right.badness))
     };
     let worst = runs.iter().max_by(by_badness).expect("there was a run");
 

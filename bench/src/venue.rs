@@ -1,14 +1,19 @@
 //! Where a scenario runs: the standard set-up, or a cluster that is already running elsewhere.
 
+use std::path::PathBuf;
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use reprise_client::Config;
 use reprise_harness::{Cluster, LocalCluster, STANDARD_FLUSH, Usage};
+use serde::{Deserialize, Serialize};
 
 use crate::Options;
 use crate::backup::Backup;
 
 const STANDARD_NODES: usize = 3;
-const PLAYERS_PER_THREAD: usize = 625;
+pub(crate) const PLAYERS_PER_THREAD: usize = 625;
+const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A cluster with a new world on it.
 pub(crate) struct Venue {
@@ -20,9 +25,46 @@ pub(crate) struct Venue {
     pub(crate) backup: Option<Backup>,
     /// For the simulated players.
     pub(crate) threads: usize,
+    pub(crate) generator: GeneratorSetup,
     /// The one node that players may use, if they have no choice.
     only_node: Option<usize>,
     is_one_of_many: bool,
+}
+
+/// How the players are shared out, and how closely they look. The options have the same meanings.
+pub(crate) struct GeneratorSetup {
+    pub(crate) processes: Option<u32>,
+    pub(crate) elsewhere: Vec<String>,
+    pub(crate) check_one_in: u32,
+}
+
+/// All that a guest needs to know to find a world.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Directions {
+    pub(crate) world: String,
+    pub(crate) authority: Option<PathBuf>,
+    urls: Vec<String>,
+    may_use_others: bool,
+}
+
+impl GeneratorSetup {
+    fn of(options: &Options) -> Self {
+        Self {
+            processes: options.processes,
+            elsewhere: options.generators.clone(),
+            check_one_in: options.check_one_in.unwrap_or(1),
+        }
+    }
+}
+
+impl Directions {
+    pub(crate) fn guest(&self) -> Config {
+        Config {
+            discover: self.may_use_others,
+            authority: self.authority.clone(),
+            ..Config::new(&self.urls)
+        }
+    }
 }
 
 impl Venue {
@@ -34,6 +76,10 @@ impl Venue {
             false => Self::elsewhere(options, format!("{example}_{:08x}", rand::random::<u32>()))?,
         };
         venue.cluster.publish(&venue.world, &module)?;
+        for (node, url) in venue.cluster.urls.iter().enumerate() {
+            let serves = || venue.cluster.is_current(node, &venue.world).then_some(());
+            reprise_harness::wait_for(&format!("{url} to serve the world"), COPY_TIMEOUT, serves)?;
+        }
         if options.primary_only {
             venue.only_node = Some(venue.cluster.primary(&venue.world)?);
         }
@@ -56,22 +102,24 @@ impl Venue {
         node_arguments: &[String],
     ) -> Result<Self> {
         reprise_harness::raise_file_limit()?;
+        let (nodes, readers) = (nodes + options.readers, options.readers.to_string());
         eprintln!("Starting {nodes} nodes");
         let backup = options.archive.as_ref();
         let backup = backup
-            .map(|it| Backup::new(it.as_ref(), &binary()?))
+            .map(|it| Backup::new(it.as_ref(), &binary(options)?))
             .transpose()?;
         let mut arguments = Vec::from_iter(options.tls.then_some("--tls"));
-        arguments.push("--");
+        arguments.extend(["--readers", &readers, "--"]);
         arguments.extend(node_arguments.iter().map(String::as_str));
         arguments.extend(backup.iter().flat_map(Backup::node_arguments));
-        let local = LocalCluster::up(binary()?, nodes, STANDARD_FLUSH, &arguments)?;
+        let local = LocalCluster::up(binary(options)?, nodes, STANDARD_FLUSH, &arguments)?;
         Ok(Self {
             cluster: Cluster::clone(&local),
             world,
             local: Some(local),
             backup,
             threads: threads(options),
+            generator: GeneratorSetup::of(options),
             only_node: None,
             is_one_of_many: false,
         })
@@ -81,7 +129,7 @@ impl Venue {
     pub(crate) fn elsewhere(options: &Options, world: String) -> Result<Self> {
         reprise_harness::raise_file_limit()?;
         let cluster = Cluster {
-            binary: binary()?,
+            binary: binary(options)?,
             urls: options.url.clone(),
             token: options.token.clone().context("--url needs --token")?,
             authority: options.authority.clone(),
@@ -92,6 +140,7 @@ impl Venue {
             local: None,
             backup: None,
             threads: threads(options),
+            generator: GeneratorSetup::of(options),
             only_node: None,
             is_one_of_many: false,
         })
@@ -104,6 +153,11 @@ impl Venue {
             world: world.to_owned(),
             local: None,
             threads: (players as usize).div_ceil(PLAYERS_PER_THREAD).max(1),
+            generator: GeneratorSetup {
+                processes: None,
+                elsewhere: Vec::new(),
+                check_one_in: self.generator.check_one_in,
+            },
             only_node: None,
             backup: None,
             is_one_of_many: true,
@@ -125,17 +179,16 @@ impl Venue {
 
     /// How a new guest finds the world.
     pub(crate) fn guest(&self) -> Config {
-        let config = match self.only_node {
-            Some(node) => Config {
-                discover: false,
-                ..Config::new([&self.cluster.urls[node]])
-            },
-            None => Config::new(&self.cluster.urls),
-        };
-        let authority = self.cluster.authority.clone();
-        Config {
-            authority,
-            ..config
+        self.directions().guest()
+    }
+
+    pub(crate) fn directions(&self) -> Directions {
+        let urls = &self.cluster.urls;
+        Directions {
+            world: self.world.clone(),
+            authority: self.cluster.authority.clone(),
+            urls: (self.only_node).map_or_else(|| urls.clone(), |node| vec![urls[node].clone()]),
+            may_use_others: self.only_node.is_none(),
         }
     }
 
@@ -155,6 +208,10 @@ impl Venue {
         let is_secure = self.cluster.urls[0].starts_with("https");
         let machine = machine + if is_secure { ", over TLS" } else { "" };
         let machine = machine + self.backup.as_ref().map_or("", |_| ", archiving");
+        let machine = match self.generator.elsewhere.len() {
+            0 => machine,
+            more => format!("{machine} and {more} more machines"),
+        };
         match self.local {
             Some(_) => format!(
                 "{nodes} nodes and the players on {machine}, flushes of {STANDARD_FLUSH:?} or more"
@@ -174,6 +231,7 @@ fn threads(options: &Options) -> usize {
     options.threads.map_or(usual, |it| it as usize)
 }
 
-fn binary() -> Result<std::path::PathBuf> {
-    Ok(std::env::current_exe()?.with_file_name("reprise"))
+fn binary(options: &Options) -> Result<PathBuf> {
+    let beside = std::env::current_exe()?.with_file_name("reprise");
+    Ok(options.binary.clone().unwrap_or(beside))
 }

@@ -22,7 +22,7 @@ pub use firewall::Cut;
 pub use local::{LocalCluster, STANDARD_FLUSH};
 pub use servers::Servers;
 pub use slow_disk::SlowDisk;
-pub use usage::Usage;
+pub use usage::{MachineTime, Usage};
 
 /// Tries until `attempt` finds something, or fails after `limit` saying `what` it waited for.
 pub fn wait_for<T>(

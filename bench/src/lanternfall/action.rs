@@ -2,13 +2,14 @@
 
 use reprise_types::input::Invocation;
 use reprise_types::{Data, Identity};
+use serde::{Deserialize, Serialize};
 
 use super::map::Tile;
 use super::notes::Visit;
 
 const SMALL_TALK: &str = "Anyone selling a bright lantern near here?";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Action {
     /// The identity is not sent, but the model needs it.
     Enter(Identity, Tile),
@@ -45,29 +46,6 @@ impl Action {
         Invocation {
             reducer: reducer.to_owned(),
             arguments: arguments.into(),
-        }
-    }
-
-    /// The fewest rows that it reads and writes when it succeeds, counted from the game's source.
-    pub(super) fn rows(self) -> (u32, u32) {
-        match self {
-            Self::Enter(..) => (3, 7),
-            Self::Move(_) => (5, 2),
-            Self::Gather { .. } => (7, 4),
-            Self::Craft => (6, 5),
-            Self::Offer { .. } => (5, 4),
-            Self::Accept { .. } => (7, 7),
-            Self::Cancel { .. } => (4, 4),
-            Self::Say => (3, 1),
-        }
-    }
-
-    /// The fewest rows that it reads before a rule says no.
-    pub(super) fn rows_read_if_denied(self) -> u32 {
-        match self {
-            Self::Gather { .. } => 4,
-            Self::Move(_) | Self::Craft => 3,
-            _ => 2,
         }
     }
 }

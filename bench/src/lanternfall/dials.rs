@@ -7,10 +7,10 @@ use std::time::Duration;
 /// The actions that a player takes each second, on average.
 pub(crate) const USUAL_PACE: f64 = 6.0;
 
-pub(crate) struct Dials {
+pub(super) struct Dials {
     mean_gap_ns: AtomicU64,
     /// The reducer to call in place of `gather`.
-    gather: OnceLock<&'static str>,
+    gather: OnceLock<String>,
     answers: AtomicU64,
 }
 
@@ -25,16 +25,16 @@ impl Default for Dials {
 }
 
 impl Dials {
-    pub(crate) fn set_pace(&self, actions_per_s: f64) {
+    pub(super) fn set_pace(&self, actions_per_s: f64) {
         self.mean_gap_ns.store(gap_ns(actions_per_s), Relaxed);
     }
 
-    pub(crate) fn gather_with(&self, reducer: &'static str) {
-        self.gather.get_or_init(|| reducer);
+    pub(super) fn gather_with(&self, reducer: &str) {
+        self.gather.get_or_init(|| reducer.to_owned());
     }
 
     /// How many actions have been answered so far.
-    pub(crate) fn answers(&self) -> u64 {
+    pub(super) fn answers(&self) -> u64 {
         self.answers.load(Relaxed)
     }
 
@@ -42,8 +42,8 @@ impl Dials {
         Duration::from_nanos(self.mean_gap_ns.load(Relaxed))
     }
 
-    pub(super) fn gather(&self) -> Option<&'static str> {
-        self.gather.get().copied()
+    pub(super) fn gather(&self) -> Option<&str> {
+        self.gather.get().map(String::as_str)
     }
 
     pub(super) fn count_answer(&self) {

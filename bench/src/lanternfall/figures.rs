@@ -9,18 +9,17 @@ use super::Size;
 use super::action::Action;
 use super::losses::Losses;
 use super::model::Effect;
-use super::notes::{Deed, Notes};
+use super::notes::{Deed, Disconnection, Notes};
+use super::stalls;
 use super::watchers::Audience;
 use crate::clock::{self, Window};
 use crate::findings::Findings;
 use crate::latency::Latencies;
-use crate::meter::Costs;
+use crate::meter::{Costs, RowCounts};
 use crate::report::Report;
 
 /// An answer that takes longer than this is a miss, though the model still needs it.
-const TIMEOUT: Duration = Duration::from_secs(5);
-/// Its own row, which moves on or goes, and at least one that its reducer writes.
-const WRITES_PER_TIMER: f64 = 2.0;
+pub(super) const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A game that is over, and has been checked.
 pub(crate) struct History {
@@ -30,6 +29,8 @@ pub(crate) struct History {
     pub(super) effects: Vec<Effect>,
     pub(super) findings: Findings,
     pub(crate) losses: Losses,
+    /// Between the clocks of the generator's processes.
+    pub(super) clock_error: Duration,
 }
 
 /// How promptly some actions were answered.
@@ -95,7 +96,13 @@ impl History {
 
         let mut report = self.blank_report(title, reply_ms(99.0));
         report.add("actions_per_s", per_s, "answered");
-        report.add("misses", replies.misses, "refused, or unanswered after 5 s");
+        let misses = replies.misses + audience.misses;
+        report.add(
+            "misses",
+            misses,
+            "refused, or unanswered or unseen after 5 s",
+        );
+        report.add("watcher_misses", audience.misses, "of those, the unseen");
 
         report.heading("Promptness, from when an action was due");
         report.add("reply_p50_ms", reply_ms(50.0), "until its caller knew");
@@ -105,14 +112,20 @@ impl History {
         report.add("watcher_p50_ms", watcher_ms(50.0), "until a watcher saw it");
         report.add("watcher_p99_ms", watcher_ms(99.0), "");
         let stall = self.longest_stall(window).as_secs_f64() * 1000.0;
-        report.add("longest_stall_ms", stall, "between two replies to anyone");
+        report.add(
+            "longest_stall_ms",
+            stall,
+            "between two replies from one node",
+        );
         let lag = replies.lags.percentile_ms(99.0);
         report.add("generator_lag_p99_ms", lag, "until it was sent");
+        let error = self.clock_error.as_secs_f64() * 1000.0;
+        report.add("clock_error_ms", error, "between the generator's processes");
         let moves = self.reconnections(window);
         report.add("reconnections", moves, "players who lost their node");
         report.add("elections", costs.elections, "epochs that passed");
 
-        costs.report(&mut report);
+        costs.report(per_s, &mut report);
         let bytes = costs.bytes_per_s / f64::from(self.size.players);
         report.add("bytes_per_player_s", bytes, "received");
 
@@ -123,7 +136,7 @@ impl History {
         report.add("watchers_mean", watchers, "at least 50");
         report.add("watchers_busiest", audience.busiest_place(), "at least 300");
         self.report_churn(window, &mut report);
-        report_work(&deeds, &mut report);
+        report_work(costs.rows, deeds.len(), &mut report);
         report.add("views_checked", self.notes.samples.len(), "");
         self.report_troubles(&mut report);
         report
@@ -143,7 +156,7 @@ impl History {
     }
 
     pub(crate) fn reconnections(&self, window: &Window) -> usize {
-        count_in(window, self.notes.disconnections.iter().map(|it| it.0))
+        count_in(window, self.notes.disconnections.iter().map(|it| it.at))
     }
 
     /// Why calls were refused and nodes were lost, the warm-up included.
@@ -153,19 +166,14 @@ impl History {
                 report.trouble(format!("a call was refused: {error}"));
             }
         }
-        for (_, reason) in &self.notes.disconnections {
+        for Disconnection { reason, .. } in &self.notes.disconnections {
             report.trouble(format!("a player lost their node: {reason}"));
         }
     }
 
+    /// The longest gap between two replies from one node.
     pub(crate) fn longest_stall(&self, window: &Window) -> Duration {
-        let answered = (self.notes.deeds.iter()).filter(|it| it.verdict.position().is_some());
-        let times = answered.map(|deed| deed.settled);
-        let mut times: Vec<_> = times.filter(|at| window.contains(at)).collect();
-        times.extend([window.start, window.end]);
-        times.sort_unstable();
-        let gaps = times.windows(2).map(|pair| pair[1].since(pair[0]));
-        gaps.max().unwrap_or_default()
+        stalls::of_any_node(&self.notes.deeds, window)
     }
 
     fn report_churn(&self, window: &Window, report: &mut Report) {
@@ -205,22 +213,16 @@ fn report_mix(deeds: &[&Deed], report: &mut Report) {
     report.add("denied_percent", denied, "a rule of the game said no");
 }
 
-/// Rows are counted from the game's source. Timers are the positions that no action accounts for.
-fn report_work(deeds: &[&Deed], report: &mut Report) {
-    let rows = deeds.iter().map(|deed| match deed.is_committed() {
-        true => deed.action.rows(),
-        false => (deed.action.rows_read_if_denied(), 0),
-    });
-    let add =
-        |sum: (f64, f64), (read, written)| (sum.0 + f64::from(read), sum.1 + f64::from(written));
-    let (read, written) = rows.fold((0.0, 0.0), add);
-    let actions = deeds.len() as f64;
-    report.add("rows_read_mean", read / actions, "at least 5");
-    report.add("rows_written_mean", written / actions, "at least 2");
-
-    let positions = || (deeds.iter()).filter_map(|deed| Some(deed.verdict.position()?.0));
-    let span = positions().max().unwrap_or(0) - positions().min().unwrap_or(0);
-    let by_timers = WRITES_PER_TIMER * span.saturating_sub(positions().count() as u64) as f64;
-    let share = 100.0 * by_timers / (by_timers + written);
-    report.add("timer_writes_percent", share, "about 20");
+/// The nodes count the rows. Those that are too old to do so leave these figures empty.
+fn report_work(rows: Option<RowCounts>, actions: usize, report: &mut Report) {
+    let read = rows.map(|rows| rows.read_by_calls / actions as f64);
+    report.add("rows_read_mean", read, "at least 5");
+    let written = rows.map(|rows| rows.written_by_calls / actions as f64);
+    report.add("rows_written_mean", written, "at least 2");
+    let share = rows.map(|it| it.written_by_timers / (it.written_by_timers + it.written_by_calls));
+    report.add(
+        "timer_writes_percent",
+        share.map(|it| 100.0 * it),
+        "about 20",
+    );
 }

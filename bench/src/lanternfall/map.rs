@@ -4,6 +4,7 @@
 //! more towns, so that an action has about as many watchers at any size.
 
 use rand::Rng;
+use serde::{Deserialize, Serialize};
 
 use super::Size;
 
@@ -15,6 +16,10 @@ const PLOT_CHUNKS: u32 = 8;
 
 /// With the towns, this gives an action a little over 50 watchers.
 const PLAYERS_PER_CHUNK: f64 = 4.4;
+/// From this many players on, a map is drawn smaller if that is what it takes to reach...
+const FEWEST_PLAYERS_FOR_FAN_OUT: u32 = 500;
+/// ...this many watchers by estimate, which leaves room for chance above 50.
+const AIMED_WATCHERS: f64 = 53.0;
 /// Of every this many players, some share one home.
 const PLAYERS_PER_TOWN: u32 = 5000;
 /// How many do, in the busy world.
@@ -24,7 +29,9 @@ pub(crate) const USUAL_TOWN: u32 = 300;
 pub(super) type Tile = (u32, u32);
 
 /// A square of tiles, numbered as the game numbers it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(super) struct Chunk(pub(super) u32);
 
 impl Chunk {
@@ -93,8 +100,16 @@ impl Map {
         let side = |area: f64| (area.sqrt().round() as u32).max(1);
         let countryside =
             f64::from(players) * (1.0 - f64::from(town) / f64::from(PLAYERS_PER_TOWN));
+        let mut homes_across = side(countryside / PLAYERS_PER_CHUNK);
+        if (FEWEST_PLAYERS_FOR_FAN_OUT..PLAYERS_PER_TOWN).contains(&players) {
+            while estimate_watchers(players.into(), countryside, homes_across.into())
+                < AIMED_WATCHERS
+            {
+                homes_across -= 1;
+            }
+        }
         Self {
-            homes_across: side(countryside / PLAYERS_PER_CHUNK),
+            homes_across,
             towns_across: (players.div_ceil(PLAYERS_PER_TOWN) - 1).isqrt() + 1,
             town,
         }
@@ -129,4 +144,14 @@ impl Map {
         let centre = |step| Self::MARGIN + (2 * step + 1) * self.homes_across / (2 * across);
         Chunk::at(centre(number % across), centre(number / across))
     }
+}
+
+/// For a map with one town. A small world's town is small, and more of its players live at the edge.
+/// The constants are fitted to runs of 500 and 2,500 players.
+fn estimate_watchers(players: f64, countryside: f64, homes_across: f64) -> f64 {
+    let share_in_view = ((3.0 - 2.25 / homes_across) / homes_across)
+        .powi(2)
+        .min(1.0);
+    let town = players - countryside;
+    (players + town) * countryside / players * share_in_view + 0.9 * town * town / players
 }

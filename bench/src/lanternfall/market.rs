@@ -1,4 +1,4 @@
-//! The offers that players have heard of, wherever they are. The newest are the most wanted.
+//! The offers that one process's players have made, wherever they are. The newest are the most wanted.
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};

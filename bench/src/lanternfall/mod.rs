@@ -6,6 +6,7 @@ mod action;
 mod audit;
 mod dials;
 mod figures;
+mod generator;
 mod losses;
 mod map;
 mod market;
@@ -13,38 +14,34 @@ mod model;
 mod notes;
 mod outage;
 mod player;
+mod stalls;
 mod town;
 mod watchers;
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
-use reprise_client::Config;
+use serde::{Deserialize, Serialize};
 
-use crate::clock::{self, Window};
-use crate::meter::{Costs, Meter};
+use crate::clock::Window;
+use crate::meter::{Costs, GeneratorUsage, Meter};
 use crate::owner::Owner;
-use crate::swarm::Swarm;
 use crate::venue::Venue;
-pub(crate) use dials::{Dials, USUAL_PACE};
+pub(crate) use dials::USUAL_PACE;
 pub(crate) use figures::{History, Replies};
+pub(crate) use generator::{ARRIVAL_GAP, Plan as GeneratorPlan, serve};
+use generator::{Generator, Order};
 use map::Map;
 pub(crate) use map::USUAL_TOWN;
-use market::Market;
-use model::{Effect, Model};
+use model::Model;
 use notes::Notes;
 pub(crate) use outage::Outage;
-use player::Player;
 
 const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
 const SLEEPERS_PER_CALL: u64 = 200;
 
-/// The time between two players' first arrivals.
-pub(crate) const ARRIVAL_GAP: Duration = Duration::from_millis(1);
 /// How long after the last arrival everyone must be in.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for the first offers to expire, so that every kind of timer is running.
@@ -52,7 +49,7 @@ pub(crate) const WARM_UP: Duration = Duration::from_secs(10);
 /// Play goes on this long after the measuring, so that the last actions are seen under load.
 const COOL_DOWN: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Size {
     pub(crate) players: u32,
     pub(crate) gigabytes: f64,
@@ -62,8 +59,7 @@ pub(crate) struct Size {
 
 /// A world with players in it.
 pub(crate) struct Game {
-    swarm: Swarm<Player>,
-    commons: Arc<Commons>,
+    generator: Generator,
     size: Size,
     seed: u64,
 }
@@ -71,27 +67,16 @@ pub(crate) struct Game {
 /// A game that the players have left, and that has yet to be checked.
 pub(crate) struct Ending {
     notes: Notes,
-    commons: Arc<Commons>,
+    clock_error: Duration,
     size: Size,
     seed: u64,
-}
-
-/// What all the players share.
-struct Commons {
-    config: Config,
-    map: Map,
-    market: Market,
-    dials: Dials,
-    visits: AtomicU32,
-    /// Players who have entered and have their view.
-    present: AtomicU32,
 }
 
 impl Game {
     /// Builds the world, and returns once every player is in it.
     pub(crate) fn start(venue: &Venue, size: Size, seed: u64) -> Result<Self> {
         Self::build(venue, size, seed)?;
-        Self::admit(venue, size, 0..size.players, seed)
+        Self::admit(venue, size, seed)
     }
 
     pub(crate) fn build(venue: &Venue, size: Size, seed: u64) -> Result<()> {
@@ -100,68 +85,65 @@ impl Game {
         load_sleepers(venue, &owner, size.gigabytes, seed)
     }
 
-    /// Fills some of the seats in a world that has been built.
-    pub(crate) fn admit(
-        venue: &Venue,
-        size: Size,
-        seats: impl ExactSizeIterator<Item = u32>,
-        seed: u64,
-    ) -> Result<Self> {
-        let count = seats.len() as u32;
-        venue.announce(format_args!("Letting {count} players in"));
-        let commons = Arc::new(Commons {
-            config: venue.guest(),
-            map: Map::of(size),
-            market: Market::default(),
-            dials: Dials::default(),
-            visits: AtomicU32::new(0),
-            present: AtomicU32::new(0),
-        });
-        let (mut random, opening) = (SmallRng::seed_from_u64(seed), clock::now());
-        let players = seats.map(|seat| {
-            let arrival = opening + ARRIVAL_GAP * seat;
-            Player::new(commons.clone(), seat, arrival, random.random())
-        });
-        let swarm = Swarm::start(venue, players)?;
-
+    /// Fills the seats in a world that has been built.
+    pub(crate) fn admit(venue: &Venue, size: Size, seed: u64) -> Result<Self> {
+        venue.announce(format_args!("Letting {} players in", size.players));
         let game = Self {
-            swarm,
-            commons,
-            size: Size {
-                players: count,
-                ..size
-            },
+            generator: Generator::start(venue, size, seed)?,
+            size,
             seed,
         };
-        let all_in = || (game.players_present() >= count).then_some(());
+        let all_in = || match game.players_present() {
+            Ok(present) if present < size.players => None,
+            found => Some(found),
+        };
         let limit = ARRIVAL_GAP * size.players + ARRIVAL_TIMEOUT;
         reprise_harness::wait_for("every player to enter", limit, all_in).map_err(|error| {
-            match game.take_notes().iter().find_map(|it| it.faults.first()) {
+            let notes = game.take_notes().unwrap_or_default();
+            match notes.iter().find_map(|it| it.faults.first()) {
                 Some(fault) => error.context(fault.clone()),
                 None => error,
             }
-        })?;
+        })??;
         Ok(game)
     }
 
     /// Tells the players of an offer that none of them made.
-    pub(crate) fn advertise(&self, offer: u64) {
-        self.commons.market.remove(offer);
-        self.commons.market.add(offer);
+    pub(crate) fn advertise(&self, offer: u64) -> Result<()> {
+        self.generator.order(Order::Advertise(offer))
     }
 
-    pub(crate) fn players_present(&self) -> u32 {
-        self.commons.present.load(Ordering::Relaxed)
+    pub(crate) fn set_pace(&self, actions_per_s: f64) -> Result<()> {
+        self.generator.order(Order::Pace(actions_per_s))
     }
 
-    pub(crate) fn dials(&self) -> &Dials {
-        &self.commons.dials
+    /// Has the players call this reducer in place of `gather`.
+    pub(crate) fn gather_with(&self, reducer: &str) -> Result<()> {
+        self.generator.order(Order::GatherWith(reducer.to_owned()))
+    }
+
+    pub(crate) fn players_present(&self) -> Result<u32> {
+        Ok(self.generator.progress()?.iter().map(|it| it.present).sum())
+    }
+
+    /// How many actions have been answered so far.
+    pub(crate) fn answers(&self) -> Result<u64> {
+        Ok(self.generator.progress()?.iter().map(|it| it.answers).sum())
+    }
+
+    fn usage(&self) -> Result<Vec<GeneratorUsage>> {
+        Ok(self
+            .generator
+            .progress()?
+            .iter()
+            .map(|it| it.usage)
+            .collect())
     }
 
     /// What the player in a seat would watch at first.
     pub(crate) fn view_of(&self, seat: u32) -> Vec<String> {
         let random = &mut SmallRng::seed_from_u64(self.seed ^ u64::from(seat));
-        player::view_around(self.commons.map.home(seat, random))
+        player::view_around(Map::of(self.size).home(seat, random))
     }
 
     pub(crate) fn warm_up(&self) {
@@ -183,14 +165,14 @@ impl Game {
         venue: &Venue,
         work: impl FnOnce() -> Result<()>,
     ) -> Result<Costs> {
-        let meter = Meter::start(venue, &self.swarm)?;
+        let meter = Meter::start(venue, self.usage()?)?;
         work()?;
-        meter.stop(venue, &self.swarm)
+        meter.stop(venue, self.usage()?)
     }
 
     /// What has happened since this was last called. Without it the game cannot be judged.
-    pub(crate) fn take_notes(&self) -> Vec<Notes> {
-        self.swarm.take_notes()
+    pub(crate) fn take_notes(&self) -> Result<Vec<Notes>> {
+        self.generator.take_notes()
     }
 
     /// Sends the players home, and checks all that they were told and all that is left.
@@ -202,8 +184,8 @@ impl Game {
     pub(crate) fn end(self) -> Result<Ending> {
         std::thread::sleep(COOL_DOWN);
         Ok(Ending {
-            notes: Notes::merge(self.swarm.finish()?),
-            commons: self.commons,
+            clock_error: self.generator.clock_error()?,
+            notes: Notes::merge(self.generator.finish()?),
             size: self.size,
             seed: self.seed,
         })
@@ -215,21 +197,6 @@ impl Ending {
     pub(crate) fn excuse_blight(mut self, blight: &Window) -> Self {
         self.notes.deeds.retain(|deed| !deed.is_blighted(blight));
         self
-    }
-
-    /// What can be told without the model: the watchers are timed on moves alone.
-    pub(crate) fn unchecked(self) -> History {
-        let moves = self.notes.deeds.iter().filter_map(Effect::of_move);
-        let mut effects: Vec<_> = moves.collect();
-        effects.sort_by_key(|effect| effect.position);
-        History {
-            size: self.size,
-            seed: self.seed,
-            notes: self.notes,
-            effects,
-            findings: Default::default(),
-            losses: Default::default(),
-        }
     }
 
     pub(crate) fn check(self, venue: &Venue) -> Result<History> {
@@ -244,7 +211,7 @@ impl Ending {
     ) -> Result<History> {
         venue.announce(format_args!("Checking {} actions", self.notes.deeds.len()));
         let mut replay = Model::replay(&self.notes);
-        let (map, deeds) = (&self.commons.map, &self.notes.deeds);
+        let (map, deeds) = (&Map::of(self.size), &self.notes.deeds);
         let losses = audit::check(venue, map, deeds, &mut replay, locate)?;
         Ok(History {
             size: self.size,
@@ -253,6 +220,7 @@ impl Ending {
             effects: replay.effects,
             findings: replay.findings,
             losses,
+            clock_error: self.clock_error,
         })
     }
 }

@@ -1,23 +1,31 @@
 //! What the players write down as they play.
 
+use std::hash::BuildHasher;
+
 use reprise_client::{Cache, Verdict};
-use reprise_types::{Data, Error, FailureKind, Identity, Malformed, Moment, Position, Reader};
+use reprise_types::{
+    Bytes, Data, Error, Failure, FailureKind, Identity, Malformed, Moment, Position, Reader,
+};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 
 use super::action::Action;
 use super::map::Chunk;
-use crate::clock::Window;
+use crate::clock::{SentMoment, Window};
 
 /// One player in this many is timed.
 const TIMED_WATCHERS: u32 = 4;
 
 /// One guest's stay in the world. Whoever takes their seat afterwards has another number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct Visit(pub(super) u32);
 
 impl Visit {
-    /// Whether this guest notes the time of every update.
+    /// Whether this guest notes the time of every update. Processes take turns with the numbers, so
+    /// these are scrambled first.
     pub(super) fn is_timed(self) -> bool {
-        self.0.is_multiple_of(TIMED_WATCHERS)
+        const GOLDEN_RATIO: u32 = 0x9e37_79b9;
+        self.0.wrapping_mul(GOLDEN_RATIO) < u32::MAX / TIMED_WATCHERS
     }
 
     pub(super) fn name(self) -> String {
@@ -25,7 +33,7 @@ impl Visit {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Notes {
     pub(crate) deeds: Vec<Deed>,
     pub(super) turns: Vec<Turn>,
@@ -34,57 +42,99 @@ pub(crate) struct Notes {
     pub(super) lapses: Vec<(Visit, Position)>,
     pub(super) sightings: Vec<Sighting>,
     pub(super) samples: Vec<Sample>,
-    /// When players lost their node, and why.
-    pub(super) disconnections: Vec<(Moment, Error)>,
+    pub(super) disconnections: Vec<Disconnection>,
     pub(super) restorations: Vec<Restoration>,
-    /// Changes to rows, and events, that players have decoded.
+    /// Changes to rows, and events, that players have put in their caches.
     pub(crate) rows_seen: u64,
     /// What is wrong whatever the model says.
     pub(crate) faults: Vec<String>,
 }
 
 /// An action, and what came of it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Deed {
     pub(super) visit: Visit,
     pub(super) action: Action,
+    #[serde(with = "SentMoment")]
     pub(super) due: Moment,
+    #[serde(with = "SentMoment")]
     pub(super) sent: Moment,
+    #[serde(with = "SentMoment")]
     pub(super) settled: Moment,
+    #[serde(with = "SentVerdict")]
     pub(super) verdict: Verdict,
+    /// Where the verdict came from.
+    pub(super) node: Node,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Verdict")]
+enum SentVerdict {
+    Committed {
+        position: Position,
+        value: Bytes,
+    },
+    Failed {
+        position: Position,
+        failure: Failure,
+    },
+    Refused(Error),
+    Unknown(Error),
+}
+
+/// Tells nodes apart, in the same way in every process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Node(u32);
+
+impl Node {
+    pub(super) fn at(url: &str) -> Self {
+        Self(FxBuildHasher.hash_one(url) as u32)
+    }
+}
+
+/// A player has lost their node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Disconnection {
+    #[serde(with = "SentMoment")]
+    pub(super) at: Moment,
+    pub(super) reason: Error,
 }
 
 /// A player has turned to watch the surroundings of another chunk, or has left.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Turn {
     pub(super) visit: Visit,
     pub(super) position: Position,
+    #[serde(with = "SentMoment")]
     pub(super) at: Moment,
     pub(super) centre: Option<Chunk>,
 }
 
 /// A player has decoded an update.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Sighting {
     pub(super) visit: Visit,
     pub(super) position: Position,
+    #[serde(with = "SentMoment")]
     pub(super) at: Moment,
 }
 
 /// A player who lost their node has their view again.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Restoration {
     pub(super) visit: Visit,
+    #[serde(with = "SentMoment")]
     pub(super) at: Moment,
     /// It could not be resumed from its position.
     pub(super) is_reload: bool,
 }
 
 /// What a player's cache held at one position.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Sample {
     pub(super) visit: Visit,
     pub(super) position: Position,
+    #[serde(with = "SentMoment")]
     pub(super) at: Moment,
     pub(super) centre: Chunk,
     /// So far, unless the client has said that it missed some.
@@ -92,7 +142,7 @@ pub(super) struct Sample {
     pub(super) rows: Rows,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Rows {
     pub(super) locations: Vec<LocationRow>,
     pub(super) avatars: Vec<AvatarRow>,

@@ -14,6 +14,9 @@ use crate::report::Report;
 use crate::venue::Venue;
 
 const PLAYERS: u32 = 5000;
+const SMALL_WORLD_PLAYERS: u32 = 500;
+/// Few enough to spare the generator, and surely more than the one in twenty that the rules ask for.
+const CHECK_ONE_IN: u32 = 16;
 const GIGABYTES: f64 = 1.0;
 const SECONDS: u64 = 60;
 /// What follows the switch in the upgrade's figures, since that is when views cross it.
@@ -27,8 +30,20 @@ pub(crate) struct Plan {
 }
 
 pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
+    play("busy-world", plan, options, seed)
+}
+
+pub(crate) fn run_small(options: &Options, seed: u64) -> Result<Report> {
+    let options = Options {
+        players: options.players.or(Some(SMALL_WORLD_PLAYERS)),
+        ..options.clone()
+    };
+    play("small-world", &Plan { upgrade: false }, &options, seed)
+}
+
+fn play(name: &str, plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     let next = (plan.upgrade.then(|| bundled_module("lanternfall-2"))).transpose()?;
-    let venue = Venue::open(options, "lanternfall")?;
+    let venue = Venue::open(&lean(options), "lanternfall")?;
     let game = Game::start(&venue, size(options), seed)?;
     game.warm_up();
 
@@ -51,7 +66,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     console.map(Console::close).transpose()?;
 
     let history = game.finish(&venue)?;
-    let mut report = history.report(format!("busy-world: {}", venue.describe()), &costs);
+    let mut report = history.report(format!("{name}: {}", venue.describe()), &costs);
     if let Some(backup) = &venue.backup {
         backup.check(&venue.cluster, &venue.world, &mut report)?;
     }
@@ -81,6 +96,14 @@ fn report_upgrade(history: &History, window: &Window, report: &mut Report) {
         outage.resumed + outage.reloaded,
         "0",
     );
+}
+
+/// The same options, with most players keeping only their own rows.
+pub(super) fn lean(options: &Options) -> Options {
+    Options {
+        check_one_in: options.check_one_in.or(Some(CHECK_ONE_IN)),
+        ..options.clone()
+    }
 }
 
 pub(super) fn size(options: &Options) -> Size {

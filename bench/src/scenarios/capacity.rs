@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use rustix::process::{Resource, getrlimit};
 
 use super::busy_world;
 use crate::Options;
@@ -14,14 +13,19 @@ use crate::report::{Report, Row};
 use crate::venue::Venue;
 
 /// The most that each figure may be, for a size to hold.
-const LIMITS: [(&str, f64); 4] = [
+const LIMITS: [(&str, f64); 6] = [
+    ("wrong_answers", 0.0),
+    ("misses", 0.0),
     ("reply_p99_ms", 10.0),
     ("reply_p999_ms", 50.0),
     ("watcher_p99_ms", 50.0),
     ("longest_stall_ms", 100.0),
 ];
+/// The share of the actions on the timetable that must be answered. Chance accounts for the rest.
+const LEAST_RATE: f64 = 0.98;
+const LEAST_WATCHERS: f64 = 50.0;
 /// What is shown of every size.
-const COLUMNS: [&str; 10] = [
+const COLUMNS: [&str; 13] = [
     "actions_per_s",
     "reply_p50_ms",
     "reply_p99_ms",
@@ -29,20 +33,26 @@ const COLUMNS: [&str; 10] = [
     "watcher_p99_ms",
     "longest_stall_ms",
     "misses",
+    "watchers_mean",
+    "thread_us_per_action",
     "generator_lag_p99_ms",
     "server_cores",
     "generator_cores",
+    "stolen_percent",
 ];
 /// A world has collapsed if it answers less than this share of the actions in such a stretch.
 const COLLAPSE: (f64, Duration) = (0.8, Duration::from_secs(3));
-/// The open files that a process needs besides one for each player.
-const SPARE_FILES: u32 = 500;
+/// How often a size is tried, while the host steals too much for it to count.
+const ATTEMPTS: usize = 3;
 
 #[derive(Args)]
 pub(crate) struct Search {
     /// The first size, and how many players each one after it adds
     #[arg(long, default_value_t = 2500, value_parser = clap::value_parser!(u32).range(1..))]
     step: u32,
+    /// Starts with this many players in place of one step
+    #[arg(long, conflicts_with = "players", value_parser = clap::value_parser!(u32).range(1..))]
+    from: Option<u32>,
     /// Goes on past a size that is too slow, until one collapses
     #[arg(long)]
     until_collapse: bool,
@@ -55,14 +65,14 @@ struct Trial {
 }
 
 pub(crate) fn run(search: &Search, options: &Options, seed: u64) -> Result<Report> {
-    let mut trials = Vec::new();
-    let mut stopped_by = options.players.map_or("open files", |_| "--players");
-    let mut title = String::new();
-    for players in sizes(search, options)? {
+    let mut trials: Vec<Trial> = Vec::new();
+    let mut title;
+    let mut players = options.players.or(search.from).unwrap_or(search.step);
+    let stopped_by = loop {
         // The generator's threads are counted from this.
         let sized = Options {
             players: Some(players),
-            ..options.clone()
+            ..busy_world::lean(options)
         };
         let venue = Venue::open(&sized, "lanternfall")?;
         title = format!("capacity: {}", venue.describe());
@@ -70,29 +80,22 @@ pub(crate) fn run(search: &Search, options: &Options, seed: u64) -> Result<Repor
         let trial = Trial { players, outcome };
         eprintln!("{players} players: {}", trial.verdict());
 
-        let ends = trial.outcome.is_err() || !(trial.holds() || search.until_collapse);
+        let goes_on = trial.holds() || search.until_collapse && trial.outcome.is_ok();
+        let counts = trial.counts();
         trials.push(trial);
-        if ends {
-            stopped_by = "the limits";
-            break;
+        let attempts = trials.iter().filter(|it| it.players == players).count();
+        match (counts, goes_on) {
+            _ if options.players.is_some() => break "--players",
+            (false, _) if attempts == ATTEMPTS => break "stolen time",
+            (false, _) => {}
+            (true, true) => players += search.step,
+            (true, false) => break "the limits",
         }
-    }
+    };
 
     let mut report = summarise(trials, title, seed);
     report.add("stopped_by", stopped_by, "why no larger size was tried");
     Ok(report)
-}
-
-fn sizes(search: &Search, options: &Options) -> Result<Vec<u32>> {
-    let files = getrlimit(Resource::Nofile).maximum;
-    let files = files.and_then(|it| it.try_into().ok()).unwrap_or(u32::MAX);
-    let most = files.saturating_sub(SPARE_FILES);
-    ensure!(
-        options.players.unwrap_or(1) <= most,
-        "a process may open {files} files here, which is enough for {most} players"
-    );
-    let steps = (search.step..most).step_by(search.step as usize);
-    Ok((options.players).map_or_else(|| steps.chain([most]).collect(), |only| vec![only]))
 }
 
 fn play(
@@ -120,9 +123,9 @@ fn watch(game: &Game, players: u32, length: Duration) -> Result<()> {
     let due = f64::from(players) * USUAL_PACE * stretch.as_secs_f64();
     let started = Instant::now();
     while started.elapsed() + stretch <= length {
-        let before = game.dials().answers();
+        let before = game.answers()?;
         std::thread::sleep(stretch);
-        let share = (game.dials().answers() - before) as f64 / due;
+        let share = (game.answers()? - before) as f64 / due;
         let percent = 100.0 * share;
         ensure!(share >= least_share, "{percent:.0}% of actions answered");
     }
@@ -158,20 +161,33 @@ impl Trial {
     }
 
     fn broken_limits(&self) -> Vec<String> {
-        let is_broken = |(key, most): &(&str, f64)| self.figure(key).is_none_or(|it| it > *most);
-        let broken = LIMITS.into_iter().filter(is_broken);
-        broken
-            .map(|(key, most)| format!("{key} > {most}"))
+        let offered = f64::from(self.players) * USUAL_PACE;
+        let floors = [
+            ("actions_per_s", (LEAST_RATE * offered).floor()),
+            ("watchers_mean", LEAST_WATCHERS),
+        ];
+        let is_over = |(key, most): &(&str, f64)| self.figure(key).is_none_or(|it| it > *most);
+        let is_under = |(key, least): &(&str, f64)| self.figure(key).is_none_or(|it| it < *least);
+        let over = LIMITS.into_iter().filter(is_over);
+        let under = floors.into_iter().filter(is_under);
+        (over.map(|(key, most)| format!("{key} > {most}")))
+            .chain(under.map(|(key, least)| format!("{key} < {least}")))
             .collect()
     }
 
+    /// A collapse is not measured, and always counts.
+    fn counts(&self) -> bool {
+        self.outcome.as_ref().map_or(true, Report::counts)
+    }
+
     fn holds(&self) -> bool {
-        self.broken_limits().is_empty()
+        self.counts() && self.broken_limits().is_empty()
     }
 
     fn verdict(&self) -> String {
         match &self.outcome {
             Err(error) => format!("collapsed: {error:#}"),
+            Ok(_) if !self.counts() => "does not count: time was stolen".to_owned(),
             Ok(_) if self.holds() => "holds".to_owned(),
             Ok(_) => self.broken_limits().join(", "),
         }
@@ -182,5 +198,30 @@ impl Trial {
         row.extend(COLUMNS.map(|key| (key, self.figure(key).into())));
         row.push(("verdict", self.verdict().into()));
         row
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn verdict(key: &str, value: impl Into<serde_json::Value>) -> String {
+        let mut report = Report::new(String::new(), 0, Findings::default(), 0.0);
+        (LIMITS[1..].iter()).for_each(|(key, most)| report.add(*key, *most, ""));
+        report.add("actions_per_s", 6000, "");
+        report.add("watchers_mean", 50, "");
+        report.add("counts", true, "");
+        report.set(key, value);
+        let (players, outcome) = (1000, Ok(report));
+        Trial { players, outcome }.verdict()
+    }
+
+    #[test]
+    fn a_prompt_size_holds_only_if_it_did_all_the_work_on_an_undisturbed_machine() {
+        assert_eq!(verdict("misses", 0), "holds");
+        assert_eq!(verdict("misses", 1), "misses > 0");
+        assert_eq!(verdict("actions_per_s", 5800), "actions_per_s < 5880");
+        assert_eq!(verdict("watchers_mean", 49.9), "watchers_mean < 50");
+        assert!(verdict("counts", false).starts_with("does not count"));
     }
 }

@@ -10,5 +10,4 @@ pub(crate) mod hostile;
 pub(crate) mod large_world;
 pub(crate) mod overload;
 pub(crate) mod runaway;
-pub(crate) mod share;
 pub(crate) mod transfer;

@@ -6,8 +6,9 @@ use anyhow::{Context, Result};
 use reprise_tls::{Address, Trust};
 use rustls::{ClientConnection, StreamOwned};
 
-use crate::venue::Venue;
+use crate::venue::{Directions, Venue};
 
+#[derive(Clone)]
 pub(crate) struct Door {
     world: String,
     trust: Trust,
@@ -21,9 +22,13 @@ pub(crate) enum Secured<S: Read + Write> {
 
 impl Door {
     pub(crate) fn of(venue: &Venue) -> Result<Self> {
+        Self::to(&venue.directions())
+    }
+
+    pub(crate) fn to(directions: &Directions) -> Result<Self> {
         Ok(Self {
-            world: venue.world.clone(),
-            trust: venue.cluster.trust()?,
+            world: directions.world.clone(),
+            trust: Trust::new(directions.authority.as_deref())?,
         })
     }
 

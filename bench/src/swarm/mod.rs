@@ -14,8 +14,10 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use reprise_client::{Core, Event};
-use reprise_types::Moment;
+use reprise_harness::{MachineTime, Usage};
+use reprise_types::{Bytes, Moment};
 
+use crate::meter::GeneratorUsage;
 use crate::venue::Venue;
 pub(crate) use door::{Door, Secured};
 use notebook::Notebook;
@@ -37,6 +39,16 @@ pub(crate) trait Bot: Send + 'static {
 
     /// Does one thing that is due.
     fn act(&mut self, core: &mut Core, now: Moment);
+
+    /// Sees each frame before its client does, and may spare it some of the work.
+    fn screen(&self, frame: Bytes) -> Bytes {
+        frame
+    }
+
+    /// Whether its thread should nap while it is busy, in place of being woken for each frame.
+    fn naps(&self) -> bool {
+        false
+    }
 
     /// Hears from its client. After `Closed` it has none.
     fn observe(&mut self, event: Event, core: &mut Core, notes: &mut Self::Notes, now: Moment);
@@ -60,13 +72,22 @@ struct Control {
     /// Bots leave at once.
     is_stopped: AtomicBool,
     bytes_received: AtomicU64,
+    frames_received: AtomicU64,
 }
 
 impl<B: Bot> Swarm<B> {
     pub(crate) fn start(venue: &Venue, bots: impl IntoIterator<Item = B>) -> Result<Self> {
-        let mut shares: Vec<Vec<B>> = (0..venue.threads).map(|_| Vec::new()).collect();
+        Self::start_at(&Door::of(venue)?, venue.threads, bots)
+    }
+
+    pub(crate) fn start_at(
+        door: &Door,
+        threads: usize,
+        bots: impl IntoIterator<Item = B>,
+    ) -> Result<Self> {
+        let mut shares: Vec<Vec<B>> = (0..threads).map(|_| Vec::new()).collect();
         for (number, bot) in bots.into_iter().enumerate() {
-            shares[number % venue.threads].push(bot);
+            shares[number % threads].push(bot);
         }
 
         let mut swarm = Self {
@@ -76,7 +97,7 @@ impl<B: Bot> Swarm<B> {
             bots: PhantomData,
         };
         for bots in shares {
-            let worker = Worker::new(bots, Door::of(venue)?, swarm.control.clone())?;
+            let worker = Worker::new(bots, door.clone(), swarm.control.clone())?;
             let notes = Arc::<Mutex<Notebook<B::Notes>>>::default();
             swarm.notes.push(notes.clone());
             let thread = std::thread::Builder::new().name("bots".to_owned());
@@ -85,9 +106,14 @@ impl<B: Bot> Swarm<B> {
         Ok(swarm)
     }
 
-    /// From every socket so far, with WebSocket framing and without TCP's.
-    pub(crate) fn bytes_received(&self) -> u64 {
-        self.control.bytes_received.load(Ordering::Relaxed)
+    /// What it has received so far, and what its process and its machine have used.
+    pub(crate) fn usage(&self) -> Result<GeneratorUsage> {
+        Ok(GeneratorUsage {
+            cpu: Usage::of(std::process::id())?.cpu,
+            bytes_received: self.control.bytes_received.load(Ordering::Relaxed),
+            frames_received: self.control.frames_received.load(Ordering::Relaxed),
+            machine: MachineTime::now()?,
+        })
     }
 
     /// What each thread has written since this was last called.

@@ -7,7 +7,7 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use reprise_client::{Core, LinkId};
-use reprise_types::Moment;
+use reprise_types::{Bytes, Moment};
 use tungstenite::handshake::MidHandshake;
 use tungstenite::protocol::WebSocketConfig;
 use tungstenite::{ClientHandshake, Error, HandshakeError, Message, WebSocket};
@@ -52,8 +52,15 @@ impl Socket {
         socket
     }
 
-    /// Does all that the socket is ready for, and returns how many bytes it read.
-    pub(super) fn pump(&mut self, ready: &Event, core: &mut Core, now: Moment) -> u64 {
+    /// Does all that the socket is ready for, and returns how many bytes it read. Each frame
+    /// passes through `screen`.
+    pub(super) fn pump(
+        &mut self,
+        ready: &Event,
+        core: &mut Core,
+        mut screen: impl FnMut(Bytes) -> Bytes,
+        now: Moment,
+    ) -> u64 {
         match std::mem::replace(&mut self.state, State::Broken) {
             State::Opening(opening) => {
                 self.shake_hands(opening.handshake().map(|(open, _)| open), core, now);
@@ -67,7 +74,7 @@ impl Socket {
         open.get_mut().inner().wake(ready);
         let end = loop {
             match open.read() {
-                Ok(Message::Binary(frame)) => core.handle_frame(self.link, frame, now),
+                Ok(Message::Binary(frame)) => core.handle_frame(self.link, screen(frame), now),
                 Ok(_) => {}
                 Err(error) => break error,
             }

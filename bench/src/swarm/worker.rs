@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -22,6 +22,9 @@ use crate::clock;
 const SOCKETS_PER_TURN: usize = 32;
 /// How soon an idle thread notices that it should stop.
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
+/// A thread that sleeps in `epoll` is woken by the node's `send`, at the node's cost, as no player on
+/// another machine is. So a busy thread naps for this long instead, which adds to the times measured.
+const NAP: Duration = Duration::from_micros(100);
 
 pub(super) struct Worker<B> {
     seats: Vec<Seat<B>>,
@@ -82,14 +85,26 @@ impl<B: Bot> Worker<B> {
             if self.phase != Phase::Playing && self.seats.iter().all(|it| it.core.is_none()) {
                 return Ok(());
             }
-            if let Some(Reverse((at, _))) = self.timers.peek() {
-                self.alarm.set(*at)?;
-            }
-            match self.poll.poll(&mut events, Some(LONGEST_SLEEP)) {
+            match self.wait(&mut events) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}
             }
         }
+    }
+
+    /// Replaces the last turn's events with the next turn's.
+    fn wait(&mut self, events: &mut Events) -> io::Result<()> {
+        let naps = self.seats.first().is_some_and(|seat| seat.bot.naps());
+        if naps && !events.is_empty() {
+            if events.iter().count() < SOCKETS_PER_TURN {
+                std::thread::sleep(NAP);
+            }
+            return self.poll.poll(events, Some(Duration::ZERO));
+        }
+        if let Some(Reverse((at, _))) = self.timers.peek() {
+            self.alarm.set(*at)?;
+        }
+        self.poll.poll(events, Some(LONGEST_SLEEP))
     }
 
     fn follow_phase(&mut self, notes: &mut B::Notes) {
@@ -106,16 +121,21 @@ impl<B: Bot> Worker<B> {
     }
 
     fn read_sockets(&mut self, events: &Events, notes: &mut B::Notes) {
-        let mut bytes = 0;
+        let (mut bytes, mut frames) = (0, 0);
         for ready in events.iter().filter(|it| it.token() != Alarm::TOKEN) {
             let Token(place) = ready.token();
             let seat = &mut self.seats[place];
             if let (Some(socket), Some(core)) = (&mut seat.socket, &mut seat.core) {
-                bytes += socket.pump(ready, core, clock::now());
+                let screen = |frame| {
+                    frames += 1;
+                    seat.bot.screen(frame)
+                };
+                bytes += socket.pump(ready, core, screen, clock::now());
                 self.serve(place, notes);
             }
         }
         (self.control.bytes_received).fetch_add(bytes, Ordering::Relaxed);
+        (self.control.frames_received).fetch_add(frames, Ordering::Relaxed);
     }
 
     fn fire_timers(&mut self, notes: &mut B::Notes) {

@@ -121,20 +121,6 @@ pub(super) struct Effect {
     pub(super) due: Moment,
 }
 
-impl Effect {
-    pub(super) fn of_move(deed: &Deed) -> Option<Self> {
-        match (deed.action, &deed.verdict) {
-            (Action::Move(tile), &Verdict::Committed { position, .. }) => Some(Self {
-                position,
-                chunk: Chunk::of(tile),
-                actor: deed.visit,
-                due: deed.due,
-            }),
-            _ => None,
-        }
-    }
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Replay {
     pub(super) model: Model,

@@ -6,7 +6,7 @@ use reprise_types::{Data, ErrorCode, Failure, FailureKind, Identity, Moment, Pos
 use super::{Model, VEIN_ORE};
 use crate::lanternfall::action::Action;
 use crate::lanternfall::map::{self, Chunk};
-use crate::lanternfall::notes::{Deed, Notes, Rows, Sample, Turn, Visit};
+use crate::lanternfall::notes::{Deed, Node, Notes, Rows, Sample, Turn, Visit};
 
 const ANN: Visit = Visit(0);
 const BOB: Visit = Visit(1);
@@ -51,6 +51,7 @@ impl Story {
             sent: self.now,
             settled: self.now,
             verdict: verdict(self.position),
+            node: Node::default(),
         });
     }
 

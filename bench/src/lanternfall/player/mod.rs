@@ -3,6 +3,7 @@
 //! The loop is open. Each action is due when chance says, whether or not the last was answered.
 
 mod habits;
+mod skim;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -13,17 +14,20 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 use reprise_client::{Core, Event, RowChange, Verdict, ViewChange};
-use reprise_types::{Error, ErrorCode, Moment, Position, Sequence};
+use reprise_types::{Bytes, Error, ErrorCode, Moment, Position, QueryId, Sequence};
 
-use super::Commons;
 use super::action::Action;
+use super::generator::Commons;
 use super::map::Chunk;
-use super::notes::{Deed, Notes, Restoration, Rows, Sample, Sighting, Turn, Visit};
+use super::notes::{
+    Deed, Disconnection, Node, Notes, Restoration, Rows, Sample, Sighting, Turn, Visit,
+};
 use crate::swarm::Bot;
 use habits::Habits;
 
 /// So that 0.2% of players leave each second.
 const MEAN_STAY: Duration = Duration::from_secs(500);
+/// If only some guests keep their whole view, each is checked that much more often.
 const MEAN_SAMPLE_GAP: Duration = Duration::from_secs(20);
 /// The world waits 5 s for a player, and clocks run at slightly different rates.
 const SHORTEST_LAPSE: Duration = Duration::from_millis(4900);
@@ -31,6 +35,8 @@ const SHORTEST_LAPSE: Duration = Duration::from_millis(4900);
 const RETRY_GAP: Duration = Duration::from_secs(1);
 /// What a client says of the requests that were waiting when it was closed.
 const CLOSED: ErrorCode = ErrorCode::SessionExpired;
+/// The first queries of every view, which keep the lowest ids since they are never dropped.
+const OWN_TABLES: [&str; 4] = ["vitals", "purse", "item", "offer"];
 
 /// A seat in the world, taken by one guest after another.
 pub(super) struct Player {
@@ -62,7 +68,9 @@ struct Guest {
     centre: Option<Chunk>,
     next_centres: VecDeque<Chunk>,
     chats_heard: Option<u64>,
-    sample_at: Moment,
+    /// `None` for a guest who keeps only their own rows.
+    sample_at: Option<Moment>,
+    node: Node,
     /// It has lost its node, and its view has yet to be restored.
     is_adrift: bool,
 }
@@ -70,7 +78,7 @@ struct Guest {
 impl Guest {
     fn new(commons: &Commons, home: Chunk, arrival: Moment, random: &mut SmallRng) -> Self {
         Self {
-            visit: Visit(commons.visits.fetch_add(1, Ordering::Relaxed)),
+            visit: commons.new_visit(),
             habits: Habits::new(home, arrival, random),
             leaves_at: arrival + draw_gap(MEAN_STAY, random),
             last_present: None,
@@ -78,7 +86,9 @@ impl Guest {
             centre: None,
             next_centres: VecDeque::new(),
             chats_heard: Some(0),
-            sample_at: arrival + draw_gap(MEAN_SAMPLE_GAP, random),
+            sample_at: (random.random_ratio(1, commons.check_one_in))
+                .then(|| arrival + draw_sample_gap(commons, random)),
+            node: Node::default(),
             is_adrift: false,
         }
     }
@@ -189,9 +199,9 @@ impl Player {
         }
 
         // While a change of view is out, this update may be the one that makes it.
-        let is_due = guest.sample_at <= at && guest.next_centres.is_empty();
+        let is_due = guest.sample_at.is_some_and(|due| due <= at) && guest.next_centres.is_empty();
         if let Some(centre) = guest.centre.filter(|_| is_due) {
-            guest.sample_at = at + draw_gap(MEAN_SAMPLE_GAP, &mut self.random);
+            guest.sample_at = Some(at + draw_sample_gap(&self.commons, &mut self.random));
             match Rows::read(core.cache()) {
                 Ok(rows) => notes.samples.push(Sample {
                     visit,
@@ -268,9 +278,23 @@ impl Bot for Player {
         }
     }
 
+    /// A frame that cannot be read is left for the client to complain of.
+    fn screen(&self, frame: Bytes) -> Bytes {
+        let is_own = |query: QueryId| (query.0 as usize) < OWN_TABLES.len();
+        match self.guest.sample_at {
+            Some(_) => frame,
+            None => skim::skim(&frame, is_own).unwrap_or(frame),
+        }
+    }
+
+    fn naps(&self) -> bool {
+        self.commons.check_one_in > 1
+    }
+
     fn observe(&mut self, event: Event, core: &mut Core, notes: &mut Notes, now: Moment) {
         match event {
-            Event::Connected { .. } => {
+            Event::Connected { url, .. } => {
+                self.guest.node = Node::at(&url);
                 self.guest.connected(notes, now);
                 if self.stage == Stage::Arriving && self.is_settled() {
                     self.due = Some(now);
@@ -285,6 +309,7 @@ impl Bot for Player {
                     sent,
                     settled: now,
                     verdict,
+                    node: self.guest.node,
                 };
                 self.settled(&deed, core);
                 notes.deeds.push(deed);
@@ -304,7 +329,7 @@ impl Bot for Player {
             Event::ViewLost(error) => notes.faults.push(format!("a view was lost: {error}")),
             Event::Disconnected(reason) => {
                 self.guest.is_adrift = self.guest.centre.is_some();
-                notes.disconnections.push((now, reason));
+                notes.disconnections.push(Disconnection { at: now, reason });
             }
             Event::Closed(error) => self.closed(error, core, notes, now),
             Event::Rows { .. } => {}
@@ -321,10 +346,14 @@ fn draw_gap(mean: Duration, random: &mut impl Rng) -> Duration {
     mean.mul_f64(random.sample(Exp1))
 }
 
+fn draw_sample_gap(commons: &Commons, random: &mut impl Rng) -> Duration {
+    draw_gap(MEAN_SAMPLE_GAP / commons.check_one_in, random)
+}
+
 pub(super) fn view_around(centre: Chunk) -> Vec<String> {
     const AVATARS: &str = "SELECT avatar.* FROM avatar JOIN location ON avatar.id = location.id";
 
-    let own = ["vitals", "purse", "item", "offer"].map(|table| format!("SELECT * FROM {table}"));
+    let own = OWN_TABLES.map(|table| format!("SELECT * FROM {table}"));
     let mut view = Vec::from(own);
     for Chunk(chunk) in centre.surroundings() {
         let in_chunk = |table| format!("SELECT * FROM {table} WHERE chunk = {chunk}");

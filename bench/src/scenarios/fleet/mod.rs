@@ -7,13 +7,13 @@ mod idle;
 mod loss;
 mod realm;
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 
 use self::atlas::Atlas;
 use self::realm::Realm;
-use super::{busy_world, share};
+use super::busy_world;
 use crate::lanternfall::{ARRIVAL_GAP, Game, WARM_UP};
 use crate::report::Report;
 use crate::venue::Venue;
@@ -152,7 +152,7 @@ impl Plan {
 /// Lets every world's players in, and warms up. Generators that start together also end this together.
 fn open(plan: &Plan, realms: &[Realm], venue: &Venue) -> Result<Vec<Game>> {
     let start = plan.start.map(|it| UNIX_EPOCH + Duration::from_secs(it));
-    (start.map_or(Ok(()), share::sleep_until)).context("the worlds were not ready by --start")?;
+    (start.map_or(Ok(()), sleep_until)).context("the worlds were not ready by --start")?;
     eprintln!(
         "Letting {} players in",
         realms.iter().map(|it| it.players).sum::<u32>()
@@ -163,8 +163,7 @@ fn open(plan: &Plan, realms: &[Realm], venue: &Venue) -> Result<Vec<Game>> {
         None => games[0].warm_up(),
         Some(start) => {
             let entry = ARRIVAL_GAP * PLAYERS_ELSEWHERE + ENTRY_SLACK;
-            share::sleep_until(start + entry + WARM_UP)
-                .context("the players took too long to enter")?;
+            sleep_until(start + entry + WARM_UP).context("the players took too long to enter")?;
         }
     }
     Ok(games)
@@ -181,4 +180,9 @@ fn each<T: Send, U: Send>(
     let items = Vec::from_iter(items);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(at_once.min(items.len()).max(1));
     (pool.build()?).install(|| items.into_par_iter().with_max_len(1).map(&work).collect())
+}
+
+fn sleep_until(time: SystemTime) -> Result<()> {
+    std::thread::sleep(time.duration_since(SystemTime::now())?);
+    Ok(())
 }

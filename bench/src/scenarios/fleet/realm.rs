@@ -24,7 +24,7 @@ impl Realm {
     }
 
     pub(super) fn admit(&self, fleet: &Venue) -> Result<Game> {
-        let game = Game::admit(&self.venue(fleet), self.size(), 0..self.players, self.seed);
+        let game = Game::admit(&self.venue(fleet), self.size(), self.seed);
         game.with_context(|| self.name.clone())
     }
 

@@ -68,7 +68,7 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
     let steady_memory = memory(&venue)?;
 
     let (peak, peak_per_s) = find_peak(&game, &venue, size.players)?;
-    game.dials().set_pace(USUAL_PACE);
+    game.set_pace(USUAL_PACE)?;
     sleep(STEADY);
 
     let length = Duration::from_secs(options.seconds.unwrap_or(SECONDS));
@@ -79,10 +79,9 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
     for (seat, client) in (0..).step_by(DEAF_ONE_IN as usize).zip(&mut deaf) {
         client.watch(game.view_of(seat))?;
     }
-    game.dials()
-        .set_pace(2.0 * peak_per_s / f64::from(size.players));
+    game.set_pace(2.0 * peak_per_s / f64::from(size.players))?;
     let (overload, most) = watch_memory(&venue, length)?;
-    game.dials().set_pace(USUAL_PACE);
+    game.set_pace(USUAL_PACE)?;
     let (aftermath, most_after) = watch_memory(&venue, AFTERMATH)?;
     drop(deaf);
 
@@ -101,10 +100,10 @@ pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
 fn find_peak(game: &Game, venue: &Venue, players: u32) -> Result<(Window, f64)> {
     let (mut pace, mut too_much, mut best) = (USUAL_PACE, 0, (Window::default(), 0.0));
     loop {
-        game.dials().set_pace(pace);
-        let before = game.dials().answers();
+        game.set_pace(pace)?;
+        let before = game.answers()?;
         let window = game.play(venue, STEP)?.window;
-        let per_s = (game.dials().answers() - before) as f64 / clock::seconds(&window);
+        let per_s = (game.answers()? - before) as f64 / clock::seconds(&window);
 
         let offered = pace * f64::from(players);
         eprintln!("Offered {offered:.0} actions a second; {per_s:.0} were answered");

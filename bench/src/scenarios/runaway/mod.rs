@@ -37,7 +37,7 @@ struct Stretches {
 pub(crate) fn run(options: &Options, seed: u64) -> Result<Report> {
     let venue = Venue::open(options, "blight")?;
     let game = Game::start(&venue, busy_world::size(options), seed)?;
-    game.dials().gather_with("gather_or_loop");
+    game.gather_with("gather_or_loop")?;
     game.warm_up();
     let length = Duration::from_secs(options.seconds.unwrap_or(SECONDS));
 

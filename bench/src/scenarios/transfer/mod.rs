@@ -19,7 +19,7 @@ use workload::{Load, fastest};
 const CONNECTIONS: u32 = 64;
 /// Calls in flight on each connection, in the published workload and in the search for the most.
 const DEPTH: usize = 40;
-const OTHER_DEPTHS: [usize; 3] = [10, 160, 640];
+const OTHER_DEPTHS: [usize; 4] = [10, 80, 160, 640];
 const WARM_UP: Duration = Duration::from_secs(3);
 const SECONDS: u64 = 30;
 /// For the other depths, and for the peers.
@@ -49,7 +49,7 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
         eprintln!("Trying {depth} in flight on each connection");
         paces.push(bank.measure(briefly(load, depth))?.0);
     }
-    let (pace, most) = (&paces[0], fastest(&paces));
+    let (pace, best) = (&paces[0], fastest(&paces));
     let reply_ms = |percentile| pace.replies.percentile_ms(percentile);
 
     let mut report = Report::new(title, seed, bank.audit()?, -pace.per_s);
@@ -58,8 +58,9 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     report.add("p99_ms", reply_ms(99.0), "");
     report.add("misses", pace.misses, "refused, or never answered");
     report.add("in_flight", load.in_flight(), "");
-    report.add("most_per_s", most.per_s, "at the best depth tried");
-    report.add("most_misses", most.misses, "refused at that depth");
+    let meaning = "at the best depth that had no refusal";
+    report.add("best_per_s", best.map(|it| it.per_s), meaning);
+    report.add("best_in_flight", best.map(|it| it.load.in_flight()), "");
     for pace in &paces {
         report.add_row("loads", pace.row("Reprise", "two disks of three"));
     }
@@ -69,9 +70,11 @@ pub(crate) fn run(plan: &Plan, options: &Options, seed: u64) -> Result<Report> {
     let best = has_peers.then(|| peers::measure(&plan.peer_loads(load), seed, &mut report));
     let best = best.flatten();
     report.add("best_peer_per_s", best, "at any depth");
-    let ratio = best.map(|best| pace.per_s / best);
+    let ratio = best
+        .filter(|_| pace.misses == 0)
+        .map(|best| pace.per_s / best);
     report.add("vs_best_peer", ratio, "only if every peer took part");
-    costs.report(&mut report);
+    costs.report(pace.per_s, &mut report);
     Ok(report)
 }
 

@@ -47,13 +47,13 @@ impl Bank {
         let swarm = Swarm::start(venue, (0..load.connections).map(teller))?;
         std::thread::sleep(load.warm_up);
 
-        let meter = Meter::start(venue, &swarm)?;
+        let meter = Meter::start(venue, vec![swarm.usage()?])?;
         self.books.extend(swarm.take_notes());
         let start = clock::now();
         std::thread::sleep(load.length);
         let during = swarm.take_notes();
         let window = start..clock::now();
-        let costs = meter.stop(venue, &swarm)?;
+        let costs = meter.stop(venue, vec![swarm.usage()?])?;
 
         let mut replies = Latencies::default();
         during.iter().for_each(|book| replies.add(&book.replies));

@@ -91,7 +91,11 @@ impl Pace {
     }
 }
 
-pub(super) fn fastest(paces: &[Pace]) -> &Pace {
+/// A throughput counts only if nothing was refused.
+pub(super) fn fastest(paces: &[Pace]) -> Option<&Pace> {
     let by_speed = |left: &&Pace, right: &&Pace| left.per_s.total_cmp(&right.per_s);
-    paces.iter().max_by(by_speed).expect("a load was tried")
+    paces
+        .iter()
+        .filter(|pace| pace.misses == 0)
+        .max_by(by_speed)
 }

@@ -80,7 +80,7 @@ fn enter<P: Peer>(loads: &[Load], seed: u64, report: &mut Report) -> Option<f64>
     for pace in &paces {
         report.add_row("loads", pace.row(P::NAME, P::WAITS_FOR));
     }
-    Some(fastest(&paces).per_s)
+    fastest(&paces).map(|pace| pace.per_s)
 }
 
 fn try_loads<P: Peer>(loads: &[Load], seed: u64) -> Result<Vec<Pace>> {

@@ -1,0 +1,178 @@
+//! The load generator: a world's players, shared out among processes here and on other machines.
+//!
+//! The process that runs the scenario plays the first share, and asks the others for theirs. They
+//! set their clocks by its clock, and send it their notes at the end, so that every answer is
+//! checked in one place.
+
+mod remote;
+mod server;
+mod share;
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use reprise_types::Moment;
+use serde::{Deserialize, Serialize};
+
+use super::Size;
+use super::notes::Notes;
+use crate::clock::{self, SentMoment};
+use crate::meter::GeneratorUsage;
+use crate::venue::{Directions, Venue};
+use remote::Remote;
+pub(crate) use server::{Plan, serve};
+pub(super) use share::Commons;
+use share::Share;
+
+/// The most players in a process on this machine, unless told otherwise. Each takes an open file.
+const PLAYERS_PER_PROCESS: u32 = 5000;
+/// The time between two first arrivals in one process...
+pub(crate) const ARRIVAL_GAP: Duration = Duration::from_millis(1);
+/// ...and the least in the whole world.
+const LEAST_ARRIVAL_GAP: Duration = Duration::from_micros(400);
+
+pub(super) struct Generator {
+    own: Share,
+    others: Vec<Mutex<Remote>>,
+}
+
+/// What one process is to play.
+#[derive(Clone, Serialize, Deserialize)]
+struct Assignment {
+    directions: Directions,
+    size: Size,
+    /// It fills every seat that leaves this remainder, when divided by the number of `shares`.
+    number: u32,
+    shares: u32,
+    /// Another machine chooses for itself.
+    threads: Option<usize>,
+    check_one_in: u32,
+    #[serde(with = "SentMoment")]
+    opening: Moment,
+    seed: u64,
+}
+
+/// A change to how the players behave.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Order {
+    /// Actions a second, for each.
+    Pace(f64),
+    /// Call this reducer in place of `gather`.
+    GatherWith(String),
+    /// Know of an offer that none of them made.
+    Advertise(u64),
+}
+
+/// How one process's players are getting on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Progress {
+    /// Those who have entered and have their view.
+    pub(super) present: u32,
+    pub(super) answers: u64,
+    pub(super) usage: GeneratorUsage,
+}
+
+/// What another process is asked. The comments give the answer, where there is more than `()`.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Its clock, in microseconds.
+    Time,
+    ShiftClock(i64),
+    Start(Box<Assignment>),
+    Obey(Order),
+    /// A [`Progress`].
+    Progress,
+    /// The notes so far.
+    TakeNotes,
+    /// The rest of the notes, once the players have gone.
+    Finish,
+}
+
+impl Generator {
+    /// The players begin to arrive at once.
+    pub(super) fn start(venue: &Venue, size: Size, seed: u64) -> Result<Self> {
+        let setup = &venue.generator;
+        let here = match (setup.processes, setup.elsewhere.is_empty()) {
+            (Some(processes), _) => processes,
+            (None, true) => size.players.div_ceil(PLAYERS_PER_PROCESS).max(1),
+            (None, false) => 1,
+        };
+        let children = (1..here).map(|_| Remote::spawn());
+        let machines = setup.elsewhere.iter().map(|it| Remote::connect(it));
+        let mut others: Vec<_> = children.chain(machines).collect::<Result<_>>()?;
+
+        let assignment = Assignment {
+            directions: venue.directions(),
+            size,
+            number: 0,
+            shares: 1 + others.len() as u32,
+            threads: Some(venue.threads.div_ceil(here as usize)),
+            check_one_in: setup.check_one_in,
+            opening: clock::now(),
+            seed,
+        };
+        for (number, other) in (1..).zip(&mut others) {
+            other.ask::<()>(&Request::Start(Box::new(Assignment {
+                number,
+                threads: assignment.threads.filter(|_| number < here),
+                ..assignment.clone()
+            })))?;
+        }
+        Ok(Self {
+            own: Share::start(&assignment)?,
+            others: others.into_iter().map(Mutex::new).collect(),
+        })
+    }
+
+    pub(super) fn order(&self, order: Order) -> Result<()> {
+        self.own.obey(&order);
+        self.ask_others::<()>(&Request::Obey(order)).map(drop)
+    }
+
+    /// For each process.
+    pub(super) fn progress(&self) -> Result<Vec<Progress>> {
+        let mut all = self.ask_others(&Request::Progress)?;
+        all.push(self.own.progress()?);
+        Ok(all)
+    }
+
+    /// What has been written since this was last called.
+    pub(super) fn take_notes(&self) -> Result<Vec<Notes>> {
+        let others = self.ask_others::<Vec<Notes>>(&Request::TakeNotes)?;
+        let others = others.into_iter().flatten();
+        Ok(others.chain(self.own.take_notes()).collect())
+    }
+
+    /// The most by which another process's clock may now differ from this one's.
+    pub(super) fn clock_error(&self) -> Result<Duration> {
+        let errors = self.for_others(Remote::clock_error)?;
+        Ok(errors.into_iter().max().unwrap_or_default())
+    }
+
+    /// Has every player leave, all at about the same time, and returns the rest of the notes.
+    pub(super) fn finish(self) -> Result<Vec<Notes>> {
+        self.for_others(|other| other.send(&Request::Finish))?;
+        let mut notes = self.own.finish()?;
+        for other in self.others {
+            let mut other = other.into_inner().ok().context("a thread panicked")?;
+            notes.extend(other.receive::<Vec<Notes>>()?);
+        }
+        Ok(notes)
+    }
+
+    fn ask_others<T: serde::de::DeserializeOwned>(&self, request: &Request) -> Result<Vec<T>> {
+        self.for_others(|other| other.ask(request))
+    }
+
+    fn for_others<T>(&self, work: impl Fn(&mut Remote) -> Result<T>) -> Result<Vec<T>> {
+        let each = |other: &Mutex<_>| work(&mut *other.lock().ok().context("a thread panicked")?);
+        self.others.iter().map(each).collect()
+    }
+}
+
+impl Assignment {
+    fn arrival(&self, seat: u32) -> Moment {
+        self.opening + LEAST_ARRIVAL_GAP.max(ARRIVAL_GAP / self.shares) * seat
+    }
+}

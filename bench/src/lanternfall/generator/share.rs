@@ -1,0 +1,98 @@
+//! The players of one process.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use anyhow::Result;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use reprise_client::Config;
+
+use super::{Assignment, Order, Progress};
+use crate::lanternfall::dials::Dials;
+use crate::lanternfall::map::Map;
+use crate::lanternfall::market::Market;
+use crate::lanternfall::notes::{Notes, Visit};
+use crate::lanternfall::player::Player;
+use crate::swarm::{Door, Swarm};
+use crate::venue::{self, PLAYERS_PER_THREAD};
+
+pub(super) struct Share {
+    swarm: Swarm<Player>,
+    commons: Arc<Commons>,
+}
+
+/// What they have in common.
+pub(in crate::lanternfall) struct Commons {
+    pub(in crate::lanternfall) config: Config,
+    pub(in crate::lanternfall) map: Map,
+    pub(in crate::lanternfall) market: Market,
+    pub(in crate::lanternfall) dials: Dials,
+    /// One guest in this many keeps their whole view, and has it checked.
+    pub(in crate::lanternfall) check_one_in: u32,
+    /// Players who have entered and have their view.
+    pub(in crate::lanternfall) present: AtomicU32,
+    next_visit: AtomicU32,
+    shares: u32,
+}
+
+impl Commons {
+    /// No other process gives out the same.
+    pub(in crate::lanternfall) fn new_visit(&self) -> Visit {
+        Visit(self.next_visit.fetch_add(self.shares, Relaxed))
+    }
+}
+
+impl Share {
+    pub(super) fn start(assignment: &Assignment) -> Result<Self> {
+        let &Assignment { number, shares, .. } = assignment;
+        let commons = Arc::new(Commons {
+            config: assignment.directions.guest(),
+            map: Map::of(assignment.size),
+            market: Market::default(),
+            dials: Dials::default(),
+            check_one_in: assignment.check_one_in,
+            present: AtomicU32::new(0),
+            next_visit: AtomicU32::new(number),
+            shares,
+        });
+        let mut random = SmallRng::seed_from_u64(assignment.seed);
+        let seats = (0..assignment.size.players).map(|seat| (seat, random.random()));
+        let players: Vec<_> = (seats.filter(|(seat, _)| seat % shares == number))
+            .map(|(seat, seed)| Player::new(commons.clone(), seat, assignment.arrival(seat), seed))
+            .collect();
+
+        let needed = players.len().div_ceil(PLAYERS_PER_THREAD);
+        let threads = (assignment.threads).unwrap_or(needed.clamp(1, venue::cores()));
+        let swarm = Swarm::start_at(&Door::to(&assignment.directions)?, threads, players)?;
+        Ok(Self { swarm, commons })
+    }
+
+    pub(super) fn obey(&self, order: &Order) {
+        let Commons { dials, market, .. } = &*self.commons;
+        match order {
+            Order::Pace(actions_per_s) => dials.set_pace(*actions_per_s),
+            Order::GatherWith(reducer) => dials.gather_with(reducer),
+            Order::Advertise(offer) => {
+                market.remove(*offer);
+                market.add(*offer);
+            }
+        }
+    }
+
+    pub(super) fn progress(&self) -> Result<Progress> {
+        Ok(Progress {
+            present: self.commons.present.load(Relaxed),
+            answers: self.commons.dials.answers(),
+            usage: self.swarm.usage()?,
+        })
+    }
+
+    pub(super) fn take_notes(&self) -> Vec<Notes> {
+        self.swarm.take_notes()
+    }
+
+    pub(super) fn finish(self) -> Result<Vec<Notes>> {
+        self.swarm.finish()
+    }
+}
