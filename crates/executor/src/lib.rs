@@ -102,6 +102,11 @@ impl Executor {
         self.stopwatch = stopwatch;
     }
 
+    /// Notes, for the metrics, how long a turn took: its events, its poll and their effects.
+    pub fn count_turn(&self, length: std::time::Duration) {
+        (self.running.iter()).for_each(|running| running.meter.on_turn(length));
+    }
+
     /// This copy of the world, as of the last entry that it was given, if it has a state.
     pub fn world(&self) -> Option<&World> {
         self.running.as_ref().map(|running| &running.world)

@@ -63,6 +63,8 @@ pub struct Emitted {
     pub endings: Vec<Ending>,
     /// From all calls.
     pub logs: Vec<LogLine>,
+    /// By the latest call, for the metrics.
+    pub rows_read: u32,
 }
 
 /// How a call ended. Every copy finds the same.
@@ -129,6 +131,7 @@ impl Instance {
             true => check_result(reducer, value),
             false => Err(verdict::out_of_budget()),
         });
+        emitted.rows_read = machine.host().rows_read.take();
         take_output(machine.host(), &context, reducer, result.is_ok(), emitted);
         self.machine = (!has_grown).then_some(machine);
 

@@ -154,8 +154,8 @@ impl Slot {
 impl Running {
     fn run(&mut self, interrupt: &Interrupt) {
         let mut now = clock::now();
-        let end = now.steady + EXECUTOR_SLICE;
-        while now.steady < end
+        let began_at = now.steady;
+        while now.steady < began_at + EXECUTOR_SLICE
             && let Some(event) = self.events.pop_front()
         {
             if matches!(event, ExecutorEvent::Retire) {
@@ -169,5 +169,6 @@ impl Running {
         }
         self.executor.poll(now, &mut self.effects);
         self.router.deliver(self.effects.drain(..));
+        self.executor.count_turn(clock::steady().since(began_at));
     }
 }

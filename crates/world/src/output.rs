@@ -126,6 +126,10 @@ pub struct Run {
     pub has_failed: bool,
     /// In nominal microseconds.
     pub work_us: u32,
+    /// Those that it found, by key or by scanning.
+    pub rows_read: u32,
+    /// Its writes and its events, if it committed.
+    pub rows_written: u32,
 }
 
 /// A transaction that did enough work to be worth reporting.

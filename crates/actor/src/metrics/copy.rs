@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use reprise_types::{Identity, Moment, Position, Schema};
 use reprise_world::Output;
 
 use super::work::Work;
-use super::{Family, Page, Traffic, lock, traffic};
+use super::{Count, Family, Page, Traffic, lock, traffic};
 use crate::{GatewayId, Role, Status};
 
 const ROLE: Family = Family("reprise_world_role", "1 for the role that this copy has.");
@@ -32,6 +33,10 @@ const BACKLOG: Family = Family(
 const LAG: Family = Family(
     "reprise_world_lag_seconds",
     "How long the oldest of those has waited.",
+);
+const BUSY: Family = Family(
+    "reprise_world_busy_seconds_total",
+    "The time for which the world's thread had work to do.",
 );
 const AGREED: Family = Family(
     "reprise_world_agreed_position",
@@ -60,6 +65,7 @@ pub struct CopyMeter {
     status: Mutex<Option<Status>>,
     headway: Mutex<Headway>,
     work: Mutex<Work>,
+    busy_us: Count,
     traffic: Mutex<BTreeMap<GatewayId, Arc<Traffic>>>,
 }
 
@@ -88,6 +94,11 @@ impl CopyMeter {
     /// Counts what a run of transactions did.
     pub fn on_work(&self, schema: &Arc<Schema>, output: &Output, now: Moment) {
         lock(&self.work).add(schema, output, now);
+    }
+
+    /// Counts a turn that the executor had on a thread.
+    pub fn on_turn(&self, length: Duration) {
+        self.busy_us.add(length.as_micros() as u64);
     }
 
     /// Who has lately been throttled, for the world's status.
@@ -150,6 +161,7 @@ impl CopyMeter {
         page.add(AGREED, labels, headway.agreed.unwrap_or_default());
         page.add_flag(DISPUTED, labels, headway.is_disputed);
 
+        page.add_micros(BUSY, labels, self.busy_us.get());
         let work = lock(&self.work).clone();
         work.write(world, page, now);
         let gateways: Vec<_> = lock(&self.traffic).values().cloned().collect();

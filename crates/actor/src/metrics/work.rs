@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use reprise_types::{Identity, Moment, Reducer, ReducerId, Schema};
+use reprise_types::{Identity, Moment, Reducer, ReducerId, Schema, Trigger};
 use reprise_world::{Output, Refusal};
 use serde_json::{Value as Json, json};
 
@@ -15,6 +15,11 @@ use crate::limits::{CALLER_MEMORY, MAX_NAMED_CALLERS, MAX_NAMED_REDUCERS, MAX_WA
 
 const TRANSACTIONS: Family = Family("reprise_world_transactions_total", "Runs of any reducer.");
 const WORK: Family = Family("reprise_world_work_seconds_total", "Their metered work.");
+const ROWS_READ: Family = Family("reprise_world_rows_read_total", "The rows that they read.");
+const ROWS_WRITTEN: Family = Family(
+    "reprise_world_rows_written_total",
+    "The rows and events that they committed.",
+);
 const REDUCER_CALLS: Family = Family(
     "reprise_reducer_calls_total",
     "Runs of one of the costliest reducers.",
@@ -50,6 +55,8 @@ struct Usage {
     calls: u64,
     failures: u64,
     work_us: u64,
+    rows_read: u64,
+    rows_written: u64,
     throttles: u64,
     last_throttled: Option<Identity>,
 }
@@ -76,6 +83,8 @@ impl Work {
             usage.calls += 1;
             usage.failures += u64::from(run.has_failed);
             usage.work_us += u64::from(run.work_us);
+            usage.rows_read += u64::from(run.rows_read);
+            usage.rows_written += u64::from(run.rows_written);
         }
         for cost in &output.costs {
             self.caller((cost.caller, Some(cost.reducer)), now).work_us += u64::from(cost.work_us);
@@ -135,6 +144,17 @@ impl Work {
         let total = |part: fn(&Usage) -> u64| self.reducers.iter().map(part).sum::<u64>();
         page.add(TRANSACTIONS, &[world], total(|it| it.calls));
         page.add_micros(WORK, &[world], total(|it| it.work_us));
+        for (by, is_timer) in [("calls", false), ("timers", true)] {
+            let all = self.schema.reducers.iter().zip(&self.reducers);
+            let chosen = all.filter(|(it, _)| (it.trigger == Trigger::Timer) == is_timer);
+            let total = |part: fn(&Usage) -> u64| chosen.clone().map(|it| part(it.1)).sum::<u64>();
+            page.add(ROWS_READ, &[world, ("by", by)], total(|it| it.rows_read));
+            page.add(
+                ROWS_WRITTEN,
+                &[world, ("by", by)],
+                total(|it| it.rows_written),
+            );
+        }
 
         let mut reducers: Vec<_> = self.schema.reducers.iter().zip(&self.reducers).collect();
         reducers.retain(|(_, usage)| usage.calls > 0);
@@ -174,7 +194,7 @@ impl Caller {
 
 #[cfg(test)]
 mod tests {
-    use reprise_types::{Trigger, Type};
+    use reprise_types::Type;
     use reprise_world::Cost;
 
     use super::*;

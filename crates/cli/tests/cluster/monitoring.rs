@@ -57,6 +57,9 @@ fn the_metrics_count_what_players_did_and_name_the_one_who_abuses_a_reducer() {
         assert!(sample(&page, &["caller_throttles_total", &caller]) > 0.0);
         assert!(sample(&page, &["caller_work_seconds_total", &caller]) > 0.0);
         assert!(sample(&page, &["log_flush_seconds_count"]) > 0.0);
+        assert!(sample(&page, &["world_busy_seconds_total", "mischief"]) > 0.0);
+        assert!(sample(&page, &["rows_read_total", "mischief", "calls"]) >= 6.0);
+        assert!(sample(&page, &["rows_written_total", "mischief", "calls"]) >= 8.0);
     }
     wait_until("both players to be counted", || {
         sample(&scrape(&stage, 1), &["world_players", "mischief"]) == 2.0

@@ -63,7 +63,7 @@ pub(super) struct Running {
     waiting_since: Option<Moment>,
     quotas: Quotas,
     offenders: Offenders,
-    meter: Arc<CopyMeter>,
+    pub(crate) meter: Arc<CopyMeter>,
 }
 
 impl Running {

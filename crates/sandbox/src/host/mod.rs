@@ -7,6 +7,7 @@ mod guest;
 mod messages;
 mod tables;
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use reprise_store::Store;
@@ -25,6 +26,7 @@ pub(crate) struct Host {
     pub(crate) handles: Option<Handles>,
     /// The world's store during a call, and an empty one otherwise.
     pub(crate) store: Store,
+    pub(crate) rows_read: Cell<u32>,
     pub(crate) input: Vec<u8>,
     /// What the transaction's seed is derived from.
     pub(crate) seed: ([u8; 16], Position),
@@ -58,6 +60,7 @@ impl Host {
         Self {
             handles: None,
             store: Store::new(Arc::default()),
+            rows_read: Cell::new(0),
             input: Vec::new(),
             seed: Default::default(),
             revision: Revision::FIRST,

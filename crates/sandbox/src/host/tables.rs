@@ -46,6 +46,7 @@ impl Host {
             return Ok(abi::MISSING);
         };
         if row.len() <= room as usize {
+            self.rows_read.update(|count| count.wrapping_add(1));
             guest.write(out as usize, row)?;
         }
         Ok(row.len() as i32)
@@ -68,7 +69,9 @@ impl Host {
                 .tables()
                 .range_after(id, index, &range, direction, after);
         }
-        let scanned = scan.fill(guest, index, self.store.scan(id, index, &range, direction))?;
+        let rows = self.store.scan(id, index, &range, direction);
+        let rows = rows.inspect(|_| self.rows_read.update(|count| count.wrapping_add(1)));
+        let scanned = scan.fill(guest, index, rows)?;
         Ok(scanned.to_bits())
     }
 

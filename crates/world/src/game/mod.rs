@@ -255,6 +255,7 @@ impl Game {
             Rules::Unpublished | Rules::Restoring(_) => unreachable!("a closed world runs nothing"),
         };
 
+        let written = self.store.pending().len() + self.emitted.events.len();
         out.events.append(&mut self.emitted.events);
         out.logs.append(&mut self.emitted.logs);
         match &finished.result {
@@ -272,6 +273,8 @@ impl Game {
             reducer,
             has_failed: finished.result.is_err(),
             work_us: finished.work_us,
+            rows_read: self.emitted.rows_read,
+            rows_written: finished.result.as_ref().map_or(0, |_| written as u32),
         });
         out.costs.extend(cost(reducer, caller, &finished));
         if let Some(transcript) = &mut out.transcript {
