@@ -97,7 +97,9 @@ pub struct Tuning {
     pub request_timeout: Duration,
     /// How often a gateway checks that a client is still there. It gives up after four to five.
     pub heartbeat_interval: Duration,
-    /// How long after its commit a change may wait for others to share a write to a client.
+    /// How long after its commit a change waits, for each write to a client that is ahead of it.
+    pub write_gap: Duration,
+    /// The longest that it waits.
     pub write_delay: Duration,
     /// The rows that a query may read on the world's thread before it moves to another.
     pub inline_rows: usize,
@@ -169,7 +171,8 @@ impl Default for Tuning {
             receipt_lifetime: RECEIPT_LIFETIME,
             request_timeout: Duration::from_secs(5),
             heartbeat_interval: Duration::from_secs(3),
-            write_delay: Duration::from_millis(19),
+            write_gap: Duration::from_micros(22),
+            write_delay: Duration::from_millis(38),
             inline_rows: 2000,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             merge_bytes: 32 << 10,

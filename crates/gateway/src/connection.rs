@@ -14,7 +14,7 @@ use reprise_types::{
 use super::Gateway;
 use super::calls::Calls;
 use super::greeting::Greeting;
-use super::outbox::{Outbox, write_delay};
+use super::outbox::Outbox;
 use super::venue::Parting;
 use super::view::View;
 use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
@@ -204,7 +204,6 @@ impl Gateway {
         sequence: Sequence,
         answer: Answer,
     ) {
-        let connections = self.connections.len();
         if let Answer::Refused(error) | Answer::NeverRuns(error) = &answer {
             self.count_refusal(Some(world), error);
         }
@@ -214,8 +213,7 @@ impl Gateway {
         if !self.venues.get(world).admission.is_limiting() {
             self.hurry(slot);
         } else if !outbox.is_scheduled() {
-            let delay = write_delay(&self.process.config.tuning, connections);
-            self.schedule.soon(slot, outbox, self.now, delay);
+            self.schedule.soon(slot, outbox, self.now);
         }
     }
 

@@ -9,7 +9,6 @@ use reprise_types::{ErrorCode, Position, WorldId};
 use reprise_world::NoticeBody;
 
 use super::Gateway;
-use super::outbox::write_delay;
 
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
@@ -40,7 +39,6 @@ impl Gateway {
     /// The hottest loop of a busy node: it copies bytes that were encoded once for everyone.
     fn share_changes(&mut self, world: WorldId, advance: &Advance) {
         let watchers = &self.venues.get(world).watchers;
-        let delay = write_delay(&self.process.config.tuning, self.connections.len());
         let mut full = BTreeSet::new();
 
         for (feed, operations) in advance.changes.iter() {
@@ -50,8 +48,7 @@ impl Gateway {
                 if !outbox.has_room_for_changes() {
                     full.insert(slot);
                 } else if outbox.add(advance.position, watcher.query, operations) {
-                    self.schedule
-                        .soon(slot, outbox, advance.waiting_since, delay);
+                    self.schedule.soon(slot, outbox, advance.waiting_since);
                 }
             }
         }

@@ -13,6 +13,7 @@ mod heartbeat;
 mod limits;
 mod outbox;
 mod retry;
+mod schedule;
 mod shedding;
 mod switch;
 mod venue;
@@ -36,7 +37,7 @@ use self::connection::Connection;
 use self::errand::Errand;
 use self::farewell::Farewell;
 use self::heartbeat::Heartbeats;
-use self::outbox::Schedule;
+use self::schedule::Schedule;
 use self::venue::Venue;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
 
@@ -144,6 +145,7 @@ impl Gateway {
         Self {
             id,
             listing: process.empty_listing(),
+            schedule: Schedule::new(&process.config.tuning),
             process,
             random,
             now: Moment::default(),
@@ -154,11 +156,15 @@ impl Gateway {
             slots: FxHashMap::default(),
             errands: BTreeMap::new(),
             tickets_issued: 0,
-            schedule: Schedule::default(),
             heartbeats: Heartbeats::default(),
             sweep_at: None,
             farewell: None,
         }
+    }
+
+    /// The writes that are waiting their turn, which is the measure of its watchers' load.
+    pub fn waiting_writes(&self) -> usize {
+        self.schedule.waiting()
     }
 
     fn on_news(&mut self, world: WorldId, news: ToGateway) {

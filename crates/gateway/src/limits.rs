@@ -46,10 +46,9 @@ pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 4;
 /// How often a gateway tells a world of a closed connection without hearing that it was heard.
 pub(crate) const MAX_DETACH_TRIES: u8 = 100;
 
-/// A gateway with more connections than this writes to each less often, down to half as often.
-pub(crate) const CONNECTIONS_AT_FULL_PACE: u32 = 900;
-
-/// How late a write may be, if nothing wakes its gateway sooner.
-pub(crate) const WRITE_SLACK: Duration = Duration::from_millis(1);
+/// How late a write may be, if nothing wakes its gateway sooner: one part in this many of its delay...
+pub(crate) const WRITE_SLACK_ONE_IN: u32 = 8;
+/// ...and at most this.
+pub(crate) const MAX_WRITE_SLACK: Duration = Duration::from_millis(1);
 /// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.
-pub(crate) const QUIET_DELAYS: u32 = 4;
+pub(crate) const QUIET_DELAYS: u32 = 2;

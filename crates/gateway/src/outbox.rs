@@ -1,20 +1,13 @@
 //! What is waiting to be written to each client, and when it will be.
 //!
-//! A write to a socket costs far more than the bytes in it. So the first change to come waits a
-//! while for company, unless a reply is due: that goes at once, and takes the changes along. They
-//! are always written ahead of it, which is half of promise 9.
+//! A write to a socket costs far more than the bytes in it. So the first change to come waits its
+//! turn in the [`Schedule`](crate::schedule::Schedule), and others may join it. A reply goes at once,
+//! and takes the changes along. They are always written ahead of it, which is half of promise 9.
 
-use std::collections::VecDeque;
-use std::time::Duration;
-
-use reprise_actor::Tuning;
 use reprise_types::protocol::{ServerMessage, delta};
 use reprise_types::{Moment, Position, QueryId, wire};
 
-use crate::limits::{
-    CONNECTIONS_AT_FULL_PACE, MAX_OUTBOX_ANSWER_BYTES, MAX_OUTBOX_CHANGE_BYTES, QUIET_DELAYS,
-    WRITE_SLACK,
-};
+use crate::limits::{MAX_OUTBOX_ANSWER_BYTES, MAX_OUTBOX_CHANGE_BYTES};
 
 #[derive(Default)]
 pub(super) struct Outbox {
@@ -27,31 +20,14 @@ pub(super) struct Outbox {
     /// Messages that come before them.
     before: Vec<u8>,
     /// When it is in the schedule for.
-    due: Option<Moment>,
-    last_write: Moment,
+    pub due: Option<Moment>,
+    pub last_write: Moment,
     /// Since when the socket has been full.
     pub backlogged_since: Option<Moment>,
     /// The size that the changes were last merged down to.
     merged_bytes: usize,
     /// What the gateway has answered by itself since the last write.
     answer_bytes: usize,
-}
-
-/// The slots whose outboxes have something to write.
-#[derive(Default)]
-pub(super) struct Schedule {
-    urgent: Vec<usize>,
-    /// Those that had been quiet. Company is unlikely to come, so they wait only for the replies.
-    lonely: VecDeque<usize>,
-    /// Everyone waits equally long, so these are in the order in which they are due.
-    later: VecDeque<(Moment, usize)>,
-}
-
-/// How long a change may wait. A gateway with very many clients stretches it, so that it stays
-/// prompt with their replies.
-pub(super) fn write_delay(tuning: &Tuning, connections: usize) -> Duration {
-    let crowding = connections as f32 / CONNECTIONS_AT_FULL_PACE as f32;
-    (tuning.write_delay).mul_f32((crowding * crowding).clamp(1.0, 2.0))
 }
 
 impl Outbox {
@@ -142,50 +118,5 @@ impl Outbox {
     /// Whether this is the write that was last scheduled. If so, it is scheduled no more.
     pub(super) fn claim(&mut self, now: Moment) -> bool {
         self.due.take_if(|due| *due <= now).is_some()
-    }
-}
-
-impl Schedule {
-    pub(super) fn now(&mut self, slot: usize, outbox: &mut Outbox, now: Moment) {
-        if outbox.due.replace(now) != Some(now) {
-            self.urgent.push(slot);
-        }
-    }
-
-    /// Schedules a write for something that happened at `since`.
-    pub(super) fn soon(
-        &mut self,
-        slot: usize,
-        outbox: &mut Outbox,
-        since: Moment,
-        delay: Duration,
-    ) {
-        if since >= outbox.last_write + delay * QUIET_DELAYS {
-            outbox.due = Some(since);
-            self.lonely.push_back(slot);
-        } else {
-            outbox.due = Some(since + delay);
-            self.later.push_back((since + delay, slot));
-        }
-    }
-
-    /// The next slot that has a reply.
-    pub(super) fn take_urgent(&mut self) -> Option<usize> {
-        self.urgent.pop()
-    }
-
-    /// The next slot whose turn has come. It may have been written to since.
-    pub(super) fn take_due(&mut self, now: Moment) -> Option<usize> {
-        let mut due = || self.later.pop_front_if(|(due, _)| *due <= now);
-        (self.lonely.pop_front()).or_else(|| Some(due()?.1))
-    }
-
-    /// A busy gateway is woken before this by something else, which saves it a timer.
-    pub(super) fn deadline(&self, now: Moment) -> Option<Moment> {
-        match self.later.front() {
-            _ if !self.lonely.is_empty() => Some(now),
-            Some(&(due, _)) if due > now => Some(due + WRITE_SLACK),
-            next => next.map(|_| now),
-        }
     }
 }

@@ -6,7 +6,6 @@ use reprise_types::protocol::{ServerMessage, Upgraded};
 use reprise_types::{WorldId, wire};
 
 use super::Gateway;
-use super::outbox::write_delay;
 
 fn message(switch: &Switch, is_kept: bool) -> Vec<u8> {
     wire::encode(&ServerMessage::Upgraded(Box::new(Upgraded {
@@ -20,7 +19,6 @@ impl Gateway {
     pub(super) fn on_switch(&mut self, world: WorldId, switch: &Switch) {
         (self.venues.get(world)).adopt(switch.edition, switch.catalog.clone());
         let [dropped, kept] = [false, true].map(|is_kept| message(switch, is_kept));
-        let delay = write_delay(&self.process.config.tuning, self.connections.len());
 
         let players = self.connections.iter();
         let players = players.filter(|(_, it)| it.is_playing() && it.world() == Some(world));
@@ -31,7 +29,7 @@ impl Gateway {
                 let outbox = &mut connection.outbox;
                 outbox.write_at(switch.position, &kept);
                 if !outbox.is_scheduled() {
-                    self.schedule.soon(slot, outbox, self.now, delay);
+                    self.schedule.soon(slot, outbox, self.now);
                 }
                 // The executor has dropped whatever was planned under the old schema.
                 self.begin_view_change(slot);

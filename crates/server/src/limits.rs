@@ -163,5 +163,3 @@ pub(crate) const MAX_ARCHIVE_FILE_BYTES: u64 = 257 << 20;
 
 /// The worlds whose reach is kept apart. Any more share with others, which errs on the safe side.
 pub(crate) const REACH_SLOTS: usize = 1 << 14;
-/// The sockets that a gateway gets before the next is woken at all.
-pub(crate) const SOCKETS_BEFORE_NEXT_GATEWAY: usize = 900;

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::clients::Mail;
 use crate::executors::Executors;
+use crate::http::Load;
 use crate::jobs::Jobs;
 use crate::mailbox::Mailbox;
 use crate::supervisor::{Supervisor, panic_message};
@@ -17,6 +18,7 @@ use crate::supervisor::{Supervisor, panic_message};
 pub(crate) struct Addresses {
     pub(crate) replicator: Arc<Mailbox<ReplicatorEvent>>,
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
+    pub(crate) gateway_loads: Vec<Arc<Load>>,
     pub(crate) executors: Executors,
     pub(crate) jobs: Jobs,
     pub(crate) remote_jobs: Jobs,

@@ -113,6 +113,7 @@ fn start_threads(
     let addresses = Arc::new(Addresses {
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
+        gateway_loads: reactors.iter().map(|_| Arc::default()).collect(),
         executors: Executors::new(pool("executor", threads(limits::EXECUTOR_THREADS))?),
         jobs: jobs("job", threads(limits::JOB_THREADS))?,
         remote_jobs: match settings.config.archiving {
@@ -123,8 +124,9 @@ fn start_threads(
         supervisor: supervisor.clone(),
     });
 
-    for (gateway, reactor) in node.gateways.into_iter().zip(reactors) {
-        let thread = GatewayThread::new(gateway, reactor, Router::new(addresses.clone()));
+    let loads = addresses.gateway_loads.clone();
+    for ((gateway, reactor), load) in node.gateways.into_iter().zip(reactors).zip(loads) {
+        let thread = GatewayThread::new(gateway, reactor, Router::new(addresses.clone()), load);
         supervisor.spawn("gateway", move || thread.run())?;
     }
 

@@ -197,6 +197,8 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         // Follows from another setting, since one more draw would change what every seed does.
         heartbeat_interval: ping_interval * 10 + delay * 2,
         write_delay: dice.millis(1..=100),
+        // Likewise. It is long, so that a few players make as much of a queue as a thousand would.
+        write_gap: ping_interval / 4,
         inline_rows: dice.magnitude(1..=200) as usize,
         advance_bytes: match dice.one_in(20) {
             true => dice.magnitude(100..=2000) as usize,

@@ -137,8 +137,8 @@ struct Node {
     /// node the same [default: 32768]
     #[arg(long, value_name = "MB", env = "REPRISE_WORLD_QUOTA_MB")]
     world_quota_mb: Option<u32>,
-    /// How long an update to a client may wait for others to join it. Replies never wait
-    /// [default: 19]
+    /// The longest that an update to a client waits for others to join it, on a busy node. On a quiet
+    /// one it does not wait, and replies never do [default: 38]
     #[arg(long, value_name = "MS", env = "REPRISE_WRITE_DELAY_MS", value_parser = clap::value_parser!(u64).range(..=1000))]
     write_delay_ms: Option<u64>,
     /// The form of what it prints

@@ -6,6 +6,7 @@ mod tests;
 mod websocket;
 
 use std::net::TcpStream;
+use std::sync::Arc;
 
 use anyhow::Result;
 use reprise_node::{Actor, Effect, Gateway, GatewayEvent, Request};
@@ -16,7 +17,7 @@ use tokio::sync::oneshot;
 
 use self::connections::Connections;
 use crate::clock;
-use crate::http::Seat;
+use crate::http::{Load, Seat};
 use crate::reactor::Reactor;
 use crate::router::Router;
 use crate::tls::Tls;
@@ -53,6 +54,7 @@ pub(crate) struct GatewayThread {
     gateway: Gateway,
     reactor: Reactor<Mail>,
     router: Router,
+    load: Arc<Load>,
     connections: Connections,
     responders: FxHashMap<RequestId, Responder>,
     requests: u64,
@@ -61,11 +63,17 @@ pub(crate) struct GatewayThread {
 }
 
 impl GatewayThread {
-    pub(crate) fn new(gateway: Gateway, reactor: Reactor<Mail>, router: Router) -> Self {
+    pub(crate) fn new(
+        gateway: Gateway,
+        reactor: Reactor<Mail>,
+        router: Router,
+        load: Arc<Load>,
+    ) -> Self {
         Self {
             gateway,
             reactor,
             router,
+            load,
             connections: Connections::new(),
             responders: FxHashMap::default(),
             requests: 0,
@@ -106,6 +114,7 @@ impl GatewayThread {
             self.gateway.handle(event, now, &mut self.effects);
         }
         self.gateway.poll(now, &mut self.effects);
+        self.load.set_waiting_writes(self.gateway.waiting_writes());
     }
 
     /// The other threads get their work first, since writing to sockets is the slow part.

@@ -70,7 +70,7 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
         tls: None,
         world: "bank".to_owned(),
         early: Bytes::new(),
-        seat: crate::http::Seats::new(1)
+        seat: crate::http::Seats::new(vec![Arc::default()], &Default::default())
             .take(
                 Arc::new(tokio::sync::RwLock::new(()))
                     .try_read_owned()

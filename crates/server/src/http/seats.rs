@@ -2,22 +2,39 @@
 //!
 //! Every batch of changes wakes each gateway that has a watcher, and a wake-up costs as much as
 //! several writes. So players are packed onto as few gateways as can serve them promptly.
+//!
+//! A gateway's *load* is its sockets plus the writes that are waiting for them. It has room while
+//! that is less than the writes that it could make in the longest write delay. So one whose players
+//! are all watching something busy is full at half that delay, and one whose players are all idle
+//! takes twice as many, and can still keep to the bound if they all wake up.
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use reprise_node::Tuning;
 
 use super::Pass;
-use crate::limits::SOCKETS_BEFORE_NEXT_GATEWAY;
 use crate::visitors::Visit;
 
 /// Counts a socket against its gateway, until it is dropped.
 pub(crate) struct Seat {
-    _counted: Arc<()>,
+    load: Arc<Load>,
     _pass: Pass,
     visit: Arc<Visit>,
 }
 
-pub(crate) struct Seats(Vec<Arc<()>>);
+/// One gateway's.
+#[derive(Default)]
+pub(crate) struct Load {
+    sockets: AtomicUsize,
+    waiting_writes: AtomicUsize,
+}
+
+pub(crate) struct Seats {
+    loads: Vec<Arc<Load>>,
+    full_load: usize,
+}
 
 impl Seat {
     pub(crate) fn address(&self) -> Option<IpAddr> {
@@ -25,59 +42,87 @@ impl Seat {
     }
 }
 
-impl Seats {
-    pub(crate) fn new(gateways: usize) -> Self {
-        Self((0..gateways).map(|_| Arc::new(())).collect())
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.load.sockets.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Load {
+    pub(crate) fn set_waiting_writes(&self, count: usize) {
+        self.waiting_writes.store(count, Relaxed);
     }
 
-    /// The first gateway that is not yet busy, or else the least busy.
+    fn total(&self) -> usize {
+        self.sockets.load(Relaxed) + self.waiting_writes.load(Relaxed)
+    }
+}
+
+impl Seats {
+    pub(crate) fn new(loads: Vec<Arc<Load>>, tuning: &Tuning) -> Self {
+        let full_load = tuning.write_delay.div_duration_f64(tuning.write_gap) as usize;
+        Self { loads, full_load }
+    }
+
+    /// The first gateway that has room, or else the one with the least load.
     pub(crate) fn take(&self, _pass: Pass, visit: Arc<Visit>) -> (usize, Seat) {
-        let load = |(_, seats): &(usize, &Arc<()>)| {
-            Arc::strong_count(seats).max(SOCKETS_BEFORE_NEXT_GATEWAY)
-        };
-        let (gateway, seats) = self
-            .0
-            .iter()
-            .enumerate()
-            .min_by_key(load)
-            .expect("there is a gateway");
-        (
-            gateway,
-            Seat {
-                _counted: seats.clone(),
-                _pass,
-                visit,
-            },
-        )
+        let loads = self.loads.iter().enumerate();
+        let best = loads.min_by_key(|(_, load)| load.total().max(self.full_load));
+        let (gateway, load) = best.expect("there is a gateway");
+        load.sockets.fetch_add(1, Relaxed);
+        let load = load.clone();
+        (gateway, Seat { load, _pass, visit })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+
+    /// Two gateways that could each make `writes` in the longest delay.
+    fn seats(writes: u32) -> Seats {
+        let write_gap = Duration::from_secs(1);
+        let tuning = Tuning {
+            write_gap,
+            write_delay: write_gap * writes,
+            ..Tuning::default()
+        };
+        Seats::new(vec![Arc::default(), Arc::default()], &tuning)
+    }
+
+    /// Also says how many went to the first gateway.
+    fn take(seats: &Seats, count: usize) -> (usize, Vec<(usize, Seat)>) {
+        let door = Arc::new(tokio::sync::RwLock::new(()));
+        let pass = || door.clone().try_read_owned().unwrap();
+        let take = |_| seats.take(pass(), Arc::new(Visit::unlimited()));
+        let taken: Vec<_> = (0..count).map(take).collect();
+        (taken.iter().filter(|it| it.0 == 0).count(), taken)
+    }
 
     #[test]
     fn one_gateway_fills_before_the_next_and_then_they_share() {
-        let seats = Seats::new(2);
-        let door = Arc::new(tokio::sync::RwLock::new(()));
-        let visit = Arc::new(Visit::unlimited());
-        let pass = || door.clone().try_read_owned().unwrap();
-        let take = |count| {
-            (0..count)
-                .map(|_| seats.take(pass(), visit.clone()))
-                .collect::<Vec<_>>()
-        };
-        let on_first = |taken: &[(usize, Seat)]| taken.iter().filter(|it| it.0 == 0).count();
-
-        let early = take(SOCKETS_BEFORE_NEXT_GATEWAY);
-        let later = take(SOCKETS_BEFORE_NEXT_GATEWAY);
-        let last = take(100);
-        assert_eq!(
-            [on_first(&early), on_first(&later), on_first(&last)],
-            [early.len(), 0, 50]
-        );
+        let seats = seats(99);
+        let [early, later, last] = [100; 3].map(|count| take(&seats, count));
+        assert_eq!([early.0, later.0, last.0], [100, 0, 50]);
 
         drop(later);
-        assert_eq!(on_first(&take(100)), 0);
+        assert_eq!(take(&seats, 100).0, 0);
+    }
+
+    #[test]
+    fn a_gateway_whose_writes_are_waiting_is_full_sooner() {
+        let seats = seats(99);
+        let _early = take(&seats, 60);
+        seats.loads[0].set_waiting_writes(60);
+        assert_eq!(take(&seats, 100).0, 0);
+        seats.loads[0].set_waiting_writes(0);
+        assert_eq!(take(&seats, 100).0, 40);
+    }
+
+    #[test]
+    fn where_no_change_may_wait_every_gateway_is_used_from_the_start() {
+        assert_eq!(take(&seats(0), 10).0, 5);
     }
 }
