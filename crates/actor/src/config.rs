@@ -97,6 +97,8 @@ pub struct Tuning {
     pub request_timeout: Duration,
     /// How often a gateway checks that a client is still there. It gives up after four to five.
     pub heartbeat_interval: Duration,
+    /// How long a client may take to read a write and say so, before it is sent merged updates.
+    pub read_patience: Duration,
     /// How long after its commit a change waits, for each write to a client that is ahead of it.
     pub write_gap: Duration,
     /// The longest that it waits.
@@ -171,6 +173,7 @@ impl Default for Tuning {
             receipt_lifetime: RECEIPT_LIFETIME,
             request_timeout: Duration::from_secs(5),
             heartbeat_interval: Duration::from_secs(3),
+            read_patience: Duration::from_secs(1),
             write_gap: Duration::from_micros(22),
             write_delay: Duration::from_millis(38),
             inline_rows: 2000,

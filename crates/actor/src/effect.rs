@@ -66,7 +66,7 @@ pub enum Effect {
     Run(Job),
     /// Sends one binary frame on a socket of the gateway that asks.
     SendClient(ConnectionId, Vec<u8>),
-    /// Sends a WebSocket ping on such a socket. The pong is a [`GatewayEvent::Heard`].
+    /// Sends a WebSocket ping on such a socket. The answer is a [`GatewayEvent::Pong`].
     PingClient(ConnectionId),
     /// Closes such a socket, after a brief attempt to send what is queued. No
     /// [`GatewayEvent::Closed`] need follow.

@@ -31,8 +31,10 @@ pub enum GatewayEvent {
         connection: ConnectionId,
         bytes: Bytes,
     },
-    /// It sent bytes that make no frame for the gateway: a pong, or part of a large message.
+    /// It sent bytes that make no frame for the gateway, such as part of a large message.
     Heard { connection: ConnectionId },
+    /// It answered a WebSocket ping, and so has read all that was sent before that.
+    Pong { connection: ConnectionId },
     /// It broke the WebSocket rules, say with a frame that is too large, and should be told.
     Violation {
         connection: ConnectionId,

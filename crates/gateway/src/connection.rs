@@ -13,6 +13,7 @@ use reprise_types::{
 
 use super::Gateway;
 use super::calls::Calls;
+use super::flow_control::FlowControl;
 use super::greeting::Greeting;
 use super::outbox::Outbox;
 use super::venue::Parting;
@@ -21,6 +22,7 @@ use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
 
 pub(super) struct Connection {
     pub outbox: Outbox,
+    flow: FlowControl,
     pub id: ConnectionId,
     pub ticket: Ticket,
     pub stage: Stage,
@@ -89,6 +91,7 @@ impl Gateway {
         let stage = Stage::Greeting(Box::new(Greeting::new(world, address, self.now)));
         self.connections.insert(Connection {
             outbox: Outbox::default(),
+            flow: FlowControl::default(),
             id,
             ticket,
             stage,
@@ -217,9 +220,10 @@ impl Gateway {
         }
     }
 
-    /// Sends a message at the next poll.
+    /// Sends a message at the next poll, even to a slow reader, who may take its lack for silence.
     pub(super) fn say(&mut self, slot: usize, message: &ServerMessage) {
         self.connections[slot].outbox.say(message);
+        self.connections[slot].flow.exempt_next_write();
         self.hurry(slot);
     }
 
@@ -235,37 +239,60 @@ impl Gateway {
         self.keep_sweeping();
     }
 
+    pub(super) fn on_pong(&mut self, slot: usize) {
+        self.on_heard(slot);
+        let flow = &mut self.connections[slot].flow;
+        let was_behind = flow.behind_since(self.now).is_some();
+        flow.on_pong(&self.process.config.tuning, self.now);
+        if was_behind {
+            self.merge_changes(slot, 0);
+            self.hurry(slot);
+        }
+    }
+
     pub(super) fn write(&mut self, slot: usize) {
-        let Some(Connection { outbox, id, .. }) = self.connections.get_mut(slot) else {
+        let Some(Connection {
+            outbox, flow, id, ..
+        }) = self.connections.get_mut(slot)
+        else {
             return;
         };
         if !outbox.claim(self.now) {
             return;
         }
-        match outbox.backlogged_since {
-            None => {
-                let frame = outbox.take_frame(self.now);
-                self.effects
-                    .extend(frame.map(|frame| Effect::SendClient(*id, frame)));
+        if outbox.backlogged_since.is_some() {
+            self.hold(slot);
+        } else if let Some(since) = flow.behind_since(self.now) {
+            reached("node: a write waits for a slow reader's pong");
+            match self.now.since(since) > MAX_BACKLOG_TIME {
+                true => self.close(slot, too_slow()),
+                false => self.hold(slot),
             }
-            Some(_) => self.hold(slot),
+        } else if let Some(frame) = outbox.take_frame(self.now) {
+            let needs_ping = flow.on_write(frame.len(), &self.process.config.tuning, self.now);
+            self.effects.push(Effect::SendClient(*id, frame));
+            self.effects
+                .extend(needs_ping.then_some(Effect::PingClient(*id)));
         }
     }
 
     /// Keeps what a slow reader cannot take yet, in as few bytes as will do.
     fn hold(&mut self, slot: usize) {
-        let tuning = &self.process.config.tuning;
+        self.merge_changes(slot, self.process.config.tuning.merge_bytes);
+        if self.connections[slot].outbox.len() > self.process.config.tuning.client_backlog_bytes {
+            self.overflow(slot);
+        }
+    }
+
+    fn merge_changes(&mut self, slot: usize, at_least_bytes: usize) {
         let Connection { outbox, stage, .. } = &mut self.connections[slot];
         if let Stage::Playing(player) = stage
             && let Some(catalog) = &self.venues.get(player.world).catalog
         {
-            outbox.merge(tuning.merge_bytes, |delta| {
+            outbox.merge(at_least_bytes, |delta| {
                 reached("node: a slow reader's updates are merged");
                 merge_delta(catalog.schema(), |query| player.view.table_of(query), delta)
             });
-        }
-        if outbox.len() > tuning.client_backlog_bytes {
-            self.close(slot, too_slow());
         }
     }
 

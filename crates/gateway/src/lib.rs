@@ -8,6 +8,7 @@ mod describe;
 mod errand;
 mod fan_out;
 mod farewell;
+mod flow_control;
 mod greeting;
 mod heartbeat;
 mod limits;
@@ -87,6 +88,7 @@ impl Actor for Gateway {
                 self.with_slot(connection, |this, slot| this.on_frame(slot, &bytes));
             }
             GatewayEvent::Heard { connection } => self.with_slot(connection, Self::on_heard),
+            GatewayEvent::Pong { connection } => self.with_slot(connection, Self::on_pong),
             GatewayEvent::Violation { connection, error } => {
                 self.with_slot(connection, |this, slot| this.close(slot, error));
             }

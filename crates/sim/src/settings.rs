@@ -194,8 +194,9 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
             false => usual.receipt_lifetime,
         },
         request_timeout: dice.millis(1000..=5000),
-        // Follows from another setting, since one more draw would change what every seed does.
+        // These follow from other settings, since one more draw would change what every seed does.
         heartbeat_interval: ping_interval * 10 + delay * 2,
+        read_patience: ping_interval + delay,
         write_delay: dice.millis(1..=100),
         // Likewise. It is long, so that a few players make as much of a queue as a thousand would.
         write_gap: ping_interval / 4,

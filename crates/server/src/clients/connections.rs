@@ -182,7 +182,7 @@ impl Connection {
             return Ok(());
         }
         let (connection, mut ping, mut is_closed) = (self.id, None, false);
-        let news_before = shared.news.len();
+        let (news_before, mut has_pong) = (shared.news.len(), false);
         let parsed = self.socket.parse(fresh, |bytes| {
             while !is_closed && let Some(message) = self.decoder.take(bytes)? {
                 match message {
@@ -191,13 +191,16 @@ impl Connection {
                         shared.news.push(GatewayEvent::Frame { connection, bytes });
                     }
                     Message::Ping(payload) => ping = Some(payload),
+                    Message::Pong => has_pong = true,
                     Message::Close => is_closed = true,
                 }
             }
             Ok(())
         });
 
-        if !fresh.is_empty() && shared.news.len() == news_before {
+        if has_pong {
+            shared.news.push(GatewayEvent::Pong { connection });
+        } else if !fresh.is_empty() && shared.news.len() == news_before {
             shared.news.push(GatewayEvent::Heard { connection });
         }
         if let Err(error) = parsed {

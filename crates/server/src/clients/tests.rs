@@ -98,6 +98,15 @@ fn a_fragmented_message_is_joined_and_a_ping_inside_it_is_answered() {
 }
 
 #[test]
+fn a_client_that_has_read_up_to_a_ping_is_reported() {
+    let (mut server, mut client) = connect();
+    server.connections.ping(ID);
+    assert!(client.read().unwrap().is_ping());
+    client.flush().unwrap();
+    assert!(matches!(server.next(), GatewayEvent::Pong { .. }));
+}
+
+#[test]
 fn all_that_a_client_sent_arrives_before_its_close() {
     let (mut server, mut client) = connect();
     let largest = Bytes::from_iter((0..MAX_CLIENT_FRAME_BYTES).map(|at| (at % 251) as u8));

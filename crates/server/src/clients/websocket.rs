@@ -21,6 +21,7 @@ const MAX_CONTROL_BYTES: usize = 125;
 pub(super) enum Message {
     Binary(Vec<u8>),
     Ping(Vec<u8>),
+    Pong,
     Close,
 }
 
@@ -42,7 +43,7 @@ impl Decoder {
             match (header.opcode, &mut self.fragments) {
                 (PING, _) => return Ok(Some(Message::Ping(payload))),
                 (CLOSE, _) => return Ok(Some(Message::Close)),
-                (PONG, _) => continue,
+                (PONG, _) => return Ok(Some(Message::Pong)),
                 (BINARY, None) => self.fragments = Some(mem::take(&mut payload)),
                 (OpCode::Data(Data::Continue), Some(start)) => start.append(&mut payload),
                 (OpCode::Data(Data::Text), _) => return Err(malformed("send binary, not text")),

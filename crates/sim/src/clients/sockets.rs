@@ -86,7 +86,7 @@ impl Simulation {
                 connection,
                 bytes: frame.into(),
             },
-            SocketEvent::Pong => GatewayEvent::Heard { connection },
+            SocketEvent::Pong => GatewayEvent::Pong { connection },
             SocketEvent::Drained => {
                 socket.is_backlogged = false;
                 GatewayEvent::Backlogged {
