@@ -149,11 +149,10 @@ impl Work {
             let chosen = all.filter(|(it, _)| (it.trigger == Trigger::Timer) == is_timer);
             let total = |part: fn(&Usage) -> u64| chosen.clone().map(|it| part(it.1)).sum::<u64>();
             page.add(ROWS_READ, &[world, ("by", by)], total(|it| it.rows_read));
-            page.add(
-                ROWS_WRITTEN,
-                &[world, ("by", by)],
-                total(|it| it.rows_written),
-            );
+            // A timer's own row is moved on or deleted before its reducer runs.
+            let own_rows = u64::from(is_timer) * total(|it| it.calls);
+            let written = own_rows + total(|it| it.rows_written);
+            page.add(ROWS_WRITTEN, &[world, ("by", by)], written);
         }
 
         let mut reducers: Vec<_> = self.schema.reducers.iter().zip(&self.reducers).collect();
