@@ -3,6 +3,7 @@
 //! There may be millions, so they are rows in a store of their own, which gives them a hash, a
 //! frozen view and an incremental snapshot for nothing.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use reprise_store::{Change, Direction, KeyRange, Store, Tables};
@@ -12,9 +13,13 @@ use reprise_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS};
+use crate::limits::{
+    FEW_RECEIPT_BYTES, LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES, MAX_TICK_EXPIRED_KEYS,
+    PLAYER_RECEIPTS_ONE_IN,
+};
 
 const RECEIPTS: TableId = TableId(0);
+const BY_KEY: IndexId = IndexId(0);
 const BY_EXPIRY: IndexId = IndexId(1);
 
 /// The caller, and their key in the only column type that is wide enough.
@@ -56,6 +61,8 @@ pub(crate) struct Keys {
     store: Store,
     /// No one watches these rows, so this is emptied after every commit.
     changes: Vec<Change>,
+    /// The size of each caller's rows.
+    held: BTreeMap<Identity, u64>,
 }
 
 impl Keys {
@@ -69,8 +76,15 @@ impl Keys {
     }
 
     fn over(store: Store) -> Self {
-        let changes = Vec::new();
-        Self { store, changes }
+        let (changes, mut held, all) = (Vec::new(), BTreeMap::new(), KeyRange::all());
+        for row in (store.tables()).scan(RECEIPTS, BY_KEY, &all, Direction::Forward) {
+            *held.entry(unpack(row)).or_default() += row.len() as u64;
+        }
+        Self {
+            store,
+            changes,
+            held,
+        }
     }
 
     pub(crate) fn checkpoint(&mut self) -> Tables {
@@ -87,6 +101,25 @@ impl Keys {
 
     pub(crate) fn is_full(&self) -> bool {
         self.tables().logical_bytes() >= MAX_KEYED_RECEIPT_BYTES
+    }
+
+    /// Whether the caller may have another receipt. A player's share shrinks as the room fills, but
+    /// those who hold next to nothing have as much room again. No player can crowd out a token.
+    pub(crate) fn has_room_for(&self, caller: Identity, quota_bytes: Option<u64>) -> bool {
+        let held_by = |caller| *self.held.get(&caller).unwrap_or(&0);
+        let (held, all) = (
+            held_by(caller),
+            self.tables().logical_bytes() - held_by(Identity::OWNER),
+        );
+        let room = quota_bytes
+            .unwrap_or(u64::MAX)
+            .clamp(LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES);
+        match caller {
+            Identity::OWNER => true,
+            _ if caller.is_owner() => held < room / 2,
+            _ if held < FEW_RECEIPT_BYTES => all < room * 2,
+            _ => held < room.saturating_sub(all) / PLAYER_RECEIPTS_ONE_IN,
+        }
     }
 
     pub(crate) fn get(&self, caller: Identity, key: u128) -> Option<KeyedReceipt> {
@@ -134,11 +167,51 @@ impl Keys {
 
     fn commit(&mut self) {
         self.store.commit(&mut self.changes);
-        self.changes.clear();
+        for Change { before, after, .. } in self.changes.drain(..) {
+            if let Some(row) = after.as_deref() {
+                *self.held.entry(unpack(row)).or_default() += row.len() as u64;
+            }
+            if let Some(row) = before.as_deref() {
+                let caller = unpack(row);
+                match self.held[&caller] - row.len() as u64 {
+                    0 => self.held.remove(&caller),
+                    rest => self.held.insert(caller, rest),
+                };
+            }
+        }
     }
 }
 
 /// A row's leading columns.
 fn unpack<T: Data>(row: &[u8]) -> T {
     T::unpack(&mut Reader::new(row)).expect("the store checked the row")
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::{Outcome, Position};
+
+    use super::*;
+
+    /// Gives the caller the largest receipts until they are refused, and says how many that was.
+    fn hoard(keys: &mut Keys, caller: Identity) -> u128 {
+        let (position, result) = (Position(1), Ok(vec![0; 64 << 10].into()));
+        let (action, answer) = (0, Answer::Ran(Outcome { position, result }));
+        let (receipt, mut count) = (KeyedReceipt { action, answer }, 0);
+        while keys.has_room_for(caller, Some(0)) && count < 10_000 {
+            keys.keep(caller, count, Timestamp(0), &receipt);
+            count += 1;
+        }
+        count
+    }
+
+    #[test]
+    fn hundreds_of_hoarders_leave_room_for_a_newcomer_and_for_a_token() {
+        let mut keys = Keys::new();
+
+        let counts = Vec::from_iter((0..500).map(|it| hoard(&mut keys, Identity::guest(it))));
+
+        assert_eq!((counts[0], counts[499]), (121, 1));
+        assert_eq!(hoard(&mut keys, Identity::administrator(1)), 1024);
+    }
 }
