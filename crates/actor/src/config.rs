@@ -99,8 +99,10 @@ pub struct Tuning {
     pub heartbeat_interval: Duration,
     /// How long a client may take to read a write and say so, before it is sent merged updates.
     pub read_patience: Duration,
-    /// How long after its commit a change waits, for each write to a client that is ahead of it.
+    /// How long after its commit a change waits, for each write to a client that waits in its gateway...
     pub write_gap: Duration,
+    /// ...or for each that waits in any of the node's gateways, if that comes to more.
+    pub node_write_gap: Duration,
     /// The longest that it waits.
     pub write_delay: Duration,
     /// The rows that a query may read on the world's thread before it moves to another.
@@ -175,6 +177,7 @@ impl Default for Tuning {
             heartbeat_interval: Duration::from_secs(3),
             read_patience: Duration::from_secs(1),
             write_gap: Duration::from_micros(22),
+            node_write_gap: Duration::from_micros(13),
             write_delay: Duration::from_millis(38),
             inline_rows: 2000,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,

@@ -25,6 +25,7 @@ mod timing;
 mod to_executor;
 mod to_gateway;
 mod to_replicator;
+mod waiting_writes;
 
 pub use access::{Account, Bearer, Issuer, Need, SignIn, only_reads, revoked};
 pub use breadcrumbs::{Breadcrumbs, Reach, quarantine_reason, quarantines};
@@ -50,3 +51,4 @@ pub use to_gateway::{Advance, Done, GatewayEvent, Switch, ToGateway, Watching};
 pub use to_replicator::{
     CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
 };
+pub use waiting_writes::WaitingWrites;

@@ -9,7 +9,9 @@ use reprise_types::{BootId, WorldId};
 use reprise_world::World;
 
 use crate::metrics::Metrics;
-use crate::{Breadcrumbs, Config, Effect, GatewayEvent, Listing, Refusals, ToGateway};
+use crate::{
+    Breadcrumbs, Config, Effect, GatewayEvent, Listing, Refusals, ToGateway, WaitingWrites,
+};
 
 /// What all the actors of one process share. None of it changes but the counters.
 #[allow(missing_docs)]
@@ -18,6 +20,7 @@ pub struct Process {
     pub boot: BootId,
     pub life: Life,
     pub refusals: Refusals,
+    pub waiting_writes: Arc<WaitingWrites>,
     pub metrics: Arc<Metrics>,
     pub runtime: Arc<Runtime>,
     pub folder: Arc<dyn Folder>,

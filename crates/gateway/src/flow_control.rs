@@ -39,9 +39,10 @@ impl FlowControl {
     pub(super) fn on_write(&mut self, bytes: usize, tuning: &Tuning, now: Moment) -> bool {
         self.is_exempt = false;
         self.bytes_since_ping += bytes;
+        let is_suspect = self.window.is_some_and(|it| it < tuning.read_patience);
         let is_due = !self.is_pong_owed
-            && self.bytes_since_ping >= tuning.merge_bytes / PINGS_PER_MERGE_BYTES
-            && now >= self.pinged_at + self.window.unwrap_or_default();
+            && now >= self.pinged_at + self.window.unwrap_or_default()
+            && (is_suspect || self.bytes_since_ping >= tuning.merge_bytes / PINGS_PER_MERGE_BYTES);
         if is_due {
             (self.pinged_at, self.is_pong_owed, self.bytes_since_ping) = (now, true, 0);
         }

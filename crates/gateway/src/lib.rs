@@ -126,6 +126,7 @@ impl Actor for Gateway {
                 self.write(slot);
             }
         }
+        (self.schedule).compare_loads(self.id, &self.process.waiting_writes);
         // Writing can close a connection, which the world has to be told.
         self.submit_proposals();
         effects.append(&mut self.effects);
@@ -162,11 +163,6 @@ impl Gateway {
             sweep_at: None,
             farewell: None,
         }
-    }
-
-    /// The writes that are waiting their turn, which is the measure of its watchers' load.
-    pub fn waiting_writes(&self) -> usize {
-        self.schedule.waiting()
     }
 
     fn on_news(&mut self, world: WorldId, news: ToGateway) {

@@ -1,14 +1,16 @@
 //! The order in which clients are written to.
 //!
-//! A change waits for one `write_gap` for each write that is already waiting, and at most for
-//! `write_delay`. By Little's law the gateway then makes about one write in each gap, or fewer. So
-//! with few watchers nobody waits, and with more of them each write carries more changes, while the
-//! gateway's work stays the same until the bound is reached.
+//! A change waits for a short *gap* for each write that is already waiting, up to a bound. By Little's
+//! law about one write is then made in each gap, or fewer. So with few watchers nobody waits, and with
+//! more of them each write carries more changes, while the work stays the same until the bound.
+//!
+//! There is a gap for the gateway's own writes, which keeps its thread free for replies, and a shorter
+//! one for the whole node's, which spares the machine. The longer of the two waits applies.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use reprise_actor::Tuning;
+use reprise_actor::{GatewayId, Tuning, WaitingWrites};
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
@@ -18,7 +20,10 @@ use crate::outbox::Outbox;
 /// The slots whose outboxes have something to write.
 pub(super) struct Schedule {
     gap: Duration,
+    node_gap: Duration,
     longest_delay: Duration,
+    /// In the node's other gateways, at the last poll.
+    waiting_elsewhere: usize,
     urgent: Vec<usize>,
     /// Those that had been quiet. Company is unlikely to come, so they wait only for the replies.
     lonely: VecDeque<usize>,
@@ -30,7 +35,9 @@ impl Schedule {
     pub(super) fn new(tuning: &Tuning) -> Self {
         Self {
             gap: tuning.write_gap,
+            node_gap: tuning.node_write_gap,
             longest_delay: tuning.write_delay,
+            waiting_elsewhere: 0,
             urgent: Vec::new(),
             lonely: VecDeque::new(),
             later: VecDeque::new(),
@@ -57,12 +64,17 @@ impl Schedule {
         self.later.push_back((since + delay, slot));
     }
 
-    pub(super) fn waiting(&self) -> usize {
-        self.later.len()
+    /// Tells the other gateways how many writes wait here, and learns how many wait there.
+    pub(super) fn compare_loads(&mut self, gateway: GatewayId, node: &WaitingWrites) {
+        node.set(gateway, self.later.len());
+        self.waiting_elsewhere = node.elsewhere(gateway);
     }
 
     fn delay(&self) -> Duration {
-        (self.gap * (self.waiting() as u32 + 1)).min(self.longest_delay)
+        let here = self.later.len() as u32 + 1;
+        let on_node = here + self.waiting_elsewhere as u32;
+        let delay = (self.gap * here).max(self.node_gap * on_node);
+        delay.min(self.longest_delay)
     }
 
     /// The next slot that has a reply.
@@ -140,5 +152,19 @@ mod tests {
             assert!((0.9..1.1).contains(&(f64::from(writes) / pace)), "{writes}");
         }
         assert_eq!(too_many.1, tuning.write_delay);
+    }
+
+    #[test]
+    fn a_gateway_with_few_watchers_waits_as_long_as_the_rest_of_a_busy_node() {
+        let (tuning, node) = (Tuning::default(), WaitingWrites::new(2));
+        let mut schedule = Schedule::new(&tuning);
+        let mut delay_beside = |waiting| {
+            node.set(GatewayId(0), waiting);
+            schedule.compare_loads(GatewayId(1), &node);
+            schedule.delay()
+        };
+        assert_eq!(delay_beside(999), tuning.node_write_gap * 1000);
+        assert_eq!(delay_beside(100_000), tuning.write_delay);
+        assert_eq!(delay_beside(0), tuning.write_gap);
     }
 }

@@ -29,7 +29,7 @@ pub use reprise_actor::{
     Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Config, ConnectionId, Effect,
     ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Now, OtherSecrets,
     Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
-    Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until, metrics,
+    Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until, WaitingWrites, metrics,
 };
 pub use reprise_executor::{Executor, Verified, Verifier};
 pub use reprise_gateway::Gateway;
@@ -44,6 +44,8 @@ pub struct Node {
     pub gateways: Vec<Gateway>,
     /// Where they all leave their figures.
     pub metrics: Arc<Metrics>,
+    /// How loaded each gateway is, for choosing which gets a new socket.
+    pub waiting_writes: Arc<WaitingWrites>,
 }
 
 impl Node {
@@ -60,11 +62,13 @@ impl Node {
     ) -> Self {
         let mut random = ChaCha12Rng::from_seed(seed);
         let boot = BootId(random.random_range(1..=u64::MAX));
+        let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
         let process = Arc::new(Process {
             config,
             boot,
             life: recovered.life,
             refusals: Refusals::default(),
+            waiting_writes: waiting_writes.clone(),
             metrics: Arc::default(),
             runtime,
             folder,
@@ -79,6 +83,7 @@ impl Node {
             replicator,
             gateways,
             metrics,
+            waiting_writes,
         }
     }
 }

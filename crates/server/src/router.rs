@@ -3,13 +3,12 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use reprise_node::{Effect, ExecutorEvent, Job, ReplicatorEvent};
+use reprise_node::{Effect, ExecutorEvent, Job, ReplicatorEvent, WaitingWrites};
 use reprise_types::{Escaped, Identity, WorldId};
 use rustc_hash::FxHashMap;
 
 use crate::clients::Mail;
 use crate::executors::Executors;
-use crate::http::Load;
 use crate::jobs::Jobs;
 use crate::mailbox::Mailbox;
 use crate::supervisor::{Supervisor, panic_message};
@@ -17,8 +16,8 @@ use crate::supervisor::{Supervisor, panic_message};
 /// How to reach every thread.
 pub(crate) struct Addresses {
     pub(crate) replicator: Arc<Mailbox<ReplicatorEvent>>,
+    pub(crate) waiting_writes: Arc<WaitingWrites>,
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
-    pub(crate) gateway_loads: Vec<Arc<Load>>,
     pub(crate) executors: Executors,
     pub(crate) jobs: Jobs,
     pub(crate) remote_jobs: Jobs,

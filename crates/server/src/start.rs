@@ -111,9 +111,9 @@ fn start_threads(
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
     let addresses = Arc::new(Addresses {
+        waiting_writes: node.waiting_writes,
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
-        gateway_loads: reactors.iter().map(|_| Arc::default()).collect(),
         executors: Executors::new(pool("executor", threads(limits::EXECUTOR_THREADS))?),
         jobs: jobs("job", threads(limits::JOB_THREADS))?,
         remote_jobs: match settings.config.archiving {
@@ -124,9 +124,8 @@ fn start_threads(
         supervisor: supervisor.clone(),
     });
 
-    let loads = addresses.gateway_loads.clone();
-    for ((gateway, reactor), load) in node.gateways.into_iter().zip(reactors).zip(loads) {
-        let thread = GatewayThread::new(gateway, reactor, Router::new(addresses.clone()), load);
+    for (gateway, reactor) in node.gateways.into_iter().zip(reactors) {
+        let thread = GatewayThread::new(gateway, reactor, Router::new(addresses.clone()));
         supervisor.spawn("gateway", move || thread.run())?;
     }
 

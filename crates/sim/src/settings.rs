@@ -198,8 +198,9 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         heartbeat_interval: ping_interval * 10 + delay * 2,
         read_patience: ping_interval + delay,
         write_delay: dice.millis(1..=100),
-        // Likewise. It is long, so that a few players make as much of a queue as a thousand would.
+        // Likewise. They are long, so that a few players make as much of a queue as a thousand would.
         write_gap: ping_interval / 4,
+        node_write_gap: ping_interval / 6,
         inline_rows: dice.magnitude(1..=200) as usize,
         advance_bytes: match dice.one_in(20) {
             true => dice.magnitude(100..=2000) as usize,

@@ -6,7 +6,6 @@ mod tests;
 mod websocket;
 
 use std::net::TcpStream;
-use std::sync::Arc;
 
 use anyhow::Result;
 use reprise_node::{Actor, Effect, Gateway, GatewayEvent, Request};
@@ -17,7 +16,7 @@ use tokio::sync::oneshot;
 
 use self::connections::Connections;
 use crate::clock;
-use crate::http::{Load, Seat};
+use crate::http::Seat;
 use crate::reactor::Reactor;
 use crate::router::Router;
 use crate::tls::Tls;
@@ -56,7 +55,6 @@ pub(crate) struct GatewayThread {
     gateway: Gateway,
     reactor: Reactor<Mail>,
     router: Router,
-    load: Arc<Load>,
     connections: Connections,
     responders: FxHashMap<RequestId, Responder>,
     requests: u64,
@@ -65,17 +63,11 @@ pub(crate) struct GatewayThread {
 }
 
 impl GatewayThread {
-    pub(crate) fn new(
-        gateway: Gateway,
-        reactor: Reactor<Mail>,
-        router: Router,
-        load: Arc<Load>,
-    ) -> Self {
+    pub(crate) fn new(gateway: Gateway, reactor: Reactor<Mail>, router: Router) -> Self {
         Self {
             gateway,
             reactor,
             router,
-            load,
             connections: Connections::new(),
             responders: FxHashMap::default(),
             requests: 0,
@@ -116,7 +108,6 @@ impl GatewayThread {
             self.gateway.handle(event, now, &mut self.effects);
         }
         self.gateway.poll(now, &mut self.effects);
-        self.load.set_waiting_writes(self.gateway.waiting_writes());
     }
 
     /// The other threads get their work first, since writing to sockets is the slow part.

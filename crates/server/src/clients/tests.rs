@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
 
-use reprise_node::{ConnectionId, GatewayEvent};
+use reprise_node::{ConnectionId, GatewayEvent, WaitingWrites};
 use reprise_types::limits::MAX_CLIENT_FRAME_BYTES;
 use reprise_types::{Bytes, ErrorCode};
 use tungstenite::protocol::Role;
@@ -70,7 +70,7 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
         tls: None,
         world: "bank".to_owned(),
         early: Bytes::new(),
-        seat: crate::http::Seats::new(vec![Arc::default()], &Default::default())
+        seat: crate::http::Seats::new(Arc::new(WaitingWrites::new(1)), &Default::default())
             .take(
                 Arc::new(tokio::sync::RwLock::new(()))
                     .try_read_owned()

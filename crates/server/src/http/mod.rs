@@ -37,7 +37,7 @@ use self::bodies::{Bodies, Body};
 use self::console::Historian;
 use self::probes::Probe;
 use self::routes::Open;
-pub(crate) use self::seats::{Load, Seat, Seats};
+pub(crate) use self::seats::{Seat, Seats};
 use crate::clients::{Answer, Mail};
 use crate::mailbox::Mailbox;
 use crate::metrics::Gauges;
@@ -76,7 +76,7 @@ impl Front {
         sockets: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
-            seats: Seats::new(threads.gateway_loads.clone(), &settings.config.tuning),
+            seats: Seats::new(threads.waiting_writes.clone(), &settings.config.tuning),
             threads,
             gauges,
             requests: AtomicUsize::new(0),

@@ -10,29 +10,23 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use reprise_node::Tuning;
+use reprise_node::{Tuning, WaitingWrites};
 
 use super::Pass;
 use crate::visitors::Visit;
 
 /// Counts a socket against its gateway, until it is dropped.
 pub(crate) struct Seat {
-    load: Arc<Load>,
+    _counted: Arc<()>,
     _pass: Pass,
     visit: Arc<Visit>,
 }
 
-/// One gateway's.
-#[derive(Default)]
-pub(crate) struct Load {
-    sockets: AtomicUsize,
-    waiting_writes: AtomicUsize,
-}
-
 pub(crate) struct Seats {
-    loads: Vec<Arc<Load>>,
+    /// For each gateway, something that each of its seats holds.
+    sockets: Vec<Arc<()>>,
+    waiting_writes: Arc<WaitingWrites>,
     full_load: usize,
 }
 
@@ -42,42 +36,38 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
-    fn drop(&mut self) {
-        self.load.sockets.fetch_sub(1, Relaxed);
-    }
-}
-
-impl Load {
-    pub(crate) fn set_waiting_writes(&self, count: usize) {
-        self.waiting_writes.store(count, Relaxed);
-    }
-
-    fn total(&self) -> usize {
-        self.sockets.load(Relaxed) + self.waiting_writes.load(Relaxed)
-    }
-}
-
 impl Seats {
-    pub(crate) fn new(loads: Vec<Arc<Load>>, tuning: &Tuning) -> Self {
-        let full_load = tuning.write_delay.div_duration_f64(tuning.write_gap) as usize;
-        Self { loads, full_load }
+    pub(crate) fn new(waiting_writes: Arc<WaitingWrites>, tuning: &Tuning) -> Self {
+        Self {
+            sockets: waiting_writes.counts().map(|_| Arc::new(())).collect(),
+            waiting_writes,
+            full_load: tuning.write_delay.div_duration_f64(tuning.write_gap) as usize,
+        }
     }
 
     /// The first gateway that has room, or else the one with the least load.
     pub(crate) fn take(&self, _pass: Pass, visit: Arc<Visit>) -> (usize, Seat) {
-        let loads = self.loads.iter().enumerate();
-        let best = loads.min_by_key(|(_, load)| load.total().max(self.full_load));
-        let (gateway, load) = best.expect("there is a gateway");
-        load.sockets.fetch_add(1, Relaxed);
-        let load = load.clone();
-        (gateway, Seat { load, _pass, visit })
+        let gateways = self.sockets.iter().zip(self.waiting_writes.counts());
+        let loads = gateways.map(|(sockets, waiting)| Arc::strong_count(sockets) + waiting);
+        let best = (loads.enumerate()).min_by_key(|(_, load)| self.full_load.max(*load));
+        let (gateway, _) = best.expect("there is a gateway");
+        let _counted = self.sockets[gateway].clone();
+        (
+            gateway,
+            Seat {
+                _counted,
+                _pass,
+                visit,
+            },
+        )
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
+
+    use reprise_node::GatewayId;
 
     use super::*;
 
@@ -89,7 +79,7 @@ mod tests {
             write_delay: write_gap * writes,
             ..Tuning::default()
         };
-        Seats::new(vec![Arc::default(), Arc::default()], &tuning)
+        Seats::new(Arc::new(WaitingWrites::new(2)), &tuning)
     }
 
     /// Also says how many went to the first gateway.
@@ -103,7 +93,7 @@ mod tests {
 
     #[test]
     fn one_gateway_fills_before_the_next_and_then_they_share() {
-        let seats = seats(99);
+        let seats = seats(100);
         let [early, later, last] = [100; 3].map(|count| take(&seats, count));
         assert_eq!([early.0, later.0, last.0], [100, 0, 50]);
 
@@ -113,11 +103,11 @@ mod tests {
 
     #[test]
     fn a_gateway_whose_writes_are_waiting_is_full_sooner() {
-        let seats = seats(99);
+        let seats = seats(100);
         let _early = take(&seats, 60);
-        seats.loads[0].set_waiting_writes(60);
+        seats.waiting_writes.set(GatewayId(0), 60);
         assert_eq!(take(&seats, 100).0, 0);
-        seats.loads[0].set_waiting_writes(0);
+        seats.waiting_writes.set(GatewayId(0), 0);
         assert_eq!(take(&seats, 100).0, 40);
     }
 

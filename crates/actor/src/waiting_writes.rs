@@ -1,0 +1,32 @@
+//! How many writes to clients are waiting their turn, which is the load of a node's watchers.
+
+use crate::GatewayId;
+use crate::metrics::Count;
+
+/// A count for each gateway, which only that gateway sets. The others may read it a moment late.
+pub struct WaitingWrites(Vec<Count>);
+
+impl WaitingWrites {
+    /// With nothing waiting.
+    pub fn new(gateways: u8) -> Self {
+        Self((0..gateways).map(|_| Count::default()).collect())
+    }
+
+    /// Replaces one gateway's count.
+    pub fn set(&self, gateway: GatewayId, count: usize) {
+        self.0[usize::from(gateway.0)].set(count as u64);
+    }
+
+    /// Each gateway's, in order.
+    pub fn counts(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().map(|count| count.get() as usize)
+    }
+
+    /// The sum over every gateway but one.
+    pub fn elsewhere(&self, gateway: GatewayId) -> usize {
+        let others = (0..=u8::MAX)
+            .zip(self.counts())
+            .filter(|(id, _)| *id != gateway.0);
+        others.map(|(_, count)| count).sum()
+    }
+}
