@@ -39,7 +39,7 @@ pub(crate) const MAX_OUTBOX_ANSWER_BYTES: usize = 4 << 20;
 /// The rows of one import, once they are packed. It is the largest input that is logged.
 pub(crate) const MAX_IMPORT_BYTES: usize = 20 << 20;
 /// A client that keeps up is pinged at most this often in each `Tuning::merge_bytes` written to it.
-pub(crate) const PINGS_PER_MERGE_BYTES: usize = 2;
+pub(crate) const PINGS_PER_MERGE_BYTES: usize = 4;
 /// The prompt pongs that it takes to open a slow reader's window fully again.
 pub(crate) const WINDOW_STEPS: u32 = 8;
 /// How long a client may leave its socket full, or a ping that follows a write unanswered.
