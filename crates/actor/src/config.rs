@@ -100,7 +100,13 @@ pub struct Tuning {
     pub request_timeout: Duration,
     /// How often a gateway checks that a client is still there. It gives up after four to five.
     pub heartbeat_interval: Duration,
-    /// How long after its commit a change may wait for others to share a write to a client.
+    /// How long a client may take to read a write and say so, before it is sent merged updates.
+    pub read_patience: Duration,
+    /// How long after its commit a change waits, for each write to a client that waits in its gateway...
+    pub write_gap: Duration,
+    /// ...or for each that waits in any of the node's gateways, if that comes to more.
+    pub node_write_gap: Duration,
+    /// The longest that it waits.
     pub write_delay: Duration,
     /// The rows that a read may take on an actor's thread before it moves to another.
     pub inline_rows: usize,
@@ -174,7 +180,10 @@ impl Default for Tuning {
             receipt_lifetime: RECEIPT_LIFETIME,
             request_timeout: Duration::from_secs(5),
             heartbeat_interval: Duration::from_secs(3),
-            write_delay: Duration::from_millis(19),
+            read_patience: Duration::from_secs(1),
+            write_gap: Duration::from_micros(22),
+            node_write_gap: Duration::from_micros(13),
+            write_delay: Duration::from_millis(38),
             inline_rows: 2000,
             advance_bytes: reprise_query::limits::MAX_ADVANCE_BYTES,
             mirror_bytes_per_feed: 2 << 10,

@@ -29,6 +29,7 @@ mod to_executor;
 mod to_gateway;
 mod to_replicator;
 mod to_views;
+mod waiting_writes;
 
 pub use access::{Account, Bearer, Issuer, Need, SignIn, only_reads, revoked};
 pub use breadcrumbs::{Breadcrumbs, Reach, quarantine_reason, quarantines};
@@ -56,3 +57,4 @@ pub use to_replicator::{
     CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
 };
 pub use to_views::{FromExecutor, Missed, Published, Ran, ToViews, ViewEvent, Watch};
+pub use waiting_writes::WaitingWrites;

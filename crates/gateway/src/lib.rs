@@ -8,11 +8,13 @@ mod describe;
 mod errand;
 mod fan_out;
 mod farewell;
+mod flow_control;
 mod greeting;
 mod heartbeat;
 mod limits;
 mod outbox;
 mod retry;
+mod schedule;
 mod shedding;
 mod switch;
 mod venue;
@@ -37,7 +39,7 @@ use self::connection::Connection;
 use self::errand::Errand;
 use self::farewell::Farewell;
 use self::heartbeat::Heartbeats;
-use self::outbox::Schedule;
+use self::schedule::Schedule;
 use self::venue::Venue;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
 
@@ -87,6 +89,7 @@ impl Actor for Gateway {
                 self.with_slot(connection, |this, slot| this.on_frame(slot, &bytes));
             }
             GatewayEvent::Heard { connection } => self.with_slot(connection, Self::on_heard),
+            GatewayEvent::Pong { connection } => self.with_slot(connection, Self::on_pong),
             GatewayEvent::Violation { connection, error } => {
                 self.with_slot(connection, |this, slot| this.close(slot, error));
             }
@@ -124,6 +127,7 @@ impl Actor for Gateway {
                 self.write(slot);
             }
         }
+        (self.schedule).compare_loads(self.id, &self.process.waiting_writes);
         // Writing can close a connection, which the world has to be told.
         self.submit_proposals();
         effects.append(&mut self.effects);
@@ -145,6 +149,7 @@ impl Gateway {
         Self {
             id,
             listing: process.empty_listing(),
+            schedule: Schedule::new(&process.config.tuning),
             process,
             random,
             now: Moment::default(),
@@ -155,7 +160,6 @@ impl Gateway {
             slots: FxHashMap::default(),
             errands: BTreeMap::new(),
             tickets_issued: 0,
-            schedule: Schedule::default(),
             heartbeats: Heartbeats::default(),
             sweep_at: None,
             farewell: None,

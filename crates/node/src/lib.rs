@@ -30,7 +30,7 @@ pub use reprise_actor::{
     ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Now, OtherSecrets,
     Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
     Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
-    metrics,
+    WaitingWrites, metrics,
 };
 pub use reprise_executor::{Executor, Verified, Verifier};
 pub use reprise_gateway::Gateway;
@@ -48,6 +48,8 @@ pub struct Node {
     pub view_actors: ViewActors,
     /// Where they all leave their figures.
     pub metrics: Arc<Metrics>,
+    /// How loaded each gateway is, for choosing which gets a new socket.
+    pub waiting_writes: Arc<WaitingWrites>,
 }
 
 impl Node {
@@ -64,11 +66,13 @@ impl Node {
     ) -> Self {
         let mut random = ChaCha12Rng::from_seed(seed);
         let boot = BootId(random.random_range(1..=u64::MAX));
+        let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
         let process = Arc::new(Process {
             config,
             boot,
             life: recovered.life,
             refusals: Refusals::default(),
+            waiting_writes: waiting_writes.clone(),
             metrics: Arc::default(),
             runtime,
             folder,
@@ -85,6 +89,7 @@ impl Node {
             gateways,
             view_actors,
             metrics,
+            waiting_writes,
         }
     }
 }

@@ -170,5 +170,6 @@ impl Running {
         self.executor.poll(now, &mut self.effects);
         self.router.deliver(self.effects.drain(..));
         self.router.count_turn(began_at);
+        self.executor.count_turn(clock::steady().since(began_at));
     }
 }

@@ -3,7 +3,9 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use reprise_node::{Effect, ExecutorEvent, Job, ReplicatorEvent, ViewActorId, ViewEvent};
+use reprise_node::{
+    Effect, ExecutorEvent, Job, ReplicatorEvent, ViewActorId, ViewEvent, WaitingWrites,
+};
 use reprise_types::{Escaped, Identity, Moment, WorldId};
 use rustc_hash::FxHashMap;
 
@@ -17,6 +19,7 @@ use crate::views::Views;
 /// How to reach every thread.
 pub(crate) struct Addresses {
     pub(crate) replicator: Arc<Mailbox<ReplicatorEvent>>,
+    pub(crate) waiting_writes: Arc<WaitingWrites>,
     pub(crate) gateways: Vec<Arc<Mailbox<Mail>>>,
     pub(crate) executors: Executors,
     pub(crate) views: Views,

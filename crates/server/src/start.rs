@@ -112,6 +112,7 @@ fn start_threads(
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
     let addresses = Arc::new(Addresses {
+        waiting_writes: node.waiting_writes,
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
         executors: Executors::new(pool("executor", threads(limits::EXECUTOR_THREADS))?),

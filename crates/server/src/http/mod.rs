@@ -76,7 +76,7 @@ impl Front {
         sockets: usize,
     ) -> Arc<Self> {
         Arc::new(Self {
-            seats: Seats::new(threads.gateways.len()),
+            seats: Seats::new(threads.waiting_writes.clone(), &settings.config.tuning),
             threads,
             gauges,
             requests: AtomicUsize::new(0),
