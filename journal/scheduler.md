@@ -50,6 +50,12 @@ session's next call would wait for one that never came.
   first outcome, which broke promise 8. The simulator's model had the same mistake. The refusal now carries the key and a hash of the call.
 - **"A call that its client has given up takes no room."** It is still on its way to the log, so a client could acknowledge each call at once
   and have any number of bytes in flight. It now becomes a withdrawal, and counts until the world answers.
+- **"Time in a queue is time spent competing."** On a loaded machine a newcomer's cheap call was throttled beside a flood. After a costly
+  call a reducer has one in the log at a time, so the newcomer stood first in the queue while the log stalled, and that counted. This was the
+  third correction to one rule, so the rule changed: each queue adds up the *work* that it does, and a call is late only once it has waited
+  for a second and for half a second of work. A stall does no work. In the model, a log that takes 3 s had refused 10 of 20 newcomers' calls,
+  and one that takes 0.3 s had refused 46 of a burst of 50. Both are now 0, and the special cases for untried reducers and for calls behind a
+  costly one are gone. "Never throttle a light user" was the other option. It would still refuse a busy, honest client for a stall.
 
 ## Measured
 

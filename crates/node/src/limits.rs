@@ -55,6 +55,8 @@ pub(crate) const COSTLY_CALL: Duration = Duration::from_millis(2);
 pub(crate) const HALF_LIFE_PATIENCES: u32 = 10;
 /// An account that has made no call for so many half-lives is dropped.
 pub(crate) const IDLE_HALF_LIVES: u32 = 10;
+/// A call is refused for a long wait only if work accounts for one part in this many of that time.
+pub(crate) const LATE_WORK_ONE_IN: u32 = 2;
 /// How often in one `Tuning::call_patience` calls that have waited too long are looked for.
 pub(crate) const SWEEPS_PER_PATIENCE: u32 = 4;
 /// The least that a throttled caller is told to wait.

@@ -11,8 +11,8 @@ use super::Reducer;
 use super::cost::{self, Cost};
 use super::queue::Place;
 use crate::limits::{
-    COSTLY_CALL, DEBT_RELIEF_ONE_IN, IDLE_HALF_LIVES, MAX_ACCOUNT_BYTES, MAX_OWNER_WINDOW_US,
-    MAX_WINDOW_US, SMALL_CALL_BYTES, WAITING_CALL_BYTES,
+    COSTLY_CALL, DEBT_RELIEF_ONE_IN, IDLE_HALF_LIVES, LATE_WORK_ONE_IN, MAX_ACCOUNT_BYTES,
+    MAX_OWNER_WINDOW_US, MAX_WINDOW_US, SMALL_CALL_BYTES, WAITING_CALL_BYTES,
 };
 
 /// Who pays for an input, and for what. Its gateway says, since the log does not.
@@ -37,10 +37,10 @@ pub(super) struct Account<T> {
     waiting_bytes: usize,
     /// Where the first of those stands, unless the window holds it back.
     place: Option<(Reducer, Place)>,
-    /// How long it has had a place, in all, up to `placed_at`. This leaves out waiting for the log,
-    /// which is no reason to refuse a call.
-    queued_for: Duration,
-    placed_at: Moment,
+    /// The work that queues have done while it had a place in them, in all...
+    waited_for: Duration,
+    /// ...as of when its present queue had done this much.
+    queue_work: Duration,
     /// Time and bytes. This and the debts halve as they age.
     used: Duration,
     /// What its calls to each reducer cost beyond their prices.
@@ -59,8 +59,8 @@ pub(super) struct Waiting<T> {
     pub payer: Payer,
     pub bytes: usize,
     pub since: Moment,
-    /// What its account had been queued for by then.
-    pub queued_before: Duration,
+    /// The work that its account had waited for by then.
+    pub waited_before: Duration,
 }
 
 impl Payer {
@@ -81,8 +81,8 @@ impl<T: PartialEq> Account<T> {
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             place: None,
-            queued_for: Duration::ZERO,
-            placed_at: now,
+            waited_for: Duration::ZERO,
+            queue_work: Duration::ZERO,
             used: Duration::ZERO,
             debts: Vec::new(),
             aged_at: now,
@@ -150,21 +150,36 @@ impl<T: PartialEq> Account<T> {
         self.place
     }
 
-    pub(super) fn queued_for(&self, now: Moment) -> Duration {
-        self.queued_for
-            + self
-                .place
-                .map_or(Duration::ZERO, |_| now.since(self.placed_at))
+    /// The queue in which it has a place has now done this much work.
+    pub(super) fn note_work(&mut self, queue_work: Duration) {
+        self.waited_for += queue_work - std::mem::replace(&mut self.queue_work, queue_work);
     }
 
-    /// Gives up any place that it had, and takes one for its first call if the window allows.
-    pub(super) fn take_place(&mut self, now: Moment) -> Option<(Reducer, Place)> {
-        (self.queued_for, self.placed_at) = (self.queued_for(now), now);
-        self.place = self.next_place();
-        self.place
+    pub(super) fn waited_for(&self) -> Duration {
+        self.waited_for
     }
 
-    fn next_place(&self) -> Option<(Reducer, Place)> {
+    /// Whether its first call has waited too long, and for work. A wait for the log or for a stalled
+    /// machine is no one's fault, and refusing calls would not shorten it.
+    pub(super) fn is_late(&self, patience: Duration, now: Moment) -> bool {
+        self.first().is_some_and(|first| {
+            now > first.since + patience
+                && self.waited_for > first.waited_before + patience / LATE_WORK_ONE_IN
+        })
+    }
+
+    /// Its first call stands in a queue that has so far done `queue_work`.
+    pub(super) fn take_place(&mut self, place: (Reducer, Place), queue_work: Duration) {
+        (self.place, self.queue_work) = (Some(place), queue_work);
+    }
+
+    pub(super) fn leave_place(&mut self, queue_work: Duration) {
+        self.note_work(queue_work);
+        self.place = None;
+    }
+
+    /// Where its first call would stand, if the window allows.
+    pub(super) fn next_place(&self) -> Option<(Reducer, Place)> {
         let first = self
             .first()
             .filter(|_| self.in_flight_us <= self.window_us)?;

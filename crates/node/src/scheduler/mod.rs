@@ -9,6 +9,7 @@
 //! for it. A call's true cost is known only afterwards, so what its price missed is added to that
 //! account's next. Paying first is what keeps one caller's debt from delaying another. Those who
 //! would wait longer than the scheduler's *patience* are refused, from the back of the queue.
+//! Only work that is ahead of a call can have it refused, and never the passing of time alone.
 
 mod account;
 mod cost;
@@ -30,8 +31,7 @@ pub use self::cost::Stopwatch;
 pub(crate) use self::cost::Timing;
 use self::queue::{Place, Queue};
 use crate::limits::{
-    COSTLY_CALL, HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES,
-    SWEEPS_PER_PATIENCE,
+    HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES, SWEEPS_PER_PATIENCE,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -44,6 +44,8 @@ pub(crate) struct Scheduler<T> {
     /// The queues in which someone may be waiting.
     busy: BTreeSet<Reducer>,
     waiting_bytes: usize,
+    /// The time on the thread of the calls that were settled since the last poll.
+    settled_time: Duration,
     decisions: Vec<Decision<T>>,
     sweep_at: Moment,
     forget_at: Moment,
@@ -72,6 +74,7 @@ impl<T: PartialEq> Scheduler<T> {
             queues: BTreeMap::new(),
             busy: BTreeSet::new(),
             waiting_bytes: 0,
+            settled_time: Duration::ZERO,
             decisions: Vec::new(),
             sweep_at: Moment::default(),
             forget_at: Moment::default(),
@@ -84,12 +87,15 @@ impl<T: PartialEq> Scheduler<T> {
         let id = payer.account();
         let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
         account.age(self.patience * HALF_LIFE_PATIENCES, now);
+        if let Some((reducer, _)) = account.place() {
+            account.note_work(self.queues[&reducer].work());
+        }
         let waiting = Waiting {
             call,
             payer,
             bytes,
             since: now,
-            queued_before: account.queued_for(now),
+            waited_before: account.waited_for(),
         };
         if !account.has_room_for(&waiting, self.waiting_bytes < MAX_SCHEDULED_BYTES) {
             return Some(waiting.call);
@@ -109,22 +115,17 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Charges an admitted call. It has no timing if it was lost, or its copy skipped past it.
     pub(crate) fn settle(&mut self, grant: Grant, timing: Option<Timing>, now: Moment) {
-        let (Grant { payer, prepaid }, patience) = (grant, self.patience);
+        let Grant { payer, prepaid } = grant;
         let (id, cost) = (payer.account(), timing.unwrap_or_default().cost(&payer));
         let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
         self.queue(payer.reducer, now).on_settled(id, sample);
+        self.settled_time += cost.time;
 
         let account = (self.accounts.get_mut(&id)).expect("an account is kept while it is in use");
         account.on_settled(&payer, cost, prepaid, self.patience * HALF_LIFE_PATIENCES);
-        if account.place().is_some() {
-            return;
+        if account.place().is_none() {
+            self.enqueue(id, now);
         }
-        // Costly calls go one at a time, so those behind may wait too long without ever queueing.
-        let is_late = |it: &Waiting<T>| cost.total >= COSTLY_CALL && now > it.since + patience;
-        while self.account(id).first().is_some_and(is_late) {
-            self.refuse_first(id, LEAST_RETRY_AFTER);
-        }
-        self.enqueue(id, now);
     }
 
     /// The world has a new module, which numbers its reducers afresh and may be the cure.
@@ -143,6 +144,7 @@ impl<T: PartialEq> Scheduler<T> {
             waits.extend(wait.map(|wait| (reducer, wait)));
         }
         self.busy.extend(waits.keys());
+        self.settled_time = Duration::ZERO;
         if now >= self.sweep_at {
             self.sweep(now);
             return self.poll(is_behind, now);
@@ -176,8 +178,15 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Gives the account's next call a place, unless it must wait for those that are in flight.
     fn enqueue(&mut self, id: AccountId, now: Moment) {
-        if let Some((reducer, place)) = self.account(id).take_place(now) {
-            self.queue(reducer, now).insert(place, now);
+        let patience = self.patience;
+        while self.account(id).is_late(patience, now) {
+            self.refuse_first(id, LEAST_RETRY_AFTER);
+        }
+        if let Some((reducer, place)) = self.account(id).next_place() {
+            let queue = self.queue(reducer, now);
+            queue.insert(place, now);
+            let work = queue.work();
+            self.account(id).take_place((reducer, place), work);
             self.busy.insert(reducer);
         }
     }
@@ -189,7 +198,11 @@ impl<T: PartialEq> Scheduler<T> {
             let place = queue.first()?;
             let account = self.accounts.get_mut(&place.account)?;
             let (prepaid, extra) = (queue.usual_cost(), account.extra_price());
-            if queue.is_full() || (is_behind && place.rank + prepaid > LIGHT_USE) {
+            if is_behind && place.rank + prepaid > LIGHT_USE {
+                queue.stand_aside(self.settled_time);
+                return Some(Duration::MAX);
+            }
+            if queue.is_full() {
                 return Some(Duration::MAX);
             }
             if let Err(shortfall) = queue.pay_for_first(prepaid + extra, now) {
@@ -197,6 +210,7 @@ impl<T: PartialEq> Scheduler<T> {
                 return Some(shortfall);
             }
 
+            account.leave_place(queue.work());
             let waiting = account.admit();
             self.waiting_bytes -= waiting.size();
             let Waiting { call, payer, .. } = waiting;
@@ -227,14 +241,14 @@ impl<T: PartialEq> Scheduler<T> {
         let patience = self.patience;
         self.sweep_at = now + patience / SWEEPS_PER_PATIENCE;
         for reducer in self.busy.clone() {
-            for place in self.queue(reducer, now).competing() {
-                let queued_for = self.account(place.account).queued_for(now);
-                let is_late = |it: &Waiting<T>| {
-                    it.payer.reducer == reducer && queued_for > it.queued_before + patience
-                };
-                if self.account(place.account).first().is_some_and(is_late) {
+            let queue = self.queue(reducer, now);
+            let work = queue.work();
+            for place in Vec::from_iter(queue.places()) {
+                let account = self.account(place.account);
+                account.note_work(work);
+                if account.is_late(patience, now) {
                     reached("node: a call has waited too long for its turn");
-                    self.refuse(reducer, place, now, is_late);
+                    self.refuse(reducer, place, now, |_| false);
                 }
             }
         }
@@ -255,7 +269,9 @@ impl<T: PartialEq> Scheduler<T> {
         now: Moment,
         goes_too: impl Fn(&Waiting<T>) -> bool,
     ) {
-        let wait = self.queue(reducer, now).remove(place);
+        let queue = self.queue(reducer, now);
+        let (wait, work) = (queue.remove(place), queue.work());
+        self.account(place.account).leave_place(work);
         let retry_after = wait
             .max(LEAST_RETRY_AFTER)
             .min(self.patience * HALF_LIFE_PATIENCES);

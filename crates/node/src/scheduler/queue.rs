@@ -29,6 +29,8 @@ pub(super) struct Queue {
     busy_since: Moment,
     credit: Duration,
     credited_at: Moment,
+    /// The prices that it has paid, and the thread's time that it has stood aside for, in all.
+    work: Duration,
     usual_cost: UsualCost,
     /// Whether no call to the reducer has ended yet.
     is_untried: bool,
@@ -45,6 +47,7 @@ impl Queue {
             busy_since: now,
             credit: patience,
             credited_at: now,
+            work: Duration::ZERO,
             usual_cost: UsualCost::default(),
             is_untried,
             in_flight: 0,
@@ -56,11 +59,33 @@ impl Queue {
         self.places.first().copied()
     }
 
-    /// Whether it is first, and can be paid for in a moment.
+    pub(super) fn places(&self) -> impl Iterator<Item = Place> {
+        self.places.iter().copied()
+    }
+
+    pub(super) fn work(&self) -> Duration {
+        self.work
+    }
+
+    /// The thread has run other calls for so long, while this queue was held back.
+    pub(super) fn stand_aside(&mut self, time: Duration) {
+        self.work += time;
+    }
+
+    /// Whether it can be paid for in a moment, with all that are ahead of it.
     pub(super) fn is_imminent(&mut self, place: Place, now: Moment) -> bool {
         self.earn(now);
-        let price = self.usual_cost() + place.extra;
-        self.first() == Some(place) && price <= self.credit + MAX_HOLD_UP
+        // Savings pay for the first call only.
+        let savings = match self.first() == Some(place) {
+            true => self.credit,
+            false => Duration::ZERO,
+        };
+        let usual_cost = self.usual_cost();
+        (self.places.range(..=place))
+            .try_fold(savings + MAX_HOLD_UP, |left, it| {
+                left.checked_sub(usual_cost + it.extra)
+            })
+            .is_some()
     }
 
     /// A reducer that is untried, or has just been costly, has one call in flight at a time.
@@ -112,6 +137,7 @@ impl Queue {
             .pop_first()
             .map_or(Duration::ZERO, |it| it.extra);
         self.in_flight += 1;
+        self.work += price;
         Ok(())
     }
 
@@ -129,15 +155,6 @@ impl Queue {
 
     pub(super) fn has_overflowed(&self, now: Moment) -> bool {
         (self.overflowed_at).is_some_and(|at| now < at + self.patience)
-    }
-
-    /// Those who wait for a reducer's first call are waiting only for the log, and are left out.
-    pub(super) fn competing(&self) -> Vec<Place> {
-        self.places
-            .iter()
-            .copied()
-            .filter(|_| !self.is_untried)
-            .collect()
     }
 
     fn earn(&mut self, now: Moment) {

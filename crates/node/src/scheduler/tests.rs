@@ -362,6 +362,59 @@ fn a_stalled_log_causes_no_refusal() {
 }
 
 #[test]
+fn a_log_that_stalls_on_a_costly_call_throttles_none_of_those_who_wait_for_it() {
+    let mut model = Model::new();
+    (0..4000).for_each(|_| model.send(payer(2, 0), Call::hostile(10 * MILLISECOND)));
+    while model.hostile.refused == 0 {
+        model.step();
+    }
+    model.commit_time = Duration::from_secs(3);
+    model.send(payer(3, 0), Call::hostile(10 * MILLISECOND));
+    model.step();
+    // A debtor at the back makes the queue overflow, after which calls may have to give way.
+    (0..100).for_each(|_| model.send(payer(2, 0), Call::hostile(10 * MILLISECOND)));
+    for newcomer in 10..20 {
+        model.send(payer(newcomer, 0), Call::honest(CHEAP));
+        model.send(payer(newcomer, 1), Call::honest(CHEAP));
+    }
+    model.wait(30);
+    assert_eq!((model.honest.waits.len(), model.honest.refused), (20, 0));
+}
+
+#[test]
+fn a_short_burst_of_heavy_calls_is_not_refused_however_slow_the_log_is() {
+    let mut model = Model::new();
+    model.commit_time = 300 * MILLISECOND;
+    (0..50).for_each(|_| model.send(payer(2, 0), Call::honest(MILLISECOND)));
+    model.wait(20);
+    assert_eq!((model.honest.waits.len(), model.honest.refused), (50, 0));
+}
+
+#[test]
+fn a_heavy_user_is_throttled_by_a_busy_thread_and_not_by_a_stalled_one() {
+    let mut model = Model::new();
+    (0..400).for_each(|_| model.send(payer(2, 0), Call::honest(STEP)));
+    model.wait(1);
+
+    model.send(payer(2, 0), Call::honest(CHEAP));
+    for _ in 0..30 {
+        model.now = model.now + 100 * MILLISECOND;
+        model.scheduler.poll(true, model.now);
+    }
+    model.wait(1);
+    assert_eq!((model.honest.waits.len(), model.honest.refused), (401, 0));
+
+    for step in 0..3 * STEPS_PER_SECOND {
+        (1..4).for_each(|it| model.send_from_anyone(step, it, Call::hostile(STEP / 2)));
+        if step == STEPS_PER_SECOND / 2 {
+            model.send(payer(2, 0), Call::honest(CHEAP));
+        }
+        model.step();
+    }
+    assert_eq!(model.honest.refused, 1);
+}
+
+#[test]
 fn whoever_has_used_least_goes_first() {
     let mut model = Model::new();
     let heavy = Duration::from_micros(300);
