@@ -2,20 +2,23 @@
 //!
 //! When more worlds are busy than there are threads, they take short turns, so a quiet world never
 //! waits for a busy one's whole backlog. A world that is about to be retired gives up its thread at
-//! once, even in the middle of a call.
+//! once, even in the middle of a call. A world that has [a core of its own](crate::cores) keeps its
+//! thread, and spins between events.
 
 use std::collections::VecDeque;
 use std::mem;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use reprise_node::{Actor, Effect, Executor, ExecutorEvent, ReplicatorEvent};
 use reprise_sandbox::Interrupt;
-use reprise_types::{WorldId, whereabouts};
+use reprise_types::{Moment, WorldId, whereabouts};
 use rustc_hash::FxHashMap;
 
 use crate::clock;
+use crate::cores::{Claim, Cores};
 use crate::limits::EXECUTOR_SLICE;
 use crate::pool::Pool;
 use crate::router::{Addresses, Router};
@@ -24,12 +27,15 @@ use crate::supervisor::panic_message;
 
 pub(crate) struct Executors {
     pool: Pool,
+    cores: Cores,
     worlds: RwLock<FxHashMap<WorldId, Arc<Slot>>>,
 }
 
 struct Slot {
     world: WorldId,
     inbox: Mutex<Inbox>,
+    /// Whether the inbox may have changed, for a spinning thread to see without taking its lock.
+    has_news: AtomicBool,
     /// Raised for each `Retire` that the executor has yet to come to.
     interrupt: Interrupt,
 }
@@ -46,12 +52,13 @@ struct Running {
     router: Router,
     events: VecDeque<ExecutorEvent>,
     effects: Vec<Effect>,
+    claim: Claim,
 }
 
 impl Executors {
-    pub(crate) fn new(pool: Pool) -> Self {
+    pub(crate) fn new(pool: Pool, cores: Cores) -> Self {
         let worlds = RwLock::default();
-        Self { pool, worlds }
+        Self { pool, cores, worlds }
     }
 
     pub(crate) fn start(
@@ -66,6 +73,7 @@ impl Executors {
             router: Router::of_world(world, addresses),
             events: VecDeque::new(),
             effects: Vec::new(),
+            claim: self.cores.claim(),
         }));
         let inbox = Mutex::new(Inbox {
             events: VecDeque::new(),
@@ -75,6 +83,7 @@ impl Executors {
         let slot = Arc::new(Slot {
             world,
             inbox,
+            has_news: AtomicBool::new(false),
             interrupt: Interrupt::default(),
         });
         let replaced = self.worlds.write().insert(world, slot);
@@ -85,6 +94,10 @@ impl Executors {
     /// The worlds that have work, and no thread to do it on.
     pub(crate) fn waiting(&self) -> usize {
         self.pool.waiting()
+    }
+
+    pub(crate) fn pinned_cores(&self) -> usize {
+        self.cores.taken()
     }
 
     pub(crate) fn post(&self, world: WorldId, events: impl IntoIterator<Item = ExecutorEvent>) {
@@ -102,10 +115,11 @@ impl Executors {
         }));
         let mut running = inbox.idle.take();
         drop(inbox);
+        slot.has_news.store(true, Ordering::Release);
 
         if running.is_some() {
             self.pool.submit(move || {
-                running = running.take().and_then(|running| slot.take_turn(running));
+                running = running.take().and_then(|running| slot.serve(running));
                 running.is_some()
             });
         }
@@ -113,9 +127,37 @@ impl Executors {
 }
 
 impl Slot {
-    /// Returns the executor if it has more to do.
+    /// Takes one turn, or as many as the world has a core for. Returns the executor if it has more to do.
+    fn serve(&self, mut running: Box<Running>) -> Option<Box<Running>> {
+        running = self.take_turn(running)?;
+        while let Some(until) = running.claim.held_until() {
+            if running.events.is_empty() {
+                self.spin(until);
+            }
+            running = self.take_turn(running)?;
+        }
+
+        let mut inbox = self.inbox.lock();
+        if inbox.has_ended {
+            None
+        } else if inbox.events.is_empty() && running.events.is_empty() {
+            inbox.idle = Some(running);
+            None
+        } else {
+            Some(running)
+        }
+    }
+
+    fn spin(&self, until: Moment) {
+        while !self.has_news.load(Ordering::Relaxed) && clock::steady() < until {
+            std::hint::spin_loop();
+        }
+    }
+
+    /// Returns the executor, unless it has ended.
     fn take_turn(&self, mut running: Box<Running>) -> Option<Box<Running>> {
         if running.events.is_empty() {
+            self.has_news.swap(false, Ordering::Acquire);
             mem::swap(&mut self.inbox.lock().events, &mut running.events);
         }
         let run = || self.interrupt.guard(|| running.run(&self.interrupt));
@@ -131,16 +173,7 @@ impl Slot {
             running.router.deliver([Effect::Replicator(failed)]);
             return None;
         }
-
-        let mut inbox = self.inbox.lock();
-        if inbox.has_ended {
-            None
-        } else if inbox.events.is_empty() && running.events.is_empty() {
-            inbox.idle = Some(running);
-            None
-        } else {
-            Some(running)
-        }
+        (!self.inbox.lock().has_ended).then_some(running)
     }
 
     fn end(&self) {
@@ -148,14 +181,15 @@ impl Slot {
         inbox.has_ended = true;
         self.interrupt.raise();
         inbox.events = VecDeque::new();
+        self.has_news.store(true, Ordering::Release);
     }
 }
 
 impl Running {
     fn run(&mut self, interrupt: &Interrupt) {
         let mut now = clock::now();
-        let end = now.steady + EXECUTOR_SLICE;
-        while now.steady < end
+        let began_at = now.steady;
+        while now.steady < began_at + EXECUTOR_SLICE
             && let Some(event) = self.events.pop_front()
         {
             if matches!(event, ExecutorEvent::Retire) {
@@ -169,5 +203,9 @@ impl Running {
         }
         self.executor.poll(now, &mut self.effects);
         self.router.deliver(self.effects.drain(..));
+
+        let position = self.executor.world().map(|it| it.position());
+        let now = clock::steady();
+        (self.claim).on_turn(now.since(began_at), position.unwrap_or_default(), now);
     }
 }

@@ -17,6 +17,7 @@ mod bucket;
 mod clients;
 mod clock;
 mod compiler;
+mod cores;
 mod disk;
 mod executors;
 mod http;

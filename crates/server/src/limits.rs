@@ -131,7 +131,21 @@ pub(crate) const STACK_BYTES: usize = reprise_sandbox::THREAD_STACK_BYTES + (4 <
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 /// An executor lets others have its thread after this long, as soon as an entry ends.
 pub(crate) const EXECUTOR_SLICE: Duration = Duration::from_millis(1);
-/// The same bounds for one world's jobs. There is one thread more.
+/// How often it is decided whether a world has a core of its own.
+pub(crate) const CORE_REVIEW: Duration = Duration::from_millis(500);
+/// It wants one if it runs this many transactions a second, or runs for this share of the time...
+pub(crate) const BUSY_TRANSACTIONS_PER_S: f64 = 50_000.0;
+pub(crate) const BUSY_THREAD_SHARE: f64 = 0.6;
+/// ...and this much of either is enough to keep it.
+pub(crate) const STILL_BUSY: f64 = 0.8;
+/// How many cores' worth of time must be idle for a world to take one, and for it to keep it.
+pub(crate) const IDLE_CORES_TO_TAKE: f64 = 3.0;
+pub(crate) const IDLE_CORES_TO_KEEP: f64 = 1.5;
+/// A world gives its core back if it has had it for less than this share of the time.
+pub(crate) const LEAST_CORE_SHARE: f64 = 0.9;
+/// At most one in this many of the executors' threads is given over to one world.
+pub(crate) const PINNED_THREADS_ONE_IN: usize = 2;
+/// The bounds on the threads for one world's jobs. There is one thread more.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 /// The threads of the process that compiles a module.
 pub(crate) const COMPILER_THREADS: usize = 4;

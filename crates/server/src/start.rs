@@ -12,6 +12,7 @@ use reprise_node::{Config, Node};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::clients::GatewayThread;
+use crate::cores::Cores;
 use crate::disk::{self, CrumbFiles, DataFolder, MarkFile, mark_path};
 use crate::executors::Executors;
 use crate::http::Front;
@@ -110,10 +111,12 @@ fn start_threads(
     let reactor = Reactor::new()?;
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
+    let executor_threads = threads(limits::EXECUTOR_THREADS);
+    let cores = Cores::new(executor_threads / limits::PINNED_THREADS_ONE_IN);
     let addresses = Arc::new(Addresses {
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
-        executors: Executors::new(pool("executor", threads(limits::EXECUTOR_THREADS))?),
+        executors: Executors::new(pool("executor", executor_threads)?, cores),
         jobs: jobs("job", threads(limits::JOB_THREADS))?,
         remote_jobs: match settings.config.archiving {
             Some(_) => jobs("archive", threads(limits::ARCHIVE_THREADS))?,

@@ -49,6 +49,10 @@ const QUEUE: Family = Family(
     "reprise_queue_length",
     "What is waiting for a kind of thread.",
 );
+const CORES: Family = Family(
+    "reprise_pinned_cores",
+    "The cores that busy worlds have to themselves.",
+);
 const PEER: Family = Family("reprise_peer_up", "Whether another node is within reach.");
 const EVENTS: Family = Family(
     "reprise_events_total",
@@ -146,6 +150,7 @@ impl Gauges {
         ] {
             page.add(QUEUE, &[("queue", queue)], length);
         }
+        page.add(CORES, &[], threads.executors.pinned_cores());
         page.to_string()
     }
 
