@@ -9,6 +9,7 @@ use reprise_world::directory::Machine;
 use serde::{Deserialize, Serialize};
 
 use crate::Archiving;
+use crate::limits::FEW_CALLS;
 use crate::{GatewayId, SignIn};
 
 /// Who a node is, and who its peers are.
@@ -119,6 +120,8 @@ pub struct Tuning {
     pub queue_delay: Duration,
     /// The calls that a gateway may always have in flight to a world, however long they wait.
     pub least_window: usize,
+    /// A session with this many calls in flight is made to wait where others would be refused. At least 1.
+    pub deep_pipeline: usize,
     /// How many entries a replica may fall further behind before it skips to a peer's snapshot.
     pub lost_entries: u64,
     /// How long an upgrade waits for every copy within reach to compile its module.
@@ -179,6 +182,7 @@ impl Default for Tuning {
             reader_rows_per_s: 400_000,
             queue_delay: Duration::from_millis(50),
             least_window: 16,
+            deep_pipeline: FEW_CALLS,
             lost_entries: 1 << 16,
             compile_patience: Duration::from_secs(10),
             slice_us: 1000,

@@ -67,6 +67,8 @@ pub enum Effect {
     SendClient(ConnectionId, Vec<u8>),
     /// Sends a WebSocket ping on such a socket. The pong is a [`GatewayEvent::Heard`].
     PingClient(ConnectionId),
+    /// Stops reading such a socket, or starts again. What has already been read may still come.
+    PauseClient(ConnectionId, bool),
     /// Closes such a socket, after a brief attempt to send what is queued. No
     /// [`GatewayEvent::Closed`] need follow.
     CloseClient(ConnectionId),

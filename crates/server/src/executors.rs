@@ -58,7 +58,11 @@ struct Running {
 impl Executors {
     pub(crate) fn new(pool: Pool, cores: Cores) -> Self {
         let worlds = RwLock::default();
-        Self { pool, cores, worlds }
+        Self {
+            pool,
+            cores,
+            worlds,
+        }
     }
 
     pub(crate) fn start(

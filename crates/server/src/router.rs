@@ -82,6 +82,7 @@ impl Router {
             | Effect::WriteLog { .. }
             | Effect::SendClient(..)
             | Effect::PingClient(_)
+            | Effect::PauseClient(..)
             | Effect::CloseClient(_)
             | Effect::Respond(..)
             | Effect::Found(..)

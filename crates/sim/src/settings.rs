@@ -223,6 +223,8 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         reader_rows_per_s: dice.magnitude(100..=1 << 20),
         queue_delay: Duration::from_micros(dice.magnitude(10..=50_000)),
         least_window: dice.magnitude(1..=16) as usize,
+        // A simulated player seldom has more than a few calls in flight.
+        deep_pipeline: 2,
         lost_entries: dice.magnitude(1..=256),
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),

@@ -85,6 +85,23 @@ fn a_short_burst_of_heavy_calls_is_queued_and_not_throttled() {
 }
 
 #[test]
+fn a_pipeline_with_more_than_a_session_has_room_for_waits_and_runs_in_order() {
+    let stage = Stage::with("mischief");
+    let verdicts = burst(
+        &Player::bound_to(&stage, 1),
+        2000,
+        "shout",
+        &"x".repeat(2000),
+    );
+
+    // A stalled machine may still refuse some, but not for want of room.
+    let lacked_room = |it: &&Verdict| it.to_string().contains("too many bytes");
+    assert_eq!(verdicts.iter().filter(lacked_room).count(), 0);
+    let positions: Vec<_> = verdicts.iter().filter_map(Verdict::position).collect();
+    assert!(!positions.is_empty() && positions.is_sorted());
+}
+
+#[test]
 fn guests_of_one_address_who_send_huge_names_shut_out_no_other_newcomer() {
     let stage = Stage::start(
         "lanternfall",

@@ -186,6 +186,11 @@ impl Calls {
         now >= self.stirred_at + wait
     }
 
+    /// Whether a call that [`admit`](Self::admit) did not take should wait, and not be refused.
+    pub(super) fn should_wait(&self, refusal: &Error, tuning: &Tuning) -> bool {
+        refusal.code == ErrorCode::Overloaded && self.unanswered.len() >= tuning.deep_pipeline
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.unanswered.is_empty()
     }

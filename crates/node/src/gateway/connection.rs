@@ -7,9 +7,10 @@ use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
 use reprise_types::protocol::{ClientMessage, ServerMessage};
 use reprise_types::{
-    Answer, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
+    Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
 };
 
+use super::backpressure::Unread;
 use super::calls::Calls;
 use super::greeting::Greeting;
 use super::outbox::{Outbox, write_delay};
@@ -29,6 +30,14 @@ pub(super) struct Connection {
     pub stage: Stage,
     /// See [`heartbeat`](super::heartbeat).
     pub checks_since_heard: u8,
+    pub unread: Unread,
+}
+
+/// What became of a client's message.
+enum Reading {
+    Done,
+    /// It is to be read again later.
+    Deferred,
 }
 
 pub(super) enum Stage {
@@ -96,28 +105,34 @@ impl Gateway {
             ticket,
             stage,
             checks_since_heard: 0,
+            unread: Unread::new(),
         });
         self.slots.insert(id, slot);
         self.keep_sweeping();
     }
 
-    pub(super) fn on_frame(&mut self, slot: usize, mut frame: &[u8]) {
-        self.on_heard(slot);
-        while !frame.is_empty() && self.connections.contains(slot) {
-            let waiting_bytes = self.connections[slot].outbox.len();
-            let message = ClientMessage::take(&mut frame);
-            if let Err(error) = message.and_then(|message| self.on_message(slot, message)) {
-                self.close(slot, error);
-            } else if let Some(connection) = self.connections.get_mut(slot)
+    /// Returns the rest of the frame, if it begins with a call that must wait.
+    pub(super) fn read_frame(&mut self, slot: usize, frame: &Bytes) -> Option<Bytes> {
+        let mut rest = &frame[..];
+        while !rest.is_empty() && self.connections.contains(slot) {
+            let (before, waiting_bytes) = (rest, self.connections[slot].outbox.len());
+            let message = ClientMessage::take(&mut rest);
+            match message.and_then(|message| self.on_message(slot, message)) {
+                Ok(Reading::Done) => {}
+                Ok(Reading::Deferred) => return Some(frame.slice_ref(before)),
+                Err(error) => self.close(slot, error),
+            }
+            if let Some(connection) = self.connections.get_mut(slot)
                 && !connection.outbox.count_answers(waiting_bytes)
             {
                 self.overflow(slot);
             }
         }
+        None
     }
 
     /// An error ends the connection.
-    fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<(), Error> {
+    fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<Reading, Error> {
         match (message, self.connections[slot].is_playing()) {
             (ClientMessage::Ping, _) if self.connections[slot].identity().is_some() => {
                 self.say(slot, &ServerMessage::Pong);
@@ -148,10 +163,10 @@ impl Gateway {
                 },
                 true,
             ) => {
-                self.on_call(slot, sequence, acknowledged, Some(invocation));
+                return Ok(self.on_call(slot, sequence, acknowledged, Some(invocation)));
             }
             (ClientMessage::Withdraw { sequence }, true) => {
-                self.on_call(slot, sequence, Sequence(0), None);
+                return Ok(self.on_call(slot, sequence, Sequence(0), None));
             }
             (ClientMessage::Noted, true) => self.connections[slot].player().view.note(),
             (ClientMessage::Subscribe(subscribe), true) => self.on_subscribe(slot, subscribe)?,
@@ -170,7 +185,7 @@ impl Gateway {
                 self.on_query(slot, request, sql, freshness);
             }
         }
-        Ok(())
+        Ok(Reading::Done)
     }
 
     fn on_call(
@@ -179,7 +194,7 @@ impl Gateway {
         sequence: Sequence,
         acknowledged: Sequence,
         invocation: Option<Invocation>,
-    ) {
+    ) -> Reading {
         let Player {
             world,
             calls,
@@ -194,9 +209,12 @@ impl Gateway {
             true => calls.admit(sequence, invocation, venue, tuning, self.now),
             false => Err(only_reads()),
         };
-        if let Err(error) = admitted {
-            self.reply(slot, world, sequence, Answer::Refused(error));
+        match admitted {
+            Ok(()) => {}
+            Err(error) if calls.should_wait(&error, tuning) => return Reading::Deferred,
+            Err(error) => self.reply(slot, world, sequence, Answer::Refused(error)),
         }
+        Reading::Done
     }
 
     /// Writes are most of a gateway's work, so while it is overloaded a reply waits for the next.

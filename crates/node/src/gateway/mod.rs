@@ -2,6 +2,7 @@
 //! and the changes to their views. A node has several, each with its share of the sockets.
 
 mod admission;
+mod backpressure;
 mod calls;
 mod connection;
 mod describe;
@@ -20,7 +21,7 @@ mod venue;
 mod view;
 mod whereabouts;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
@@ -64,6 +65,8 @@ pub struct Gateway {
 
     connections: Slab<Connection>,
     slots: FxHashMap<ConnectionId, usize>,
+    /// Paused connections that have had an answer since the last poll.
+    resumable: BTreeSet<Ticket>,
     errands: BTreeMap<Ticket, Errand>,
     tickets_issued: u64,
     schedule: Schedule,
@@ -92,7 +95,7 @@ impl Actor for Gateway {
                 address,
             } => self.open(connection, world, address),
             GatewayEvent::Frame { connection, bytes } => {
-                self.with_slot(connection, |this, slot| this.on_frame(slot, &bytes));
+                self.with_slot(connection, |this, slot| this.on_frame(slot, bytes));
             }
             GatewayEvent::Heard { connection } => self.with_slot(connection, Self::on_heard),
             GatewayEvent::Violation { connection, error } => {
@@ -123,6 +126,7 @@ impl Actor for Gateway {
         self.review_backlogs();
         self.bid_farewell();
         self.check_heartbeats();
+        self.resume_reading();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_urgent() {
             self.write(slot);
@@ -160,6 +164,7 @@ impl Gateway {
             venues: Venues::default(),
             connections: Slab::new(),
             slots: FxHashMap::default(),
+            resumable: BTreeSet::new(),
             errands: BTreeMap::new(),
             tickets_issued: 0,
             schedule: Schedule::default(),

@@ -50,13 +50,16 @@ impl Gateway {
     fn sweep_connections(&mut self) -> bool {
         let (tuning, now) = (&self.process.config.tuning, self.now);
         let mut is_waiting = false;
-        let mut expired = Vec::new();
+        let (mut expired, mut paused) = (Vec::new(), Vec::new());
 
         for (slot, connection) in &mut self.connections {
             is_waiting |= connection.outbox.backlogged_since.is_some();
             if connection.is_stuck(now) {
                 expired.push((slot, too_slow()));
                 continue;
+            }
+            if !connection.unread.is_empty() {
+                paused.push(slot);
             }
             match &mut connection.stage {
                 Stage::Greeting(greeting) if now >= greeting.opened_at + tuning.request_timeout => {
@@ -87,6 +90,7 @@ impl Gateway {
             }
         }
 
+        paused.into_iter().for_each(|slot| self.reassure(slot));
         expired
             .into_iter()
             .for_each(|(slot, error)| self.close(slot, error));

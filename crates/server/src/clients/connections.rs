@@ -36,6 +36,8 @@ struct Connection {
     socket: Socket,
     decoder: Decoder,
     stage: Stage,
+    /// Whether the gateway wants no more from it for now.
+    is_paused: bool,
     _seat: Seat,
 }
 
@@ -90,6 +92,7 @@ impl Connections {
             socket: socket.secure(upgraded.tls),
             decoder: Decoder::default(),
             stage: Stage::Open,
+            is_paused: false,
             _seat: upgraded.seat,
         };
         self.open.insert(id, connection);
@@ -117,6 +120,9 @@ impl Connections {
         let mut buffer = mem::take(&mut self.read_buffer);
         readable.retain(|&id| {
             let has_more = self.with(id, |connection, shared| {
+                if connection.is_paused {
+                    return Ok(false);
+                }
                 let fresh = connection.socket.read(&mut buffer)?;
                 connection.receive(fresh, shared)?;
                 Ok(connection.socket.can_read())
@@ -139,6 +145,22 @@ impl Connections {
         self.send_frame(id, websocket::PING, &[]);
     }
 
+    pub(super) fn pause(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.open.get_mut(&id) {
+            connection.is_paused = true;
+        }
+    }
+
+    pub(super) fn unpause(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.open.get_mut(&id)
+            && mem::take(&mut connection.is_paused)
+            && connection.socket.can_read()
+            && !self.readable.contains(&id)
+        {
+            self.readable.push(id);
+        }
+    }
+
     fn send_frame(&mut self, id: ConnectionId, opcode: OpCode, payload: &[u8]) {
         self.with(id, |connection, shared| match connection.stage {
             Stage::Closing => Ok(()),
@@ -147,6 +169,7 @@ impl Connections {
     }
 
     pub(super) fn close(&mut self, id: ConnectionId) {
+        self.unpause(id);
         let closing = self.with(id, |connection, shared| {
             if mem::replace(&mut connection.stage, Stage::Closing) != Stage::Closing {
                 connection.send(websocket::CLOSE, websocket::NORMAL_CLOSURE, shared)?;

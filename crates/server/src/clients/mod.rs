@@ -111,11 +111,14 @@ impl GatewayThread {
     /// The other threads get their work first, since writing to sockets is the slow part.
     fn carry_out(&mut self) {
         let is_for_others = |effect: &mut Effect| {
-            use Effect::{CloseClient, Found, PingClient, Redirect, Respond, SendClient};
+            use Effect::{
+                CloseClient, Found, PauseClient, PingClient, Redirect, Respond, SendClient,
+            };
             !matches!(
                 effect,
                 SendClient(..)
                     | PingClient(_)
+                    | PauseClient(..)
                     | CloseClient(_)
                     | Respond(..)
                     | Found(..)
@@ -134,6 +137,8 @@ impl GatewayThread {
             match effect {
                 Effect::SendClient(connection, bytes) => self.connections.send(connection, &bytes),
                 Effect::PingClient(connection) => self.connections.ping(connection),
+                Effect::PauseClient(connection, true) => self.connections.pause(connection),
+                Effect::PauseClient(connection, false) => self.connections.unpause(connection),
                 Effect::CloseClient(connection) => self.connections.close(connection),
                 Effect::Respond(id, result) => answer(id, result.map(Answer::Json)),
                 Effect::Found(id, rows) => answer(id, Ok(Answer::Rows(rows))),

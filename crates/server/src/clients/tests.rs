@@ -86,6 +86,25 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
 }
 
 #[test]
+fn a_paused_socket_is_not_read_until_it_is_unpaused() {
+    let (mut server, mut client) = connect();
+    server.connections.pause(ID);
+    client.send(Message::binary(vec![7])).unwrap();
+
+    let mut has_arrived = false;
+    while !has_arrived {
+        let mut ready = Vec::new();
+        (server.reactor.wait(None, &mut ready, &mut Vec::new())).unwrap();
+        has_arrived = ready.iter().any(|it| it.can_read);
+        server.connections.serve(ready.into_iter());
+    }
+    assert!(server.connections.deadline().is_none());
+
+    server.connections.unpause(ID);
+    assert_eq!(server.next_frame(), [7][..]);
+}
+
+#[test]
 fn a_fragmented_message_is_joined_and_a_ping_inside_it_is_answered() {
     let (mut server, mut client) = connect();
     let part = |text, kind, last| Message::Frame(Frame::message(text, OpCode::Data(kind), last));

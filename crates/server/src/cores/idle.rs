@@ -56,7 +56,8 @@ mod tests {
 
     #[test]
     fn waiting_for_a_disk_is_idle_and_stolen_time_is_not() {
-        let earlier = "cpu  9 9 9 9 9\ncpu0 5 0 5 10 0 0 0 0 0 0\ncpu2 0 0 0 0 0 0 0 0 0 0\nintr 1 2";
+        let earlier =
+            "cpu  9 9 9 9 9\ncpu0 5 0 5 10 0 0 0 0 0 0\ncpu2 0 0 0 0 0 0 0 0 0 0\nintr 1 2";
         let later = "cpu  9 9 9 9 9\ncpu0 15 0 5 30 10 0 0 0 7 0\ncpu2 0 0 0 10 0 0 0 30 0 0";
         let idle = IdleTimes::parse(later).since(&IdleTimes::parse(earlier));
         assert_eq!([0, 1, 2].map(|core| idle.of(core)), [0.75, 0.0, 0.25]);

@@ -165,7 +165,11 @@ mod tests {
             running: Duration::from_millis(running_ms),
             ..Period::default()
         };
-        period.is_busy(has_core, Position(transactions), Moment(0) + Duration::from_secs(1))
+        period.is_busy(
+            has_core,
+            Position(transactions),
+            Moment(0) + Duration::from_secs(1),
+        )
     }
 
     #[test]

@@ -48,7 +48,8 @@ impl Pinned {
 
     /// The share of the time since this was last asked that the thread has had its core for.
     pub(super) fn take_share(&mut self) -> f64 {
-        let (then, had_run) = std::mem::replace(&mut self.measured, (Instant::now(), thread_time()));
+        let (then, had_run) =
+            std::mem::replace(&mut self.measured, (Instant::now(), thread_time()));
         (self.measured.1.saturating_sub(had_run)).div_duration_f64(self.measured.0 - then)
     }
 
@@ -80,7 +81,10 @@ mod tests {
 
     #[test]
     fn a_core_has_one_thread_at_a_time_which_is_free_again_afterwards() {
-        let name = format!("reprise-test-{:x?}", crate::settings::random::<8>().unwrap());
+        let name = format!(
+            "reprise-test-{:x?}",
+            crate::settings::random::<8>().unwrap()
+        );
         let before = allowed();
         let core = before[0];
 

@@ -29,6 +29,8 @@ struct Socket {
     gateway: GatewayId,
     is_accepted: bool,
     is_backlogged: bool,
+    /// What has arrived while the node is not reading.
+    unread: Option<Vec<SocketEvent>>,
     to_node: Fifo,
     to_player: Fifo,
 }
@@ -59,6 +61,7 @@ impl Simulation {
             gateway: GatewayId(self.dice.within(0..self.settings.gateways)),
             is_accepted: false,
             is_backlogged: false,
+            unread: None,
             to_node: Fifo::default(),
             to_player: Fifo::default(),
         };
@@ -79,6 +82,11 @@ impl Simulation {
         let Some(socket) = self.sockets.open.get_mut(&connection) else {
             return;
         };
+        if let (Some(unread), SocketEvent::Frame(_) | SocketEvent::Pong) =
+            (&mut socket.unread, &event)
+        {
+            return unread.push(event);
+        }
         let (node, gateway) = (socket.node, socket.gateway);
         let event = match event {
             SocketEvent::Connect => return self.accept(connection, node),
@@ -100,6 +108,16 @@ impl Simulation {
             }
         };
         self.deliver(node, Mail::Gateway(gateway, event));
+    }
+
+    pub(crate) fn pause_socket(&mut self, connection: ConnectionId, is_paused: bool) {
+        let Some(socket) = self.sockets.open.get_mut(&connection) else {
+            return;
+        };
+        let unread = std::mem::replace(&mut socket.unread, is_paused.then(Vec::new));
+        for event in unread.into_iter().flatten() {
+            self.socket_event(connection, event);
+        }
     }
 
     fn accept(&mut self, connection: ConnectionId, node: NodeId) {

@@ -59,6 +59,7 @@ impl Simulation {
                 self.send_to_player(node, connection, frame)?
             }
             Effect::PingClient(connection) => self.ping_player(connection),
+            Effect::PauseClient(connection, is_paused) => self.pause_socket(connection, is_paused),
             Effect::CloseClient(connection) => self.close_from_node(connection),
             Effect::Found(request, rows) => {
                 let rows = json::from_rows(&rows).expect("a query's rows fit its columns");
