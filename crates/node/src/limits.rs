@@ -43,9 +43,11 @@ pub(crate) const DEBT_RELIEF_ONE_IN: u32 = 50;
 pub(crate) const CREDIT_BURST: Duration = Duration::from_millis(5);
 /// In a queue that is refusing calls, the longest that one may save up while its caller's next waits.
 pub(crate) const MAX_HOLD_UP: Duration = Duration::from_millis(5);
-/// While the executor is further behind than this, only accounts whose use is light are served.
+/// While the executor is further behind than this, accounts whose use is not light are held back...
 pub(crate) const MAX_SCHEDULED_LAG: Duration = Duration::from_millis(5);
 pub(crate) const LIGHT_USE: Duration = Duration::from_millis(30);
+/// ...so that their work in the log shrinks by one part in this many, each time that it goes round.
+pub(crate) const BACK_OFF_ONE_IN: u32 = 8;
 /// The budgets that one account may have in the log and not yet run.
 pub(crate) const MAX_WINDOW_US: u32 = 128_000;
 pub(crate) const MAX_OWNER_WINDOW_US: u32 = 8_000_000;

@@ -31,7 +31,8 @@ pub use self::cost::Stopwatch;
 pub(crate) use self::cost::Timing;
 use self::queue::{Place, Queue};
 use crate::limits::{
-    HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES, SWEEPS_PER_PATIENCE,
+    BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES,
+    MAX_SCHEDULED_LAG, SWEEPS_PER_PATIENCE,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -46,6 +47,9 @@ pub(crate) struct Scheduler<T> {
     waiting_bytes: usize,
     /// The time on the thread of the calls that were settled since the last poll.
     settled_time: Duration,
+    /// What heavy users may put in the log while the thread is behind: a little less than they have
+    /// had out of it. To stop them altogether would leave the thread idle for a whole commit.
+    heavy_allowance: Duration,
     decisions: Vec<Decision<T>>,
     sweep_at: Moment,
     forget_at: Moment,
@@ -64,6 +68,7 @@ pub(crate) struct Grant {
     payer: Payer,
     /// The part of its price that was a guess at its cost.
     prepaid: Duration,
+    is_heavy: bool,
 }
 
 impl<T: PartialEq> Scheduler<T> {
@@ -75,6 +80,7 @@ impl<T: PartialEq> Scheduler<T> {
             busy: BTreeSet::new(),
             waiting_bytes: 0,
             settled_time: Duration::ZERO,
+            heavy_allowance: Duration::ZERO,
             decisions: Vec::new(),
             sweep_at: Moment::default(),
             forget_at: Moment::default(),
@@ -115,11 +121,19 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Charges an admitted call. It has no timing if it was lost, or its copy skipped past it.
     pub(crate) fn settle(&mut self, grant: Grant, timing: Option<Timing>, now: Moment) {
-        let Grant { payer, prepaid } = grant;
+        let Grant {
+            payer,
+            prepaid,
+            is_heavy,
+        } = grant;
         let (id, cost) = (payer.account(), timing.unwrap_or_default().cost(&payer));
         let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
         self.queue(payer.reducer, now).on_settled(id, sample);
         self.settled_time += cost.time;
+        if is_heavy {
+            let earned = cost.time - cost.time / BACK_OFF_ONE_IN;
+            self.heavy_allowance = MAX_SCHEDULED_LAG.min(self.heavy_allowance + earned);
+        }
 
         let account = (self.accounts.get_mut(&id)).expect("an account is kept while it is in use");
         account.on_settled(&payer, cost, prepaid, self.patience * HALF_LIFE_PATIENCES);
@@ -135,8 +149,11 @@ impl<T: PartialEq> Scheduler<T> {
     }
 
     /// Decides what can be decided now, and returns when to do so again if nothing happens before.
-    /// While the thread `is_behind`, only light users are let in.
+    /// While the thread `is_behind`, heavy users are slowed down.
     pub(crate) fn poll(&mut self, is_behind: bool, now: Moment) -> Option<Moment> {
+        if !is_behind {
+            self.heavy_allowance = Duration::ZERO;
+        }
         let mut waits = BTreeMap::new();
         while let Some(reducer) = self.busy.pop_first() {
             let wait = self.serve(reducer, is_behind, now);
@@ -198,23 +215,32 @@ impl<T: PartialEq> Scheduler<T> {
             let place = queue.first()?;
             let account = self.accounts.get_mut(&place.account)?;
             let (prepaid, extra) = (queue.usual_cost(), account.extra_price());
-            if is_behind && place.rank + prepaid > LIGHT_USE {
-                queue.stand_aside(self.settled_time);
+            let (price, is_heavy) = (prepaid + extra, place.rank + prepaid > LIGHT_USE);
+            if is_behind && is_heavy && price >= self.heavy_allowance {
+                queue.stand_aside(self.settled_time, now);
                 return Some(Duration::MAX);
             }
             if queue.is_full() {
                 return Some(Duration::MAX);
             }
-            if let Err(shortfall) = queue.pay_for_first(prepaid + extra, now) {
+            if let Err(shortfall) = queue.pay_for_first(price, now) {
                 reached("node: a call waits for its turn");
                 return Some(shortfall);
             }
 
+            if is_heavy {
+                self.heavy_allowance = self.heavy_allowance.saturating_sub(price);
+            }
             account.leave_place(queue.work());
             let waiting = account.admit();
             self.waiting_bytes -= waiting.size();
             let Waiting { call, payer, .. } = waiting;
-            (self.decisions).push(Decision::Admit(call, Grant { payer, prepaid }));
+            let grant = Grant {
+                payer,
+                prepaid,
+                is_heavy,
+            };
+            self.decisions.push(Decision::Admit(call, grant));
             self.enqueue(place.account, now);
         }
     }

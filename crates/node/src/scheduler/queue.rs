@@ -25,7 +25,7 @@ pub(super) struct Queue {
     places: BTreeSet<Place>,
     /// The sum of their extras.
     extras: Duration,
-    /// Since when someone has always been waiting.
+    /// Since when someone has always been waiting, and it has not stood aside.
     busy_since: Moment,
     credit: Duration,
     credited_at: Moment,
@@ -67,9 +67,10 @@ impl Queue {
         self.work
     }
 
-    /// The thread has run other calls for so long, while this queue was held back.
-    pub(super) fn stand_aside(&mut self, time: Duration) {
-        self.work += time;
+    /// The thread has run other calls for so long, while this queue was held back. What it saves
+    /// meanwhile must not go into the log at once.
+    pub(super) fn stand_aside(&mut self, time: Duration, now: Moment) {
+        (self.work, self.busy_since) = (self.work + time, now);
     }
 
     /// Whether it can be paid for in a moment, with all that are ahead of it.

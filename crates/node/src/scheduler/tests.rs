@@ -415,6 +415,29 @@ fn a_heavy_user_is_throttled_by_a_busy_thread_and_not_by_a_stalled_one() {
 }
 
 #[test]
+fn deep_pipelines_keep_the_thread_busy_and_its_backlog_short() {
+    for takes in [CHEAP / 4, CHEAP, CHEAP * 4] {
+        let mut model = Model::new();
+        let mut sent = 0;
+        let mut refill = |model: &mut Model, _| {
+            while sent < model.hostile.waits.len() + 64 * 160 {
+                model.send(payer(2 + sent as u128 % 64, 1), Call::hostile(takes));
+                sent += 1;
+            }
+        };
+        model.play(3, &mut refill);
+        let before = model.hostile.time;
+        model.honest = Tally::default();
+        model.play(1, &mut refill);
+
+        let (busy, p99) = (model.hostile.time - before, model.honest.p99());
+        assert!(busy > 940 * MILLISECOND, "it ran for {busy:?}");
+        assert!(p99 < 20 * MILLISECOND, "the others' p99 is {p99:?}");
+        assert_eq!(model.hostile.refused, 0);
+    }
+}
+
+#[test]
 fn whoever_has_used_least_goes_first() {
     let mut model = Model::new();
     let heavy = Duration::from_micros(300);

@@ -17,6 +17,10 @@ pub(super) struct UsualCost {
 
 impl UsualCost {
     pub(super) fn add(&mut self, account: AccountId, cost: Duration) {
+        if let Some(latest) = self.samples.front_mut().filter(|it| it.0 == account) {
+            latest.1 = cost;
+            return;
+        }
         self.samples.retain(|it| it.0 != account);
         self.samples.truncate(COST_SAMPLES - 1);
         self.samples.push_front((account, cost));
