@@ -120,7 +120,7 @@ pub struct Tuning {
     pub queue_delay: Duration,
     /// The calls that a gateway may always have in flight to a world, however long they wait.
     pub least_window: usize,
-    /// A session with this many calls in flight is made to wait where others would be refused. At least 1.
+    /// A session that has lately had this many calls in flight waits where others would be refused.
     pub deep_pipeline: usize,
     /// How many entries a replica may fall further behind before it skips to a peer's snapshot.
     pub lost_entries: u64,

@@ -2,7 +2,7 @@
 //!
 //! A session with many calls in flight is a pipeline, whose sender would only replace each call that
 //! was refused. So a call that there is no room or time for waits, with all that was sent after it,
-//! and is tried again at the session's next answer. One with few in flight is refused, since a
+//! and is tried again at the session's next answer, or the next sweep. One with few in flight is refused, since a
 //! world's players are too many for all of them to be kept waiting.
 
 use std::collections::VecDeque;
@@ -30,8 +30,8 @@ impl Gateway {
         }
     }
 
-    /// One of the session's calls has been answered.
-    pub(super) fn on_room_made(&mut self, slot: usize) {
+    /// Has the connection's waiting call tried again at the next poll, if it has one.
+    pub(super) fn try_again(&mut self, slot: usize) {
         let connection = &self.connections[slot];
         if !connection.unread.is_empty() {
             self.resumable.insert(connection.ticket);
@@ -58,8 +58,9 @@ impl Gateway {
     }
 
     /// A paused client's pings and pongs go unread, and neither end may take that for silence.
-    pub(super) fn reassure(&mut self, slot: usize) {
+    pub(super) fn sweep_paused(&mut self, slot: usize) {
         self.on_heard(slot);
         self.say(slot, &ServerMessage::Pong);
+        self.try_again(slot);
     }
 }

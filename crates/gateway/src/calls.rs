@@ -27,6 +27,8 @@ pub(super) struct Calls {
     unanswered: VecDeque<Unanswered>,
     unanswered_bytes: usize,
     acknowledged: Sequence,
+    /// Until when it counts as a deep pipeline. One run of answers can leave it with none in flight.
+    deep_until: Moment,
     /// When a call was last proposed or answered, and how long to wait from then.
     stirred_at: Moment,
     retries: u32,
@@ -52,6 +54,7 @@ impl Calls {
             unanswered_bytes: 0,
             unanswered: VecDeque::new(),
             acknowledged: Sequence(0),
+            deep_until: Moment::default(),
             stirred_at: Moment::default(),
             retries: 0,
         }
@@ -93,6 +96,9 @@ impl Calls {
         let Err(place) = self.place_of(sequence) else {
             return Ok(());
         };
+        if self.unanswered.len() >= tuning.deep_pipeline {
+            self.deep_until = now + tuning.call_patience;
+        }
         if self.unanswered.len() as u64 >= MAX_UNSETTLED_CALLS {
             return Err(ErrorCode::Overloaded.because("the session has too many calls waiting"));
         }
@@ -186,8 +192,8 @@ impl Calls {
     }
 
     /// Whether a call that [`admit`](Self::admit) did not take should wait, and not be refused.
-    pub(super) fn should_wait(&self, refusal: &Error, tuning: &Tuning) -> bool {
-        refusal.code == ErrorCode::Overloaded && self.unanswered.len() >= tuning.deep_pipeline
+    pub(super) fn should_wait(&self, refusal: &Error, now: Moment) -> bool {
+        refusal.code == ErrorCode::Overloaded && now < self.deep_until
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -242,6 +248,22 @@ mod tests {
     use reprise_types::Identity;
 
     use super::*;
+
+    #[test]
+    fn a_session_waits_for_room_while_it_has_lately_had_many_calls_in_flight() {
+        let (now, mut venue, tuning) = (Moment(0), Venue::default(), Tuning::default());
+        let mut calls = Calls::new(SessionId(1), Payer::new(Identity::guest(2), None), now);
+        let busy = ErrorCode::Overloaded.because("busy");
+        for number in 1..=tuning.deep_pipeline as u64 + 1 {
+            assert!(!calls.should_wait(&busy, now));
+            (calls.admit(Sequence(number), None, &mut venue, &tuning, now)).unwrap();
+        }
+        calls.release_all(&mut venue);
+
+        assert!(calls.should_wait(&busy, now));
+        assert!(!calls.should_wait(&ErrorCode::DiskFull.because("full"), now));
+        assert!(!calls.should_wait(&busy, now + tuning.call_patience));
+    }
 
     #[test]
     fn a_call_that_is_given_up_keeps_its_room_until_the_world_answers() {

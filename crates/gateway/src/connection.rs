@@ -208,7 +208,7 @@ impl Gateway {
         };
         match admitted {
             Ok(()) => {}
-            Err(error) if calls.should_wait(&error, tuning) => return Reading::Deferred,
+            Err(error) if calls.should_wait(&error, self.now) => return Reading::Deferred,
             Err(error) => self.reply(slot, world, sequence, Answer::Refused(error)),
         }
         Reading::Done

@@ -85,7 +85,7 @@ impl Gateway {
                     connection.outbox.reach(position);
                     self.reply(slot, world, *sequence, answer.clone());
                 }
-                self.on_room_made(slot);
+                self.try_again(slot);
             }
             (NoticeBody::Answered(answer), _) => self.on_errand_answered(world, ticket, answer),
             (NoticeBody::Attached { session, .. }, Some(slot)) => {

@@ -56,7 +56,7 @@ pub struct Gateway {
 
     connections: Slab<Connection>,
     slots: FxHashMap<ConnectionId, usize>,
-    /// Paused connections that have had an answer since the last poll.
+    /// Paused connections whose waiting calls are to be tried again.
     resumable: BTreeSet<Ticket>,
     errands: BTreeMap<Ticket, Errand>,
     tickets_issued: u64,

@@ -60,6 +60,7 @@ impl Gateway {
             }
             if !connection.unread.is_empty() {
                 paused.push(slot);
+                is_waiting = true;
             }
             match &mut connection.stage {
                 Stage::Greeting(greeting) if now >= greeting.opened_at + tuning.request_timeout => {
@@ -90,7 +91,7 @@ impl Gateway {
             }
         }
 
-        paused.into_iter().for_each(|slot| self.reassure(slot));
+        paused.into_iter().for_each(|slot| self.sweep_paused(slot));
         expired
             .into_iter()
             .for_each(|(slot, error)| self.close(slot, error));
