@@ -73,6 +73,8 @@ pub struct Progress {
     pub revision: Revision,
     pub time: Timestamp,
     pub next_timer: Option<Timestamp>,
+    /// The same for background timers, which that leaves out.
+    pub next_background: Option<Timestamp>,
     pub next_expiry: Option<Timestamp>,
     pub default_quota_bytes: Option<u64>,
     pub edition: Edition,

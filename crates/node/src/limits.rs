@@ -59,6 +59,18 @@ pub(crate) const IDLE_HALF_LIVES: u32 = 10;
 pub(crate) const LATE_WORK_ONE_IN: u32 = 2;
 /// How often in one `Tuning::call_patience` calls that have waited too long are looked for.
 pub(crate) const SWEEPS_PER_PATIENCE: u32 = 4;
+/// Timers may fill the thread up to this share, with what calls leave over...
+pub(crate) const TIMERS_FILL_TO: f64 = 0.8;
+/// ...as measured over this long...
+pub(crate) const TIMER_SHARE_PERIOD: Duration = Duration::from_millis(50);
+/// ...and always have this much, or this much if they are background work.
+pub(crate) const LEAST_TIMER_SHARE: f64 = 0.5;
+pub(crate) const LEAST_BACKGROUND_SHARE: f64 = 0.1;
+/// The time that one kind of timer may save up, and that it may owe.
+pub(crate) const MAX_TICK_CREDIT: Duration = Duration::from_millis(2);
+pub(crate) const MAX_TICK_DEBT: Duration = Duration::from_millis(200);
+/// Its ticks that may be in the log and not yet run.
+pub(crate) const MAX_TICKS_IN_FLIGHT: usize = 32;
 /// The least that a throttled caller is told to wait.
 pub(crate) const LEAST_RETRY_AFTER: Duration = Duration::from_millis(50);
 /// The calls that wait for their turn, in one account and in all. More are dropped, and repeated.

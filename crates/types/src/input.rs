@@ -107,8 +107,8 @@ pub enum Input {
         /// The run of its process.
         boot: BootId,
     },
-    /// A [`TickExpiring`](Self::TickExpiring) with the batch's time. Nodes do not log it, but tools that
-    /// drive a world without a primary do.
+    /// A [`TickExpiring`](Self::TickExpiring) with the batch's time, which fires background timers too.
+    /// Nodes do not log it, but tools that drive a world without a primary do.
     Tick,
     /// Sets the quota, in bytes, that holds unless the world has one of its own.
     DefaultQuota(u64),
@@ -129,7 +129,7 @@ pub enum Input {
     /// What each node that holds the world can run. Later inputs run under the newest revision that
     /// they all can, unless the world is beyond that already.
     Revise(Vec<Pledge>),
-    /// Fires the timers that are due by the batch's time, and sees out the players whose grace is over
+    /// Fires the ordinary timers that are due by the batch's time, and sees out the players whose grace is over
     /// by then. It also drops the receipts, and the abandoned sessions, whose expiry is no later than
     /// the time given, which the primary chooses by how long the world has served since they were made.
     TickExpiring(Timestamp),
@@ -138,6 +138,8 @@ pub enum Input {
     Abandon(Box<Attach>),
     /// The primary had no time for an input, and logged this in its place.
     Throttled(Box<Throttled>),
+    /// Fires the background timers that are due by the batch's time.
+    BackgroundTick,
 }
 
 /// An attempt that is answered with `throttled`, and runs nothing.

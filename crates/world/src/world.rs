@@ -6,7 +6,7 @@ use reprise_sandbox::{HostFault, Runtime};
 use reprise_store::Tables;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
-use reprise_types::{BootId, Digest, Identity, NodeId, Position, Timestamp, whereabouts};
+use reprise_types::{BootId, Digest, Identity, NodeId, Position, Timestamp, Trigger, whereabouts};
 use serde::{Deserialize, Serialize};
 
 use crate::Output;
@@ -153,9 +153,27 @@ impl World {
 
     /// The earliest time at which a timer fires, or a player whose connection broke is seen out.
     pub fn next_timer(&self) -> Option<Timestamp> {
+        let background = self.next_background_timer();
+        self.next_ordinary_timer()
+            .into_iter()
+            .chain(background)
+            .min()
+    }
+
+    /// The earliest time at which a background timer fires.
+    pub fn next_background_timer(&self) -> Option<Timestamp> {
+        self.game.next_timer(&[Trigger::Background])
+    }
+
+    /// [`Self::next_timer`], leaving out background timers.
+    pub fn next_ordinary_timer(&self) -> Option<Timestamp> {
         let departure = self.sessions.next_departure().map(|(at, _)| at);
         let departure = departure.filter(|_| !self.game.is_paused());
-        self.game.next_timer().into_iter().chain(departure).min()
+        self.game
+            .next_timer(&[Trigger::Timer])
+            .into_iter()
+            .chain(departure)
+            .min()
     }
 
     /// The earliest expiry of a keyed receipt or an abandoned session.

@@ -55,6 +55,7 @@ pub fn event(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | none | Anyone calls it |
 /// | `owner` | The holder of the admin token calls it |
 /// | `timer` | A row of the timer table that it takes is due |
+/// | `background` | The same, for work that may wait for calls and for other timers |
 /// | `init` | The world is first published |
 /// | `upgrade` | A world switches to this module from another |
 /// | `connect`, `disconnect` | A player arrives or leaves |

@@ -9,9 +9,10 @@ use syn::{Error, Expr, FnArg, ItemFn, Pat, Result, ReturnType, Signature, Type, 
 use crate::{internal, plain_name};
 
 /// Each option, with the `Trigger` that it stands for.
-const TRIGGERS: [(&str, &str); 7] = [
+const TRIGGERS: [(&str, &str); 8] = [
     ("owner", "Owner"),
     ("timer", "Timer"),
+    ("background", "Background"),
     ("init", "Init"),
     ("upgrade", "Upgrade"),
     ("connect", "Connect"),
@@ -41,11 +42,13 @@ fn declare(options: TokenStream, signature: &Signature) -> Result<TokenStream> {
     let parameters = parameters(signature)?;
 
     let timers = match (trigger, &parameters[..]) {
-        ("Timer", [Parameter { ty, .. }]) => {
+        ("Timer" | "Background", [Parameter { ty, .. }]) => {
             quote_spanned! { ty.span()=> Some(__sdk::TableDeclaration::of_timer::<#ty>) }
         }
         ("Anyone" | "Owner", _) => quote! { None },
-        ("Timer", _) => return Err(misshapen(signature, "`&mut Tx` and the timer's row")),
+        ("Timer" | "Background", _) => {
+            return Err(misshapen(signature, "`&mut Tx` and the timer's row"));
+        }
         (_, []) => quote! { None },
         _ => return Err(misshapen(signature, "only `&mut Tx`")),
     };

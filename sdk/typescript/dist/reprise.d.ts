@@ -163,7 +163,8 @@ declare const TRIGGERS: readonly [
 	"disconnect",
 	"invariant",
 	"migration",
-	"upgrade"
+	"upgrade",
+	"background"
 ];
 type Scalar = (typeof SCALARS)[number];
 export type Type = {

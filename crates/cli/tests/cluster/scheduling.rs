@@ -6,9 +6,10 @@ use reprise_client::Verdict;
 use reprise_types::input::Invocation;
 use reprise_types::protocol::{ClientMessage, ServerMessage, VERSION};
 use reprise_types::{Answer, Data, ErrorCode, Sequence, wire};
+use serde_json::json;
 use socket2::{Domain, Type};
 
-use crate::rig::{Player, Socket, Stage, find, finish};
+use crate::rig::{Player, Socket, Stage, find, finish, others, wait_until};
 
 /// Loopback addresses other than the rig's own are ordinary ones.
 const ONE_PROXY: &str = "--trusted-networks=127.0.0.1/32";
@@ -180,4 +181,39 @@ fn of_a_flood_of_large_failing_calls_few_reach_the_log_and_no_one_else_is_thrott
         logged > 0 && (logged * text.len()) as f64 <= allowed,
         "{logged} were logged"
     );
+}
+
+#[test]
+fn a_timer_passes_background_work_that_was_due_before_it_and_that_work_is_still_done() {
+    let stage = Stage::with("siege");
+    stage.run("sow", json!({"count": 2000, "every": null, "steps": 1000}));
+
+    wait_until("every crop to be reaped", || {
+        stage.rows("SELECT id FROM crop LIMIT 1") == json!([])
+    });
+    assert_eq!(stage.rows("SELECT * FROM peal"), json!([{"crops": 2000}]));
+}
+
+#[test]
+fn background_work_that_never_ends_goes_on_beside_calls_and_through_a_failover() {
+    let mut stage = Stage::with("siege");
+    stage.run(
+        "sow",
+        json!({"count": 100, "every": 1000, "steps": 400_000}),
+    );
+
+    let leader = stage.leader();
+    let player = Player::starting_at(&stage, others(leader)[0]);
+
+    let both_go_on = |stage: &Stage| {
+        let due = || stage.rows("SELECT due FROM crop WHERE id = 0");
+        let before = due();
+        wait_until("more reaping", || {
+            player.run::<f64>("glide", &(1.0, 1u32));
+            due() != before
+        });
+    };
+    both_go_on(&stage);
+    stage.kill_together(&[leader]);
+    both_go_on(&stage);
 }

@@ -10,6 +10,7 @@ use reprise_types::{BootId, Epoch, LogIndex, Moment, NodeId, Position, WorldId};
 use super::delivery::Delivery;
 use super::intake::{Intake, stamp};
 use super::revisions::Reviser;
+use super::ticks::Ticks;
 use super::time::{LogState, Ticker};
 use super::turn::Turn;
 use super::upgrades::Upgrade;
@@ -25,6 +26,8 @@ pub(super) struct Chores {
     upgrade: Option<Upgrade>,
     reviser: Reviser,
     ticker: Ticker,
+    /// Those of the epoch in `logged`.
+    ticks: Option<Ticks>,
 }
 
 impl Chores {
@@ -54,7 +57,14 @@ impl Chores {
         if group.is_primary() && !progress.checks.is_disputed {
             self.lead(group, progress, turn);
         }
+        self.ticks.take_if(|_| !group.is_primary());
         Upgrade::advance(&mut self.upgrade, progress, (group, intake), turn);
+    }
+
+    pub(super) fn on_executed(&mut self, progress: &Progress, now: Moment) {
+        if let Some(ticks) = &mut self.ticks {
+            ticks.on_executed(progress, now);
+        }
     }
 
     /// The primary starts a round whenever the world has moved. So does a copy that has only just
@@ -99,6 +109,7 @@ impl Chores {
         if self.logged.0 != group.epoch() {
             self.logged = (group.epoch(), group.last_index());
             self.reign_began = turn.now();
+            self.ticks = None;
         }
         if progress.index < self.logged.1 {
             return;
@@ -118,11 +129,12 @@ impl Chores {
                 inputs.push(Input::NodeLost { node, boot });
             }
         }
-        inputs.extend(self.ticker.due(progress, turn));
-
         if !inputs.is_empty() && group.propose(stamp(inputs, Vec::new(), turn)) {
             self.logged.1 = group.last_index();
         }
+
+        let ticks = self.ticks.get_or_insert_with(|| Ticks::new(turn.now()));
+        ticks.propose(group, &self.ticker, progress, turn);
     }
 }
 

@@ -24,6 +24,7 @@ mod revisions;
 mod scheduling;
 mod service;
 mod steward;
+mod ticks;
 mod time;
 mod turn;
 mod upgrades;

@@ -16,6 +16,12 @@ pub(super) struct Cost {
     pub total: Duration,
 }
 
+pub(crate) fn time_taken(timing: Timing) -> Duration {
+    // Beyond this it is far likelier that the machine stalled than that the input was slow.
+    let most = (timing.metered + Duration::from_micros(1)) * MAX_TIME_OVER_METERED;
+    timing.elapsed.min(most)
+}
+
 /// Twice as long a call holds up twice as many others, each for twice as long. So the cost grows
 /// with the square of the time, and long calls get so small a share that few players meet one.
 pub(super) fn of_time(timing: Timing, payer: &Payer) -> Cost {
@@ -23,10 +29,7 @@ pub(super) fn of_time(timing: Timing, payer: &Payer) -> Cost {
     if payer.caller.is_owner() && !timing.is_exhausted {
         return Cost::default();
     }
-    // Beyond this it is far likelier that the machine stalled than that the call was slow.
-    let most = (timing.metered + Duration::from_micros(1)) * MAX_TIME_OVER_METERED;
-    let time = timing.elapsed.min(most);
-
+    let time = time_taken(timing);
     let waiting_ns = time.as_nanos().pow(2) / LONG_CALL.as_nanos();
     let waiting = Duration::from_nanos(waiting_ns.try_into().unwrap_or(u64::MAX));
     let factor = if timing.is_exhausted {

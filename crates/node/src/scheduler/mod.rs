@@ -10,12 +10,15 @@
 //! account's next. Paying first is what keeps one caller's debt from delaying another. Those who
 //! would wait longer than the scheduler's *patience* are refused, from the back of the queue.
 //! Only work that is ahead of a call can have it refused, and never the passing of time alone.
+//!
+//! Timers are not refused, and belong to no caller, so each kind has a [`TimerShare`] instead.
 
 mod account;
 mod cost;
 mod queue;
 #[cfg(test)]
 mod tests;
+mod timers;
 mod usual_cost;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +30,9 @@ use reprise_types::{Moment, ReducerId};
 use rustc_hash::FxHashMap;
 
 use self::account::{Account, AccountId, Waiting};
+pub(crate) use self::cost::time_taken;
 use self::queue::{Place, Queue};
+pub(crate) use self::timers::TimerShare;
 use crate::limits::{
     BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES,
     MAX_SCHEDULED_LAG, SWEEPS_PER_PATIENCE,

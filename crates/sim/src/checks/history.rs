@@ -319,7 +319,11 @@ impl History {
             let detail = format!("at position {position} of {name}, {}", problem.detail);
             problem.promise.broken(detail)
         })?;
-        if !matches!(input, Input::Tick | Input::TickExpiring(_)) && !output.published {
+        if !matches!(
+            input,
+            Input::Tick | Input::TickExpiring(_) | Input::BackgroundTick
+        ) && !output.published
+        {
             self.failure_leaves_no_trace(&step.runs)?;
         }
         step.runs.into_iter().for_each(|run| self.record(run));

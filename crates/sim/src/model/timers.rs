@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reprise_types::{Identity, ReducerId, TableId, TableKind, Timestamp, Value};
+use reprise_types::{Identity, ReducerId, TableId, TableKind, Timestamp, Trigger, Value};
 use reprise_world::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD};
 
 use super::{Model, Row, Source};
@@ -17,10 +17,10 @@ struct Timer {
 }
 
 impl Model {
-    /// Fires up to `most` timers that are due. Each is consumed whatever its reducer then does.
-    pub(super) fn fire_timers(&mut self, most: u32) {
+    /// Fires up to `most` timers that are due, of `only` one kind or of both. Each is consumed whatever its reducer then does.
+    pub(super) fn fire_timers(&mut self, only: Option<Trigger>, most: u32) {
         for _ in 0..most {
-            let Some(timer) = self.first_timer().filter(|it| it.due <= self.time) else {
+            let Some(timer) = self.first_timer(only).filter(|it| it.due <= self.time) else {
                 return;
             };
             match timer.period {
@@ -44,7 +44,7 @@ impl Model {
     }
 
     /// The earliest that is not paused, and of those the first by table and then by key.
-    fn first_timer(&self) -> Option<Timer> {
+    fn first_timer(&self, only: Option<Trigger>) -> Option<Timer> {
         let mut timers = Vec::new();
         for (table, declared) in (0..).map(TableId).zip(&self.state.schema().tables) {
             let TableKind::Timers {
@@ -69,6 +69,8 @@ impl Model {
             }));
         }
         timers.retain(|it| (self.paused_until.get(&it.reducer)).is_none_or(|&at| at <= self.time));
+        let schema = self.state.schema();
+        timers.retain(|it| only.is_none_or(|kind| schema.reducer(it.reducer).trigger == kind));
         timers.into_iter().min_by_key(|timer| timer.due)
     }
 

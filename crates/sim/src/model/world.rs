@@ -154,8 +154,13 @@ impl Model {
             } => self.detach(session, attachment, for_good),
             Input::Abandon(ref attach) => self.abandon(attach),
             Input::NodeLost { node, boot } => self.lose_process(node, boot),
-            Input::Tick => self.tick(self.time, hints.timers_fired, hints.end),
-            Input::TickExpiring(cutoff) => self.tick(cutoff, hints.timers_fired, hints.end),
+            Input::Tick => self.tick(None, self.time, hints.timers_fired, hints.end),
+            Input::TickExpiring(cutoff) => {
+                self.tick(Some(Trigger::Timer), cutoff, hints.timers_fired, hints.end)
+            }
+            Input::BackgroundTick => {
+                self.fire_timers(Some(Trigger::Background), hints.timers_fired.max(1))
+            }
             Input::Upgrade { upgrade, .. } => {
                 hints
                     .schema
@@ -173,8 +178,8 @@ impl Model {
         mem::take(&mut self.step)
     }
 
-    fn tick(&mut self, cutoff: Timestamp, timers_fired: u32, end: Position) {
-        self.fire_timers(timers_fired.max(1));
+    fn tick(&mut self, only: Option<Trigger>, cutoff: Timestamp, timers_fired: u32, end: Position) {
+        self.fire_timers(only, timers_fired.max(1));
         self.expire_sessions(cutoff, end);
         (self.receipts).retain(|_, receipt| receipt.expires > cutoff);
     }
@@ -252,7 +257,7 @@ impl Model {
     /// Whether a transaction that leads to this state has made the world larger, and too large.
     fn outgrows_quota(&self, reducer: &Reducer, after: &State) -> bool {
         let most = |quota| match reducer.trigger {
-            Trigger::Timer | Trigger::Disconnect => quota + quota / 8,
+            Trigger::Timer | Trigger::Background | Trigger::Disconnect => quota + quota / 8,
             Trigger::Migration | Trigger::Upgrade => u64::MAX,
             _ => quota,
         };

@@ -119,7 +119,7 @@ impl Schema {
     ) -> Checked {
         let row = Type::Struct(table.columns.clone());
         let takes_row = |reducer: &Reducer| {
-            reducer.trigger == Trigger::Timer
+            reducer.trigger.is_timer()
                 && matches!(&reducer.parameters[..], [only] if only.ty == row)
         };
         require!(

@@ -109,6 +109,15 @@ pub enum Trigger {
     Migration,
     /// The switch to this module from another. If it fails, so does the upgrade.
     Upgrade,
+    /// A [`Timer`](Self::Timer) whose work may wait for calls and for other timers.
+    Background,
+}
+
+impl Trigger {
+    /// Whether it is a timer of either kind.
+    pub fn is_timer(self) -> bool {
+        matches!(self, Self::Timer | Self::Background)
+    }
 }
 
 impl Schema {

@@ -9,7 +9,7 @@ mod quota;
 mod restoring;
 #[cfg(debug_assertions)]
 mod sabotage;
-mod timers;
+pub(crate) mod timers;
 mod upgrade;
 
 use std::sync::Arc;
@@ -321,7 +321,9 @@ impl Game {
     fn obituary(&self, reducer: ReducerId, failure: &Failure, clock: &Clock) -> Option<LogLine> {
         let reducer = self.tables().schema().reducer(reducer);
         let level = match (failure.kind, reducer.trigger) {
-            (FailureKind::Error, Trigger::Timer | Trigger::Disconnect) => LogLevel::Warn,
+            (FailureKind::Error, Trigger::Timer | Trigger::Background | Trigger::Disconnect) => {
+                LogLevel::Warn
+            }
             (FailureKind::Error, _) => return None,
             _ => LogLevel::Error,
         };

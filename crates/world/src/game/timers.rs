@@ -5,14 +5,16 @@ use std::time::Duration;
 use reprise_sandbox::{Finished, HostFault};
 use reprise_store::{Row, Tables};
 use reprise_types::{
-    Data, Identity, IndexId, Reader, ReducerId, Table, TableId, TableKind, Timestamp, Type, probe,
-    row,
+    Data, Identity, IndexId, Reader, ReducerId, Table, TableId, TableKind, Timestamp, Trigger,
+    Type, probe, row,
 };
 
 use super::{Game, cost};
 use crate::clock::Clock;
 use crate::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD, NOTABLE_WORK_US, TIMER_PAUSE_FACTOR};
 use crate::{Output, Pause};
+
+pub(crate) const ALL_TIMERS: &[Trigger] = &[Trigger::Timer, Trigger::Background];
 
 /// The first row of a timer table.
 struct Timer<'a> {
@@ -29,19 +31,20 @@ struct Timer<'a> {
 }
 
 impl Game {
-    pub(crate) fn next_timer(&self) -> Option<Timestamp> {
-        self.first_timers().map(|timer| timer.ready).min()
+    pub(crate) fn next_timer(&self, kinds: &[Trigger]) -> Option<Timestamp> {
+        self.first_timers(kinds).map(|timer| timer.ready).min()
     }
 
-    /// Fires the first timer, if it is due. Its reducer gets the row as it was, and finds it
+    /// Fires the first timer of these kinds, if it is due. Its reducer gets the row as it was, and finds it
     /// already deleted or advanced. That step stands even if the reducer fails, or a failing timer
     /// would fire for ever.
     pub(crate) fn fire_timer(
         &mut self,
+        kinds: &[Trigger],
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Option<Finished>, HostFault> {
-        let ready = self.first_timers().filter(|it| it.ready <= clock.time);
+        let ready = self.first_timers(kinds).filter(|it| it.ready <= clock.time);
         let Some(timer) = ready.min_by_key(|timer| (timer.due, timer.id)) else {
             return Ok(None);
         };
@@ -86,12 +89,14 @@ impl Game {
     }
 
     fn count_timers(&self) -> u64 {
-        let lengths = self.first_timers().map(|it| self.tables().len(it.id));
+        let lengths = self
+            .first_timers(ALL_TIMERS)
+            .map(|it| self.tables().len(it.id));
         lengths.sum()
     }
 
     /// Each table's least by due time, and then by primary key.
-    fn first_timers(&self) -> impl Iterator<Item = Timer<'_>> {
+    fn first_timers(&self, kinds: &[Trigger]) -> impl Iterator<Item = Timer<'_>> {
         let tables = self.tables();
         let is_running = self.is_published() && !self.is_paused();
         let running = (tables.schema().tables.iter()).take_while(move |_| is_running);
@@ -105,6 +110,9 @@ impl Game {
             else {
                 return None;
             };
+            if !kinds.contains(&tables.schema().reducer(reducer).trigger) {
+                return None;
+            }
             let (index, key) = (due, tables.first_key(id, due)?);
             let due = Timestamp::unpack(&mut Reader::new(key)).expect("the schema was checked");
             let paused_until = self.limits.paused_until.get(&reducer);

@@ -11,9 +11,11 @@ mod tick;
 pub use self::keyed::attempt_of;
 
 use reprise_sandbox::HostFault;
+use reprise_types::Trigger;
 use reprise_types::input::Input;
 
 pub(crate) use self::revise::known;
+use crate::game::timers::ALL_TIMERS;
 use crate::{Output, World};
 
 impl World {
@@ -78,8 +80,9 @@ impl World {
                 (self.game).step_upgrade(upgrade, budget_us, &mut self.clock, out)
             }
             Input::Revise(ref pledges) => self.revise(pledges),
-            Input::Tick => self.tick(self.clock.time, out),
-            Input::TickExpiring(cutoff) => self.tick(cutoff, out),
+            Input::Tick => self.tick(ALL_TIMERS, self.clock.time, out),
+            Input::TickExpiring(cutoff) => self.tick(&[Trigger::Timer], cutoff, out),
+            Input::BackgroundTick => self.fire_timers(&[Trigger::Background], out),
             Input::Throttled(ref throttled) => self.throttle(throttled, out),
             Input::DefaultQuota(bytes) => {
                 self.game.limits.default_quota_bytes = Some(bytes);

@@ -15,13 +15,26 @@ type Stepped = Result<Option<u32>, HostFault>;
 
 impl World {
     /// Receipts go if their expiry is no later than `cutoff`.
-    pub(super) fn tick(&mut self, cutoff: Timestamp, out: &mut Output) -> Result<(), HostFault> {
-        self.repeat(Self::fire_timer, out)?;
+    pub(super) fn tick(
+        &mut self,
+        kinds: &[Trigger],
+        cutoff: Timestamp,
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
+        self.fire_timers(kinds, out)?;
         if !self.game.is_paused() {
             self.repeat(|world, out| world.expire_session(cutoff, out), out)?;
         }
         self.keys.expire(cutoff);
         Ok(())
+    }
+
+    pub(super) fn fire_timers(
+        &mut self,
+        kinds: &[Trigger],
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
+        self.repeat(|world, out| world.fire_timer(kinds, out), out)
     }
 
     fn repeat(
@@ -41,11 +54,11 @@ impl World {
         Ok(())
     }
 
-    fn fire_timer(&mut self, out: &mut Output) -> Stepped {
+    fn fire_timer(&mut self, kinds: &[Trigger], out: &mut Output) -> Stepped {
         if self.clock.has_halted() {
             return Ok(None);
         }
-        let ran = self.game.fire_timer(&mut self.clock, out)?;
+        let ran = self.game.fire_timer(kinds, &mut self.clock, out)?;
         out.timers_fired += u32::from(ran.is_some());
         Ok(ran.map(|ran| ran.work_us))
     }

@@ -33,6 +33,7 @@ const TRIGGERS = [
   "invariant",
   "migration",
   "upgrade",
+  "background",
 ] as const;
 
 export type Scalar = (typeof SCALARS)[number];

@@ -88,7 +88,7 @@ pub fn start_proofreading(tx: &mut Tx) -> Result {
     Ok(())
 }
 
-#[reducer(timer)]
+#[reducer(background)]
 pub fn proofread(tx: &mut Tx, job: Proofreading) -> Result {
     let finished = tx.sweep(job, 100, |tx, job, mut note: Note| {
         job.seen += 1;

@@ -84,3 +84,70 @@ pub fn connect(tx: &mut Tx) -> Result {
     ensure!(tx.outlaw().get(tx.caller()).is_none(), "you are an outlaw");
     Ok(())
 }
+
+/// Background work, of which there may be any amount.
+#[table(public)]
+#[derive(Clone, Debug, PartialEq)]
+pub struct Crop {
+    /// From 0.
+    #[key]
+    pub id: u32,
+    /// When it is reaped.
+    #[due]
+    pub due: Timestamp,
+    /// Whether it grows again, and how soon.
+    #[every]
+    pub every: Option<Duration>,
+    /// How much arithmetic reaping it takes.
+    pub steps: u32,
+}
+
+/// An ordinary timer, which is due just after the crops.
+#[table]
+#[derive(Clone, Debug, PartialEq)]
+pub struct Bell {
+    /// There is only one.
+    #[key]
+    pub id: u8,
+    /// When it rings.
+    #[due]
+    pub due: Timestamp,
+}
+
+/// What the bell found.
+#[table(public)]
+#[derive(Clone, Debug, PartialEq)]
+pub struct Peal {
+    /// How many crops were still waiting.
+    #[key]
+    pub crops: u64,
+}
+
+/// Sets so many crops, and then the bell.
+#[reducer(owner, budget_us = 10_000)]
+pub fn sow(tx: &mut Tx, count: u32, every: Option<Duration>, steps: u32) -> Result {
+    let due = tx.time();
+    for id in 0..count {
+        tx.crop().upsert(&Crop {
+            id,
+            due: due - Duration::from_millis(1),
+            every,
+            steps,
+        })?;
+    }
+    Ok(tx.bell().upsert(&Bell { id: 0, due })?)
+}
+
+/// Does a crop's arithmetic.
+#[reducer(background, budget_us = 10_000)]
+pub fn reap(tx: &mut Tx, crop: Crop) -> Result {
+    black_box(glide(tx, 1.0, crop.steps)?);
+    Ok(())
+}
+
+/// Notes how many crops are left.
+#[reducer(timer)]
+pub fn toll(tx: &mut Tx, _bell: Bell) -> Result {
+    let crops = tx.crop().count();
+    Ok(tx.peal().upsert(&Peal { crops })?)
+}

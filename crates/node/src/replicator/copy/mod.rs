@@ -91,6 +91,7 @@ impl WorldCopy {
             ToReplicator::Failover => self.group.transfer(None, turn),
             ToReplicator::Executed(progress) => {
                 self.intake.on_executed(&progress, turn);
+                self.chores.on_executed(&progress, turn.now());
                 self.delivery.on_executed(*progress);
             }
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use reprise_actor::Progress;
 use reprise_types::input::Input;
 use reprise_types::probe::planted;
-use reprise_types::{LogIndex, Position};
+use reprise_types::{LogIndex, Position, Timestamp};
 
 pub(super) use self::clock::{Calendars, WorldClock};
 use self::receipts::ReceiptAges;
@@ -60,10 +60,7 @@ impl Ticker {
 
     /// The tick that the primary should log, if one is due.
     pub(super) fn due(&self, progress: &Progress, turn: &mut Turn<'_>) -> Option<Input> {
-        let is_timer_due = progress.next_timer.is_some_and(|due| {
-            let wait = due.since(turn.world_time()).min(LONGEST_SLEEP);
-            turn.has_come(turn.now() + wait)
-        });
+        let is_timer_due = progress.next_timer.is_some_and(|due| has_come(due, turn));
         if planted("expire-by-calendar") {
             let time = turn.world_time();
             let is_due = is_timer_due || progress.next_expiry.is_some_and(|it| it <= time);
@@ -72,4 +69,10 @@ impl Ticker {
         (is_timer_due || self.ages.want_tick(progress))
             .then(|| Input::TickExpiring(self.ages.cutoff()))
     }
+}
+
+/// Whether the world's time has reached `due`. If not, the copy is woken to look again.
+pub(super) fn has_come(due: Timestamp, turn: &mut Turn<'_>) -> bool {
+    let wait = due.since(turn.world_time()).min(LONGEST_SLEEP);
+    turn.has_come(turn.now() + wait)
 }

@@ -51,6 +51,10 @@ impl Design {
         };
         let (mut first, mut indexed) = (last.clone(), last.clone());
         first.tables.pop();
+        // The alarms are background work in one of the three versions, so upgrades change their kind.
+        let versions = [&mut first, &mut indexed, &mut last];
+        let chosen = versions[2].tables.len() % versions.len();
+        versions[chosen].reducers[usize::from(RING.0)].trigger = Trigger::Background;
         // Whoever is watching the old name loses their view.
         last.tables[usize::from(SIGNALS.0)].name = "beacon".into();
         let table = &mut indexed.tables[usize::from(FIRST_RANDOM_TABLE)];
