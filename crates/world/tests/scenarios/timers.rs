@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use reprise_types::TableId;
 use reprise_types::input::Input;
 use reprise_types::limits::PRESENCE_GRACE;
+use reprise_types::{TableId, Trigger};
 use reprise_world::limits::{MAX_TICK_STEPS, MIN_TIMER_PERIOD};
 
-use crate::recorder::{ENDLESS, TimerRow, UNLUCKY};
+use crate::recorder::{self, ENDLESS, TimerRow, UNLUCKY};
 use crate::stage::*;
 
 const ALARMS: TableId = TableId(2);
@@ -36,6 +36,30 @@ fn timers_fire_in_order_of_time_then_table_then_key_each_at_its_own_position() {
     assert!(stage.trail().iter().map(|mark| mark.3).eq(1..=10));
     assert_eq!(stage.world.position().0, 10);
     assert_eq!(stage.world.next_due(), Some(START + SECOND * 3));
+}
+
+#[test]
+fn each_kind_of_tick_fires_only_its_own_kind_of_timer() {
+    let mut schema = recorder::schema();
+    let chime = schema.reducer_id("chime").unwrap();
+    schema.reducers[usize::from(chime.0)].trigger = Trigger::Background;
+    let mut stage = Stage::unpublished();
+    value(stage.ask(publish(recorder::build(&schema, None), None)));
+
+    set(&mut stage, "set_chime", (1, START - SECOND, None, 1));
+    set(&mut stage, "set_alarm", (1, START, None, 2));
+    assert_eq!(stage.world.next_ordinary_timer(), Some(START));
+    stage.apply([Input::TickExpiring(START)]);
+    assert_eq!(stage.ran(), ["alarm(2)"]);
+
+    set(&mut stage, "set_alarm", (1, START, None, 2));
+    assert_eq!(stage.world.next_background_timer(), Some(START - SECOND));
+    stage.apply([Input::BackgroundTick]);
+    assert_eq!(stage.ran(), ["chime(1)"]);
+
+    set(&mut stage, "set_chime", (1, START - SECOND, None, 1));
+    stage.apply([Input::Tick]);
+    assert_eq!(stage.ran(), ["chime(1)", "alarm(2)"]);
 }
 
 #[test]
