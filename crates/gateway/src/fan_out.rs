@@ -82,6 +82,7 @@ impl Gateway {
                     connection.outbox.reach(position);
                     self.reply(slot, world, *sequence, answer.clone());
                 }
+                self.try_again(slot);
             }
             (NoticeBody::Answered(answer), _) => self.on_errand_answered(world, ticket, answer),
             (NoticeBody::Attached { session, .. }, Some(slot)) => {
