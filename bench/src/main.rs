@@ -55,6 +55,8 @@ enum Scenario {
     LargeWorld,
     /// The busy world, while one reducer after another loops
     Runaway,
+    /// The busy world, with five times the load for 300 ms every 10 s, and one stall of 2 s
+    Rush(scenarios::rush::Plan),
     /// The busy world and a quiet neighbour, while players and tenants make one attack after another
     Hostile(scenarios::hostile::Plan),
     /// The busy world at twice the pace that it can take, with some clients not reading
@@ -160,6 +162,11 @@ fn main() -> ExitCode {
         Scenario::SmallWorld => measure(scenarios::busy_world::run_small, &options, seed),
         Scenario::LargeWorld => measure(scenarios::large_world::run, &options, seed),
         Scenario::Runaway => measure(scenarios::runaway::run, &options, seed),
+        Scenario::Rush(plan) => measure(
+            |options, seed| scenarios::rush::run(&plan, options, seed),
+            &options,
+            seed,
+        ),
         Scenario::Hostile(plan) => measure(
             |options, seed| scenarios::hostile::run(&plan, options, seed),
             &options,

@@ -120,6 +120,14 @@ impl Cluster {
         Ok(text)
     }
 
+    /// How many of a world's players are connected to a node.
+    pub fn players(&self, node: usize, world: &str) -> Result<u64> {
+        let page = self.metrics(node, &self.token)?;
+        let name = format!("reprise_world_players{{world=\"{world}\"}}");
+        let figure = page.lines().find_map(|line| line.strip_prefix(&name));
+        Ok(figure.unwrap_or("0").trim().parse()?)
+    }
+
     /// Sends any request, with any token. The path is what follows `/v1/`.
     pub fn http(
         &self,

@@ -29,7 +29,7 @@ use crate::clock::Window;
 use crate::meter::{Costs, GeneratorUsage, Meter};
 use crate::owner::Owner;
 use crate::venue::Venue;
-pub(crate) use dials::USUAL_PACE;
+pub(crate) use dials::{Burst, USUAL_PACE};
 pub(crate) use figures::{History, Replies};
 pub(crate) use generator::{ARRIVAL_GAP, Plan as GeneratorPlan, serve};
 use generator::{Generator, Order};
@@ -115,6 +115,10 @@ impl Game {
 
     pub(crate) fn set_pace(&self, actions_per_s: f64) -> Result<()> {
         self.generator.order(Order::Pace(actions_per_s))
+    }
+
+    pub(crate) fn plan_burst(&self, burst: Burst) -> Result<()> {
+        self.generator.order(Order::Burst(burst))
     }
 
     /// Has the players call this reducer in place of `gather`.

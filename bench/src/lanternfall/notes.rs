@@ -223,6 +223,10 @@ impl Deed {
         window.contains(&self.due)
     }
 
+    pub(crate) fn is_refused(&self) -> bool {
+        matches!(self.verdict, Verdict::Refused(_))
+    }
+
     pub(crate) fn is_answered(&self) -> bool {
         self.verdict.position().is_some()
     }

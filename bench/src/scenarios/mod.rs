@@ -10,4 +10,5 @@ pub(crate) mod hostile;
 pub(crate) mod large_world;
 pub(crate) mod overload;
 pub(crate) mod runaway;
+pub(crate) mod rush;
 pub(crate) mod transfer;

@@ -15,6 +15,7 @@ use anyhow::{Context, Result};
 use reprise_types::Moment;
 use serde::{Deserialize, Serialize};
 
+use super::dials::Burst;
 use super::Size;
 use super::notes::Notes;
 use crate::clock::{self, SentMoment};
@@ -58,6 +59,8 @@ struct Assignment {
 pub(super) enum Order {
     /// Actions a second, for each.
     Pace(f64),
+    /// Act faster for a while.
+    Burst(Burst),
     /// Call this reducer in place of `gather`.
     GatherWith(String),
     /// Know of an offer that none of them made.

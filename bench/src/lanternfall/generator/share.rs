@@ -72,6 +72,7 @@ impl Share {
         let Commons { dials, market, .. } = &*self.commons;
         match order {
             Order::Pace(actions_per_s) => dials.set_pace(*actions_per_s),
+            Order::Burst(burst) => dials.plan_burst(*burst),
             Order::GatherWith(reducer) => dials.gather_with(reducer),
             Order::Advertise(offer) => {
                 market.remove(*offer);

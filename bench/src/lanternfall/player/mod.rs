@@ -269,7 +269,8 @@ impl Bot for Player {
         } else if due < self.guest.leaves_at {
             let (market, random) = (&self.commons.market, &mut self.random);
             let action = self.guest.habits.choose(core.cache(), market, due, random);
-            self.due = Some(due + draw_gap(self.commons.dials.mean_gap(), random));
+            let dials = &self.commons.dials;
+            self.due = Some(dials.next_due(due, draw_gap(dials.mean_gap(), random)));
             self.call(action, due, core, now);
         } else if self.is_settled() {
             core.close();
