@@ -127,6 +127,8 @@ pub(super) struct Restoration {
     pub(super) at: Moment,
     /// It could not be resumed from its position.
     pub(super) is_reload: bool,
+    /// The player left a node that was serving them, because another invited them.
+    pub(super) was_invited: bool,
 }
 
 /// What a player's cache held at one position.

@@ -59,7 +59,8 @@ impl History {
     }
 
     /// A view is current once it has shown an action that fell due after the fault, and
-    /// has been restored for the last time, if it had to move.
+    /// has been restored for the last time, if it had to move. Moves by invitation go on for
+    /// seconds after a node is back, and their views are live meanwhile.
     fn waits_for_views(&self, window: &Window, struck_by: Moment) -> Latencies {
         let afterwards = struck_by..window.end;
         let news = self
@@ -74,7 +75,8 @@ impl History {
                 at.get_or_insert(sighting.at);
             }
         }
-        for restoration in (self.notes.restorations.iter()).filter(|it| window.contains(&it.at)) {
+        let forced = self.notes.restorations.iter().filter(|it| !it.was_invited);
+        for restoration in forced.filter(|it| window.contains(&it.at)) {
             if let Some(Some(at)) = current.get_mut(&restoration.visit) {
                 *at = restoration.at.max(*at);
             }

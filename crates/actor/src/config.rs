@@ -122,6 +122,8 @@ pub struct Tuning {
     pub least_window: usize,
     /// How many entries a replica may fall further behind before it skips to a peer's snapshot.
     pub lost_entries: u64,
+    /// How many more players than a peer a copy may always have, before any are moved. At least 1.
+    pub spare_players: usize,
     /// How long an upgrade waits for every copy within reach to compile its module.
     pub compile_patience: Duration,
     /// The work in one slice of an upgrade, in nominal microseconds.
@@ -181,6 +183,7 @@ impl Default for Tuning {
             queue_delay: Duration::from_millis(50),
             least_window: 16,
             lost_entries: 1 << 16,
+            spare_players: 8,
             compile_patience: Duration::from_secs(10),
             slice_us: 1000,
             slice_interval: Duration::from_millis(3),

@@ -46,7 +46,7 @@ pub use timing::{Stopwatch, Timing, Timings};
 pub use to_executor::{
     Admit, Edition, ExecutorEvent, Incarnation, Missed, Purpose, State, ToExecutor, Watch,
 };
-pub use to_gateway::{Advance, Done, GatewayEvent, Switch, ToGateway, Watching};
+pub use to_gateway::{Advance, Done, GatewayEvent, Invitation, Switch, ToGateway, Watching};
 pub use to_replicator::{
     CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
 };

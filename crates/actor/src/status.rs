@@ -1,5 +1,7 @@
 //! Where a copy stands among its peers, as the replicator tells the gateways.
 
+use std::time::Duration;
+
 use reprise_archive::Life;
 use reprise_types::Position;
 use reprise_types::whereabouts::Stop;
@@ -41,8 +43,8 @@ pub struct Status {
     pub primary: Option<NodeId>,
     /// Why clients should go elsewhere, if they should.
     pub refusal: Option<Error>,
-    /// Whether that is only because the node is about to stop, so that they need not hurry.
-    pub is_leaving: bool,
+    /// How long those who are connected may take to go. The copy serves them until they have.
+    pub notice: Duration,
     /// Whether the refusal is one that waiting here is unlikely to end.
     pub is_cut_off: bool,
     /// Whether its executor has a world to read.

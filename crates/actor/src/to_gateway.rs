@@ -12,8 +12,11 @@ use reprise_query::{Catalog, FeedChanges, FeedId, Passage};
 use reprise_sandbox::Module;
 use reprise_types::protocol::Rows;
 use reprise_types::upgrade::Standing;
-use reprise_types::{Bytes, Error, Identity, LogLine, Moment, Position, RequestId, WorldId};
+use reprise_types::{
+    Bytes, Error, Identity, LogLine, Moment, NodeId, Position, RequestId, WorldId,
+};
 use reprise_world::{Hashes, Notice, Room};
+use serde::{Deserialize, Serialize};
 
 use crate::{ConnectionId, Edition, Listing, Request, Status, Ticket};
 
@@ -66,12 +69,22 @@ pub enum ToGateway {
     Catalog(Edition, Arc<Catalog>),
     /// The world's latest upgrade has moved on.
     Upgrade(Arc<Standing>),
+    /// Another node has room for some of the world's players.
+    Invited(NodeId, Invitation),
     /// The world has switched to a new module.
     Switched(Arc<Switch>),
     /// The world has moved on.
     Advanced(Arc<Advance>),
     /// The result of something that the gateway asked for.
     Done(Ticket, Done),
+}
+
+/// A copy's request for some of a peer's players.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    pub players: usize,
+    /// How many it takes the peer to have, so that each gateway there can work out its part.
+    pub out_of: usize,
 }
 
 /// What a run of transactions did, for every gateway to share.

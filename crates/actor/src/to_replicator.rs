@@ -50,6 +50,8 @@ pub enum ToReplicator {
     Propose(Vec<Proposal>),
     /// Tells the ticket's gateway when this copy has executed all that was committed before now.
     Sync(Ticket),
+    /// The world's changes keep reaching a gateway late.
+    Slow,
     /// Makes another copy the primary, if this one is.
     Failover,
     /// The executor has caught up with some of what it was given.
@@ -78,8 +80,8 @@ pub struct Progress {
     pub edition: Edition,
     /// Of the inputs since the last report.
     pub timings: Timings,
-    /// The processes that have sessions attached.
-    pub processes: Vec<(NodeId, BootId)>,
+    /// The processes that have sessions attached, and how many.
+    pub processes: Vec<(NodeId, BootId, usize)>,
     /// The upgrade that is under way.
     pub upgrade: Option<(Arc<Standing>, Candidate)>,
     pub effort: Effort,

@@ -161,8 +161,9 @@ impl Gateway {
                 true,
             ) => {
                 // Another node will answer it, where this one would refuse.
-                if let Some(farewell) = &self.farewell {
-                    return Err(farewell.reason.clone());
+                let world = self.connections[slot].player().world;
+                if let Some(refusal) = self.venues.get(world).refusal() {
+                    return Err(refusal);
                 }
                 self.on_query(slot, request, sql, freshness);
             }

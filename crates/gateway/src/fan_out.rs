@@ -13,7 +13,9 @@ use super::outbox::write_delay;
 
 impl Gateway {
     pub(super) fn on_advance(&mut self, world: WorldId, advance: &Advance) {
+        self.venues.get(world).position = advance.position;
         self.note_delay(world, advance);
+        self.note_wait(world);
         self.drop_overrun_watchers(world, advance);
         self.share_changes(world, advance);
 

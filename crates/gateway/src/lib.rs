@@ -4,10 +4,10 @@
 mod admission;
 mod calls;
 mod connection;
+mod departures;
 mod describe;
 mod errand;
 mod fan_out;
-mod farewell;
 mod greeting;
 mod heartbeat;
 mod limits;
@@ -33,8 +33,8 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use self::connection::Connection;
+use self::departures::Departures;
 use self::errand::Errand;
-use self::farewell::Farewell;
 use self::heartbeat::Heartbeats;
 use self::outbox::Schedule;
 use self::venue::Venue;
@@ -61,7 +61,7 @@ pub struct Gateway {
     heartbeats: Heartbeats,
     /// When to look for things that have waited too long. `None` while nothing waits.
     sweep_at: Option<Moment>,
-    farewell: Option<Farewell>,
+    departures: Departures,
 }
 
 #[derive(Default)]
@@ -112,7 +112,7 @@ impl Actor for Gateway {
             self.sweep();
         }
         self.review_backlogs();
-        self.bid_farewell();
+        self.see_players_off();
         self.check_heartbeats();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_urgent() {
@@ -129,10 +129,10 @@ impl Actor for Gateway {
     }
 
     fn deadline(&self) -> Option<Moment> {
-        let farewell_at = self.farewell.as_ref().and_then(|it| it.next_at);
-        [self.sweep_at, self.schedule.deadline(self.now), farewell_at]
+        [self.sweep_at, self.schedule.deadline(self.now)]
             .into_iter()
             .flatten()
+            .chain(self.departures.deadline())
             .chain(self.heartbeats.deadline())
             .min()
     }
@@ -157,7 +157,7 @@ impl Gateway {
             schedule: Schedule::default(),
             heartbeats: Heartbeats::default(),
             sweep_at: None,
-            farewell: None,
+            departures: Departures::default(),
         }
     }
 
@@ -174,6 +174,7 @@ impl Gateway {
             }
             ToGateway::Switched(switch) if switch.edition < self.venues.get(world).edition => {}
             ToGateway::Switched(switch) => self.on_switch(world, &switch),
+            ToGateway::Invited(to, invitation) => self.on_invited(world, to, invitation),
             ToGateway::Upgrade(standing) => self.on_upgrade(world, standing),
             ToGateway::Advanced(advance) => self.on_advance(world, &advance),
             ToGateway::Done(ticket, Done::Watching(result)) => {
@@ -194,9 +195,9 @@ impl Gateway {
         let old = self.venues.get(world).status.replace(status.clone());
 
         if let Some(refusal) = &status.refusal {
-            match status.is_leaving {
-                true => self.begin_farewell(refusal),
-                false => self.close_all(world, refusal, |_| true),
+            let notice = |status: &Status| status.refusal.as_ref().map(|_| status.notice);
+            if old.as_ref().and_then(notice) != notice(&status) {
+                self.give_notice(world, status.notice, refusal);
             }
             if !status.has_state {
                 self.abandon_reads(world, refusal);
@@ -240,6 +241,12 @@ impl Gateway {
         for slot in chosen.map(|(slot, _)| slot).collect::<Vec<_>>() {
             self.close(slot, error.clone());
         }
+    }
+
+    fn players_of(&self, world: WorldId) -> Vec<usize> {
+        let connections = self.connections.iter();
+        let players = connections.filter(|(_, it)| it.is_playing() && it.world() == Some(world));
+        players.map(|(slot, _)| slot).collect()
     }
 
     fn count_refusal(&self, world: Option<WorldId>, error: &Error) {

@@ -22,10 +22,11 @@ pub(crate) const MAX_ERRANDS: usize = 1 << 13;
 pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
 /// How long a publish may take, compiling included.
 pub(crate) const PUBLISH_TIMEOUT: Duration = Duration::from_secs(60);
-/// The time between two clients that a gateway sends away when its node is stopping...
-pub(crate) const FAREWELL_GAP: Duration = Duration::from_millis(2);
-/// ...unless they would then take longer than this in all.
-pub(crate) const MAX_FAREWELL_TIME: Duration = Duration::from_secs(1);
+/// A gateway with fewer connections than this needs only part of its copy's notice to close them.
+pub(crate) const PLAYERS_FOR_FULL_NOTICE: usize = 500;
+/// Changes are late once they take one part in this many of `Tuning::peer_timeout` to reach a gateway.
+/// That is sooner than any call is refused for it.
+pub(crate) const SLOW_WAITS_PER_TIMEOUT: u32 = 4;
 /// The pings in a row that a client may leave unanswered, each for a `Tuning::heartbeat_interval`.
 pub(crate) const MAX_UNANSWERED_PINGS: u8 = 3;
 /// How late a client's check may be, if nothing wakes its gateway sooner.

@@ -78,7 +78,7 @@ impl Outbox {
 
     /// Notes that the view has had every change up to `position`.
     pub(super) fn reach(&mut self, position: Position) {
-        self.position = position;
+        self.position = self.position.max(position);
     }
 
     /// Adds a message that may be overtaken by later changes.

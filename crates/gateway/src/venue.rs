@@ -9,7 +9,7 @@ use reprise_actor::metrics::Traffic;
 use reprise_actor::{Edition, Payer, Proposal, Role, Status, Ticket, Tuning};
 use reprise_query::{Catalog, FeedId};
 use reprise_types::upgrade::Standing;
-use reprise_types::{Error, ErrorCode, Identity, Moment, QueryId, Trigger};
+use reprise_types::{Error, ErrorCode, Identity, Moment, Position, QueryId, Trigger};
 
 use super::admission::Admission;
 use super::shedding::Backlog;
@@ -32,6 +32,10 @@ pub(super) struct Venue {
     pub admission: Admission,
     /// Whether the operator was last told that calls are being refused.
     pub is_reported_overloaded: bool,
+    /// How far the changes that this gateway has been given go.
+    pub position: Position,
+    /// Since when they have all come late, and the replicator has not been told.
+    pub slow_since: Option<Moment>,
     pub backlog: Backlog,
     pub traffic: Arc<Traffic>,
     /// Closed connections whose sessions the world still takes for attached.

@@ -28,9 +28,7 @@ impl Gateway {
     }
 
     fn tell_players(&mut self, world: WorldId, message: &ServerMessage) {
-        let connections = self.connections.iter();
-        let players = connections.filter(|(_, it)| it.is_playing() && it.world() == Some(world));
-        for slot in players.map(|(slot, _)| slot).collect::<Vec<_>>() {
+        for slot in self.players_of(world) {
             self.say(slot, message);
         }
     }

@@ -3,7 +3,7 @@
 //! First every client must be answered and get one new call through. Then the clients fall quiet,
 //! and with no traffic to carry them, every copy and view must still catch up and timers must fire,
 //! and every client that vanished must have been noticed.
-//! Last, the fleet must finish its repairs and moves.
+//! Last, the fleet must finish its repairs and moves, and the players must be spread.
 
 use std::time::Duration;
 
@@ -34,7 +34,8 @@ impl Simulation {
         let debt = unhealed.or(self.debt().map(|it| (Promise::Progress, it)));
         self.has_served |= debt.is_none();
         let upkeep = || self.owed_to_operator().map(|it| (Promise::Upkeep, it));
-        let Some((promise, debt)) = debt.or_else(upkeep) else {
+        let spread = || self.crowded_node().map(|it| (Promise::Spread, it));
+        let Some((promise, debt)) = debt.or_else(upkeep).or_else(spread) else {
             return Ok(!self.rot_a_snapshot());
         };
         let bound = match self.has_served && self.settings.is_fleet() {
@@ -200,6 +201,21 @@ impl Simulation {
                 "session {id} of {} is attached to no client",
                 history.name
             ))
+        })
+    }
+
+    /// Counts sockets, and so does not take the world's word for where its players are.
+    fn crowded_node(&self) -> Option<String> {
+        let mut worlds = (self.checker.worlds()).filter(|&(_, it)| self.owes_service(it));
+        worlds.find_map(|(world, realm)| {
+            let is_sound =
+                |&node: &NodeId| self.is_in_service(node) && !self.storm.is_casualty(node);
+            let voters = self.voters(world).into_iter().filter(is_sound);
+            let counts: Vec<_> = voters.map(|node| self.players_at(node, realm)).collect();
+            let excess = counts.iter().max()? - counts.iter().min()?;
+            let name = &self.checker.histories[realm].name;
+            (excess > self.settings.tuning.spare_players)
+                .then(|| format!("the voters of {name} have {counts:?} players"))
         })
     }
 

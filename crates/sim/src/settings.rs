@@ -224,6 +224,8 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         queue_delay: Duration::from_micros(dice.magnitude(10..=50_000)),
         least_window: dice.magnitude(1..=16) as usize,
         lost_entries: dice.magnitude(1..=256),
+        // A run has only a few players.
+        spare_players: 1,
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),

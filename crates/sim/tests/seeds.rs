@@ -38,6 +38,7 @@ fn the_fixed_seeds_keep_every_promise() {
 
     assert_all_pass(&summary);
     for path in [
+        "client: an invitation is taken up",
         "client: call repeated",
         "replication: a log starts again from a snapshot",
         "node: a silent client is disconnected",

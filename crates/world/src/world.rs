@@ -175,8 +175,9 @@ impl World {
         self.game.room()
     }
 
-    /// The processes that have sessions attached, and so need a `NodeLost` if they die.
-    pub fn attached_processes(&self) -> impl Iterator<Item = (NodeId, BootId)> {
+    /// The processes that have sessions attached, and so need a `NodeLost` if they die. With each
+    /// is how many it has.
+    pub fn attached_processes(&self) -> impl Iterator<Item = (NodeId, BootId, usize)> {
         self.sessions.processes()
     }
 }

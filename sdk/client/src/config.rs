@@ -10,7 +10,7 @@ use crate::Expected;
 pub struct Config {
     /// The URLs of one or more nodes. The first connection goes to one of them at random.
     pub nodes: Vec<String>,
-    /// Whether to use the other nodes that they name, too, and to spread over those that are added.
+    /// Whether to use the other nodes that they name, too.
     pub discover: bool,
     /// An admin token, a player's, or the studio's JWT. Without one, the client becomes a new guest.
     pub token: Option<String>,

@@ -15,8 +15,10 @@ pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(1);
 pub(crate) const SILENT_NODE_SHUNNED: Duration = Duration::from_secs(1);
 /// How long a node's failure counts toward every node seeming slow.
 pub(crate) const FAILURE_REMEMBERED: Duration = Duration::from_secs(3);
-/// The clients that move to a node which has begun to serve their world do so within this time.
-pub(crate) const MOVES_SPREAD_OVER: Duration = Duration::from_secs(10);
+/// How long a node's invitations are declined after one that came to nothing. It doubles with each...
+pub(crate) const FIRST_DECLINE: Duration = Duration::from_secs(1);
+/// ...this many times.
+pub(crate) const MAX_DECLINE_DOUBLINGS: u32 = 8;
 
 /// The most that patience is multiplied by when every node seems slow.
 pub(crate) const MAX_STRETCH: u32 = 32;

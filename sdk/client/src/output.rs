@@ -49,7 +49,7 @@ pub enum Event {
         /// The same as before, unless that one expired.
         session: SessionId,
     },
-    /// The node was lost, and the client is looking for another.
+    /// The node was lost, or has asked the client to move, and the client is looking for another.
     Disconnected(Error),
     /// The view has moved. [`Cache::changes`](crate::Cache::changes) says how.
     Updated {

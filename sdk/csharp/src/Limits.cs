@@ -33,8 +33,9 @@ namespace Reprise
         public const double SilentNodeShunned = 1000;
         /// <summary>How long a node's failure counts toward every node seeming slow.</summary>
         public const double FailureRemembered = 6000;
-        /// <summary>Clients move to a node that has begun to serve their world within this time.</summary>
-        public const double MovesSpreadOver = 10000;
+        /// <summary>How long a node's invitations are declined after one that came to nothing. It then doubles.</summary>
+        public const double FirstDecline = 1000;
+        public const double MaxDecline = 256000;
 
         /// <summary>The most that patience is multiplied by when every node seems slow.</summary>
         public const int MaxStretch = 32;

@@ -22,8 +22,9 @@ export const MAX_BACKOFF_MS = 1000;
 export const SILENT_NODE_SHUNNED_MS = 1000;
 /** How long a node's failure counts toward every node seeming slow. */
 export const FAILURE_REMEMBERED_MS = 6000;
-/** The clients that move to a node which has begun to serve their world do so within this time. */
-export const MOVES_SPREAD_OVER_MS = 10_000;
+/** How long a node's invitations are declined after one that came to nothing. It then doubles. */
+export const FIRST_DECLINE_MS = 1000;
+export const MAX_DECLINE_MS = 256_000;
 
 /** The most that patience is multiplied by when every node seems slow. */
 export const MAX_STRETCH = 32;

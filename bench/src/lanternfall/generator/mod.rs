@@ -15,8 +15,8 @@ use anyhow::{Context, Result};
 use reprise_types::Moment;
 use serde::{Deserialize, Serialize};
 
-use super::dials::Burst;
 use super::Size;
+use super::dials::Burst;
 use super::notes::Notes;
 use crate::clock::{self, SentMoment};
 use crate::meter::GeneratorUsage;

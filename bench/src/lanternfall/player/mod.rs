@@ -73,6 +73,8 @@ struct Guest {
     node: Node,
     /// It has lost its node, and its view has yet to be restored.
     is_adrift: bool,
+    /// Whether that is only because another node invited them.
+    was_invited: bool,
 }
 
 impl Guest {
@@ -90,6 +92,7 @@ impl Guest {
                 .then(|| arrival + draw_sample_gap(commons, random)),
             node: Node::default(),
             is_adrift: false,
+            was_invited: false,
         }
     }
 
@@ -322,6 +325,7 @@ impl Bot for Player {
                         visit: self.guest.visit,
                         at: now,
                         is_reload: missed_events,
+                        was_invited: self.guest.was_invited,
                     });
                 }
                 self.updated(core, notes, now);
@@ -329,6 +333,8 @@ impl Bot for Player {
             Event::ViewChanged { result, .. } => self.view_changed(result, notes, now),
             Event::ViewLost(error) => notes.faults.push(format!("a view was lost: {error}")),
             Event::Disconnected(reason) => {
+                self.guest.was_invited =
+                    !self.guest.is_adrift && reason.message.starts_with("moving to");
                 self.guest.is_adrift = self.guest.centre.is_some();
                 notes.disconnections.push(Disconnection { at: now, reason });
             }

@@ -55,8 +55,8 @@ struct Trial {
 struct Saboteur<'a> {
     venue: &'a mut Venue,
     has_firewall: bool,
-    /// The nodes, starting with the one that has gone longest without a fault. Players stay where
-    /// they were driven to, so that one has the most.
+    /// The nodes, starting with the one that has gone longest without a fault. Players come back
+    /// only gradually, so that one has the most.
     victims: Vec<usize>,
 }
 

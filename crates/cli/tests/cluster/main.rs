@@ -38,6 +38,7 @@ mod scheduling;
 mod scrubbing;
 mod security;
 mod snapshots;
+mod spreading;
 mod tenants;
 mod throttling;
 mod time_travel;

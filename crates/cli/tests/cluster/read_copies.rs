@@ -99,7 +99,7 @@ fn a_node_without_a_copy_sends_callers_and_players_to_one_that_has() {
 fn some_of_the_players_who_are_already_connected_move_to_a_new_read_copy() {
     let stage = Stage::with(WORLD);
     let node = Newcomer::reader(&stage);
-    // Each moves with a chance of one in four, so all stay once in ten million runs.
+    // However they spread meanwhile, some voter has more than a new copy tolerates.
     let players: Vec<_> = (0..56).map(|_| Player::starting_at(&stage, 0)).collect();
 
     add_copy(&stage);

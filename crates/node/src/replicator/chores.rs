@@ -109,7 +109,7 @@ impl Chores {
         if progress.default_quota_bytes != Some(quota_bytes) && turn.world != WorldId::DIRECTORY {
             inputs.push(Input::DefaultQuota(quota_bytes));
         }
-        for &(node, boot) in &progress.processes {
+        for &(node, boot, _) in &progress.processes {
             // A node may have dropped its copy while there was no primary to tell of its players.
             let has_left = !group.copies().any(|it| it == node)
                 && turn.has_come(self.reign_began + turn.tuning().node_lost);

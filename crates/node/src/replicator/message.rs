@@ -113,6 +113,10 @@ pub(super) enum Message {
         after: EntryId,
         entries: Vec<Entry>,
     },
+    /// The sender's players are kept waiting.
+    Slow,
+    /// The sender has room for some of the receiver's players.
+    Invite(reprise_actor::Invitation),
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

@@ -23,6 +23,7 @@ mod reads;
 mod revisions;
 mod scheduling;
 mod service;
+mod spread;
 mod steward;
 mod time;
 mod turn;

@@ -2,7 +2,7 @@
 //!
 //! A gateway slows down for its own copy's sake, but a replica also runs what the other nodes
 //! admit. So a copy that is behind says so. If it is the only one, it is no reason to slow the world
-//! down: it sends its clients elsewhere, and skips to a peer's snapshot if it still loses ground. If
+//! down: it takes no more clients, and skips to a peer's snapshot if it still loses ground. If
 //! a majority is behind, their clients would only swamp the last, so they stay. The world slows
 //! only if they are swamped: refusing calls is no cure for a slow compile, a pause or a replay.
 

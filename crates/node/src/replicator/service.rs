@@ -4,6 +4,7 @@
 //! but it would keep its clients waiting while another node could help them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use reprise_actor::metrics::{CopyMeter, Headway};
 use reprise_actor::{INCOMPLETE, Report, Role, Status, ToGateway};
@@ -18,6 +19,11 @@ use super::pace::Pace;
 use super::poison;
 use super::reads::Reads;
 use super::turn::Turn;
+
+/// How long a node that is about to stop takes to send its players away.
+const LEAVING_NOTICE: Duration = Duration::from_secs(1);
+/// And a copy that is behind. By then its peers will have invited all who can take an invitation.
+const LAGGING_NOTICE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Service {
@@ -70,25 +76,23 @@ impl Service {
                 Some(format!("this copy has stopped: {reason}{advice}"))
             }
             (_, Some(reason)) if role != Role::Recovering => Some(reason.to_owned()),
-            _ if turn.host.is_leaving => Some("this node is shutting down".to_owned()),
             _ if cut_off.is_some() => cut_off.clone(),
-            _ if role == Role::Recovering => {
-                Some("this copy is catching up with its peers".to_owned())
-            }
-            _ => (role == Role::Replica && pace.is_straggling(delivery, turn))
-                .then(|| "this copy is lagging".to_owned()),
+            _ => (role == Role::Recovering)
+                .then(|| "this copy is catching up with its peers".to_owned()),
         };
-
         let trouble = lifecycle.explain().map(str::to_owned).or(trouble);
-        let is_leaving = turn.host.is_leaving && trouble.is_none();
-        let refusal = match trouble {
-            Some(trouble) => {
-                reads.doubt();
-                Some(trouble)
-            }
-            None if is_leaving => Some("this node is shutting down".to_owned()),
-            None if reads.is_current(delivery, turn) => None,
-            None => Some("this copy is catching up".to_owned()),
+        let is_lagging = role == Role::Replica && pace.is_straggling(delivery, turn);
+        if trouble.is_some() || is_lagging {
+            reads.doubt();
+        }
+
+        let unfit = |reason: &str, notice| (Some(reason.to_owned()), notice);
+        let (refusal, notice) = match trouble {
+            Some(_) => (trouble, Duration::ZERO),
+            None if turn.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
+            None if is_lagging => unfit("this copy is lagging", LAGGING_NOTICE),
+            None if reads.is_current(delivery, turn) => (None, Duration::ZERO),
+            None => unfit("this copy is catching up", LAGGING_NOTICE),
         };
         let is_cut_off = refusal.is_some() && (keeper.is_outdated() || cut_off.is_some());
         let refusal = refusal.map(|reason| ErrorCode::Unavailable.because(reason));
@@ -97,7 +101,7 @@ impl Service {
             epoch: group.epoch(),
             primary: group.primary(),
             refusal,
-            is_leaving,
+            notice,
             is_cut_off,
             has_state: delivery.is_running(),
             revision: delivery.revision(),

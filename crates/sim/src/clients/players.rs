@@ -2,7 +2,7 @@
 
 use reprise_client::{Config, Core, Event as News, LinkId, Output};
 use reprise_node::ConnectionId;
-use reprise_types::{Bytes, Identity, Moment, Position, SessionId, probe};
+use reprise_types::{Bytes, Identity, Moment, NodeId, Position, SessionId, probe};
 
 use super::SocketEvent;
 use super::client::Client;
@@ -196,6 +196,13 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// How many of a realm's players are connected to a node.
+    pub(crate) fn players_at(&self, node: NodeId, realm: Realm) -> usize {
+        let players = self.players.iter().filter(|it| it.realm == realm);
+        let sockets = players.filter_map(|it| it.client.as_ref()?.socket);
+        (sockets.filter(|&it| self.sockets.node(it) == Some(node))).count()
     }
 
     fn client(&mut self, id: usize) -> Option<&mut Client> {

@@ -43,6 +43,12 @@ pub(crate) enum SocketEvent {
     Close,
 }
 
+impl Sockets {
+    pub(super) fn node(&self, connection: ConnectionId) -> Option<NodeId> {
+        self.open.get(&connection).map(|socket| socket.node)
+    }
+}
+
 impl Simulation {
     pub(super) fn open_socket(
         &mut self,

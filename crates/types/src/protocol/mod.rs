@@ -147,12 +147,26 @@ pub enum ServerMessage {
     /// The node is closing the connection. If the error is transient, try another node.
     Closing(Error),
     /// The URLs of the nodes that serve the world, when they change or this node is not among them.
+    /// It may be an [invitation](Self::invitation).
     Nodes(Vec<String>),
     /// The world has a new module.
     Upgraded(Box<Upgraded>),
 }
 
 impl ServerMessage {
+    /// Asks a client to move to one of the nodes that serve its world, by naming that one first and
+    /// then again among them all. A client that knows nothing of invitations sees only the list.
+    pub fn invitation(to: String, mut nodes: Vec<String>) -> Self {
+        nodes.insert(0, to);
+        Self::Nodes(nodes)
+    }
+
+    /// The node that such a list invites a client to, if any.
+    pub fn invited_to(nodes: &[String]) -> Option<&String> {
+        let (first, rest) = nodes.split_first()?;
+        rest.contains(first).then_some(first)
+    }
+
     /// Appends an `Update` without first making one, which would copy the delta.
     pub fn write_update(out: &mut Vec<u8>, position: Position, delta: &[u8]) {
         out.push(1);

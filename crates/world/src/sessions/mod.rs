@@ -64,8 +64,8 @@ impl Sessions {
         self.by_opening.get(&(identity, nonce)).copied()
     }
 
-    pub(crate) fn processes(&self) -> impl Iterator<Item = (NodeId, BootId)> {
-        self.by_process.keys().copied()
+    pub(crate) fn processes(&self) -> impl Iterator<Item = (NodeId, BootId, usize)> {
+        (self.by_process.iter()).map(|(&(node, boot), sessions)| (node, boot, sessions.len()))
     }
 
     pub(crate) fn first_attached_to(&self, node: NodeId, boot: BootId) -> Option<SessionId> {

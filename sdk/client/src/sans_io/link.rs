@@ -57,7 +57,7 @@ impl Core {
         (link.phase == phase && !link.is_broken).then_some(link.id)
     }
 
-    /// Pings a quiet link, leaves a dead one or one that it meant to leave, and opens one if there is none.
+    /// Pings a quiet link, leaves a dead one, and opens one if there is none.
     pub(super) fn tend_link(&mut self, now: Moment) {
         match &self.link {
             Some(link) if link.is_broken => {
@@ -66,13 +66,6 @@ impl Core {
             }
             Some(_) => self.mind_silence(now),
             None => {}
-        }
-        if let Some(url) = self.nodes.take_move(now)
-            && self.link.as_ref().is_some_and(|link| link.url != url)
-        {
-            probe::reached("client: moved to a new node");
-            let message = format!("moving to {url}, which has begun to serve the world");
-            self.leave(ErrorCode::Unavailable.because(message), false, now);
         }
         if self.link.is_none() {
             self.open(now);
@@ -183,13 +176,22 @@ impl Core {
     }
 
     fn told_of_nodes(&mut self, urls: &[String], now: Moment) {
-        if !self.config.discover {
+        if self.config.discover {
+            self.nodes.learn(urls, &mut self.random);
+        }
+        let Some(url) = ServerMessage::invited_to(urls) else {
             return;
+        };
+        let is_elsewhere = |link: &Link| link.phase == Phase::Welcomed && link.url != *url;
+        if self.link.as_ref().is_some_and(is_elsewhere) && self.nodes.accept_invitation(url, now) {
+            probe::reached("client: an invitation is taken up");
+            self.drop_link();
+            self.nodes.begin_search(now);
+            self.nodes.prefer(url);
+            let message = format!("moving to {url}, which has more room");
+            let reason = ErrorCode::Unavailable.because(message);
+            self.outbox.tell(Event::Disconnected(reason));
         }
-        if self.link_in(Phase::Welcomed).is_some() {
-            self.nodes.consider_moving(urls, now, &mut self.random);
-        }
-        self.nodes.learn(urls, &mut self.random);
     }
 
     fn welcomed(&mut self, welcome: Welcome, now: Moment) -> Result<(), Malformed> {
@@ -271,6 +273,7 @@ impl Core {
             self.claim = new_claim(&mut self.random);
         }
         if link.phase == Phase::Welcomed {
+            self.nodes.begin_search(now);
             self.outbox.tell(Event::Disconnected(reason));
         }
     }

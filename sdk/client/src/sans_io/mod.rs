@@ -207,8 +207,7 @@ impl Core {
             (None, Some(_)) => Some(self.watch.deadline()),
             (None, None) => self.nodes.next().and_then(|(_, rests_until)| rests_until),
         };
-        let moving = self.nodes.move_due_at();
-        let deadlines = [link, moving, self.calls.deadline(), self.view.deadline()];
+        let deadlines = [link, self.calls.deadline(), self.view.deadline()];
         deadlines.into_iter().flatten().min()
     }
 

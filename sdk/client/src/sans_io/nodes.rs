@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use reprise_types::Moment;
 
 use crate::limits::{
-    FAILURE_REMEMBERED, FIRST_BACKOFF, MAX_BACKOFF, MOVES_SPREAD_OVER, SILENT_NODE_SHUNNED,
+    FAILURE_REMEMBERED, FIRST_BACKOFF, FIRST_DECLINE, MAX_BACKOFF, MAX_DECLINE_DOUBLINGS,
+    SILENT_NODE_SHUNNED,
 };
 
 /// Every node that the client knows of, in an order of its own, so that clients spread out.
@@ -16,8 +17,6 @@ pub(super) struct Nodes {
     known: Vec<Node>,
     /// Those that were last said to serve the world.
     serving: Vec<String>,
-    /// When to leave a healthy node, and for which.
-    planned_move: Option<(Moment, String)>,
 }
 
 #[derive(Debug)]
@@ -28,6 +27,11 @@ struct Node {
     /// Since it last welcomed the client.
     failures: u32,
     last_failure: Option<Setback>,
+    /// Of all the nodes, the one whose turn comes first is tried.
+    turn: Option<Moment>,
+    /// Its invitations that were taken up since it last welcomed the client.
+    invitations: u32,
+    declined_until: Option<Moment>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -35,8 +39,6 @@ struct Setback {
     at: Moment,
     /// It is not tried before this.
     rests_until: Moment,
-    /// Of all the nodes, the one whose turn comes first is tried.
-    turn: Moment,
 }
 
 impl Node {
@@ -46,6 +48,9 @@ impl Node {
             is_given,
             failures: 0,
             last_failure: None,
+            turn: None,
+            invitations: 0,
+            declined_until: None,
         }
     }
 }
@@ -57,7 +62,6 @@ impl Nodes {
         Self {
             known: nodes,
             serving: Vec::new(),
-            planned_move: None,
         }
     }
 
@@ -72,43 +76,53 @@ impl Nodes {
         }
         self.known.shuffle(random);
         self.serving = urls.to_vec();
-        self.planned_move.take_if(|(_, to)| !urls.contains(to));
     }
 
-    /// Draws one of the nodes that now serve the world, and plans a move if that one is new. As
-    /// every client does so, a new node gets its even share and no one else moves.
-    pub(super) fn consider_moving(&mut self, urls: &[String], now: Moment, random: &mut impl Rng) {
-        if let Some(url) = urls
-            .choose(random)
-            .filter(|url| !self.serving.contains(url))
-        {
-            let wait = random.random_range(Duration::ZERO..=MOVES_SPREAD_OVER);
-            self.planned_move = Some((now + wait, url.clone()));
+    /// Whether to take up an invitation. One to a node that this client cannot reach would cost it
+    /// a time-out each time.
+    pub(super) fn accept_invitation(&mut self, url: &str, now: Moment) -> bool {
+        let Some(node) = self.find(url) else {
+            return false;
+        };
+        let rests_until = node.last_failure.map(|it| it.rests_until);
+        if node.declined_until.max(rests_until) > Some(now) {
+            return false;
         }
+        let doublings = node.invitations.min(MAX_DECLINE_DOUBLINGS);
+        node.declined_until = Some(now + FIRST_DECLINE * (1 << doublings));
+        node.invitations = doublings + 1;
+        true
     }
 
-    pub(super) fn move_due_at(&self) -> Option<Moment> {
-        self.planned_move.as_ref().map(|(at, _)| *at)
-    }
-
-    /// If a move is due, makes its node the next to be tried, and returns its URL.
-    pub(super) fn take_move(&mut self, now: Moment) -> Option<String> {
-        let (_, url) = self.planned_move.take_if(|(at, _)| *at <= now)?;
+    /// Makes a node the next to be tried.
+    pub(super) fn prefer(&mut self, url: &str) {
         self.known.sort_by_key(|node| node.url != url);
-        self.find(&url)?.last_failure = None;
-        Some(url)
+        self.known[0].turn = None;
+    }
+
+    /// Begins a search for another node. Old failures are forgotten, or all the clients that share a
+    /// past would choose alike. Nodes that do not serve the world come after those that do.
+    pub(super) fn begin_search(&mut self, now: Moment) {
+        for node in &mut self.known {
+            if !self.serving.is_empty() && !self.serving.contains(&node.url) {
+                node.turn = node.turn.max(Some(now));
+            } else if (node.last_failure)
+                .is_none_or(|it| now >= it.rests_until + FAILURE_REMEMBERED)
+            {
+                node.turn = None;
+            }
+        }
     }
 
     /// The node to try next, and the time before which it should be left alone.
     pub(super) fn next(&self) -> Option<(&str, Option<Moment>)> {
-        let turn = |node: &&Node| node.last_failure.map(|it| it.turn);
-        let node = self.known.iter().min_by_key(turn)?;
+        let node = self.known.iter().min_by_key(|node| node.turn)?;
         Some((&node.url, node.last_failure.map(|it| it.rests_until)))
     }
 
     pub(super) fn welcomed(&mut self, url: &str) {
         if let Some(node) = self.find(url) {
-            node.failures = 0;
+            (node.failures, node.invitations, node.declined_until) = (0, 0, None);
         }
     }
 
@@ -129,10 +143,10 @@ impl Nodes {
         node.last_failure = Some(Setback {
             at: now,
             rests_until,
-            turn: match was_silent {
-                true => rests_until + SILENT_NODE_SHUNNED,
-                false => rests_until,
-            },
+        });
+        node.turn = Some(match was_silent {
+            true => rests_until + SILENT_NODE_SHUNNED,
+            false => rests_until,
         });
     }
 

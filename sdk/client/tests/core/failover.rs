@@ -143,3 +143,47 @@ fn an_unanswered_query_is_asked_of_the_next_node() {
     stage.reconnect(20);
     assert_eq!(stage.sent, asked);
 }
+
+fn invite(stage: &mut Stage, to: &str) {
+    let nodes = ["a", "b", "c"].map(String::from).into();
+    stage.hear(ServerMessage::invitation(to.to_owned(), nodes));
+}
+
+#[test]
+fn an_invitation_is_taken_up_and_a_plain_list_of_nodes_moves_no_one() {
+    for to in ["b", "c"] {
+        let mut stage = Stage::connected();
+        stage.hear(ServerMessage::Nodes(
+            [to, "a", "d"].map(String::from).into(),
+        ));
+        invite(&mut stage, "a");
+        assert_eq!(stage.dialled, ["a"]);
+
+        invite(&mut stage, to);
+        assert_eq!(stage.dialled, ["a", to]);
+    }
+}
+
+#[test]
+fn invitations_to_a_node_that_cannot_be_reached_are_taken_up_ever_more_seldom() {
+    let mut stage = Stage::connected();
+    for _ in 0..120 {
+        let link = stage.link;
+        invite(&mut stage, "b");
+        if stage.link != link {
+            stage.reconnect(10);
+        }
+        stage.wait(500);
+    }
+    let attempts = stage.dialled.iter().filter(|it| *it == "b").count();
+    assert_eq!(attempts, 6);
+}
+
+#[test]
+fn a_client_that_loses_its_node_tries_those_that_serve_its_world_first() {
+    let strangers = (0..20).map(|number| format!("stranger {number}"));
+    let mut stage = Stage::dialling(Config::new(strangers));
+    stage.welcome(10);
+    stage.reconnect(10);
+    assert!(["a", "b", "c"].contains(&stage.dialled[1].as_str()));
+}

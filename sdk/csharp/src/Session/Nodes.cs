@@ -13,10 +13,23 @@ namespace Reprise
         /// <summary>Of all the nodes, the one whose turn comes first is tried.</summary>
         public double Turn;
         /// <summary>It is not tried before this.</summary>
-        public double RestsUntil;
+        public double RestsUntil = double.NegativeInfinity;
         public double FailedAt = double.NegativeInfinity;
         /// <summary>Since it last welcomed the client.</summary>
         public int Failures;
+        /// <summary>Its invitations that were taken up since then.</summary>
+        private int invitations;
+        private double declinedUntil;
+
+        public void Welcomed() => declinedUntil = invitations = Failures = 0;
+
+        /// <summary>Whether to move here. If this client cannot reach it, each attempt would cost a time-out.</summary>
+        public bool AcceptInvitation(double now)
+        {
+            if (now < Math.Max(declinedUntil, RestsUntil)) return false;
+            declinedUntil = now + Math.Min(Limits.FirstDecline * Math.Pow(2, invitations++), Limits.MaxDecline);
+            return true;
+        }
 
         public static bool IsUrl(string url) =>
             Regex.IsMatch(url, "^(http|ws)s?://") && Uri.IsWellFormedUriString(url, UriKind.Absolute);
@@ -36,9 +49,6 @@ namespace Reprise
         private List<Node> known = new List<Node>();
         /// <summary>Those that were last said to serve the world.</summary>
         private IReadOnlyList<string> serving;
-        /// <summary>The node to leave a healthy one for, if any, and when.</summary>
-        private string moveTo;
-        private double moveAt;
 
         public Nodes(IReadOnlyList<string> urls)
         {
@@ -56,29 +66,24 @@ namespace Reprise
             var all = given.Union(urls.Where(Node.IsUrl));
             known = all.Select(url => Find(url) ?? new Node { Url = url, Turn = -random.NextDouble() }).ToList();
             serving = urls;
-            if (!urls.Contains(moveTo)) moveTo = null;
         }
+
+        /// <summary>The node that a list invites the client to: its first, if that is named again.</summary>
+        public Node InvitedBy(IReadOnlyList<string> urls) =>
+            urls.Skip(1).Contains(urls.FirstOrDefault()) ? Find(urls[0]) : null;
 
         /// <summary>
-        /// Draws one of the nodes that now serve the world, and plans a move if that one is new. As
-        /// every client does so, a new node gets its even share and no one else moves.
+        /// Begins a search for another node. Old failures are forgotten, or all the clients that share a
+        /// past would choose alike. Nodes that do not serve the world come after those that do.
         /// </summary>
-        public void ConsiderMoving(IReadOnlyList<string> urls, double now)
+        public void BeginSearch(double now, Node preferred = null)
         {
-            var url = urls.ElementAtOrDefault(random.Next(urls.Count));
-            if (url == null || serving.Contains(url)) return;
-            moveTo = url;
-            moveAt = now + random.NextDouble() * Limits.MovesSpreadOver;
-        }
-
-        /// <summary>If a move is due, makes its node the next to be tried, and returns it.</summary>
-        public Node TakeMove(double now)
-        {
-            if (moveTo == null || now < moveAt) return null;
-            var node = Find(moveTo);
-            moveTo = null;
-            if (node != null) node.Turn = -1;
-            return node;
+            foreach (var node in known)
+            {
+                if (node == preferred) node.Turn = -1;
+                else if (serving.Count > 0 && !serving.Contains(node.Url)) node.Turn = Math.Max(node.Turn, now);
+                else if (now >= node.RestsUntil + Limits.FailureRemembered) node.Turn = -random.NextDouble();
+            }
         }
 
         /// <summary>Rests a node for longer at each failure, and for at least as long as it asked.</summary>

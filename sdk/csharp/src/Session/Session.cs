@@ -162,7 +162,7 @@ namespace Reprise
             if (link.Phase != Phase.Greeted) throw RepriseException.Malformed("a welcome came out of turn");
             View.Welcomed(welcome.Schema, welcome.Position, Now);
             link.Phase = Phase.Welcomed;
-            link.Node.Failures = 0;
+            link.Node.Welcomed();
             number = welcome.Session;
             schema = welcome.Schema;
             Identity = welcome.Identity;
@@ -179,9 +179,13 @@ namespace Reprise
 
         private void ToldOfNodes(IReadOnlyList<string> urls)
         {
-            if (!options.Discover) return;
-            if (link.Phase == Phase.Welcomed) nodes.ConsiderMoving(urls, Now);
-            nodes.Learn(urls);
+            if (options.Discover) nodes.Learn(urls);
+            var node = nodes.InvitedBy(urls);
+            if (link.Phase != Phase.Welcomed || node == null || node == link.Node) return;
+            if (!node.AcceptInvitation(Now)) return;
+            DropLink();
+            nodes.BeginSearch(Now, node);
+            Disconnected(Unavailable($"moving to {node.Url}, which has more room"));
         }
 
         private void TurnedAway(RepriseException error)
@@ -207,11 +211,6 @@ namespace Reprise
         private void TendLink()
         {
             if (link != null) MindSilence();
-            var better = nodes.TakeMove(Now);
-            if (better != null && link != null && link.Node != better)
-            {
-                Leave(Unavailable($"moving to {better.Url}, which has begun to serve the world"));
-            }
             if (link != null || Now < nodes.Next.RestsUntil) return;
 
             // Only between attempts, so that a game that stops pumping to load a level loses nothing.
@@ -247,7 +246,9 @@ namespace Reprise
             var left = link;
             DropLink();
             nodes.Failed(left.Node, wasSilent, reason.RetryAfterMs ?? 0, Now);
-            if (left.Phase == Phase.Welcomed) Disconnected(reason);
+            if (left.Phase != Phase.Welcomed) return;
+            nodes.BeginSearch(Now);
+            Disconnected(reason);
         }
 
         private void DropLink()

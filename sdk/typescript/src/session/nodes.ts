@@ -3,8 +3,9 @@
 import {
   FAILURE_REMEMBERED_MS,
   FIRST_BACKOFF_MS,
+  FIRST_DECLINE_MS,
   MAX_BACKOFF_MS,
-  MOVES_SPREAD_OVER_MS,
+  MAX_DECLINE_MS,
   SILENT_NODE_SHUNNED_MS,
 } from "../limits.js";
 
@@ -17,9 +18,25 @@ export class Node {
   failedAt = -Infinity;
   /** Since it last welcomed the client. */
   failures = 0;
+  /** Its invitations that were taken up since then. */
+  #invitations = 0;
+  #declinedUntil = -Infinity;
 
   constructor(url: string) {
     this.url = url;
+  }
+
+  welcomed(): void {
+    this.failures = this.#invitations = 0;
+    this.#declinedUntil = -Infinity;
+  }
+
+  /** Whether to move here. If this client cannot reach it, each attempt would cost a time-out. */
+  acceptInvitation(now: number): boolean {
+    if (now < Math.max(this.#declinedUntil, this.restsUntil)) return false;
+    const decline = FIRST_DECLINE_MS * 2 ** this.#invitations++;
+    this.#declinedUntil = now + Math.min(decline, MAX_DECLINE_MS);
+    return true;
   }
 
   /** Rests it for longer at each failure, and for at least as long as it `asked`. */
@@ -37,8 +54,6 @@ export class Nodes {
   #known: Node[] = [];
   /** Those that were last said to serve the world. */
   #serving: string[] = [];
-  /** When to leave a healthy node, and for which. */
-  #move: { at: number; url: string } | undefined;
 
   constructor(urls: string[]) {
     this.#given = urls;
@@ -50,31 +65,24 @@ export class Nodes {
     const all = new Set([...this.#given, ...urls]);
     this.#known = Array.from(all, (url) => this.#find(url) ?? new Node(url));
     this.#serving = urls;
-    if (this.#move && !urls.includes(this.#move.url)) this.#move = undefined;
+  }
+
+  /** The node that a list invites the client to: its first, if that is named again. */
+  invitedBy([first, ...rest]: string[]): Node | undefined {
+    return first !== undefined && rest.includes(first) ? this.#find(first) : undefined;
   }
 
   /**
-   * Draws one of the nodes that now serve the world, and plans a move if that one is new. As every
-   * client does so, a new node gets its even share and no one else moves.
+   * Begins a search for another node. Old failures are forgotten, or all the clients that share a
+   * past would choose alike. Nodes that do not serve the world come after those that do.
    */
-  considerMoving(urls: string[], now: number): void {
-    const url = urls[Math.floor(Math.random() * urls.length)];
-    if (url !== undefined && !this.#serving.includes(url)) {
-      this.#move = { at: now + Math.random() * MOVES_SPREAD_OVER_MS, url };
+  beginSearch(now: number, preferred?: Node): void {
+    for (const node of this.#known) {
+      if (node === preferred) node.turn = -1;
+      else if (this.#serving.length > 0 && !this.#serving.includes(node.url)) {
+        node.turn = Math.max(node.turn, now);
+      } else if (now >= node.restsUntil + FAILURE_REMEMBERED_MS) node.turn = -Math.random();
     }
-  }
-
-  get moveDueAt(): number {
-    return this.#move?.at ?? Infinity;
-  }
-
-  /** If a move is due, makes its node the next to be tried, and returns it. */
-  takeMove(now: number): Node | undefined {
-    if (!this.#move || now < this.#move.at) return undefined;
-    const node = this.#find(this.#move.url);
-    this.#move = undefined;
-    if (node) node.turn = -1;
-    return node;
   }
 
   get next(): Node {

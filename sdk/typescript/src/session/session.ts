@@ -109,7 +109,7 @@ export class Session {
       return;
     }
     const link = this.#link ? this.#watch.deadline : this.#nodes.next.restsUntil;
-    const deadline = Math.min(link, this.#nodes.moveDueAt, this.calls.deadline, this.view.deadline);
+    const deadline = Math.min(link, this.calls.deadline, this.view.deadline);
     this.#alarm = setTimeout(() => this.wake(), Math.max(Math.ceil(deadline - now), 0));
   }
 
@@ -122,10 +122,6 @@ export class Session {
 
   #tendLink(now: number): void {
     if (this.#link) this.#mindSilence(this.#link, now);
-    const better = this.#nodes.takeMove(now);
-    if (better && this.#link && this.#link.node !== better) {
-      this.#leave(unavailable(`moving to ${better.url}, which has begun to serve the world`));
-    }
     if (!this.#link && !this.#ended && this.#nodes.next.restsUntil <= now) this.#open(now);
   }
 
@@ -201,17 +197,24 @@ export class Session {
         this.schema = message.upgrade.schema;
         return this.view.upgraded(message.upgrade, now);
       case "nodes":
-        if (this.#options.discover === false) return;
-        if (link.phase === "welcomed") this.#nodes.considerMoving(message.urls, now);
-        return this.#nodes.learn(message.urls);
+        return this.#toldOfNodes(link, message.urls, now);
     }
+  }
+
+  #toldOfNodes(link: Link, urls: string[], now: number): void {
+    if (this.#options.discover !== false) this.#nodes.learn(urls);
+    const node = this.#nodes.invitedBy(urls);
+    if (link.phase !== "welcomed" || node === link.node || !node?.acceptInvitation(now)) return;
+    this.#dropLink();
+    this.#nodes.beginSearch(now, node);
+    this.disconnected.emit(unavailable(`moving to ${node.url}, which has more room`));
   }
 
   #welcomed(link: Link, welcome: Welcome, now: number): void {
     if (link.phase !== "greeted") throw malformed("a welcome came out of turn");
     this.view.welcomed(welcome.schema, welcome.position, now);
     link.phase = "welcomed";
-    link.node.failures = 0;
+    link.node.welcomed();
     this.#claim = { session: welcome.session };
     this.identity = welcome.identity;
     this.token = welcome.token ?? this.token;
@@ -237,7 +240,9 @@ export class Session {
     const link = this.#dropLink();
     link?.node.failed(wasSilent, reason.retryAfterMs ?? 0, performance.now());
     this.wake();
-    if (link?.phase === "welcomed") this.disconnected.emit(reason);
+    if (link?.phase !== "welcomed") return;
+    this.#nodes.beginSearch(performance.now());
+    this.disconnected.emit(reason);
   }
 
   #dropLink(): Link | undefined {

@@ -282,3 +282,20 @@ fn a_node_that_goes_back_in_time_ends_the_client() {
         player.expect("pieces", "ok");
     });
 }
+
+#[test]
+fn a_client_moves_to_the_node_that_invites_it_and_repeats_its_call_there() {
+    ScriptedNode::tell(&[], |node, player| {
+        player.ask("bump 1");
+        assert_eq!(node.hear_call(), (1, 0));
+
+        let mut other = node.successor();
+        let nodes = vec![node.url(), other.url()];
+        node.say(&ServerMessage::invitation(other.url(), nodes));
+
+        assert_eq!(other.welcome(10), Claim::Resume(SESSION));
+        assert_eq!(other.hear_call(), (1, 0));
+        other.reply(1, ran(11, 1));
+        player.wait_for(1, "settled committed");
+    });
+}

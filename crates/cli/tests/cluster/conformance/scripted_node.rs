@@ -75,6 +75,14 @@ impl ScriptedNode {
         }
     }
 
+    /// Another node, for the same player to move to.
+    pub(super) fn successor(&self) -> Self {
+        Self {
+            attachment: self.attachment,
+            ..Self::listen()
+        }
+    }
+
     pub(super) fn url(&self) -> String {
         format!("http://{}", self.listener.local_addr().unwrap())
     }

@@ -1,5 +1,6 @@
 //! Which part of a copy each peer's message is for.
 
+use reprise_actor::ToGateway;
 use reprise_replication::Need;
 use reprise_types::probe::reached;
 use reprise_types::{Moment, NodeId, WorldId};
@@ -26,6 +27,11 @@ impl WorldCopy {
             Message::Volunteer { order } => self.moves.on_offer(from, order, turn),
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.pace.on_lagging(from, is_swamped, turn),
+            Message::Slow => self.spread.on_slow_peer(from, turn),
+            Message::Invite(invitation) => {
+                let news = || ToGateway::Invited(from, invitation);
+                (turn.host.process).tell_gateways(turn.world, turn.effects, news);
+            }
             Message::Snapshot(message) => self.keeper.on_message(from, message, turn),
             Message::Recall { base } => {
                 let earlier = self

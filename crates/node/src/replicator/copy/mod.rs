@@ -23,6 +23,7 @@ use super::pace::Pace;
 use super::poison::Poison;
 use super::reads::Reads;
 use super::service::{Parts, Service};
+use super::spread::Spread;
 use super::steward::Scale;
 use super::turn::Turn;
 use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
@@ -38,6 +39,7 @@ pub(super) struct WorldCopy {
     pace: Pace,
     reads: Reads,
     service: Service,
+    spread: Spread,
     /// Whoever last sent it entries. It can lend a snapshot, even while this copy has lost touch.
     last_primary: Option<NodeId>,
     lifecycle: Lifecycle,
@@ -61,6 +63,7 @@ impl WorldCopy {
             pace: Pace::default(),
             reads: Reads::default(),
             service: Service::default(),
+            spread: Spread::default(),
             last_primary: None,
             lifecycle,
             moves: Moves::default(),
@@ -88,6 +91,7 @@ impl WorldCopy {
             ToReplicator::Sync(ticket) => self.reads.add(ticket),
             _ if !self.is_held() => {}
             ToReplicator::Propose(inputs) => self.intake.add(inputs, Vec::new()),
+            ToReplicator::Slow => self.spread.on_slow_gateway(),
             ToReplicator::Failover => self.group.transfer(None, turn),
             ToReplicator::Executed(progress) => {
                 self.intake.on_executed(&progress, turn);
@@ -137,6 +141,7 @@ impl WorldCopy {
             archivist: &self.archivist,
         };
         self.service.review(parts, &mut self.reads, turn);
+        (self.spread).review(self.service.is_serving(), &self.delivery, turn);
         self.offer_services(turn);
     }
 
