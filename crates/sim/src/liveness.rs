@@ -210,7 +210,9 @@ impl Simulation {
         worlds.find_map(|(world, realm)| {
             let is_sound =
                 |&node: &NodeId| self.is_in_service(node) && !self.storm.is_casualty(node);
+            // The simulator itself keeps clients from a copy that it has corrupted.
             let voters = self.voters(world).into_iter().filter(is_sound);
+            let voters = voters.filter(|&node| !self.is_unreliable(node, realm));
             let counts: Vec<_> = voters.map(|node| self.players_at(node, realm)).collect();
             let excess = counts.iter().max()? - counts.iter().min()?;
             let name = &self.checker.histories[realm].name;
