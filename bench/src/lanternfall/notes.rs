@@ -127,6 +127,8 @@ pub(super) struct Restoration {
     pub(super) at: Moment,
     /// It could not be resumed from its position.
     pub(super) is_reload: bool,
+    /// The player left a node that was serving them, because another invited them.
+    pub(super) was_invited: bool,
 }
 
 /// What a player's cache held at one position.
@@ -221,6 +223,10 @@ impl Deed {
 
     pub(crate) fn is_due_in(&self, window: &Window) -> bool {
         window.contains(&self.due)
+    }
+
+    pub(crate) fn is_refused(&self) -> bool {
+        matches!(self.verdict, Verdict::Refused(_))
     }
 
     pub(crate) fn is_answered(&self) -> bool {

@@ -135,6 +135,8 @@ pub struct Tuning {
     pub deep_pipeline: usize,
     /// How many entries a replica may fall further behind before it skips to a peer's snapshot.
     pub lost_entries: u64,
+    /// How many more players than a peer a copy may always have, before any are moved. At least 1.
+    pub spare_players: usize,
     /// How long an upgrade waits for every copy within reach to compile its module.
     pub compile_patience: Duration,
     /// The work in one slice of an upgrade, in nominal microseconds.
@@ -199,6 +201,7 @@ impl Default for Tuning {
             least_window: 16,
             deep_pipeline: 16,
             lost_entries: 1 << 16,
+            spare_players: 8,
             compile_patience: Duration::from_secs(10),
             slice_us: 1000,
             slice_interval: Duration::from_millis(3),

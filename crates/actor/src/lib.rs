@@ -52,7 +52,7 @@ pub use status::{ArchiveStatus, Role, Status};
 pub use ticket::{MAX_SLOTS, Ticket};
 pub use timing::{Stopwatch, Timing, Timings};
 pub use to_executor::{Admit, Edition, ExecutorEvent, Incarnation, Purpose, State, ToExecutor};
-pub use to_gateway::{Advance, Done, GatewayEvent, Switch, ToGateway, Watching};
+pub use to_gateway::{Advance, Done, GatewayEvent, Invitation, Switch, ToGateway, Watching};
 pub use to_replicator::{
     CheckProgress, Effort, Fault, Loss, Progress, ReplicatorEvent, ToReplicator,
 };

@@ -235,6 +235,8 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         // A simulated player seldom has more than a few calls in flight.
         deep_pipeline: 2,
         lost_entries: dice.magnitude(1..=256),
+        // A run has only a few players.
+        spare_players: 1,
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),

@@ -25,6 +25,7 @@ mod reads;
 mod revisions;
 mod scheduling;
 mod service;
+mod spread;
 mod steward;
 mod ticks;
 mod time;
