@@ -478,7 +478,7 @@ that is named fails without its fix, under every seed that we tried unless a sha
 | Seeds | In the simulator | Now |
 |---|---|---|
 | 1028771, 1142309 and 9 more | Once the operator had switched off one end of a cut link, the other end still counted as ailing, and was expected to lose its seats | It counts as sound, and so owes all that any node does |
-| 1063991, 14784 and 4 more | One seed in twenty cuts the limit on a view's changes from 512 MiB to at most 2,000 bytes, and a game's timers then keep a view beyond it | In those seeds only, a player who is told so in the calm watches less, and is still owed a live view |
+| 1063991, 14784 and 4 more | One seed in twenty cuts the limit on a view's changes from 512 MiB to at most 2,000 bytes, and a game's timers then keep a view beyond it | In those seeds only, a player who is told so in the calm watches less, and is still owed a live view. With that limit forced on 800 seeds of `mischief`, 21 failures became 8: see below |
 | 1152328, 1163188 | The directory's last entries created a world, which no node could be sure of | A world that is created after the directory was felled owes nothing |
 | 1175833 and 1 more | By our reading, three tables of a few hundred rows joined into more than a player's query may hold | The refusal stands only if the model finds 20,000 matches |
 | 1087208 | By our reading, an attempt that was in doubt ran after the refusal of its retry had expired. Only the other order was allowed for | The key is left out of the count, still only if the model holds that refusal |
@@ -497,5 +497,6 @@ These are diagnosed and not mended. The check still fails each of them.
 | 1 | 1189588 | A wiped voter needs the directory, which had two faults of its own |
 | 1 | 1483201 | A link was cut for good while the directory moved on to both its ends, beside a lost machine |
 | 2 | 1236779, 1300560 | A player was throttled for ten seconds, twice running. By our reading it and another were paying off made-up costs from one reducer's credit |
+| 8 of 800 | With the limit on views forced | **A fault of the client.** It restores its old view before it makes any change to it, so a game that is told to watch less cannot. A waiting `Replace` should take the restoration's place |
 
 The other 11 came after `--accept-loss`.
