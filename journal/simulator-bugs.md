@@ -500,3 +500,5 @@ These are diagnosed and not mended. The check still fails each of them.
 | 8 of 800 | With the limit on views forced | **A fault of the client.** It restores its old view before it makes any change to it, so a game that is told to watch less cannot. A waiting `Replace` should take the restoration's place |
 
 The other 11 came after `--accept-loss`.
+
+After the last of these fixes we ran 54,000 fresh seeds, and not two million. One failed: 12011883, which is like the first row above.

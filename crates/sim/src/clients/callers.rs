@@ -90,6 +90,11 @@ impl Caller {
         }
     }
 
+    /// It begins nothing more.
+    pub(crate) fn leave(&mut self) {
+        self.has_got_through = true;
+    }
+
     /// What the caller is still waiting for, now that the storm is over.
     pub(crate) fn is_owed(&self) -> Option<&'static str> {
         match self.task {

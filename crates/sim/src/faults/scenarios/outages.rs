@@ -78,6 +78,8 @@ impl Simulation {
         (tuning.check_interval, tuning.peer_retry) = (ms(1), ms(150));
         (tuning.snapshot_log_bytes, self.settings.thought) = (20_000, ms(10));
         let world = self.play()?;
+        // The owner would order failovers, and each puts the copies in step by chance.
+        self.callers.iter_mut().for_each(|it| it.leave());
         let [primary, replica, gone] = self.cast(world);
         self.inflict(Fault::Stop(Ending::Crash), replica, self.now() + ms(75));
         self.doom(Fault::Stop(Ending::Crash), gone);
