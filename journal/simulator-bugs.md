@@ -473,7 +473,7 @@ that is named fails without its fix, under every seed that we tried unless a sha
 | 1041115, 1122915 and 5 more | After a power cut, every log of the directory had a hole. Its voters were not founders, so no node knew an address, and **the cluster stayed down for good**. Each voter now keeps the others' addresses in a file | `holes_in_a_moved_directory` |
 | 1352530, 2020742 | A snapshot rests for as long as its last step took, and a step seemed to take the minutes for which the machine was frozen. A rest is now at most 2 s | `frozen_in_a_snapshot` |
 | 1221298, 1391806, 1447430 | A sound voter was moved off while a wiped one was coming back, and the joiner's disk filled. A move now waits for a voter that is within reach to be seated. It still does not wait for one that is down (6603570, later) | A scenario of the protocol |
-| 10311327, later | Rounds of hashes came oftener than copies attest, so two voters picked different ones for ever, and no joiner was seated. The tuning that ships cannot do it | `two_voters_out_of_step` (5 of 12) |
+| 10311327, later | Rounds of hashes came oftener than copies attest, so two voters picked different ones for ever, and no joiner was seated. The tuning that ships cannot do it | `two_voters_out_of_step` (11 of 12) |
 
 | Seeds | In the simulator | Now |
 |---|---|---|
