@@ -501,4 +501,4 @@ These are diagnosed and not mended. The check still fails each of them.
 
 The other 11 came after `--accept-loss`.
 
-After the last of these fixes we ran 54,000 fresh seeds, and not two million. One failed: 12011883, which is like the first row above.
+After the last of these fixes we ran 64,000 fresh seeds, and not two million. One failed: 12011883, which is like the first row above.
