@@ -467,12 +467,12 @@ that is named fails without its fix, under every seed that we tried unless a sha
 | 1041115, 1122915 and 5 more | After a power cut, every log of the directory had a hole. Its voters were not founders, so no node knew an address, and **the cluster stayed down for good**. Each voter now keeps the others' addresses in a file | `holes_in_a_moved_directory` |
 | 1352530, 2020742 | A snapshot rests for as long as its last step took, and a step seemed to take the minutes for which the machine was frozen. A rest is now at most 2 s | `frozen_in_a_snapshot` |
 | 1221298, 1391806, 1447430 | A sound voter was moved off while a wiped one was coming back, and the joiner's disk filled. A move now waits for a voter that is within reach to be seated. It still does not wait for one that is down (6603570, later) | A scenario of the protocol |
-| 10311327, later | Rounds of hashes came oftener than copies attest, so two voters picked different ones for ever, and no joiner was seated. The tuning that ships cannot do it | `two_voters_out_of_step` (5 of 12) |
+| 10311327, later | Rounds of hashes came oftener than copies attest, so two voters picked different ones for ever, and no joiner was seated. The tuning that ships cannot do it | `two_voters_out_of_step` (11 of 12) |
 
 | Seeds | In the simulator | Now |
 |---|---|---|
 | 1028771, 1142309 and 9 more | Once the operator had switched off one end of a cut link, the other end still counted as ailing, and was expected to lose its seats | It counts as sound, and so owes all that any node does |
-| 1063991, 14784 and 4 more | One seed in twenty cuts the limit on a view's changes from 512 MiB to at most 2,000 bytes, and a game's timers then keep a view beyond it | In those seeds only, a player who is told so in the calm watches less, and is still owed a live view |
+| 1063991, 14784 and 4 more | One seed in twenty cuts the limit on a view's changes from 512 MiB to at most 2,000 bytes, and a game's timers then keep a view beyond it | In those seeds only, a player who is told so in the calm watches less, and is still owed a live view. With that limit forced on 800 seeds of `mischief`, 21 failures became 8: see below |
 | 1152328, 1163188 | The directory's last entries created a world, which no node could be sure of | A world that is created after the directory was felled owes nothing |
 | 1175833 and 1 more | By our reading, three tables of a few hundred rows joined into more than a player's query may hold | The refusal stands only if the model finds 20,000 matches |
 | 1087208 | By our reading, an attempt that was in doubt ran after the refusal of its retry had expired. Only the other order was allowed for | The key is left out of the count, still only if the model holds that refusal |
@@ -491,5 +491,8 @@ These are diagnosed and not mended. The check still fails each of them.
 | 1 | 1189588 | A wiped voter needs the directory, which had two faults of its own |
 | 1 | 1483201 | A link was cut for good while the directory moved on to both its ends, beside a lost machine |
 | 2 | 1236779, 1300560 | A player was throttled for ten seconds, twice running. By our reading it and another were paying off made-up costs from one reducer's credit |
+| 8 of 800 | With the limit on views forced | **A fault of the client.** It restores its old view before it makes any change to it, so a game that is told to watch less cannot. A waiting `Replace` should take the restoration's place |
 
 The other 11 came after `--accept-loss`.
+
+After the last of these fixes we ran 64,000 fresh seeds, and not two million. One failed: 12011883, which is like the first row above.
