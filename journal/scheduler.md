@@ -85,4 +85,4 @@ It is about 850 lines, where tabs and bars were about 500. Tabs could stop calls
 can earn a window that loops then spend. A rule in the world that skips a session's calls after one uses up its budget would close that.
 
 Timers are still held back inside the world, by a pause for each reducer, because a tick does not say which timers it will fire.
-Once it names a reducer, it can be an account's call like any other, and the pauses can go.
+They have since been given [a share of the thread](timers-share.md).
