@@ -2,7 +2,7 @@
 
 **The problem.** `reprise recover --accept-loss` had had five patches, and still lost a whole log and left worlds stuck.
 **The choice.** The best log that answers holds one election, among copies that answer, and needs every vote.
-**The figure.** SIZES
+**The figure.** Five rules and a mode became three rules, which the model checks. We had expected less code, but the crate grew by about 60 lines.
 
 ## How we knew
 
@@ -35,7 +35,7 @@ drafted in the same sitting, and was first run after the model.
 | Search | States | |
 |---|---|---|
 | `two-harms` | 2,837,586 | Any two noticed harms and an acceptance. Progress is owed from every state, given the command |
-| `rival-acceptances` | 3,513,347 | A voter and a learner are each told to go on, with different listings |
+| `rival-acceptances` | 3,179,533 | A voter and a learner are each told to go on, with different listings |
 | `old-quorum-returns` | 54,672 | Two seated lives from before the loss stand again |
 | `two-harms-in-a-move` | 55,877 | Two wipes at any step of a move, with progress owed |
 
@@ -53,7 +53,12 @@ simulator too. In 1055527 and 1286032 a world had been asked to be deleted, and 
 down. The command for the directory names no world, so it reached them too, and the check had not been told. That was the
 check's mistake. But in 1055527 a copy elected itself alone, which it no longer can. We did not find out why 1406417 stayed stuck.
 
-SWEEP
+The simulator then found two faults in the new design, in about 30,000 seeds. Neither is in the model's reach.
+
+| Seed | What happened | What was done |
+|---|---|---|
+| 7008616 | A leaver won, and dropped its copy on time, before the voters had fetched its snapshot | It keeps the copy while it leads |
+| 9009506 | Three copies had equal logs, and each stood. A loser stood again in a later era, and so stopped the world that had just been revived | Of equal logs, only the lowest node's stands |
 
 ## What is left
 

@@ -199,12 +199,12 @@ impl Group {
     }
 
     /// Whether a message should reach Raft.
-    pub(crate) fn heeds(&self, message: &eraftpb::Message, host: &impl Host) -> bool {
+    pub(crate) fn heeds(&self, from: NodeId, message: &eraftpb::Message, host: &impl Host) -> bool {
         match message.msg_type {
             MessageType::MsgRequestPreVote => {
-                self.primary().is_none() && self.may_consider(message, host)
+                self.primary().is_none() && self.may_consider(from, message, host)
             }
-            MessageType::MsgRequestVote => self.may_consider(message, host),
+            MessageType::MsgRequestVote => self.may_consider(from, message, host),
             MessageType::MsgTimeoutNow => {
                 !self.election.is_reluctant
                     && !rules::is_void(self.configuration.at, Epoch(message.term))

@@ -4,6 +4,8 @@
 //! answer and exists only in that candidate's memory. It needs every vote, and is for the first epoch of a
 //! new [era](rules::era). The winner logs the configuration, and from there on all is as usual.
 
+use std::cmp::Reverse;
+
 use raft::StateRole;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
@@ -20,7 +22,8 @@ impl Group {
         if self.obstacle(host) != Some(Obstacle::Incomplete) {
             return false;
         }
-        if let Some((node, hello)) = self.better_log(self.log().last(), host) {
+        if let Some((node, hello)) = self.better_candidate(self.log().last(), self.life.node, host)
+        {
             self.send(node, Body::AcceptLoss(hello.last), host);
             return true;
         }
@@ -42,10 +45,21 @@ impl Group {
         present.filter_map(|&node| Some((node, self.hello_from(node)?)))
     }
 
-    /// The best log within reach, a learner's or a voter's, if it is better than one that ends at `last`.
-    pub(crate) fn better_log(&self, last: EntryId, host: &impl Host) -> Option<(NodeId, &Hello)> {
-        let best = self.answers(host).max_by_key(|(_, hello)| hello.last);
-        best.filter(|(_, hello)| hello.last > last)
+    /// The best log within reach, a learner's or a voter's. Of equal logs it is the lowest node's.
+    pub(crate) fn best_answer(&self, host: &impl Host) -> Option<(NodeId, &Hello)> {
+        (self.answers(host)).max_by_key(|&(node, hello)| (hello.last, Reverse(node)))
+    }
+
+    /// That copy, if it should stand in place of `node`, whose log ends at `last`. Ties are broken because
+    /// a rival that lost would stand again in a later era, and so make the winner's configuration void.
+    pub(crate) fn better_candidate(
+        &self,
+        last: EntryId,
+        node: NodeId,
+        host: &impl Host,
+    ) -> Option<(NodeId, &Hello)> {
+        let best = self.best_answer(host);
+        best.filter(|&(best, hello)| (hello.last, Reverse(best)) > (last, Reverse(node)))
     }
 
     /// Whether the configuration is a forced one. This copy may then be alone in having the best log.
@@ -66,8 +80,8 @@ impl Group {
     /// The operator's word lasts only while this copy stands or leads, and could win.
     pub(crate) fn review_forcing(&mut self, host: &impl Host) {
         if self.is_forced() && self.raft.raft.state != StateRole::Follower {
-            let is_bettered = self.better_log(self.log().last(), host).is_some();
-            if is_bettered || !self.could_lead(host) {
+            let rival = self.better_candidate(self.log().last(), self.life.node, host);
+            if rival.is_some() || !self.could_lead(host) {
                 self.disbelieve();
             }
         }

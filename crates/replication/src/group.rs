@@ -258,7 +258,7 @@ impl Group {
             reached("replication: a message is for another life");
             return self.introduce_to(from.node, host);
         }
-        if !self.heeds(&message, host) {
+        if !self.heeds(from.node, &message, host) {
             return;
         }
         match message.msg_type {

@@ -24,7 +24,10 @@ impl Group {
         if self.primary().is_some() || self.configuration.voters.is_empty() {
             return None;
         }
-        match self.better_log(self.log().last(), host) {
+        match self
+            .best_answer(host)
+            .filter(|it| it.1.last > self.log().last())
+        {
             Some((_, best)) => best.obstacle,
             None => self.judge(host),
         }

@@ -245,7 +245,12 @@ impl Group {
     }
 
     /// A forced candidate may not have heard from every copy that its voters have.
-    pub(crate) fn may_consider(&self, request: &eraftpb::Message, host: &impl Host) -> bool {
+    pub(crate) fn may_consider(
+        &self,
+        from: NodeId,
+        request: &eraftpb::Message,
+        host: &impl Host,
+    ) -> bool {
         let epoch = Epoch(request.term);
         let last = EntryId {
             epoch: Epoch(request.log_term),
@@ -253,6 +258,6 @@ impl Group {
         };
         let is_forced = era(epoch) > era(Epoch(epoch.0 - 1));
         rules::may_vote_for(last, self.floor_in(epoch))
-            && !(is_forced && self.better_log(last, host).is_some())
+            && !(is_forced && self.better_candidate(last, from, host).is_some())
     }
 }

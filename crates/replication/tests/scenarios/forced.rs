@@ -72,6 +72,20 @@ fn the_best_log_wins_though_it_knows_that_its_node_has_left() {
 }
 
 #[test]
+fn of_equal_logs_only_one_stands() {
+    let mut cluster = Cluster::founded_by("abc");
+    "de".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abcde");
+    cluster.commit("ore");
+    "ab".chars().for_each(|name| cluster.wipe(name));
+    cluster.connect("abcd abce");
+
+    assert!("edc".chars().all(|name| accept_loss(&mut cluster, name)));
+    cluster.assert_never(|it| "de".chars().any(|name| it[name].group.epoch().0 >> 32 > 0));
+    cluster.assert_seated("abc");
+}
+
+#[test]
 fn a_copy_that_is_alone_is_not_forced_to_lead() {
     let mut cluster = Cluster::founded_by("abc");
     "ab".chars()
