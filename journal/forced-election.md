@@ -2,7 +2,7 @@
 
 **The problem.** `reprise recover --accept-loss` had had five patches, and still lost a whole log and left worlds stuck.
 **The choice.** The best log that answers holds one election, among copies that answer, and needs every vote.
-**The figure.** Five rules and a mode became three rules, which the model checks. We had expected less code, but the crate grew by about 60 lines.
+**The figure.** Five rules and a mode became three rules, which the model checks. We had expected less code, but the crate grew by about 70 lines.
 
 ## How we knew
 

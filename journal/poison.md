@@ -113,7 +113,8 @@ before. And only a primary that has stopped logs a fence, so a late request cann
 is a flag, `--cancel`, for a rewind that was cut short between the fence and the deletion.
 
 The simulated operator used to leave the binaries alone during a rewind, and those seeds got round that only by a rolling
-upgrade. It now changes them on purpose.
+upgrade. It now changes them on purpose. The fence also makes it ask the copies at least twice, so the planted bugs of a rewind
+are harder to catch: ignoring a silent copy took 2,342 seeds, where it had taken 91.
 
 ## What went wrong with the first design
 
