@@ -19,7 +19,6 @@ use reprise_actor::{
     Actor, Advance, Effect, ExecutorEvent, FromExecutor, GatewayEvent, GatewayId, Incarnation, Now,
     Process, Ticket, ToExecutor, ToGateway, ToViews, ViewActorId, ViewEvent,
 };
-use reprise_types::probe::planted;
 use reprise_types::{Moment, WorldId};
 
 use self::following::Following;
@@ -110,10 +109,7 @@ impl ViewActor {
     /// A shell calls this after a panic, and reports [`Panicked`](reprise_actor::ReplicatorEvent::Panicked).
     /// Changes may have been lost, so nothing more is passed on until the copy has a new state.
     pub fn recover(&mut self, effects: &mut Vec<Effect>) {
-        match planted("views-outlive-panic") {
-            true => self.following = None,
-            false => self.await_state(self.incarnation.next(), effects),
-        }
+        self.await_state(self.incarnation.next(), effects);
     }
 
     fn await_state(&mut self, incarnation: Incarnation, effects: &mut Vec<Effect>) {

@@ -30,7 +30,6 @@ use crate::output::Output;
 
 /// A gateway for every so many cores, unless the operator chooses.
 const CORES_PER_GATEWAY: usize = 8;
-const GATEWAYS_PER_VIEW_ACTOR: u8 = 2;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -113,9 +112,8 @@ struct Node {
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
     /// The threads that a busy world may use to keep views up to date, at most one for each gateway
-    /// [default: one for every two gateways]
-    #[arg(long, env = "REPRISE_VIEW_ACTORS", value_parser = clap::value_parser!(u8).range(1..))]
-    view_actors: Option<u8>,
+    #[arg(long, env = "REPRISE_VIEW_ACTORS", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    view_actors: u8,
     /// Where to keep the mark that vouches for the log after a restart. It must never be restored
     /// along with the data folder [default: in /dev/shm]
     #[arg(long, value_name = "DIR")]
@@ -252,7 +250,6 @@ impl Node {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let gateways = u8::try_from(cores.div_ceil(CORES_PER_GATEWAY)).unwrap_or(u8::MAX);
         let gateways = self.gateways.unwrap_or(gateways);
-        let view_actors = (self.view_actors).unwrap_or(gateways.div_ceil(GATEWAYS_PER_VIEW_ACTOR));
         Ok(Config {
             cluster: secrets.cluster(),
             node,
@@ -264,7 +261,7 @@ impl Node {
             admin_token: secrets.token,
             sign_in: self.security.sign_in()?,
             gateways,
-            view_actors: view_actors.min(gateways),
+            view_actors: self.view_actors.min(gateways),
             archiving: self.archive.open()?,
             tuning: self.tuning(),
         })

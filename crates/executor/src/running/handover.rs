@@ -7,12 +7,11 @@
 use std::sync::Arc;
 
 use reprise_actor::{
-    Done, Effect, FromExecutor, GatewayEvent, GatewayId, Ran, Ticket, ToGateway, ViewActorId,
-    ViewEvent,
+    Done, Effect, FromExecutor, GatewayId, Ran, Ticket, ToGateway, ViewActorId, ViewEvent,
 };
 use reprise_query::ChangeLog;
 use reprise_types::Moment;
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::reached;
 
 use super::Running;
 use crate::limits::{HANDOVER_BYTES, MAX_UNPINGED_BYTES};
@@ -89,9 +88,6 @@ impl Running {
     }
 
     fn tell_gateway(&self, gateway: GatewayId, news: ToGateway) -> Effect {
-        if planted("news-overtakes-changes") {
-            return Effect::Gateway(gateway, GatewayEvent::Local(self.applied.world, news));
-        }
         let actor = self.process.config.view_actor_of(gateway);
         self.tell_view_actor(actor, FromExecutor::Forward(gateway, news))
     }
