@@ -63,6 +63,11 @@ first judged that by the view actors' own time, with a limit of a twentieth of a
 another thread 570 times a second, and took 55.7 µs an action in all where it had taken 46.0. A higher limit would have kept the views of
 a world of bare transfers on its full thread. So the limit is now a quarter of a core for the executor and the view actors together.
 
+With that, 500 players wake another thread 80 to 90 times a second, and 50 players 7 times. They are still dearer than they were, since the mirror is
+written too. On a noisy machine of 8 cores, two pairs of runs with 500 players gave 60.7 µs against 44.2, and 46.2 against 38.8, with 35 and 70 MB more
+resident. The gateways, which had not changed, took 9% and 3% more in those runs. Frozen views took 48.5 against 46.0, so they are the better of the two for
+such a world. We have not run `./x bench fleet`.
+
 ## When one falls behind
 
 It could have dropped its watchers, or the replicator could have held entries back. The first bounds nothing if the actor has no thread at all.
