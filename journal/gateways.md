@@ -16,7 +16,7 @@ kernel, sending.
 | Sockets were dealt round, and every batch wakes every gateway with a watcher ([threads.md](threads.md)) | A gateway takes 900 sockets before the next takes any |
 | The number of sends follows the number of sockets, and not the number of changes | A socket is written every 18 ms, not 14, and down to half as often on a gateway with over 900 |
 
-The last costs watchers 4 ms at the worst, and up to 22 ms on a crowded gateway. They were not measured one
+Both of the last two have since been [replaced](write-delay.md). The last costs watchers 4 ms at the worst, and up to 22 ms on a crowded gateway. They were not measured one
 by one. [docs/PERFORMANCE.md](../docs/PERFORMANCE.md) has them together, against the baseline: about a tenth
 fewer cores and 0.4 ms off the median, and no gain in the tail that three runs can show. Both targets are
 still missed.

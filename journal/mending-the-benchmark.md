@@ -32,7 +32,8 @@ more detail. Old servers leave those figures empty.
 
 A thread that spins is always on the processor, so its processor time says nothing. The node now adds up the real time of the
 executor's turns. Time for which the thread was preempted is in that, so it errs against us. On the same machine it gave 20.4 µs an
-action where an older node's processor time gave 24.1, which includes going to sleep and waking, and on a crowded one 19.2 against 17.2.
+action where an older node's processor time gave 24.1, which includes going to sleep and waking, but on a
+machine with no core to spare 26 against 17. So compare old and new only on a quiet machine.
 
 ## The generator
 

@@ -25,10 +25,19 @@ prompt would keep a distant player at one write for each round trip for ever.
 In the model in `flow_control.rs`, a client that reads half as fast as changes come is over 25 s behind after a minute without this, and
 never 3 s behind with it. One with a round trip of 700 ms is never kept waiting.
 
+With a real node, 60 of Lanternfall's players read through a proxy that took 2.5 kB a second for each, for 40 s. Every view that was
+checked was right, and nobody was disconnected.
+
+| | Replies that took over 5 s | Reply p50 | Watcher p50 |
+|---|---|---|---|
+| Before | 57% | Over 5 s | Over 5 s |
+| Pinging after 16 KiB | 7% | 1.6 s | 1.9 s |
+| After 8 KiB | 1.7% | 1.3 s | 1.5 s |
+
 ## Limits
 
 - A client that has never answered a ping is never made to wait for one, so a hand-written client that ignores them works as before.
 - A browser answers pings outside the page. This helps it on a slow link, but perhaps not when it is the page's script that is slow.
 - Answers to a client's own `Ping` are never held, or it would take the node for dead.
-- A ping is a write of its own. One a second for each player seemed too many, at 2% more writes and 17% more reads, so a client that keeps
-  up is pinged only after each 16 KiB as well.
+- A ping is a write of its own, so a client that keeps up is pinged only once a second and 8 KiB have both gone by. For a busy player
+  that is 2% more writes. We tried 16 KiB to halve that, and the model's reader fell 3.3 s behind.
