@@ -48,14 +48,15 @@ At 15,000 the world's thread was 90% busy, so those latencies say little about t
   busy sockets on a node.
 
 The node's gap was measured on 8 cores only, with one node serving every player (`--primary-only`) through four gateways. The host stole
-6 to 16% of the time, so only the counts are given.
+6 to 17% of the time, so only the counts are given.
 
-| Sockets on the node | Frames: fixed delay | The gateway's gap alone | With the node's, at 13 µs and a bound of 38 |
-|---|---|---|---|
-| 1,667, as in the busy world | 7.7 to 7.8 | 8.9 to 9.0 | 7.6 to 7.8 |
-| 3,500 | 6.8 to 7.1 | 7.3 to 7.8 | 4.4 |
+| Sockets on the node | Frames: fixed delay | The gateway's gap alone | With the node's, at 13 µs and a bound of 38 | At 12 µs and 36 |
+|---|---|---|---|---|
+| 1,667, as in the busy world | 7.7 to 7.8 | 8.9 to 9.0 | 7.6 to 7.8 | 8.0 to 8.2 |
+| 3,500 | 6.8 to 7.1 | 7.3 to 7.8 | 4.4 | 4.6 |
 
-We then took 12 µs and 36 ms, since the busy world's watchers were within half a millisecond of their limit.
+We took the last, since with the third the busy world's watchers waited a little longer than with the fixed delay, which had only
+half a millisecond to spare. The rule as it stands has not been timed on a quiet machine.
 
 ## Thought about, and not built
 
