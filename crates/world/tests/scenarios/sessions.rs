@@ -169,7 +169,7 @@ fn losing_a_node_detaches_only_that_run_of_its_process() {
 
     assert_eq!(detached(&notices), [(1, ErrorCode::Unavailable); 2]);
     assert_eq!(stage.ran(), ["disconnect(2)", "disconnect(3)"]);
-    assert!((stage.world.attached_processes()).eq([(NodeId(2), BootId(77))]));
+    assert!((stage.world.attached_processes()).eq([(NodeId(2), BootId(77), 1)]));
 }
 
 #[test]
