@@ -39,6 +39,7 @@ pub(super) struct Player {
     pub identity: Identity,
     pub session: SessionId,
     pub attachment: u32,
+    pub welcomed_at: Moment,
     pub may_call: bool,
     pub calls: Calls,
     pub view: View,

@@ -14,7 +14,7 @@ use reprise_types::protocol::ServerMessage;
 use reprise_types::{Error, Moment, NodeId, WorldId};
 
 use super::Gateway;
-use crate::limits::{PLAYERS_FOR_FULL_NOTICE, SLOW_WAITS_PER_TIMEOUT};
+use crate::limits::{LEAST_STAY_TIMEOUTS, PLAYERS_FOR_FULL_NOTICE, SLOW_WAITS_PER_TIMEOUT};
 
 /// When each player who has been given notice is to go.
 #[derive(Default)]
@@ -48,8 +48,11 @@ impl Gateway {
             return;
         };
         let message = ServerMessage::invitation(member.url, urls);
+        let least_stay = config.tuning.peer_timeout * LEAST_STAY_TIMEOUTS;
         for slot in self.players_of(world) {
-            if self.random.random_range(0..invitation.out_of.max(1)) < invitation.players {
+            let stay = self.now.since(self.connections[slot].player().welcomed_at);
+            let draw = self.random.random_range(0..invitation.out_of.max(1));
+            if stay >= least_stay && draw < invitation.players {
                 reached("node: a player is invited to another node");
                 self.bring_up_to_date(slot, world);
                 self.say(slot, &message);

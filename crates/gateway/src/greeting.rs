@@ -201,6 +201,7 @@ impl Gateway {
             identity,
             session,
             attachment,
+            welcomed_at: self.now,
             may_call: greeting.may_call,
             calls: Calls::new(session, Payer::new(identity, greeting.address), self.now),
             view: View::default(),

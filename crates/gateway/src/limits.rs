@@ -24,6 +24,9 @@ pub(crate) const MAX_WAITING_VIEW_CHANGES: usize = 16;
 pub(crate) const PUBLISH_TIMEOUT: Duration = Duration::from_secs(60);
 /// A gateway with fewer connections than this needs only part of its copy's notice to close them.
 pub(crate) const PLAYERS_FOR_FULL_NOTICE: usize = 500;
+/// A player is invited nowhere for this many of `Tuning::peer_timeout` after their welcome. One who has
+/// just lost a node may still be waiting for their answers, and would have to start again.
+pub(crate) const LEAST_STAY_TIMEOUTS: u32 = 6;
 /// Changes are late once they take one part in this many of `Tuning::peer_timeout` to reach a gateway.
 /// That is sooner than any call is refused for it.
 pub(crate) const SLOW_WAITS_PER_TIMEOUT: u32 = 4;
