@@ -1,8 +1,9 @@
 //! Measures what a Lanternfall action costs the world, with no node around it:
-//! `cargo run --release -p reprise-world --example replay -- [GIGABYTES] [PLAYERS] [ACTIONS]`.
+//! `cargo run --release -p reprise-world --example replay -- [GIGABYTES] [PLAYERS] [ACTIONS] [SKEW]`.
 //!
 //! The mix is the busy world's, and so are the timers. Every run plays the same game, so the hashes
-//! that it ends with show whether a change has altered any outcome.
+//! that it ends with show whether a change has altered any outcome. With a skew above 1, some players
+//! act far more often than others: at 3, a tenth of them make almost half of the calls.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -31,6 +32,7 @@ struct Game {
     busy: Duration,
     random: ChaCha8Rng,
     players: Vec<Player>,
+    skew: f64,
     /// The newest offers.
     market: VecDeque<u64>,
 }
@@ -50,7 +52,7 @@ fn main() {
     let mut next = |usual: f64| arguments.next().map_or(usual, |it| it.parse().unwrap());
     let (gigabytes, players, actions) = (next(1.0), next(5000.0), next(2e6));
 
-    let mut game = Game::new();
+    let mut game = Game::new(next(1.0));
     game.build(players as u32, (gigabytes * SLEEPERS_PER_GIGABYTE) as u64);
     println!("building: {:.1?}", game.busy);
 
@@ -65,7 +67,7 @@ fn main() {
 }
 
 impl Game {
-    fn new() -> Self {
+    fn new(skew: f64) -> Self {
         Self {
             world: World::new(Runtime::new(Compilation::Parallel).unwrap()),
             out: Output::default(),
@@ -73,6 +75,7 @@ impl Game {
             busy: Duration::ZERO,
             random: ChaCha8Rng::seed_from_u64(1),
             players: Vec::new(),
+            skew,
             market: VecDeque::new(),
         }
     }
@@ -138,7 +141,8 @@ impl Game {
         self.time = self.time + ENTRY_GAP;
         let (mut inputs, mut reducers) = (Vec::new(), Vec::new());
         for _ in 0..actions {
-            let number = self.random.random_range(0..self.players.len());
+            let drawn = self.random.random::<f64>().powf(self.skew);
+            let number = (drawn * self.players.len() as f64) as usize;
             let chosen = self.players[number].choose(&self.market, &mut self.random);
             reducers.push((number, chosen.reducer.clone()));
             inputs.push(self.players[number].call(chosen));
