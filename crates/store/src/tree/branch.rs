@@ -9,9 +9,6 @@ use super::{Generation, Node};
 use crate::Trail;
 use crate::limits::BRANCH_CHILDREN;
 
-/// A leaf can split in three around a large row, and its parent splits only afterwards.
-const ROOM: usize = BRANCH_CHILDREN + 2;
-
 /// A search first chooses a group of this many heads, which is about a cache line.
 const GROUP: usize = 8;
 /// Stands where there is no separator, and is below no key.
@@ -23,11 +20,11 @@ const NO_HEAD: u64 = u64::MAX;
 pub(crate) struct Branch {
     /// When anything below was last written.
     pub(super) written: Generation,
-    /// The separators' heads, which settle most searches.
-    heads: [u64; ROOM],
-    pub(super) children: ArrayVec<Node, ROOM>,
+    /// The separators' heads, which settle most searches. The last is always [`NO_HEAD`].
+    heads: [u64; BRANCH_CHILDREN],
+    pub(super) children: ArrayVec<Node, BRANCH_CHILDREN>,
     /// Where each separator ends in `separators`.
-    ends: ArrayVec<u32, ROOM>,
+    ends: ArrayVec<u32, BRANCH_CHILDREN>,
     separators: Vec<u8>,
 }
 
@@ -43,7 +40,7 @@ impl Branch {
         let first = children.next().expect("a branch has children");
         let mut branch = Self {
             written: first.node.written(),
-            heads: [NO_HEAD; ROOM],
+            heads: [NO_HEAD; BRANCH_CHILDREN],
             children: ArrayVec::from_iter([first.node]),
             ends: ArrayVec::new(),
             separators: Vec::new(),
@@ -110,7 +107,8 @@ impl Branch {
     /// Adds a child anywhere but first.
     pub(super) fn insert(&mut self, place: usize, Sibling { separator, node }: Sibling) {
         let start = self.start(place - 1);
-        self.heads.copy_within(place - 1..ROOM - 1, place);
+        self.heads
+            .copy_within(place - 1..BRANCH_CHILDREN - 1, place);
         self.heads[place - 1] = head(&separator);
         self.ends.insert(place - 1, start as u32);
         for end in &mut self.ends[place - 1..] {
@@ -131,11 +129,6 @@ impl Branch {
             separator: self.separators.drain(extent).collect(),
             node: self.children.remove(place),
         }
-    }
-
-    /// Moves the children from `place` on to a new branch.
-    pub(super) fn split_off(&mut self, place: usize) -> Sibling {
-        Self::over((place..self.children.len()).map(|_| self.remove(place)))
     }
 
     fn start(&self, place: usize) -> usize {

@@ -301,6 +301,7 @@ fn divide(items: &[Item<'_>], age: Age, leaves: &mut Vec<Leaf>) {
     divide(right, age, leaves);
 }
 
+/// Puts `siblings` after the child at `place`, and splits the branch if they are too many for it.
 fn adopt(
     branch: &mut Branch,
     place: usize,
@@ -310,33 +311,23 @@ fn adopt(
     if siblings.len() > 1 {
         probe::reached("store: a leaf split in three");
     }
-    // A leaf can split in more parts than a full branch has room for, so that is halved first.
-    if branch.children.len() + siblings.len() > branch.children.capacity() {
-        let half = branch.children.len() / 2;
-        let mut right = branch.split_off(half);
-        let (home, place) = match (&mut right.node, place.checked_sub(half)) {
-            (Node::Branch(second), Some(place)) => {
-                let second = Arc::make_mut(second);
-                second.written = branch.written;
-                (second, place)
-            }
-            _ => (branch, place),
-        };
-        for sibling in siblings.into_iter().rev() {
-            home.insert(place + 1, sibling);
-        }
-        return Request::Adopt(vec![right]);
-    }
-    for sibling in siblings.into_iter().rev() {
-        branch.insert(place + 1, sibling);
-    }
-
-    let count = branch.children.len();
+    let count = branch.children.len() + siblings.len();
     if count <= BRANCH_CHILDREN {
+        (siblings.into_iter().rev()).for_each(|sibling| branch.insert(place + 1, sibling));
         return Request::Nothing;
     }
+
+    // The children are lined up outside the branch, so that it never holds more than it may.
+    let mut others: Vec<_> = (1..branch.children.len())
+        .map(|_| branch.remove(1))
+        .collect();
+    others.splice(place..place, siblings);
     let kept = if is_last { count - 2 } else { count / 2 };
-    Request::Adopt(vec![branch.split_off(kept)])
+    let mut others = others.into_iter();
+    for child in others.by_ref().take(kept.min(BRANCH_CHILDREN) - 1) {
+        branch.insert(branch.children.len(), child);
+    }
+    Request::Adopt(vec![Branch::over(others)])
 }
 
 /// Makes one branch of two, or two even ones if there are too many children for one.
