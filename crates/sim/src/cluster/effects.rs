@@ -33,7 +33,9 @@ impl Simulation {
                 let generation = self.process(node).generation(world);
                 self.pass(node, sender, Mail::Executor(world, generation, event));
             }
-            Effect::StartExecutor(world, executor) => self.start_executor(node, world, *executor),
+            Effect::StartExecutor(world, setup) => {
+                self.start_executor(node, world, Executor::new(world, setup))
+            }
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);
                 if let Some((world, epoch)) = reprise_node::leadership_claimed(&message) {
@@ -63,6 +65,10 @@ impl Simulation {
             Effect::Found(request, rows) => {
                 let rows = json::from_rows(&rows).expect("a query's rows fit its columns");
                 self.carry_out(node, sender, Effect::Respond(request, Ok(rows)))?
+            }
+            Effect::Returned(request, position, ty, value) => {
+                let result = json::from_result(position, &ty, &value);
+                self.carry_out(node, sender, Effect::Respond(request, Ok(result)))?
             }
             Effect::Redirect(request, _)
                 if self.administrator.has_sent(request)

@@ -1,0 +1,104 @@
+//! The JSON of the HTTP API's answers.
+
+use reprise_types::upgrade::{Stage, Standing};
+use reprise_types::{
+    Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
+    WorldId, json,
+};
+use reprise_world::{Hashes, Room};
+use serde_json::{Value as Json, json};
+
+use super::Gateway;
+
+pub(super) fn answer(answer: &Answer, returns: &Type) -> Result<Json, Error> {
+    let outcome = match answer {
+        Answer::Ran(outcome) => outcome,
+        Answer::NeverRuns(error) | Answer::Refused(error) => return Err(error.clone()),
+    };
+    let value = outcome.result.as_ref();
+    let value = value.map_err(|failure| ErrorCode::ReducerFailed.because(&failure.message))?;
+    Ok(json::from_result(outcome.position, returns, value))
+}
+
+pub(super) fn logs(position: Position, lines: &[LogLine]) -> Json {
+    json!({"position": position, "lines": lines})
+}
+
+pub(super) fn upgrade(&Standing { began, ref stage }: &Standing) -> Json {
+    match stage {
+        Stage::Compiling(nodes) => {
+            json!({"began": began, "stage": "compiling", "copies": nodes.len()})
+        }
+        Stage::Converting { done, total } => {
+            json!({"began": began, "stage": "converting", "done": done, "total": total})
+        }
+        Stage::Switched(position) => json!({"began": began, "stage": "live", "position": position}),
+        Stage::Failed(problem) => json!({"began": began, "stage": "failed", "problem": problem}),
+    }
+}
+
+pub(super) fn schema(schema: &Schema) -> Json {
+    let fields = |fields: &[Field]| -> Json {
+        fields
+            .iter()
+            .map(|field| (field.name.clone(), field.ty.to_string()))
+            .collect()
+    };
+    let table = |table: &Table| json!({"name": table.name, "columns": fields(&table.columns)});
+    let reducer = |reducer: &Reducer| {
+        json!({
+            "name": reducer.name,
+            "trigger": format!("{:?}", reducer.trigger).to_lowercase(),
+            "parameters": fields(&reducer.parameters),
+            "returns": reducer.returns.to_string(),
+        })
+    };
+    json!({
+        "tables": schema.tables.iter().map(table).collect::<Json>(),
+        "reducers": schema.reducers.iter().map(reducer).collect::<Json>(),
+    })
+}
+
+impl Gateway {
+    /// A copy that has stopped has no position or hashes to show.
+    pub(super) fn describe_copy(
+        &mut self,
+        world: Option<WorldId>,
+        asker: Identity,
+        state: Option<(Position, Hashes, Room)>,
+    ) -> Json {
+        let venue = &*self.venues.get(world.expect("only a copy is described"));
+        let status = (venue.status.as_ref()).expect("only a copy with a status is described");
+        let catalog = venue.catalog.as_ref().filter(|_| asker.is_owner());
+        // A state hash is a sum over rows, so two of them would let a player test guesses at one.
+        let archive = status.archive.as_ref().filter(|_| asker.is_owner());
+        let shown = state.filter(|_| asker.is_owner());
+        let (hashes, room) = shown.map(|(_, hashes, room)| (hashes, room)).unzip();
+        let config = &self.process.config;
+        json!({
+            "role": status.role.name(),
+            "epoch": status.epoch,
+            "position": state.map(|(position, ..)| position),
+            "hash": hashes.map(|hashes| hashes.state.to_string()),
+            "receipts_hash": hashes.map(|hashes| hashes.receipts.to_string()),
+            "used_bytes": room.map(|room| room.used_bytes),
+            "quota_bytes": room.and_then(|room| room.quota_bytes),
+            "revision": status.revision,
+            "newest_revision": config.machine.revision,
+            "node": config.name,
+            "primary": status.primary.map(|primary| self.listing.name(primary, config)),
+            "votes": status.votes,
+            "serving": status.refusal.is_none(),
+            "refusal": status.refusal.as_ref().map(|error| &error.message),
+            "stopped_at": status.stop.map(|stop| stop.position),
+            "stop": status.stop,
+            "archive": archive.map(|it| {
+                json!({"life": it.life.to_string(), "position": it.position, "alarm": it.alarm, "forsaken": it.forsaken})
+            }),
+            "overloaded": status.is_outrun || venue.admission.is_limiting(),
+            "refused": self.process.refusals.describe(),
+            "upgrade": catalog.and(venue.upgrade.as_deref()).map(upgrade),
+            "throttled": catalog.and(world).map(|it| self.process.metrics.meter(it).describe_throttled()),
+        })
+    }
+}
