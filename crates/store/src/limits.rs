@@ -19,11 +19,17 @@ pub(crate) const SPILL_REACH: usize = 2;
 pub(crate) const BRANCH_CHILDREN: usize = 32;
 /// Branches on the way to a leaf. Only those on a tree's right edge are under a quarter full, so
 /// no memory could hold a deeper tree.
-pub(crate) const MAX_DEPTH: usize = 14;
+pub(crate) const MAX_DEPTH: usize = 11;
+
+/// The most rows that a scan of a secondary index looks up side by side.
+pub(crate) const SCAN_BATCH_ROWS: usize = 16;
+
+/// The paths that a store remembers: enough for a transaction's own reads and the hottest keys.
+pub(crate) const HINTS: usize = 256;
 
 /// What a processor fetches from memory at once.
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
-/// The places that a [`Trail`](crate::Trail) remembers. A lookup takes up to four.
+/// The places that a [`Trail`](crate::Trail) remembers. A lookup takes up to five.
 pub(crate) const TRAIL_STOPS: usize = 47;
 /// The levels of branches that are so few as to stay in the cache, and that a trail leaves out.
 pub(crate) const WARM_LEVELS: usize = 2;

@@ -96,7 +96,7 @@ impl Plan {
     }
 
     /// A checked row's primary key, which is put together in `scratch` unless the row starts with it.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn primary_key<'a>(
         &self,
         row: &'a [u8],

@@ -20,6 +20,8 @@ enum Holder {
 }
 
 impl Row {
+    pub(crate) const EMPTY: Self = Self(Holder::Inline(0, [0; INLINE_BYTES]));
+
     /// A copy of `bytes`, as `edit` leaves it.
     #[inline]
     pub(crate) fn edited(bytes: &[u8], edit: impl FnOnce(&mut [u8])) -> Self {
@@ -32,6 +34,19 @@ impl Row {
         inline[..bytes.len()].copy_from_slice(bytes);
         edit(&mut inline[..bytes.len()]);
         Self(Holder::Inline(bytes.len() as u8, inline))
+    }
+
+    /// Becomes a copy of `bytes`. A row that is made elsewhere and then moved here is read back
+    /// while it is still being written, which stalls the processor for longer than the copy takes.
+    #[inline(always)]
+    pub(crate) fn set(&mut self, bytes: &[u8]) {
+        match &mut self.0 {
+            Holder::Inline(length, inline) if bytes.len() <= INLINE_BYTES => {
+                *length = bytes.len() as u8;
+                inline[..bytes.len()].copy_from_slice(bytes);
+            }
+            _ => *self = bytes.into(),
+        }
     }
 }
 
@@ -52,8 +67,9 @@ impl From<Vec<u8>> for Row {
 }
 
 impl Default for Row {
+    #[inline]
     fn default() -> Self {
-        Self(Holder::Inline(0, [0; INLINE_BYTES]))
+        Self::EMPTY
     }
 }
 

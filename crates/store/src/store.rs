@@ -1,12 +1,13 @@
 //! Writing: transactions, auto-increment and undo.
 
+use std::iter::once_with;
 use std::sync::Arc;
 
 use reprise_types::upgrade::Plan;
 use reprise_types::{IndexId, Schema, TableId, probe};
 
 use crate::table::{Scratch, StoredTable};
-use crate::tree::Generation;
+use crate::tree::{Aids, Generation, Hints};
 use crate::{Direction, KeyRange, Migration, Row, Scan, Tables, Trail, WriteError};
 
 /// One write to one row. A transaction that writes a row twice makes two of these.
@@ -31,6 +32,9 @@ pub struct Store {
     old_counters: Vec<(TableId, u64)>,
     reindexings: u64,
     scratch: Scratch,
+    /// Room to put a primary key together, while `scratch` serves the other indexes.
+    primary_key: Vec<u8>,
+    hints: Hints,
     trail: Box<Trail>,
 }
 
@@ -62,6 +66,8 @@ impl Store {
             old_counters: Vec::new(),
             reindexings: 0,
             scratch: Scratch::default(),
+            primary_key: Vec::new(),
+            hints: Hints::default(),
             trail: Box::default(),
         }
     }
@@ -72,10 +78,10 @@ impl Store {
         &self.tables
     }
 
-    /// As [`Tables::get_by`], but leaving a trail.
+    /// As [`Tables::get_by`], but leaving a trail, and a hint for the write that may follow.
     #[inline]
     pub fn get_by(&self, table: TableId, index: IndexId, key: &[u8]) -> Option<&[u8]> {
-        (self.tables.table(table)).get_by(index, key, Some(&self.trail))
+        (self.tables.table(table)).get_by(index, key, Some(self.aids(table)))
     }
 
     /// As [`Tables::scan`], but leaving a trail.
@@ -87,7 +93,17 @@ impl Store {
         range: &KeyRange,
         direction: Direction,
     ) -> Scan<'_> {
-        (self.tables.scan(table, index, range, direction)).leaving(&self.trail)
+        (self.tables.scan(table, index, range, direction)).with(self.aids(table))
+    }
+
+    #[inline]
+    fn aids(&self, table: TableId) -> Aids<'_> {
+        let (hints, trail) = (&self.hints, Some(&*self.trail));
+        Aids {
+            hints,
+            table,
+            trail,
+        }
     }
 
     /// Has reads leave their trail in another from now on, and hands back the one that they used.
@@ -253,17 +269,69 @@ impl Store {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn put(&mut self, table: TableId, row: &[u8], expect: Expect) -> Result<(), WriteError> {
+        match !matches!(expect, Expect::Absent) && self.replace_in_place(table, row)? {
+            true => Ok(()),
+            false => self.put_anywhere(table, row, expect),
+        }
+    }
+
+    /// Overwrites the row that has the same key and size, and says whether there was one.
+    fn replace_in_place(&mut self, table: TableId, row: &[u8]) -> Result<bool, WriteError> {
+        let (now, scratch) = (self.tables.generation, &mut self.scratch);
+        let stored = &mut self.tables.tables[usize::from(table.0)];
+        let key = stored.plan.primary_key(row, &mut self.primary_key)?;
+        let aids = Aids {
+            hints: &self.hints,
+            table,
+            trail: None,
+        };
+        let Some((path, before)) = stored.find_of_size(key, row.len(), Some(aids)) else {
+            return Ok(false);
+        };
+        if before == row {
+            return Ok(true);
+        }
+        let keeps_indexes = stored.keeps_indexes(before, row);
+        if !keeps_indexes {
+            stored.check_indexes(Some(before), row, scratch)?;
+        }
+
+        // Unlike `push`, this makes room first, and so can build the change where it will stay.
+        self.changes.extend(once_with(|| Change {
+            table,
+            key: Row::EMPTY,
+            before: Some(Row::EMPTY),
+            after: Some(Row::EMPTY),
+        }));
+        let change = self.changes.last_mut().expect("one was just added");
+        change.key.set(key);
+        change.before.iter_mut().for_each(|it| it.set(before));
+        change.after.iter_mut().for_each(|it| it.set(row));
+        stored.overwrite(path, row, now);
+        if !keeps_indexes {
+            self.reindexings += 1;
+            stored.reindex(key, (change.before.as_deref(), Some(row)), now, scratch);
+        }
+        Ok(true)
+    }
+
+    /// Writes a row that is new, or is not of the size that it was.
+    fn put_anywhere(
+        &mut self,
+        table: TableId,
+        row: &[u8],
+        expect: Expect,
+    ) -> Result<(), WriteError> {
         let (now, scratch) = (self.tables.generation, &mut self.scratch);
         let stored = &mut self.tables.tables[usize::from(table.0)];
         let key = Row::from(stored.plan.primary_key(row, &mut scratch.key)?);
 
         let allows = |is_there| expect.check(is_there).is_ok();
-        let before = stored.swap_row(&key, Some(row), allows, now, scratch);
+        let before = stored.swap_row_anywhere(&key, Some(row), allows, now, scratch);
         expect.check(before.is_some())?;
         match before.as_deref() {
-            Some(before) if before == row => return Ok(()),
             Some(before) if stored.keeps_indexes(before, row) => {}
             before => {
                 // Writing first and taking it back saves every write that succeeds a second descent.

@@ -6,9 +6,9 @@ use reprise_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
 use reprise_types::{Digest, IndexId, Malformed, Table};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128, xxh3_128_with_seed};
 
+use crate::Row;
 use crate::plan::Plan;
-use crate::tree::{Edit, Generation, Tree};
-use crate::{Row, Trail};
+use crate::tree::{Aids, Edit, Generation, Path, Tree};
 
 /// Why a write was refused. It changed nothing, and the transaction may go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -119,12 +119,12 @@ impl StoredTable {
         &self,
         index: IndexId,
         key: &[u8],
-        trail: Option<&Trail>,
+        aids: Option<Aids<'_>>,
     ) -> Option<&[u8]> {
-        let value = self.trees.get(usize::from(index.0))?.get(key, trail)?;
+        let value = self.trees.get(usize::from(index.0))?.get(key, aids)?;
         match index {
             IndexId::PRIMARY => Some(value),
-            _ => self.trees[0].get(value, trail),
+            _ => self.trees[0].get(value, aids),
         }
     }
 
@@ -153,6 +153,28 @@ impl StoredTable {
         Ok(())
     }
 
+    /// The row with this primary key and the way to it, if another of `size` bytes can take its place.
+    #[inline(always)]
+    pub(crate) fn find_of_size(
+        &self,
+        key: &[u8],
+        size: usize,
+        aids: Option<Aids<'_>>,
+    ) -> Option<(Path, &[u8])> {
+        let (path, entry) = self.trees[0].find(key, aids)?;
+        let row = self.trees[0].layout.value(entry);
+        (row.len() == size).then_some((path, row))
+    }
+
+    /// Replaces the row that was just [found](Self::find_of_size), in the primary tree alone.
+    #[inline(always)]
+    pub(crate) fn overwrite(&mut self, path: Path, row: &[u8], now: Generation) {
+        let stored = self.trees[0].overwrite(path, now);
+        let gained = xxh3_128(row).wrapping_sub(xxh3_128(stored));
+        self.totals.hashes = self.totals.hashes.wrapping_add(gained);
+        stored.copy_from_slice(row);
+    }
+
     /// Sets or removes a key's row in the primary tree alone, and returns the row that it had. It
     /// only looks if `allows` says no, given whether there is one.
     #[inline]
@@ -164,19 +186,28 @@ impl StoredTable {
         now: Generation,
         scratch: &mut Scratch,
     ) -> Option<Row> {
-        let tree = &mut self.trees[0];
-        let entry = row.map(|row| tree.layout.entry(key, row, &mut scratch.entry));
-        let layout = tree.layout;
-        if let Some((row, entry)) = row.zip(entry).filter(|_| allows(true))
-            && let Some(stored) = tree.overwrite(key, entry.len(), now)
+        if let Some(row) = row.filter(|_| allows(true))
+            && let Some((path, before)) = self.find_of_size(key, row.len(), None)
         {
-            self.totals.subtract(layout.value(stored));
-            self.totals.add(row);
-            let before = Row::from(layout.value(stored));
-            stored.copy_from_slice(entry);
+            let before = before.into();
+            self.overwrite(path, row, now);
             return Some(before);
         }
+        self.swap_row_anywhere(key, row, allows, now, scratch)
+    }
 
+    /// The same, for a caller that has found that the row cannot be overwritten where it is.
+    #[inline]
+    pub(crate) fn swap_row_anywhere(
+        &mut self,
+        key: &[u8],
+        row: Option<&[u8]>,
+        allows: impl Fn(bool) -> bool,
+        now: Generation,
+        scratch: &mut Scratch,
+    ) -> Option<Row> {
+        let tree = &mut self.trees[0];
+        let entry = row.map(|row| tree.layout.entry(key, row, &mut scratch.entry));
         let mut before = None;
         tree.write(key, now, |found| {
             before = found.map(Row::from);

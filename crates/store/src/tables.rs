@@ -3,12 +3,14 @@
 use std::fmt;
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
 use reprise_types::{Digest, IndexId, Schema, TableId};
 
 use crate::checkpoint::Lineage;
+use crate::limits::SCAN_BATCH_ROWS;
 use crate::table::StoredTable;
-use crate::tree::{Cursor, Generation, Layout, Tree, compare};
-use crate::{Direction, KeyRange, Row, Sweep, Trail};
+use crate::tree::{Aids, Cursor, Generation, Layout, Tree, compare};
+use crate::{Direction, KeyRange, Row, Sweep};
 
 /// A world's rows. A clone is a frozen view: it costs a few pointers for each table, and keeps alive
 /// whatever the store has overwritten since.
@@ -105,7 +107,7 @@ impl Tables {
             rows: trees.first().filter(|_| index != IndexId::PRIMARY),
             direction,
             stop,
-            trail: None,
+            aids: None,
         }
     }
 
@@ -164,14 +166,51 @@ pub struct Scan<'a> {
     rows: Option<&'a Tree>,
     direction: Direction,
     stop: Option<Row>,
-    trail: Option<&'a Trail>,
+    aids: Option<Aids<'a>>,
 }
 
 impl<'a> Scan<'a> {
-    pub(crate) fn leaving(mut self, trail: &'a Trail) -> Self {
-        self.cursor.iter().for_each(|(it, _)| it.note(trail));
-        self.trail = Some(trail);
+    pub(crate) fn with(mut self, aids: Aids<'a>) -> Self {
+        if let Some(((cursor, _), trail)) = self.cursor.as_ref().zip(aids.trail) {
+            cursor.note(trail);
+        }
+        self.aids = Some(aids);
         self
+    }
+
+    /// The first `count` rows. Knowing how many are wanted, it can look several up at once.
+    #[inline]
+    pub fn first_rows(&mut self, mut count: usize) -> impl Iterator<Item = &'a [u8]> {
+        let (mut batch, mut taken) = (ArrayVec::<_, SCAN_BATCH_ROWS>::new(), 0);
+        std::iter::from_fn(move || {
+            let Some(rows) = self.rows else {
+                count = count.checked_sub(1)?;
+                return self.next_value();
+            };
+            if taken == batch.len() {
+                let values = std::iter::from_fn(|| self.next_value());
+                batch.clear();
+                batch.extend(values.take(count.min(SCAN_BATCH_ROWS)));
+                rows.get_each(&mut batch);
+                (count, taken) = (count - batch.len(), 0);
+            }
+            let row = *batch.get(taken)?;
+            taken += 1;
+            Some(row)
+        })
+    }
+
+    /// What the index has next: a row, or a row's primary key.
+    #[inline]
+    fn next_value(&mut self) -> Option<&'a [u8]> {
+        let (cursor, layout) = self.cursor.as_mut()?;
+        let is_forward = self.direction == Direction::Forward;
+        let entry = match is_forward {
+            true => cursor.forward()?,
+            false => cursor.backward()?,
+        };
+        let is_past = |stop: &[u8]| compare(layout.key(entry), stop).is_lt() != is_forward;
+        (!self.stop.as_deref().is_some_and(is_past)).then(|| layout.value(entry))
     }
 }
 
@@ -180,22 +219,11 @@ impl<'a> Iterator for Scan<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<&'a [u8]> {
-        let (cursor, layout) = self.cursor.as_mut()?;
-        let is_forward = self.direction == Direction::Forward;
-        let entry = match is_forward {
-            true => cursor.forward()?,
-            false => cursor.backward()?,
-        };
-        let is_past = |stop: &[u8]| compare(layout.key(entry), stop).is_lt() != is_forward;
-        if self.stop.as_deref().is_some_and(is_past) {
-            return None;
-        }
-
-        let value = layout.value(entry);
+        let value = self.next_value()?;
         Some(match self.rows {
-            Some(rows) => rows
-                .get(value, self.trail)
-                .expect("an index names only rows that exist"),
+            Some(rows) => {
+                (rows.get(value, self.aids)).expect("an index names only rows that exist")
+            }
             None => value,
         })
     }

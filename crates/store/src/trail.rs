@@ -39,6 +39,12 @@ impl Trail {
         }
     }
 
+    /// Starts to fetch as much of the trail itself as most transactions use.
+    #[inline]
+    pub fn prefetch(&self) {
+        Stop::new(self, 4 * CACHE_LINE_BYTES).prefetch();
+    }
+
     /// Makes room for the next transaction's reads.
     #[inline]
     pub fn clear(&mut self) {
@@ -64,6 +70,12 @@ impl Trail {
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
     Stop::new(value, size_of_val(value)).prefetch();
+}
+
+/// Starts to bring some cache lines in, from any address.
+#[inline(always)]
+pub(crate) fn prefetch_lines<T>(first: *const T, count: usize) {
+    (0..count).for_each(|line| prefetch_line(first.addr() + line * CACHE_LINE_BYTES));
 }
 
 impl Stop {
@@ -105,8 +117,10 @@ fn prefetch_line(address: usize) {
 
 #[cfg(test)]
 mod tests {
+    use reprise_types::TableId;
+
     use super::*;
-    use crate::tree::{Builder, Generation, Layout};
+    use crate::tree::{Aids, Builder, Generation, Hints, Layout};
 
     #[test]
     fn a_trail_leads_to_the_first_rows_that_were_read_and_forgets_the_rest() {
@@ -120,7 +134,12 @@ mod tests {
         (0..100_000_u32).for_each(|key| builder.push(&key.to_be_bytes()));
         let (tree, trail) = (builder.finish(), Trail::default());
 
-        let read = |key: u32| tree.get(&(key * 1000).to_be_bytes(), Some(&trail)).unwrap();
+        let aids = Aids {
+            hints: &Hints::default(),
+            table: TableId(0),
+            trail: Some(&trail),
+        };
+        let read = |key: u32| tree.get(&(key * 1000).to_be_bytes(), Some(aids)).unwrap();
         let rows: Vec<_> = (0..100).map(read).collect();
         let leads_to = |row: &[u8]| {
             let mut stops = trail.stops.iter().map(|stop| stop.get().addresses());

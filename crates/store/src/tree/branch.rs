@@ -6,23 +6,31 @@ use arrayvec::ArrayVec;
 
 use super::layout::{Probe, compare, head};
 use super::{Generation, Node};
-use crate::Trail;
-use crate::limits::BRANCH_CHILDREN;
+use crate::limits::{BRANCH_CHILDREN, CACHE_LINE_BYTES};
+use crate::trail::prefetch_lines;
+use crate::{Trail, prefetch};
 
-/// A search first chooses a group of this many heads, which is about a cache line.
+/// A search first chooses a group of this many heads, which is a cache line.
 const GROUP: usize = 8;
 /// Stands where there is no separator, and is below no key.
 const NO_HEAD: u64 = u64::MAX;
 
 /// Every key under child `n` is below separator `n`, and none under child `n + 1` is.
+///
+/// The fields are laid out so that a search reads three cache lines: the first, which also has the
+/// reference count and the number of children; one group of heads; and a child.
 #[derive(Clone)]
-#[repr(C)] // Keeps what a search reads next to the reference count.
+#[repr(C)]
 pub(crate) struct Branch {
     /// When anything below was last written.
     pub(super) written: Generation,
+    /// The last head of each group but the last.
+    pivots: [u64; BRANCH_CHILDREN / GROUP - 1],
+    pub(super) children: ArrayVec<Node, BRANCH_CHILDREN>,
+    /// Starts the heads on a cache line.
+    padding: [u64; 2],
     /// The separators' heads, which settle most searches. The last is always [`NO_HEAD`].
     heads: [u64; BRANCH_CHILDREN],
-    pub(super) children: ArrayVec<Node, BRANCH_CHILDREN>,
     /// Where each separator ends in `separators`.
     ends: ArrayVec<u32, BRANCH_CHILDREN>,
     separators: Vec<u8>,
@@ -40,6 +48,8 @@ impl Branch {
         let first = children.next().expect("a branch has children");
         let mut branch = Self {
             written: first.node.written(),
+            pivots: [NO_HEAD; _],
+            padding: [0; _],
             heads: [NO_HEAD; BRANCH_CHILDREN],
             children: ArrayVec::from_iter([first.node]),
             ends: ArrayVec::new(),
@@ -70,20 +80,29 @@ impl Branch {
     #[inline(always)]
     pub(super) fn route(&self, Probe { key, head, .. }: Probe<'_>) -> usize {
         // Always the same ten comparisons, so the processor has no branch to guess.
-        let is_below = |place: usize| usize::from(self.heads[place] < head);
-        let groups = (1..BRANCH_CHILDREN / GROUP).map(|group| is_below(group * GROUP - 1));
-        let start = GROUP * groups.sum::<usize>();
-        let below = start + (0..GROUP - 1).map(|it| is_below(start + it)).sum::<usize>();
+        let start = GROUP * count_below(&self.pivots, head);
+        // Whichever child it is, it comes from memory along with the heads and not after them.
+        let children = self.children.as_ptr().wrapping_add(start);
+        prefetch_lines(children, GROUP * size_of::<Node>() / CACHE_LINE_BYTES);
+        let below = start + count_below(&self.heads[start..][..GROUP - 1], head);
         match self.heads[below] == head {
             true => self.route_among_ties(below, key),
             false => below,
         }
     }
 
+    /// Starts to fetch what a search may read before it chooses a child.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        prefetch(&self.pivots);
+        prefetch(&self.heads);
+    }
+
     /// Notes what a search read on its way to the child at `place`.
     #[inline]
     pub(super) fn note(&self, place: usize, trail: &Trail) {
-        trail.note(&self.heads);
+        trail.note(&self.pivots);
+        trail.note(&self.heads[place]);
         trail.note(&self.children[place]);
     }
 
@@ -110,6 +129,7 @@ impl Branch {
         self.heads
             .copy_within(place - 1..BRANCH_CHILDREN - 1, place);
         self.heads[place - 1] = head(&separator);
+        self.renew_pivots();
         self.ends.insert(place - 1, start as u32);
         for end in &mut self.ends[place - 1..] {
             *end += separator.len() as u32;
@@ -122,6 +142,7 @@ impl Branch {
     pub(super) fn remove(&mut self, place: usize) -> Sibling {
         let extent: Range<usize> = self.start(place - 1)..self.ends.remove(place - 1) as usize;
         self.heads.copy_within(place.., place - 1);
+        self.renew_pivots();
         for end in &mut self.ends[place - 1..] {
             *end -= extent.len() as u32;
         }
@@ -131,7 +152,16 @@ impl Branch {
         }
     }
 
+    fn renew_pivots(&mut self) {
+        self.pivots = std::array::from_fn(|group| self.heads[(group + 1) * GROUP - 1]);
+    }
+
     fn start(&self, place: usize) -> usize {
         self.ends[..place].last().map_or(0, |&end| end as usize)
     }
+}
+
+#[inline(always)]
+fn count_below(heads: &[u64], head: u64) -> usize {
+    heads.iter().map(|&other| usize::from(other < head)).sum()
 }

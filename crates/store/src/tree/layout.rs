@@ -2,6 +2,9 @@
 
 use std::cmp::Ordering;
 
+/// Multiplying by this spreads a number over the high bits.
+pub(super) const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
+
 /// Where an entry's key and value are. All of a tree's entries have the same layout.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Layout {
@@ -27,6 +30,12 @@ impl Layout {
             Self::Fixed { value_start, .. } => &entry[value_start.into()..],
             Self::Framed => &entry[frame_end(entry)..],
         }
+    }
+
+    #[inline]
+    pub(crate) fn value_mut(self, entry: &mut [u8]) -> &mut [u8] {
+        let start = entry.len() - self.value(entry).len();
+        &mut entry[start..]
     }
 
     /// The key, if `entry` is long enough to have one.
@@ -116,11 +125,16 @@ impl<'a> Probe<'a> {
         Self { key, head, tail }
     }
 
-    /// A one-byte hash of the key's two ends. A collision costs a look at one more entry of a leaf.
+    /// A hash of the key's two ends. Its high bits are the best.
+    #[inline(always)]
+    pub(super) fn hash(self) -> u64 {
+        (self.head.wrapping_mul(MIX).rotate_left(32) ^ self.tail).wrapping_mul(MIX)
+    }
+
+    /// One byte of the hash. A collision costs a look at one more entry of a leaf.
     #[inline]
     pub(super) fn tag(self) -> u8 {
-        const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
-        ((self.head.wrapping_mul(MIX).rotate_left(32) ^ self.tail).wrapping_mul(MIX) >> 56) as u8
+        (self.hash() >> 56) as u8
     }
 
     #[inline(always)]

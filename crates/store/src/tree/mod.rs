@@ -7,8 +7,10 @@
 mod branch;
 mod build;
 mod cursor;
+mod hints;
 mod layout;
 mod leaf;
+mod search;
 mod spill;
 mod sweep;
 mod write;
@@ -18,13 +20,11 @@ use triomphe::Arc;
 use self::branch::Branch;
 pub(crate) use self::build::Builder;
 pub(crate) use self::cursor::Cursor;
-use self::layout::Probe;
+pub(crate) use self::hints::{Aids, Hints, Path};
 pub(crate) use self::layout::{Layout, compare};
 use self::leaf::{Age, Leaf};
 pub use self::sweep::{Span, Sweep};
 pub(crate) use self::write::Edit;
-use crate::Trail;
-use crate::limits::WARM_LEVELS;
 
 /// The span between two checkpoints of one store. It means nothing to any other store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,31 +61,6 @@ impl Tree {
         Self { layout, born, root }
     }
 
-    /// The value that goes with `key`.
-    #[inline]
-    pub(crate) fn get(&self, key: &[u8], trail: Option<&Trail>) -> Option<&[u8]> {
-        let probe = Probe::new(key);
-        let (mut node, mut depth, mut parent) = (&self.root, 0, None);
-        let leaf = loop {
-            match node {
-                Node::Leaf(leaf) => break leaf,
-                Node::Branch(branch) => {
-                    let place = branch.route(probe);
-                    (node, depth, parent) =
-                        (&branch.children[place], depth + 1, Some((branch, place)));
-                }
-            }
-        };
-        let (_, entry) = leaf.find(self.layout, probe)?;
-        if let (Some(trail), Some((branch, place))) = (trail, parent) {
-            if depth > WARM_LEVELS {
-                branch.note(place, trail);
-            }
-            leaf.note(entry, trail);
-        }
-        Some(self.layout.value(entry))
-    }
-
     /// The lowest key, if there is any.
     #[inline]
     pub(crate) fn first_key(&self) -> Option<&[u8]> {
@@ -103,6 +78,15 @@ impl Node {
                 Self::Leaf(leaf) => return leaf,
                 Self::Branch(branch) => node = &branch.children[choose(branch)],
             }
+        }
+    }
+
+    /// Starts to fetch what a search of it reads first.
+    #[inline]
+    fn prefetch(&self) {
+        match self {
+            Self::Leaf(leaf) => leaf.prefetch(),
+            Self::Branch(branch) => branch.prefetch(),
         }
     }
 

@@ -9,7 +9,7 @@ use triomphe::Arc;
 use super::branch::{Branch, Sibling};
 use super::layout::{Layout, Probe};
 use super::leaf::{self, Age, Item, Leaf};
-use super::{Generation, Node, Tree, spill};
+use super::{Generation, Node, Path, Tree, spill};
 use crate::limits::{BRANCH_CHILDREN, SPILLED_BYTES};
 
 /// What to do about a key.
@@ -38,26 +38,19 @@ struct Write<'a> {
 }
 
 impl Tree {
-    /// The entry with `key`, to be overwritten, if there is one of that size. Most writes are such,
-    /// and need no way back up.
+    /// The value at the end of a path that has just been [found](Self::find), to be overwritten with
+    /// one of the same size and key. Most writes are such, and need no way back up.
     #[inline]
-    pub(crate) fn overwrite(
-        &mut self,
-        key: &[u8],
-        size: usize,
-        now: Generation,
-    ) -> Option<&mut [u8]> {
-        let (probe, mut node) = (Probe::new(key), &mut self.root);
+    pub(crate) fn overwrite(&mut self, mut path: Path, now: Generation) -> &mut [u8] {
+        let mut node = &mut self.root;
         while let Node::Branch(branch) = node {
-            let branch = Arc::make_mut(branch);
+            let branch = unshare(branch);
             branch.written = now;
-            let place = branch.route(probe);
-            node = &mut branch.children[place];
+            node = &mut branch.children[path.take_child()];
         }
         let leaf = node.leaf_mut();
-        let (place, _) = (leaf.find(self.layout, probe)).filter(|(_, it)| it.len() == size)?;
         leaf.open(now);
-        Some(leaf.overwrite(place))
+        self.layout.value_mut(leaf.overwrite(path.entry()))
     }
 
     /// Shows `decide` the value that `key` has, if any, and does as it says.
@@ -104,7 +97,7 @@ impl Write<'_> {
     ) -> Request<'a> {
         let branch = match node {
             Node::Leaf(leaf) => return self.edit(leaf, is_last, decide),
-            Node::Branch(branch) => Arc::make_mut(branch),
+            Node::Branch(branch) => unshare(branch),
         };
         branch.written = self.now;
 
@@ -266,6 +259,20 @@ impl Sibling {
         let shared = below.iter().zip(above).take_while(|(a, b)| a == b).count();
         let separator = above[..=shared].to_vec();
         Self { separator, node }
+    }
+}
+
+/// The branch to write to, which is a copy if a frozen view shares it.
+#[inline(always)]
+fn unshare(branch: &mut Arc<Branch>) -> &mut Branch {
+    #[cold]
+    #[inline(never)]
+    fn copy(branch: &mut Arc<Branch>) -> &mut Branch {
+        Arc::make_mut(branch)
+    }
+    match branch.is_unique() {
+        true => Arc::get_mut(branch).expect("no one else has it"),
+        false => copy(branch),
     }
 }
 

@@ -138,6 +138,11 @@ impl Trial {
             found,
             self.model.get(id, &values).map(|row| pack(table, row))
         );
+        // This kind of read leaves a hint. Some writes then have a fresh one, and others an old one.
+        if self.store.pending().len().is_multiple_of(2) {
+            let hinted = self.store.get_by(id, IndexId::PRIMARY, &primary_key);
+            assert_eq!(hinted, found.as_deref());
+        }
 
         let result = match write {
             Write::Insert => self.store.insert(id, &packed),
@@ -182,6 +187,10 @@ impl Trial {
         let mut expected = self.model.scan(id, index, bounds);
         for direction in [Direction::Forward, Direction::Backward] {
             assert!(tables.scan(id, index, &range, direction).eq(&expected));
+            for count in [0, 1, 17, usize::MAX] {
+                let mut scan = self.store.scan(id, index, &range, direction);
+                assert!(scan.first_rows(count).eq(expected.iter().take(count)));
+            }
             if let [middle, rest @ ..] = &expected[expected.len() / 2..] {
                 let range = tables.range_after(id, index, &range, direction, middle);
                 assert!(tables.scan(id, index, &range, direction).eq(rest));

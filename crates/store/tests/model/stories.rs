@@ -106,6 +106,34 @@ fn the_hash_does_not_depend_on_how_the_rows_came() {
 }
 
 #[test]
+fn a_row_that_was_just_read_is_still_found_when_its_tree_changes_shape() {
+    let row = |key: u32, value: u32| [key.to_be_bytes(), value.to_be_bytes()].concat();
+    let (mut store, key) = (store_of_numbers([5000].into_iter()), 5000_u32.to_be_bytes());
+    let check = |store: &mut Store, value| {
+        let (frozen, before) = (store.freeze(), row(5000, value - 1));
+        store.update(FIRST, &row(5000, value)).unwrap();
+        let found = store.get_by(FIRST, IndexId::PRIMARY, &key);
+        assert_eq!(found, Some(&row(5000, value)[..]));
+        assert_eq!(frozen.get(FIRST, &key), Some(&before[..]));
+    };
+    for number in 0..5000 {
+        store.insert(FIRST, &row(number, 0)).unwrap();
+        check(&mut store, 1 + number);
+    }
+    for number in 0..5000_u32 {
+        assert!(store.delete(FIRST, &number.to_be_bytes()));
+        check(&mut store, 5001 + number);
+    }
+
+    // Another row takes its place.
+    store.insert(FIRST, &row(5001, 0)).unwrap();
+    assert!(store.delete(FIRST, &key));
+    assert_eq!(store.get_by(FIRST, IndexId::PRIMARY, &key), None);
+    assert_eq!(store.update(FIRST, &row(5000, 1)), Err(WriteError::Missing));
+    assert!(store.tables().rows(FIRST).eq([&row(5001, 0)]));
+}
+
+#[test]
 fn leaves_are_joined_as_rows_go() {
     let mut store = store_of_numbers(0..100_000);
     for number in (0..100_000u32).filter(|number| number % 100 != 0) {

@@ -136,6 +136,13 @@ impl Leaf {
     /// Readies the leaf for the edits below: unshares it, and clears an earlier generation's marks.
     #[inline]
     pub(super) fn open(&mut self, now: Generation) {
+        if !self.0.is_unique() || self.age().marked != now {
+            self.renew(now);
+        }
+    }
+
+    #[inline(never)]
+    fn renew(&mut self, now: Generation) {
         if !self.0.is_unique() {
             self.0 = Arc::from_header_and_slice(self.0.header, &self.0.slice);
         }
@@ -156,7 +163,7 @@ impl Leaf {
     }
 
     /// An entry, to be replaced with one of the same key.
-    #[inline]
+    #[inline(always)]
     pub(super) fn overwrite(&mut self, place: usize) -> &mut [u8] {
         let extent = self.extent(place);
         self.mark(place);

@@ -3,14 +3,17 @@
 use wide::u8x16;
 
 use super::{BYTES_PER_ENTRY, Leaf};
-use crate::Trail;
 use crate::limits::LEAF_ENTRIES;
+use crate::trail::prefetch_lines;
 use crate::tree::layout::{Layout, Probe};
+use crate::{Trail, prefetch};
 
 impl Leaf {
     /// The entry with this key, and its place.
     #[inline(always)]
     pub(in crate::tree) fn find(&self, layout: Layout, probe: Probe<'_>) -> Option<(usize, &[u8])> {
+        // The slots come from memory along with the tags, and not after them.
+        prefetch_lines(self.0.slice.as_ptr().wrapping_add(2 * LEAF_ENTRIES), 2);
         let mut places = self.tagged(probe.tag());
         while places != 0 {
             let place = places.trailing_zeros() as usize;
@@ -21,6 +24,18 @@ impl Leaf {
             places &= places - 1;
         }
         None
+    }
+
+    /// The entry at `place`, if there is one and it has this key.
+    #[inline(always)]
+    pub(in crate::tree) fn entry_with(
+        &self,
+        layout: Layout,
+        place: usize,
+        probe: Probe<'_>,
+    ) -> Option<&[u8]> {
+        let entry = (place < self.len()).then(|| self.entry(place));
+        entry.filter(|entry| probe.is(layout.key(entry)))
     }
 
     /// A bit for each entry that has this tag.
@@ -36,15 +51,37 @@ impl Leaf {
     /// How many entries are below the key. Keys often only rise, so the last is tried first.
     pub(in crate::tree) fn rank(&self, layout: Layout, probe: Probe<'_>) -> usize {
         let (mut low, mut high) = (0, self.len());
-        let mut middle = high.saturating_sub(1);
+        if high == 0 || probe.is_above(layout.key(self.entry(high - 1))) {
+            return high;
+        }
+        // Otherwise each step of the search would wait for memory in turn.
+        prefetch(&*self.0);
+        high -= 1;
         while low < high {
+            let middle = (low + high) / 2;
             match probe.is_above(layout.key(self.entry(middle))) {
                 true => low = middle + 1,
                 false => high = middle,
             }
-            middle = (low + high) / 2;
         }
         low
+    }
+
+    /// Starts to fetch the header, the tags and the slots.
+    #[inline]
+    pub(in crate::tree) fn prefetch(&self) {
+        let front = &self.0.slice[..self.0.slice.len().min(BYTES_PER_ENTRY * LEAF_ENTRIES)];
+        prefetch(&self.0.header);
+        prefetch(front);
+    }
+
+    /// Starts to fetch the entry that probably has this key.
+    #[inline]
+    pub(in crate::tree) fn prefetch_entry(&self, probe: Probe<'_>) {
+        let places = self.tagged(probe.tag());
+        if places != 0 {
+            prefetch(self.entry(places.trailing_zeros() as usize));
+        }
     }
 
     /// Notes what finding one of its entries read.

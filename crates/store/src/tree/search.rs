@@ -1,0 +1,101 @@
+//! Finding a key in a tree: by the path that led to it before, or else by a search.
+
+use arrayvec::ArrayVec;
+
+use super::hints::{Aids, Path};
+use super::layout::Probe;
+use super::{Node, Tree};
+use crate::Trail;
+use crate::limits::{MAX_DEPTH, SCAN_BATCH_ROWS, WARM_LEVELS};
+
+/// An entry, and the way to it. The way is good until an entry is added to the tree or removed.
+pub(crate) type Found<'a> = (Path, &'a [u8]);
+
+impl Tree {
+    /// The value that goes with `key`.
+    pub(crate) fn get(&self, key: &[u8], aids: Option<Aids<'_>>) -> Option<&[u8]> {
+        let (_, entry) = self.find(key, aids)?;
+        Some(self.layout.value(entry))
+    }
+
+    /// The entry that has `key`.
+    #[inline(always)]
+    pub(crate) fn find(&self, key: &[u8], aids: Option<Aids<'_>>) -> Option<Found<'_>> {
+        let probe = Probe::new(key);
+        let Some(Aids {
+            hints,
+            table,
+            trail,
+        }) = aids
+        else {
+            return self.search(probe, None);
+        };
+        let hint = hints.of(table, probe);
+        // What a hint leads to was read a moment ago, and so is on this trail already or is popular.
+        if let Some(found) = hint.get().and_then(|path| self.follow(path, probe)) {
+            return Some(found);
+        }
+        self.search(probe, trail)
+            .inspect(|&(path, _)| hint.set(path))
+    }
+
+    /// Replaces each key, all of which must be there, with its value.
+    ///
+    /// A search in a large tree is a chain of cache misses. These searches go down a level at a time,
+    /// side by side, so that all of them wait for memory at once.
+    pub(crate) fn get_each<'a>(&'a self, keys: &mut [&'a [u8]]) {
+        let start = |key: &&'a [u8]| (Probe::new(key), &self.root);
+        let mut searches: ArrayVec<_, SCAN_BATCH_ROWS> = keys.iter().map(start).collect();
+        while let Some((_, Node::Branch(_))) = searches.first() {
+            for (probe, node) in &mut searches {
+                if let Node::Branch(branch) = node {
+                    *node = &branch.children[branch.route(*probe)];
+                }
+            }
+            searches.iter().for_each(|(_, node)| node.prefetch());
+        }
+        for (probe, node) in &searches {
+            node.leaf().prefetch_entry(*probe);
+        }
+        for (key, (probe, node)) in keys.iter_mut().zip(searches) {
+            let found = node.leaf().find(self.layout, probe);
+            *key = (self.layout).value(found.expect("an index names only rows that exist").1);
+        }
+    }
+
+    /// The entry at the end of any path, if there is one and it has the key.
+    #[inline(always)]
+    fn follow(&self, path: Path, probe: Probe<'_>) -> Option<Found<'_>> {
+        let (mut node, mut rest) = (&self.root, path);
+        loop {
+            match node {
+                Node::Branch(branch) => node = branch.children.get(rest.take_child())?,
+                Node::Leaf(leaf) => {
+                    return Some((path, leaf.entry_with(self.layout, rest.entry(), probe)?));
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn search(&self, probe: Probe<'_>, trail: Option<&Trail>) -> Option<Found<'_>> {
+        let (mut node, mut path, mut depth) = (&self.root, Path::default(), 0);
+        let leaf = loop {
+            match node {
+                Node::Leaf(leaf) => break leaf,
+                Node::Branch(branch) => {
+                    let place = branch.route(probe);
+                    (node, path) = (&branch.children[place], path.then(depth, place));
+                    depth += 1;
+                    if let (Some(trail), Node::Leaf(_), true) = (trail, node, depth > WARM_LEVELS) {
+                        branch.note(place, trail);
+                    }
+                }
+            }
+        };
+        assert!(depth <= MAX_DEPTH, "no memory holds so deep a tree");
+        let (place, entry) = leaf.find(self.layout, probe)?;
+        trail.inspect(|trail| leaf.note(entry, trail));
+        Some((path.then(depth, place), entry))
+    }
+}
