@@ -5,6 +5,7 @@
 
 pub mod abi;
 mod data;
+mod decoder;
 mod error;
 mod escape;
 mod ids;
@@ -29,6 +30,7 @@ pub mod wire;
 
 pub use bytes::Bytes;
 pub use data::{Blob, Data, KeyPart};
+pub use decoder::BatchDecoder;
 pub use error::{Error, ErrorCode};
 pub use escape::Escaped;
 pub use ids::*;

@@ -7,6 +7,7 @@
 use crate::{Field, Malformed, Reader, Type, write_escaped};
 
 /// Checks that `row` holds one value for each field and nothing else.
+#[inline]
 pub fn check(fields: &[Field], row: &[u8]) -> Result<(), Malformed> {
     let mut reader = Reader::new(row);
     for field in fields {

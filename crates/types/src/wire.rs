@@ -1,7 +1,7 @@
 //! How messages become bytes: the postcard format, whose specification is stable.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::Malformed;
 
@@ -20,7 +20,8 @@ pub fn encode<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
 }
 
 /// Takes one message from the front of `bytes`.
-pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
+#[inline]
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
     let (message, rest) = postcard::take_from_bytes(bytes).map_err(|_| UNREADABLE)?;
     *bytes = rest;
     Ok(message)

@@ -26,6 +26,7 @@ const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
 
 struct Game {
     world: World,
+    decoder: BatchDecoder,
     out: Output,
     time: Timestamp,
     /// How long the world has taken to decode and apply its batches.
@@ -70,6 +71,7 @@ impl Game {
     fn new(skew: f64) -> Self {
         Self {
             world: World::new(Runtime::new(Compilation::Parallel).unwrap()),
+            decoder: BatchDecoder::default(),
             out: Output::default(),
             time: Timestamp(0),
             busy: Duration::ZERO,
@@ -170,11 +172,12 @@ impl Game {
     #[expect(clippy::disallowed_methods, reason = "this is a measurement")]
     fn apply(&mut self, inputs: Vec<Input>) {
         let entry = wire::encode(&Batch::new(self.time, self.random.random(), inputs));
+        let entry = Bytes::from(entry);
         let start = Instant::now();
         self.out.clear();
-        let batch = wire::decode(&entry).unwrap();
+        let batch = self.decoder.decode(&entry).unwrap();
         self.world.apply(&batch, &mut self.out).unwrap();
-        drop(batch);
+        self.decoder.recycle(batch.inputs);
         self.busy += start.elapsed();
     }
 }

@@ -25,6 +25,7 @@ const SESSIONS_PER_ENTRY: usize = 16;
 
 struct Bank {
     world: World,
+    decoder: BatchDecoder,
     out: Output,
     /// How long the world has taken to decode and apply its batches.
     busy: Duration,
@@ -43,7 +44,8 @@ fn main() {
     bank.busy = Duration::ZERO;
     for earlier in (0..transfers as u64 / SESSIONS).step_by(BURST as usize) {
         for sessions in sessions.chunks(SESSIONS_PER_ENTRY) {
-            let turns = (sessions.iter()).flat_map(|&it| (0..BURST).map(move |n| (it, earlier + n)));
+            let turns =
+                (sessions.iter()).flat_map(|&it| (0..BURST).map(move |n| (it, earlier + n)));
             let calls = turns.map(|(session, earlier)| bank.transfer(session, earlier));
             let calls = calls.collect();
             bank.apply(calls);
@@ -62,6 +64,7 @@ impl Bank {
         });
         let mut bank = Self {
             world: World::new(Runtime::new(Compilation::Parallel).unwrap()),
+            decoder: BatchDecoder::default(),
             out: Output::default(),
             busy: Duration::ZERO,
             random: ChaCha8Rng::seed_from_u64(1),
@@ -121,11 +124,12 @@ impl Bank {
     #[expect(clippy::disallowed_methods, reason = "this is a measurement")]
     fn apply(&mut self, inputs: Vec<Input>) {
         let entry = wire::encode(&Batch::new(Timestamp(0), self.random.random(), inputs));
+        let entry = Bytes::from(entry);
         let start = Instant::now();
         self.out.clear();
-        let batch = wire::decode(&entry).unwrap();
+        let batch = self.decoder.decode(&entry).unwrap();
         self.world.apply(&batch, &mut self.out).unwrap();
-        drop(batch);
+        self.decoder.recycle(batch.inputs);
         self.busy += start.elapsed();
     }
 }

@@ -18,7 +18,9 @@ use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
-use reprise_types::{LogIndex, LogLine, Moment, Position, Revision, WorldId, whereabouts, wire};
+use reprise_types::{
+    BatchDecoder, LogIndex, LogLine, Moment, Position, Revision, WorldId, whereabouts,
+};
 use reprise_world::{Frozen, Output, World};
 
 use self::editions::is_step_of_upgrade;
@@ -36,6 +38,7 @@ pub(super) struct Running {
     applied: Label,
     process: Arc<Process>,
     seed: u64,
+    decoder: BatchDecoder,
     /// What the entries after `announced` did.
     output: Output,
     timings: Timings,
@@ -96,6 +99,7 @@ impl Running {
             meter: process.metrics.meter(id),
             process,
             seed,
+            decoder: BatchDecoder::default(),
             output: Output::default(),
             timings: Timings::new(),
             announced: None,
@@ -147,7 +151,7 @@ impl Running {
             self.unannounced_limit = FIRST_UNANNOUNCED;
         }
         for entry in entries {
-            let batch = (!entry.data.is_empty()).then(|| wire::decode(&entry.data));
+            let batch = (!entry.data.is_empty()).then(|| self.decoder.decode(&entry.data));
             if batch.iter().flatten().any(is_step_of_upgrade) {
                 self.announce(effects);
             }
@@ -215,6 +219,7 @@ impl Running {
         }
 
         self.checks.follow(&mut self.output.footprints);
+        self.decoder.recycle(batch.inputs);
         let has_checks = !batch.checks.is_empty();
         for check in batch.checks {
             let checked = self.checks.apply(check, self.applied.index, &self.world);
