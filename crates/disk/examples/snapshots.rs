@@ -33,7 +33,7 @@ const WRITES_PER_AGEING: u64 = 60;
 struct Game {
     runtime: Arc<Runtime>,
     instance: Instance,
-    store: Store,
+    store: Box<Store>,
     position: u64,
 }
 
@@ -139,7 +139,7 @@ impl Game {
         let module = runtime.load(&wasm.unwrap(), METERING_VERSION).unwrap();
         let mut game = Self {
             instance: Instance::new(&module).unwrap(),
-            store: Store::new(module.schema().clone()),
+            store: Box::new(Store::new(module.schema().clone())),
             runtime,
             position: 0,
         };

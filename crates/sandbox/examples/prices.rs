@@ -31,7 +31,7 @@ fn main() -> Result<()> {
 
     let mut bench = Bench {
         instance: Instance::new(&module)?,
-        store: Store::new(module.schema().clone()),
+        store: Box::new(Store::new(module.schema().clone())),
         rows,
         position: Position(0),
     };
@@ -56,7 +56,7 @@ fn main() -> Result<()> {
 
 struct Bench {
     instance: Instance,
-    store: Store,
+    store: Box<Store>,
     rows: u32,
     position: Position,
 }

@@ -78,7 +78,7 @@ pub struct Finished {
 pub struct Instance {
     module: Arc<Module>,
     /// In the state of the image. A world that is never called needs none.
-    machine: Option<Machine>,
+    machine: Option<Box<Machine>>,
 }
 
 impl Instance {
@@ -93,21 +93,22 @@ impl Instance {
     /// Runs a reducer on a store that has the module's schema. The caller commits or rolls back.
     ///
     /// The thread must have [`THREAD_STACK_BYTES`](crate::THREAD_STACK_BYTES) of stack free.
+    #[inline(always)]
     pub fn call(
         &mut self,
-        store: &mut Store,
+        store: &mut Box<Store>,
         context: CallContext<'_>,
         emitted: &mut Emitted,
     ) -> Result<Finished, HostFault> {
         let mut machine = match self.machine.take() {
             Some(machine) => machine,
-            None => self.module.take_machine()?,
+            None => Box::new(self.module.take_machine()?),
         };
         let reducer = self.module.schema().reducer(context.reducer);
         let budget = i64::from(context.budget_us) * price::MICROSECOND;
 
         set_input(machine.host(), &context);
-        // The runtime cannot hold a borrow, so the store changes places with an empty one.
+        // The runtime cannot hold a borrow, so the store's box changes places with an empty one's.
         std::mem::swap(store, &mut machine.host().store);
         let ran = machine.run_reducer(context.reducer.0.into(), budget);
         std::mem::swap(store, &mut machine.host().store);
@@ -140,11 +141,12 @@ impl Instance {
 impl Drop for Instance {
     fn drop(&mut self) {
         if let Some(machine) = self.machine.take() {
-            self.module.give_back(machine);
+            self.module.give_back(*machine);
         }
     }
 }
 
+#[inline(always)]
 fn set_input(host: &mut Host, context: &CallContext<'_>) {
     let header = abi::Context {
         caller: context.caller,
@@ -158,6 +160,7 @@ fn set_input(host: &mut Host, context: &CallContext<'_>) {
     host.revision = context.revision;
 }
 
+#[inline(always)]
 fn check_result(reducer: &Reducer, value: Bytes) -> Result<Bytes, Failure> {
     let mut reader = Reader::new(&value);
     let checked = (reducer.returns.take(&mut reader)).and_then(|_| reader.finish());
@@ -177,6 +180,13 @@ fn take_output(
     has_succeeded: bool,
     emitted: &mut Emitted,
 ) {
+    host.event_bytes = 0;
+    host.input.clear();
+    host.input.shrink_to(MAX_IDLE_BUFFER_BYTES);
+    if host.logs.is_empty() && host.events.is_empty() && host.endings.is_empty() {
+        return;
+    }
+
     let lines = host.logs.drain(..).map(|(level, message)| LogLine {
         position: context.position,
         time: context.time,
@@ -195,7 +205,4 @@ fn take_output(
 
     host.events.clear();
     (host.events).shrink_to(MAX_IDLE_BUFFER_BYTES / size_of::<Event>());
-    host.event_bytes = 0;
-    host.input.clear();
-    host.input.shrink_to(MAX_IDLE_BUFFER_BYTES);
 }

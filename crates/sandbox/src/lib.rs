@@ -14,6 +14,7 @@ mod instance;
 mod interrupt;
 mod limits;
 mod machine;
+mod memories;
 mod module;
 mod panel;
 mod price;

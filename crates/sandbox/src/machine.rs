@@ -3,15 +3,12 @@
 use reprise_types::{Bytes, Failure, abi, probe};
 use wasmtime::{Global, InstancePre, TypedFunc, UpdateDeadline};
 
-use crate::host::{Handles, Host};
+use crate::host::Host;
 use crate::image::Image;
-use crate::limits::{
-    CARD_SHIFT, LOAD_BUDGET_US, MAX_IDLE_BUFFER_BYTES, MAX_SCHEMA_BYTES, MAX_STACK_BYTES,
-    PAGE_BYTES,
-};
+use crate::limits::{CARD_SHIFT, LOAD_BUDGET_US, MAX_SCHEMA_BYTES, MAX_STACK_BYTES, PAGE_BYTES};
 use crate::panel::Panel;
 use crate::rewrite::export;
-use crate::{HostFault, interrupt, price, verdict};
+use crate::{HostFault, interrupt, memories, price, verdict};
 
 /// How a run ended, and the units of work that it had left, which may be fewer than none.
 pub(crate) type Ran = (Result<Bytes, Failure>, i64);
@@ -19,11 +16,8 @@ pub(crate) type Ran = (Result<Bytes, Failure>, i64);
 pub(crate) struct Machine {
     runtime: wasmtime::Store<Host>,
     instance: wasmtime::Instance,
-    handles: Handles,
     call: TypedFunc<(u32, u32), ()>,
     own_globals: Vec<Global>,
-    /// Scratch space for the reset.
-    marked: Vec<u32>,
 }
 
 impl Machine {
@@ -44,15 +38,12 @@ impl Machine {
         let own_names = names.filter(|name| name.starts_with(export::GLOBAL));
         let own_globals = own_names.map(global).collect();
 
-        let handles = Handles { memory, panel };
-        runtime.data_mut().handles = Some(handles);
+        memories::attach(&mut runtime, memory, panel);
         Ok(Self {
             call: instance.get_typed_func(&mut runtime, abi::CALL)?,
             runtime,
             instance,
-            handles,
             own_globals,
-            marked: Vec::new(),
         })
     }
 
@@ -60,8 +51,14 @@ impl Machine {
         self.runtime.data_mut()
     }
 
+    #[inline(always)]
     fn panel(&mut self) -> Panel<'_> {
-        self.handles.panel(&mut self.runtime)
+        memories::split(&mut self.runtime).1
+    }
+
+    #[inline(always)]
+    fn memory(&mut self) -> &mut [u8] {
+        memories::split(&mut self.runtime).0
     }
 
     /// Runs `reprise_prepare` or `reprise_describe`, if the module has it.
@@ -76,6 +73,7 @@ impl Machine {
     }
 
     /// Runs a reducer on the input that the host holds.
+    #[inline(always)]
     pub(crate) fn run_reducer(&mut self, reducer: u32, fuel: i64) -> Result<Ran, HostFault> {
         let arguments = (reducer, self.host().input.len() as u32);
         self.run(fuel, |machine| {
@@ -83,6 +81,7 @@ impl Machine {
         })
     }
 
+    #[inline(always)]
     fn run(
         &mut self,
         fuel: i64,
@@ -107,7 +106,7 @@ impl Machine {
     pub(crate) fn capture(&mut self) -> Image {
         let value = |global: &Global| global.get(&mut self.runtime);
         let globals = self.own_globals.iter().map(value).collect();
-        let memory: Box<[u8]> = self.handles.memory.data(&self.runtime).into();
+        let memory: Box<[u8]> = (*self.memory()).into();
         Image {
             prepared: self.panel().cards()[..memory.len() >> CARD_SHIFT].into(),
             memory,
@@ -117,42 +116,43 @@ impl Machine {
 
     /// Brings a new machine to the state of the image, touching only what preparing wrote.
     pub(crate) fn adopt(&mut self, image: &Image) -> Result<(), HostFault> {
-        let memory = self.handles.memory;
-        let missing_bytes = image.memory.len() - memory.data_size(&self.runtime);
-        memory.grow(&mut self.runtime, (missing_bytes / PAGE_BYTES) as u64)?;
+        let missing_bytes = image.memory.len() - self.memory().len();
+        memories::grow(&mut self.runtime, (missing_bytes / PAGE_BYTES) as u64)?;
         self.panel().cards()[..image.prepared.len()].copy_from_slice(&image.prepared);
-        self.restore(image).map(drop)
+        self.restore_memory(image);
+        self.restore_globals(image)
     }
 
     /// Whether memory is larger than the image's. Such a machine cannot be reset.
-    pub(crate) fn has_grown(&self, image: &Image) -> bool {
-        self.handles.memory.data_size(&self.runtime) != image.memory.len()
+    pub(crate) fn has_grown(&mut self, image: &Image) -> bool {
+        self.memory().len() != image.memory.len()
     }
 
     /// Goes back to the image after a call, and returns how many cards the call had marked.
+    #[inline]
     pub(crate) fn reset(&mut self, image: &Image, has_failed: bool) -> Result<usize, HostFault> {
         if probe::planted("skip-memory-reset") {
             return Ok(0);
         }
         if has_failed {
             // On some processors, a store that runs off the end of memory writes the part that fits.
-            let memory = self.handles.memory.data_mut(&mut self.runtime);
-            image.restore(memory, image.last_card().into_iter());
+            image.restore(self.memory(), image.last_card());
+            // A call that returns puts these back itself.
+            self.restore_globals(image)?;
         }
-        self.restore(image)
+        Ok(self.restore_memory(image))
     }
 
-    fn restore(&mut self, image: &Image) -> Result<usize, HostFault> {
-        let map = self.handles.panel(&mut self.runtime).cards();
-        image.take_marks(map, &mut self.marked);
-        let count = self.marked.len();
-        let memory = self.handles.memory.data_mut(&mut self.runtime);
-        image.restore(memory, self.marked.drain(..).map(|card| card as usize));
-        (self.marked).shrink_to(MAX_IDLE_BUFFER_BYTES / size_of::<u32>());
+    #[inline]
+    fn restore_memory(&mut self, image: &Image) -> usize {
+        let (memory, panel, _) = memories::split(&mut self.runtime);
+        image.restore_marked(memory, panel.cards())
+    }
 
+    fn restore_globals(&mut self, image: &Image) -> Result<(), HostFault> {
         for (global, value) in self.own_globals.iter().zip(&image.globals) {
             global.set(&mut self.runtime, *value)?;
         }
-        Ok(count)
+        Ok(())
     }
 }

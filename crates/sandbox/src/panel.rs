@@ -15,7 +15,7 @@ use crate::limits::CARD_SHIFT;
 pub(crate) const FUEL: usize = 0;
 /// The bytes of stack that are left. It is negative once calls have nested too deeply.
 pub(crate) const STACK: usize = 8;
-/// Why `memory.grow` stopped the call, or 0.
+/// What came of the call's last `memory.grow`, or 0.
 pub(crate) const GROWTH: usize = 12;
 /// The card map, in which 1 says that a card was written.
 pub(crate) const CARDS: usize = 64;
@@ -24,6 +24,8 @@ pub(crate) const CARDS: usize = 64;
 pub(crate) const GROWTH_OVER_LIMIT: i32 = 1;
 /// In [`GROWTH`]: the module was within its rights, but this machine had no memory to give.
 pub(crate) const GROWTH_FAILED: i32 = 2;
+/// In [`GROWTH`]: it was done, so the memory may be elsewhere now.
+pub(crate) const GROWTH_DONE: i32 = 3;
 
 /// The host's view of that memory.
 pub(crate) struct Panel<'a>(pub(crate) &'a mut [u8]);
@@ -37,6 +39,7 @@ pub(crate) struct Gauges {
 
 impl<'a> Panel<'a> {
     /// Readies the counts for a call.
+    #[inline]
     pub(crate) fn start(&mut self, fuel: i64, stack_bytes: u32) {
         self.set_fuel(fuel);
         *self.at(STACK) = stack_bytes.to_le_bytes();
@@ -53,6 +56,12 @@ impl<'a> Panel<'a> {
         *self.at(FUEL) = fuel.to_le_bytes();
     }
 
+    #[inline]
+    pub(crate) fn has_tried_to_grow(&mut self) -> bool {
+        *self.at(GROWTH) != [0; 4]
+    }
+
+    #[inline]
     pub(crate) fn gauges(&mut self) -> Gauges {
         Gauges {
             fuel: self.fuel(),

@@ -63,6 +63,7 @@ fn explain_unreachable(gauges: Gauges) -> Result<Failure, HostFault> {
     })
 }
 
+#[cold]
 pub(crate) fn out_of_budget() -> Failure {
     let advice = "the reducer used up its budget; \
                   declare a larger one, or spread the work over several transactions";
@@ -73,6 +74,7 @@ pub(crate) fn out_of_budget() -> Failure {
 }
 
 /// The module broke a rule. `what` completes "the module ...".
+#[cold]
 pub(crate) fn misuse(what: impl fmt::Display) -> Failure {
     Failure {
         kind: FailureKind::Trap,

@@ -59,7 +59,7 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
 fn sandbox_alone(runtime: &Runtime, bank: &Bytes) -> Duration {
     let module = runtime.load(bank, METERING_VERSION).unwrap();
     let mut instance = Instance::new(&module).unwrap();
-    let (mut store, mut changes) = (Store::new(module.schema().clone()), Vec::new());
+    let (mut store, mut changes) = (Box::new(Store::new(module.schema().clone())), Vec::new());
     let mut run = |call: &Invocation| {
         let context = CallContext {
             reducer: module.schema().reducer_id(&call.reducer).unwrap(),

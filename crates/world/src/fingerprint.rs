@@ -10,7 +10,7 @@ pub(crate) struct Fingerprint {
 }
 
 impl Fingerprint {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn new() -> Self {
         Self {
             words: [[0; 8]; MAX_WORDS],
@@ -18,19 +18,19 @@ impl Fingerprint {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn word(mut self, word: u64) -> Self {
         self.words[self.length] = word.to_le_bytes();
         self.length += 1;
         self
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn wide(self, wide: u128) -> Self {
         self.word(wide as u64).word((wide >> 64) as u64)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn finish(self) -> u128 {
         xxh3_128(self.words[..self.length].as_flattened())
     }

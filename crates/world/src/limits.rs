@@ -75,3 +75,7 @@ pub(crate) const LEAST_NEWS: Weight = Weight {
 };
 /// The weights that the steward logs at once.
 pub(crate) const WEIGHINGS_PER_PLAN: usize = 32;
+/// What a buffer for one row may keep between transactions.
+pub(crate) const MAX_IDLE_ROW_BYTES: usize = 1024;
+/// The timers of one table whose rows are brought into the cache together.
+pub(crate) const TIMERS_WARMED: usize = 16;

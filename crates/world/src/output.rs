@@ -1,6 +1,7 @@
 //! What comes out of a world.
 
 use std::any::Any;
+use std::iter::once_with;
 use std::sync::Arc;
 
 use reprise_sandbox::{Event, Finished};
@@ -195,8 +196,9 @@ impl Output {
         self.pauses.clear();
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn tell(&mut self, to: Origin, body: NoticeBody) {
-        self.notices.push(Notice { to, body });
+        // Unlike `push`, this makes room first, and so can build the notice where it will stay.
+        self.notices.extend(once_with(|| Notice { to, body }));
     }
 }

@@ -44,7 +44,7 @@ fn try_out(wasm: &[u8]) -> Result<(), String> {
         Err(LoadError::Invalid(advice)) => return Err(advice),
         Err(LoadError::Host(fault)) => panic!("{fault}"),
     };
-    let mut store = Store::new(module.schema().clone());
+    let mut store = Box::new(Store::new(module.schema().clone()));
     let mut instance = Instance::new(&module).unwrap();
     for reducer in (0..)
         .map(ReducerId)

@@ -1,5 +1,6 @@
 //! The imports that carry things into and out of a call: its input, events, log lines and outcome.
 
+use reprise_store::Row;
 use reprise_types::limits::MAX_ROW_BYTES;
 use reprise_types::{Bytes, Failure, FailureKind, Identity, LogLevel, TableKind, abi, row};
 
@@ -125,7 +126,7 @@ impl Host {
             abi::FINISH_VALUE if bytes.1 as usize > limit => {
                 return Err(misuse(format_args!("returned more than {limit} bytes")));
             }
-            abi::FINISH_VALUE => Ok(Bytes::copy_from_slice(guest.read(bytes)?)),
+            abi::FINISH_VALUE => Ok(share(guest.read(bytes)?)),
             abi::FINISH_ERROR => Err(Failure {
                 kind: FailureKind::Error,
                 message: read_text(guest, bytes)?,
@@ -141,6 +142,11 @@ impl Host {
             message: read_text(guest, text)?,
         })
     }
+}
+
+/// A value is both sent and kept in a receipt. Plain `Bytes` would allocate again to be shared.
+fn share(value: &[u8]) -> Bytes {
+    Bytes::from_owner(Row::from(value))
 }
 
 fn read_text(guest: &mut Guest<'_>, (address, length): Span) -> Result<String, Failure> {

@@ -12,19 +12,18 @@ use std::sync::Arc;
 use reprise_store::Store;
 use reprise_types::limits::MAX_RESULT_BYTES;
 use reprise_types::{Bytes, Failure, LogLevel, Position, Revision, SessionId, abi};
-use wasmtime::{Caller, Engine, Linker, Memory, StoreContextMut};
+use wasmtime::{Caller, Engine, Linker};
 
 use self::guest::Guest;
-use crate::panel::Panel;
+use crate::memories::{self, Memories};
 use crate::verdict::Stopped;
 use crate::{Ending, Event, price};
 
 /// What the imports work on during a call.
 pub(crate) struct Host {
-    /// Set as soon as the instance exists.
-    pub(crate) handles: Option<Handles>,
+    pub(crate) memories: Memories,
     /// The world's store during a call, and an empty one otherwise.
-    pub(crate) store: Store,
+    pub(crate) store: Box<Store>,
     pub(crate) input: Vec<u8>,
     /// What the transaction's seed is derived from.
     pub(crate) seed: ([u8; 16], Position),
@@ -39,25 +38,11 @@ pub(crate) struct Host {
     pub(crate) max_result_bytes: usize,
 }
 
-/// The parts of an instance that every import needs.
-#[derive(Clone, Copy)]
-pub(crate) struct Handles {
-    pub(crate) memory: Memory,
-    pub(crate) panel: Memory,
-}
-
-impl Handles {
-    #[inline]
-    pub(crate) fn panel<'a>(self, runtime: impl Into<StoreContextMut<'a, Host>>) -> Panel<'a> {
-        Panel(self.panel.data_mut(runtime))
-    }
-}
-
 impl Host {
     pub(crate) fn new() -> Self {
         Self {
-            handles: None,
-            store: Store::new(Arc::default()),
+            memories: Memories::none(),
+            store: Box::new(Store::new(Arc::default())),
             input: Vec::new(),
             seed: Default::default(),
             revision: Revision::FIRST,
@@ -121,20 +106,17 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
     Ok(linker)
 }
 
-#[inline]
+#[inline(always)]
 fn serve<T>(
     mut caller: Caller<'_, Host>,
     import: impl FnOnce(&mut Host, &mut Guest<'_>) -> Result<T, Failure>,
 ) -> wasmtime::Result<T> {
-    let handles = (caller.data().handles).expect("a module has no start function");
-    let fuel = handles.panel(&mut caller).fuel();
-    let (memory, host) = handles.memory.data_and_store_mut(&mut caller);
+    let (memory, mut panel, host) = memories::split(&mut caller);
 
-    let mut guest = Guest::new(memory, fuel);
+    let mut guest = Guest::new(memory, panel.fuel());
     let result = (guest.pay(price::HOST_CALL)).and_then(|()| import(host, &mut guest));
     let (fuel, written) = guest.finish();
 
-    let mut panel = handles.panel(&mut caller);
     panel.set_fuel(fuel);
     if let Some(written) = written {
         panel.mark(written);

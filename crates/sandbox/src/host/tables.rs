@@ -27,6 +27,7 @@ pub(super) struct Scan {
 }
 
 impl Host {
+    #[inline(always)]
     pub(super) fn get(
         &self,
         guest: &mut Guest<'_>,
@@ -38,7 +39,7 @@ impl Host {
         guest.pay(price::SEEK + row_lookup_price(index))?;
 
         let (store, key) = (&self.store, guest.read(key)?);
-        let row = match table.indexes[usize::from(index.0)].unique {
+        let row = match index == IndexId::PRIMARY || table.indexes[usize::from(index.0)].unique {
             true => store.get_by(id, index, key),
             false => (store.scan(id, index, &KeyRange::prefix(key), Direction::Forward)).next(),
         };
@@ -68,7 +69,10 @@ impl Host {
                 .tables()
                 .range_after(id, index, &range, direction, after);
         }
-        let scanned = scan.fill(guest, index, self.store.scan(id, index, &range, direction))?;
+        // One more row is looked at than is given, to say whether there is more.
+        let mut rows = self.store.scan(id, index, &range, direction);
+        let rows = rows.first_rows((scan.max_rows as usize).saturating_add(1));
+        let scanned = scan.fill(guest, index, rows)?;
         Ok(scanned.to_bits())
     }
 
@@ -93,6 +97,7 @@ impl Host {
         Ok(status)
     }
 
+    #[inline(always)]
     pub(super) fn update(
         &mut self,
         guest: &mut Guest<'_>,
@@ -125,6 +130,7 @@ impl Host {
         })
     }
 
+    #[inline(always)]
     fn write(
         &mut self,
         guest: &mut Guest<'_>,
@@ -158,6 +164,7 @@ impl Host {
         }
     }
 
+    #[inline(always)]
     pub(super) fn table(&self, number: u32) -> Result<(TableId, &Table), Failure> {
         match self.store.tables().schema().tables.get(number as usize) {
             Some(table) => Ok((TableId(number as u16), table)),
@@ -165,9 +172,10 @@ impl Host {
         }
     }
 
+    #[inline(always)]
     fn stored_table(&self, number: u32) -> Result<(TableId, &Table), Failure> {
         match self.table(number)? {
-            (_, table) if table.kind == TableKind::Events => Err(misuse(format_args!(
+            (_, table) if matches!(table.kind, TableKind::Events) => Err(misuse(format_args!(
                 "looked for rows in `{}`, whose events are not kept",
                 table.name
             ))),
@@ -175,6 +183,7 @@ impl Host {
         }
     }
 
+    #[inline(always)]
     fn index(&self, (table, index): (u32, u32)) -> Result<(TableId, IndexId, &Table), Failure> {
         let (id, table) = self.stored_table(table)?;
         if index as usize >= table.indexes.len() {

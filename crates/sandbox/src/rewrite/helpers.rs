@@ -1,10 +1,10 @@
-//! The two functions that the pass adds to every module, and the snippets that it uses throughout.
+//! The three functions that the pass adds to every module, and the snippets that it uses throughout.
 
 use wasm_encoder::{BlockType, Function, InstructionSink, MemArg, ValType};
 
 use super::{OWN_MEMORY, PANEL_MEMORY};
 use crate::limits::CARD_SHIFT;
-use crate::panel::{self, GROWTH_FAILED, GROWTH_OVER_LIMIT};
+use crate::panel::{self, GROWTH_DONE, GROWTH_FAILED, GROWTH_OVER_LIMIT};
 use crate::price;
 
 /// A place in the panel. The address to go with it is 0, or a card's number.
@@ -87,7 +87,23 @@ pub(super) fn grow(max_pages: u64) -> Function {
     code.local_get(pages).memory_grow(OWN_MEMORY);
     code.local_tee(old_size).i32_const(-1).i32_eq();
     stop_if(code, panel::GROWTH, GROWTH_FAILED);
+    code.i32_const(0).i32_const(GROWTH_DONE);
+    code.i32_store(in_panel(panel::GROWTH));
     code.local_get(old_size).end();
+    function
+}
+
+/// `(reducer, input_length)`: stands in for the export `call`, and puts the globals back if that
+/// returns. The runtime takes some thirty times as long to do the same from outside.
+pub(super) fn enter(call: u32, globals: &[(u32, ValType)]) -> Function {
+    let mut function = Function::new(globals.iter().map(|&(_, ty)| (1, ty)));
+    let code = &mut function.instructions();
+    let saved = || globals.iter().map(|&(global, _)| global).zip(2..);
+
+    saved().for_each(|(global, local)| _ = code.global_get(global).local_set(local));
+    code.local_get(0).local_get(1).call(call);
+    saved().for_each(|(global, local)| _ = code.local_get(local).global_set(global));
+    code.end();
     function
 }
 

@@ -3,7 +3,7 @@
 //! The runtime's fuel changes between releases and its stack limit is in native bytes, so neither
 //! may decide an outcome. What this pass adds is plain WebAssembly, and means the same everywhere.
 //!
-//! Everything is added after what the module has: a memory for the [panel](crate::panel), and two
+//! Everything is added after what the module has: a memory for the [panel](crate::panel), and three
 //! functions. The module was validated without them, so none of its own instructions can name them.
 
 mod body;
@@ -44,6 +44,7 @@ const PANEL_MEMORY: u32 = 1;
 struct Added {
     wrote: u32,
     grow: u32,
+    enter: u32,
 }
 
 /// Checks a module and rewrites it.
@@ -53,6 +54,7 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
     let added = Added {
         wrote: survey.function_count,
         grow: survey.function_count + 1,
+        enter: survey.function_count + 2,
     };
 
     let mut code = CodeSection::new();
@@ -62,6 +64,9 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
     }
     code.function(&helpers::wrote());
     code.function(&helpers::grow(survey.max_pages));
+    let global = |&(global, ty): &(u32, _)| Ok((global, RoundtripReencoder.val_type(ty)?));
+    let globals: Result<Vec<_>, LoadError> = survey.mutable_globals.iter().map(global).collect();
+    code.function(&helpers::enter(survey.entries[abi::CALL], &globals?));
 
     let (types, functions) = signatures(&survey)?;
     let mut module = wasm_encoder::Module::new();
@@ -77,7 +82,7 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
     copy(&mut module, SectionId::Table);
     module.section(&memories(&survey));
     copy(&mut module, SectionId::Global);
-    module.section(&exports(&survey));
+    module.section(&exports(&survey, added));
     copy(&mut module, SectionId::Element);
     module.section(&code);
     copy(&mut module, SectionId::Data);
@@ -93,7 +98,8 @@ fn signatures(survey: &Survey<'_>) -> Result<(TypeSection, FunctionSection), Loa
         RoundtripReencoder.parse_function_section(&mut functions, own)?;
     }
 
-    functions.function(types.len()).function(types.len() + 1);
+    let (wrote_or_enter, grow) = (types.len(), types.len() + 1);
+    (functions.function(wrote_or_enter).function(grow)).function(wrote_or_enter);
     types.ty().function([ValType::I32; 2], []);
     types.ty().function([ValType::I32], [ValType::I32]);
     Ok((types, functions))
@@ -117,17 +123,18 @@ fn memories(survey: &Survey<'_>) -> MemorySection {
 }
 
 /// The module's other exports are dropped, so that none can clash with ours.
-fn exports(survey: &Survey<'_>) -> ExportSection {
+fn exports(survey: &Survey<'_>, added: Added) -> ExportSection {
     let mut exports = ExportSection::new();
-    for name in [abi::PREPARE, abi::DESCRIBE, abi::CALL] {
+    for name in [abi::PREPARE, abi::DESCRIBE] {
         if let Some(&function) = survey.entries.get(name) {
             exports.export(name, ExportKind::Func, function);
         }
     }
 
+    exports.export(abi::CALL, ExportKind::Func, added.enter);
     exports.export(export::MEMORY, ExportKind::Memory, OWN_MEMORY);
     exports.export(export::PANEL, ExportKind::Memory, PANEL_MEMORY);
-    for &global in &survey.mutable_globals {
+    for &(global, _) in &survey.mutable_globals {
         let name = format!("{}{global}", export::GLOBAL);
         exports.export(&name, ExportKind::Global, global);
     }

@@ -6,7 +6,7 @@ use reprise_types::abi;
 use wasmparser::types::{CoreTypeId, TypesRef};
 use wasmparser::{
     Export, ExternalKind, FuncToValidate, FunctionBody, FunctionSectionReader, Import, Parser,
-    Payload, TypeRef, TypeSectionReader, ValidPayload, Validator, ValidatorResources,
+    Payload, TypeRef, TypeSectionReader, ValType, ValidPayload, Validator, ValidatorResources,
 };
 
 use super::validate::ALLOWED;
@@ -47,7 +47,7 @@ pub(super) struct Survey<'a> {
     /// The functions that the host calls, by name.
     pub(super) entries: BTreeMap<&'a str, u32>,
     pub(super) function_count: u32,
-    pub(super) mutable_globals: Vec<u32>,
+    pub(super) mutable_globals: Vec<(u32, ValType)>,
     pub(super) initial_pages: u64,
     /// Our limit, or the module's own if that is lower.
     pub(super) max_pages: u64,
@@ -139,7 +139,8 @@ impl<'a> Survey<'a> {
         }
 
         let is_mutable = |&global: &u32| types.global_at(global).mutable;
-        self.mutable_globals = (0..types.global_count()).filter(is_mutable).collect();
+        let mutable = (0..types.global_count()).filter(is_mutable);
+        self.mutable_globals = (mutable.map(|it| (it, types.global_at(it).content_type))).collect();
         Ok(())
     }
 
@@ -184,7 +185,7 @@ fn signature(parameters: usize, result: &str) -> String {
 }
 
 fn describe(types: TypesRef<'_>, id: CoreTypeId) -> String {
-    let list = |types: &[wasmparser::ValType]| {
+    let list = |types: &[ValType]| {
         let names: Vec<_> = types.iter().map(ToString::to_string).collect();
         names.join(", ")
     };

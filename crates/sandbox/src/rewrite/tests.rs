@@ -89,7 +89,7 @@ fn check(wasm: &[u8], argument: u32) -> bool {
     }
 
     if !machine.has_grown(&image) {
-        machine.reset(&image, false).unwrap();
+        machine.reset(&image, ran.0.is_err()).unwrap();
         assert!(machine.capture().memory == image.memory);
         assert_eq!(
             machine.run_reducer(argument, 100 * price::MICROSECOND),

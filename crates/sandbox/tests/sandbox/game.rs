@@ -132,7 +132,7 @@ pub(crate) const CONTEXT: CallContext<'static> = CallContext {
 };
 
 pub(crate) struct Game {
-    pub(crate) store: Store,
+    pub(crate) store: Box<Store>,
     pub(crate) emitted: Emitted,
     instance: Instance,
 }
@@ -144,7 +144,7 @@ impl Game {
 
     pub(crate) fn running(module: &Arc<Module>) -> Self {
         Self {
-            store: Store::new(module.schema().clone()),
+            store: Box::new(Store::new(module.schema().clone())),
             emitted: Emitted::default(),
             instance: Instance::new(module).unwrap(),
         }

@@ -103,7 +103,7 @@ proptest! {
             let mut novice = scribbler();
             let grow = [18_u32, 0, 1].map(u32::to_le_bytes).concat();
             novice.value(&grow);
-            novice.store = reprise_store::Store::holding(veteran.store.freeze());
+            *novice.store = reprise_store::Store::holding(veteran.store.freeze());
 
             let context = CallContext { arguments, ..CONTEXT };
             prop_assert_eq!(veteran.call(context), novice.call(context));
@@ -121,6 +121,19 @@ fn what_preparing_wrote_is_there_for_every_call() {
         (call $give (i32.const 140000) (i32.const 1))";
     let mut game = Game::new(items, body);
     assert_eq!([game.value(&[]), game.value(&[])], [[42], [42]]);
+}
+
+#[test]
+fn imports_reach_the_pages_that_a_call_has_added_and_no_others() {
+    let body = "(if (i32.gt_u (local.get $length) (i32.const 32)) (then
+            (drop (memory.grow (i32.const 2)))))
+        (call $input (i32.const 200000))
+        (call $give (i32.const 200032) (i32.const 1))";
+    let mut game = Game::new("", body);
+    for _ in 0..2 {
+        assert!(game.failure().message.contains("outside its memory"));
+        assert_eq!(game.value(&[7]), [7]);
+    }
 }
 
 #[test]

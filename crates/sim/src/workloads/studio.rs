@@ -45,7 +45,7 @@ struct StudioGame {
     wasm: Bytes,
     heeds_invariants: bool,
     instance: Instance,
-    store: Store,
+    store: Box<Store>,
     /// Reducers that have written many rows at once. They are seldom called in a large world.
     bulk_writers: BTreeSet<String>,
     /// Some bugs take many calls of one kind, so each game has its own habits.
@@ -103,7 +103,7 @@ impl Workload for Studio {
             wasm: self.wasm.clone(),
             heeds_invariants: self.heeds_invariants,
             instance: Instance::new(&self.module).expect("there is memory for an instance"),
-            store: Store::new(schema.clone()),
+            store: Box::new(Store::new(schema.clone())),
             mirror: State::default().migrate(schema.clone()),
             bulk_writers: BTreeSet::new(),
             favourites: favourites.map(|it| it.name.clone()).collect(),

@@ -12,6 +12,7 @@ mod sabotage;
 mod timers;
 mod upgrade;
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use reprise_sandbox::{
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 pub use self::admission::Admission;
 pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
+use self::timers::TimerTable;
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;
 use self::upgrade::Upgrades;
@@ -39,10 +41,12 @@ use crate::{Cost, Footprint, Output, Run, Transaction, directory};
 
 pub(crate) struct Game {
     runtime: Arc<Runtime>,
-    store: Store,
+    store: Box<Store>,
     rules: Rules,
     /// Empty between transactions.
     emitted: Emitted,
+    /// Room for a timer's next row, or its key.
+    scratch: Cell<Vec<u8>>,
     /// No reducer can see these, so they are hashed with the receipts.
     pub(crate) limits: Limits,
     pub(crate) upgrades: Upgrades,
@@ -67,6 +71,8 @@ struct Live {
     hash: u128,
     /// Whether no reducer runs until the next publish. It is hashed with the receipts.
     is_paused: bool,
+    /// Those of the schema's tables whose rows are timers.
+    timer_tables: Vec<TimerTable>,
 }
 
 /// What a module runs under.
@@ -105,9 +111,10 @@ impl Game {
     fn new(runtime: Arc<Runtime>, store: Store, rules: Rules) -> Self {
         Self {
             runtime,
-            store,
+            store: Box::new(store),
             rules,
             emitted: Emitted::default(),
+            scratch: Cell::default(),
             limits: Limits::default(),
             upgrades: Upgrades::default(),
             endings: Vec::new(),
@@ -172,7 +179,7 @@ impl Game {
     }
 
     /// Runs the reducer that a client names, if it is there, is theirs and takes those arguments.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn invoke(
         &mut self,
         invocation: &Invocation,
@@ -255,8 +262,10 @@ impl Game {
             Rules::Unpublished | Rules::Restoring(_) => unreachable!("a closed world runs nothing"),
         };
 
-        out.events.append(&mut self.emitted.events);
-        out.logs.append(&mut self.emitted.logs);
+        if !(self.emitted.events.is_empty() && self.emitted.logs.is_empty()) {
+            out.events.append(&mut self.emitted.events);
+            out.logs.append(&mut self.emitted.logs);
+        }
         match &finished.result {
             Ok(_) => {
                 self.commit(clock, out);

@@ -61,7 +61,7 @@ impl Game {
             ceiling_us,
         };
         let (rules, schema) = load_closed(&self.runtime, wasm, terms)?;
-        (self.rules, self.store) = (rules, Store::new(schema));
+        (self.rules, *self.store) = (rules, Store::new(schema));
         Ok(())
     }
 

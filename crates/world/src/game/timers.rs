@@ -1,36 +1,76 @@
 //! Timers, which are rows: finding the next, and consuming it before its reducer runs.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use reprise_sandbox::{Finished, HostFault};
-use reprise_store::{Row, Tables};
+use reprise_store::{Direction, KeyRange, Row, Store, Tables};
 use reprise_types::{
-    Data, Identity, IndexId, Reader, ReducerId, Table, TableId, TableKind, Timestamp, Type, probe,
-    row,
+    Data, Identity, IndexId, Reader, ReducerId, Schema, Table, TableId, TableKind, Timestamp, Type,
+    probe, row,
 };
 
-use super::{Game, cost};
+use super::{Game, Rules, cost};
 use crate::clock::Clock;
-use crate::limits::{MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD, NOTABLE_WORK_US, TIMER_PAUSE_FACTOR};
+use crate::limits::{
+    MAX_IDLE_ROW_BYTES, MAX_TIMER_CATCH_UP, MIN_TIMER_PERIOD, NOTABLE_WORK_US, TIMER_PAUSE_FACTOR,
+    TIMERS_WARMED,
+};
 use crate::{Output, Pause};
 
-/// The first row of a timer table.
-struct Timer<'a> {
-    due: Timestamp,
-    /// Later than that, if its reducer is paused.
-    ready: Timestamp,
+/// What a schema says of a table whose rows are timers.
+pub(super) struct TimerTable {
     id: TableId,
-    table: &'a Table,
-    /// Its key in the index of due times, which ends in its primary key unless that index is unique.
-    key: &'a [u8],
+    /// The index of due times.
     index: IndexId,
     reducer: ReducerId,
     period_column: Option<u16>,
+    /// How many of its first rows have been brought into the cache. It is no part of the state.
+    warm_rows: Cell<usize>,
+}
+
+/// The first row of a timer table.
+#[derive(Clone, Copy)]
+struct Timer<'a> {
+    due: Timestamp,
+    table: &'a TimerTable,
+    /// Its key in the index of due times, which ends in its primary key unless that index is unique.
+    key: &'a [u8],
+}
+
+impl TimerTable {
+    pub(super) fn all_of(schema: &Schema) -> Vec<Self> {
+        let tables = (0..).map(TableId).zip(&schema.tables);
+        let timer_table = |(id, table): (_, &Table)| match table.kind {
+            TableKind::Timers {
+                reducer,
+                due,
+                every,
+            } => Some(Self {
+                id,
+                index: due,
+                reducer,
+                period_column: every,
+                warm_rows: Cell::new(0),
+            }),
+            _ => None,
+        };
+        tables.filter_map(timer_table).collect()
+    }
+
+    /// Looks up the next several rows side by side, which takes little longer than one alone.
+    fn warm(&self, tables: &Tables) {
+        if self.warm_rows.get() == 0 {
+            let mut rows = tables.scan(self.id, self.index, &KeyRange::all(), Direction::Forward);
+            self.warm_rows.set(rows.first_rows(TIMERS_WARMED).count());
+        }
+        self.warm_rows.update(|rows| rows.saturating_sub(1));
+    }
 }
 
 impl Game {
     pub(crate) fn next_timer(&self) -> Option<Timestamp> {
-        self.first_timers().map(|timer| timer.ready).min()
+        self.first_timers().map(|timer| self.ready_at(timer)).min()
     }
 
     /// Fires the first timer, if it is due. Its reducer gets the row as it was, and finds it
@@ -41,22 +81,31 @@ impl Game {
         clock: &mut Clock,
         out: &mut Output,
     ) -> Result<Option<Finished>, HostFault> {
-        let ready = self.first_timers().filter(|it| it.ready <= clock.time);
-        let Some(timer) = ready.min_by_key(|timer| (timer.due, timer.id)) else {
+        let ready = self
+            .first_timers()
+            .filter(|&it| self.ready_at(it) <= clock.time);
+        // Of those that tie, the first is taken, which has the lowest table id.
+        let Some(timer) = ready.min_by_key(|timer| timer.due) else {
             return Ok(None);
         };
         let is_overdue = clock.time.since(timer.due) > MAX_TIMER_CATCH_UP;
         let backlog = is_overdue.then(|| self.count_timers());
-        let (id, reducer, row) = (timer.id, timer.reducer, timer.row(self.tables()));
+        let TimerTable { id, reducer, .. } = *timer.table;
+        let table = self.tables().schema().table(id);
+        timer.table.warm(self.tables());
+        let row = Row::from(timer.row(table, &self.store));
+        let mut scratch = self.scratch.take();
 
-        if let Some(advanced) = timer.advanced(&row, clock.time) {
-            let updated = self.store.update(id, &advanced);
+        if timer.advance(table, &row, clock.time, &mut scratch) {
+            let updated = self.store.update(id, &scratch);
             updated.expect("a due time is in no key or unique index");
         } else {
-            let mut key = Vec::new();
-            timer.table.write_key(&mut key, IndexId::PRIMARY, &row);
-            self.store.delete(id, &key);
+            table.write_key(&mut scratch, IndexId::PRIMARY, &row);
+            self.store.delete(id, &scratch);
         }
+        scratch.clear();
+        scratch.shrink_to(MAX_IDLE_ROW_BYTES);
+        self.scratch.set(scratch);
         self.keep(out);
 
         if probe::planted("timer-fires-twice") && clock.position.0.is_multiple_of(4) {
@@ -86,70 +135,60 @@ impl Game {
     }
 
     fn count_timers(&self) -> u64 {
-        let lengths = self.first_timers().map(|it| self.tables().len(it.id));
+        let lengths = self.first_timers().map(|it| self.tables().len(it.table.id));
         lengths.sum()
     }
 
+    /// When it is due, or later if its reducer is paused.
+    fn ready_at(&self, timer: Timer<'_>) -> Timestamp {
+        let paused_until = self.limits.paused_until.get(&timer.table.reducer);
+        paused_until.map_or(timer.due, |&until| timer.due.max(until))
+    }
+
     /// Each table's least by due time, and then by primary key.
+    #[inline]
     fn first_timers(&self) -> impl Iterator<Item = Timer<'_>> {
-        let tables = self.tables();
-        let is_running = self.is_published() && !self.is_paused();
-        let running = (tables.schema().tables.iter()).take_while(move |_| is_running);
-        let firsts = (0..).map(TableId).zip(running);
-        firsts.filter_map(move |(id, table)| {
-            let TableKind::Timers {
-                reducer,
-                due,
-                every,
-            } = table.kind
-            else {
-                return None;
-            };
-            let (index, key) = (due, tables.first_key(id, due)?);
+        let running = match &self.rules {
+            Rules::Module(live) if !live.is_paused => &live.timer_tables[..],
+            _ => &[],
+        };
+        running.iter().filter_map(|table| {
+            let key = self.tables().first_key(table.id, table.index)?;
             let due = Timestamp::unpack(&mut Reader::new(key)).expect("the schema was checked");
-            let paused_until = self.limits.paused_until.get(&reducer);
-            Some(Timer {
-                due,
-                ready: paused_until.map_or(due, |&until| due.max(until)),
-                id,
-                table,
-                key,
-                index,
-                reducer,
-                period_column: every,
-            })
+            Some(Timer { due, table, key })
         })
     }
 }
 
 impl Timer<'_> {
-    fn row(&self, tables: &Tables) -> Row {
-        let row = match self.table.indexes[usize::from(self.index.0)].unique {
-            true => tables.get_by(self.id, self.index, self.key),
-            false => tables.get(self.id, &self.key[size_of::<Timestamp>()..]),
+    fn row<'a>(&self, table: &Table, store: &'a Store) -> &'a [u8] {
+        let TimerTable { id, index, .. } = *self.table;
+        let row = match table.indexes[usize::from(index.0)].unique {
+            true => store.get_by(id, index, self.key),
+            false => store.get_by(id, IndexId::PRIMARY, &self.key[size_of::<Timestamp>()..]),
         };
-        row.expect("an index names only rows that exist").into()
+        row.expect("an index names only rows that exist")
     }
 
-    /// The row with its next due time, if it repeats.
-    fn advanced(&self, row: &[u8], now: Timestamp) -> Option<Vec<u8>> {
-        let next = next_due(self.due, self.period(row)?, now);
-        let due_column = self.table.indexes[usize::from(self.index.0)].columns[0];
-        let mut advanced = Vec::with_capacity(row.len());
-        for (place, value) in (0..).zip(row::columns(&self.table.columns, row)) {
-            match place == due_column {
-                true => next.pack(&mut advanced),
-                false => advanced.extend_from_slice(value),
-            }
-        }
-        Some(advanced)
+    /// Writes the row with its next due time, if it repeats, and says whether it does.
+    fn advance(&self, table: &Table, row: &[u8], now: Timestamp, out: &mut Vec<u8>) -> bool {
+        let Some(period) = self.period(table, row) else {
+            return false;
+        };
+        let due_column = table.indexes[usize::from(self.table.index.0)].columns[0];
+        let due = row::column(&table.columns, row, due_column);
+        let start = due.as_ptr().addr() - row.as_ptr().addr();
+        out.extend_from_slice(&row[..start]);
+        next_due(self.due, period, now).pack(out);
+        out.extend_from_slice(&row[start + due.len()..]);
+        true
     }
 
-    fn period(&self, row: &[u8]) -> Option<Duration> {
-        let place = self.period_column?;
-        match self.table.columns[usize::from(place)].ty {
-            Type::Duration => Some(read(self.table, row, place)),
-            _ => read(self.table, row, place),
+    fn period(&self, table: &Table, row: &[u8]) -> Option<Duration> {
+        let place = self.table.period_column?;
+        match table.columns[usize::from(place)].ty {
+            Type::Duration => Some(read(table, row, place)),
+            _ => read(table, row, place),
         }
     }
 }

@@ -149,7 +149,7 @@ impl Sessions {
         let slots: ArrayVec<_, LOOK_AHEAD> = calls.filter_map(slot).collect();
         for (slot, call) in slots {
             prefetch(&*slot.session);
-            slot.trail(call).inspect(|trail| prefetch(*trail));
+            slot.trail(call).inspect(|trail| trail.prefetch());
         }
     }
 

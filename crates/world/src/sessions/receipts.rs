@@ -29,23 +29,34 @@ pub(crate) struct Receipts {
     settled: Sequence,
     acknowledged: Sequence,
     /// In order of sequence, all above `acknowledged`.
-    kept: VecDeque<(Sequence, Answer)>,
+    kept: VecDeque<Receipt>,
     #[serde(skip)]
     kept_bytes: usize,
     #[serde(skip)]
     kept_hash: u128,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Receipt {
+    sequence: Sequence,
+    answer: Answer,
+    /// Kept so that dropping the receipt need not read its payload again. A `u128` would be padded.
+    #[serde(skip)]
+    hash: [u8; 16],
+}
+
 impl Receipts {
     /// Drops the receipts that the client has no more need of.
+    #[inline]
     pub(crate) fn acknowledge(&mut self, up_to: Sequence) {
         self.acknowledged = self.acknowledged.max(up_to);
         // A client that gave up on a lost call must neither wait for it nor be surprised by it.
         self.settled = self.settled.max(up_to);
 
-        while let Some((sequence, answer)) = self.kept.pop_front_if(|(it, _)| *it <= up_to) {
-            self.kept_bytes -= payload(&answer).len();
-            self.kept_hash = self.kept_hash.wrapping_sub(hash(sequence, &answer));
+        while let Some(oldest) = self.kept.front().filter(|it| it.sequence <= up_to) {
+            self.kept_bytes -= payload(&oldest.answer).len();
+            self.kept_hash = (self.kept_hash).wrapping_sub(u128::from_ne_bytes(oldest.hash));
+            self.kept.pop_front();
         }
         if self.kept.is_empty() {
             // Goes back to the start of the ring, so that one call at a time uses one cache line.
@@ -65,8 +76,8 @@ impl Receipts {
             probe::reached("world: a call came after its acknowledgement");
             Turn::PassOver
         } else if call.sequence <= self.settled {
-            let place = (self.kept).binary_search_by_key(&call.sequence, |(it, _)| *it);
-            Turn::Settled(place.ok().map(|place| &self.kept[place].1))
+            let place = (self.kept).binary_search_by_key(&call.sequence, |it| it.sequence);
+            Turn::Settled(place.ok().map(|place| &self.kept[place].answer))
         } else if call.after <= self.settled || probe::planted("run-out-of-order") {
             Turn::Next
         } else {
@@ -86,21 +97,34 @@ impl Receipts {
     }
 
     /// Settles a call with an answer for its retries.
+    #[inline]
     pub(crate) fn keep(&mut self, sequence: Sequence, answer: Answer) {
         self.settled = sequence;
         if probe::planted("lose-receipt") && sequence.0.is_multiple_of(4) {
             return;
         }
+        self.push(sequence, answer);
+    }
+
+    #[inline(always)]
+    fn push(&mut self, sequence: Sequence, answer: Answer) {
+        let hash = hash(sequence, &answer);
         self.kept_bytes += payload(&answer).len();
-        self.kept_hash = self.kept_hash.wrapping_add(hash(sequence, &answer));
-        self.kept.push_back((sequence, answer));
+        self.kept_hash = self.kept_hash.wrapping_add(hash);
+        let hash = hash.to_ne_bytes();
+        self.kept.push_back(Receipt {
+            sequence,
+            answer,
+            hash,
+        });
     }
 
     /// Works out the totals afresh, which a snapshot does not hold.
     pub(crate) fn recount(&mut self) {
-        let kept = self.kept.iter();
-        self.kept_bytes = kept.clone().map(|(_, it)| payload(it).len()).sum();
-        self.kept_hash = (kept.map(|(at, it)| hash(*at, it))).fold(0, u128::wrapping_add);
+        (self.kept_bytes, self.kept_hash) = (0, 0);
+        for receipt in std::mem::take(&mut self.kept) {
+            self.push(receipt.sequence, receipt.answer);
+        }
     }
 
     pub(super) fn describe(&self, print: Fingerprint) -> Fingerprint {

@@ -20,7 +20,7 @@ pub(super) struct Conversion {
 /// The new module, and what its migration functions see of the world: nothing.
 struct Converter {
     live: Box<Live>,
-    void: Store,
+    void: Box<Store>,
 }
 
 impl Conversion {
@@ -34,7 +34,7 @@ impl Conversion {
         let (live, module) = load(runtime, wasm, terms)?;
         let schema = module.schema().clone();
         let plan = Plan::new(tables.schema().clone(), schema.clone(), module.heritage())?;
-        let void = Store::new(schema);
+        let void = Box::new(Store::new(schema));
         Ok(Self {
             converter: Converter { live, void },
             migration: Migration::new(Arc::new(plan)),
