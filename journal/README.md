@@ -7,7 +7,7 @@ Most were written on a machine that was busy with other work, and say so. The fi
 | Part | Entries |
 |---|---|
 | Where we began | [What other systems taught us](prior-art.md), [the baseline](baseline.md) |
-| State | [The store](store.md), [making an action cheap](prefetching.md), [page faults](page-faults.md), [snapshots](snapshots.md), [large worlds](large-worlds.md) |
+| State | [The store](store.md), [making an action cheap](prefetching.md), [and cheaper](cheaper-execution.md), [page faults](page-faults.md), [snapshots](snapshots.md), [large worlds](large-worlds.md) |
 | Modules | [Metering](metering.md), [resetting memory](sandbox-reset.md), [the SDK](module-sdk.md), [building them](building-modules.md), [Lanternfall](lanternfall.md), [live upgrades](upgrades.md), [the first ten minutes](first-ten-minutes.md) |
 | Replication | [Voters are lives](lives.md), [modelling them](modelling-replication.md), [the log](log.md), [holding back acknowledgements](holding-back-acknowledgements.md), [elections](elections.md), [running a call once](run-once.md), [a world's time](world-time.md), [read copies](read-copies.md) |
 | Recovery | [Old disks](old-disks.md), [damaged logs](damage.md), [comparing hashes](hash-checks.md), [proven snapshots](proven-snapshots.md), [proof at a snapshot's own position](proof-at-its-own-position.md), [poison inputs](poison.md), [failover](failover.md) |
