@@ -62,7 +62,8 @@ impl Path {
 
 impl Default for Hints {
     fn default() -> Self {
-        Self([const { Cell::new(0) }; HINTS])
+        // This path leads nowhere. All zeros would be a good hint for a key that no one has read.
+        Self([const { Cell::new(u64::MAX) }; HINTS])
     }
 }
 
