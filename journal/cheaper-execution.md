@@ -55,16 +55,18 @@ Nanoseconds, before and after. With the same module, both ended with the same tw
 |---|---|---|---|
 | An action at 1 GB, a tenth of the players making half the calls | 4,922, 5,189, 5,031, 5,291 | 3,685, 4,152, 3,935, 3,906 | 0.74 to 0.80 |
 | The same with even traffic | 5,262, 5,614, 5,438, 5,942 | 4,266, 4,357, 4,567, 5,015 | 0.78 to 0.84 |
-| An action at 11 GB, uneven, alone and in turn | LARGE |
+| An action at 11 GB, uneven, alone and in turn | 6,323, 5,142, 4,636 | 4,885, 3,539, 3,561 | 0.69 to 0.77 |
 | A transfer among 100,000 accounts, Zipf 1.5 | 1,308, 1,389, 1,617, 1,680 | 906, 998, 1,128, 1,221 | 0.69 to 0.73 |
 | The same, alone and in turn | 1,745, 1,780, 1,596 | 1,232, 1,001, 757 | |
 | A transfer among 5 million, drawn evenly | 3,941, 3,950, 4,059, 4,185 | 3,648, 3,607, 3,689, 3,799 | 0.91 to 0.93 |
 
-So a transfer has lost three tenths, and is under 1 µs when its core's neighbour is quiet. An action has lost between a sixth
-and a quarter, which is short of the aim. Rows that are read at random have gained least, since they wait for memory as before.
+So a transfer has lost three tenths, and is under 1 µs when its core's neighbour is quiet. An action has lost about a quarter
+with uneven traffic, and a fifth with even, which is short of the aim. At 11 GB that is 205,000 to 283,000 actions a second; 20 GB
+did not fit the machine. Rows that are read at random have gained least, since they wait for memory as before.
 
-**Memory.** Rows and indexes take what they did. MEMORY A store has 2 KB of hints, a receipt has 16 more bytes, and a trail
-has 64 more, which is up to 512 for each player who is present. The trails were lengthened after the runs above. A decoder
+**Memory.** Rows and indexes take what they did: at 11 GB, both versions peaked at 12.1 million kB.
+A store has 2 KB of hints, a receipt has 16 more bytes, and a trail
+has 64 more, which is up to 512 for each player who is present. The trails were lengthened after the runs above, and not timed again. A decoder
 keeps room for up to 1,024 calls.
 
 **Outcomes.** The simulator's trace follows metered costs as well as outcomes. Over 200 seeds it differed from the old code's,
