@@ -1,8 +1,9 @@
 //! Measures what a Lanternfall action costs the world, with no node around it:
-//! `cargo run --release -p reprise-world --example replay -- [GIGABYTES] [PLAYERS] [ACTIONS]`.
+//! `cargo run --release -p reprise-world --example replay -- [GIGABYTES] [PLAYERS] [ACTIONS] [SKEW]`.
 //!
 //! The mix is the busy world's, and so are the timers. Every run plays the same game, so the hashes
-//! that it ends with show whether a change has altered any outcome.
+//! that it ends with show whether a change has altered any outcome. With a skew above 1, some players
+//! act far more often than others: at 3, a tenth of them make almost half of the calls.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -25,12 +26,14 @@ const SLEEPERS_PER_GIGABYTE: f64 = 500_000.0;
 
 struct Game {
     world: World,
+    decoder: BatchDecoder,
     out: Output,
     time: Timestamp,
     /// How long the world has taken to decode and apply its batches.
     busy: Duration,
     random: ChaCha8Rng,
     players: Vec<Player>,
+    skew: f64,
     /// The newest offers.
     market: VecDeque<u64>,
 }
@@ -50,7 +53,7 @@ fn main() {
     let mut next = |usual: f64| arguments.next().map_or(usual, |it| it.parse().unwrap());
     let (gigabytes, players, actions) = (next(1.0), next(5000.0), next(2e6));
 
-    let mut game = Game::new();
+    let mut game = Game::new(next(1.0));
     game.build(players as u32, (gigabytes * SLEEPERS_PER_GIGABYTE) as u64);
     println!("building: {:.1?}", game.busy);
 
@@ -65,14 +68,16 @@ fn main() {
 }
 
 impl Game {
-    fn new() -> Self {
+    fn new(skew: f64) -> Self {
         Self {
             world: World::new(Runtime::new(Compilation::Parallel).unwrap()),
+            decoder: BatchDecoder::default(),
             out: Output::default(),
             time: Timestamp(0),
             busy: Duration::ZERO,
             random: ChaCha8Rng::seed_from_u64(1),
             players: Vec::new(),
+            skew,
             market: VecDeque::new(),
         }
     }
@@ -138,7 +143,8 @@ impl Game {
         self.time = self.time + ENTRY_GAP;
         let (mut inputs, mut reducers) = (Vec::new(), Vec::new());
         for _ in 0..actions {
-            let number = self.random.random_range(0..self.players.len());
+            let drawn = self.random.random::<f64>().powf(self.skew);
+            let number = (drawn * self.players.len() as f64) as usize;
             let chosen = self.players[number].choose(&self.market, &mut self.random);
             reducers.push((number, chosen.reducer.clone()));
             inputs.push(self.players[number].call(chosen));
@@ -166,11 +172,12 @@ impl Game {
     #[expect(clippy::disallowed_methods, reason = "this is a measurement")]
     fn apply(&mut self, inputs: Vec<Input>) {
         let entry = wire::encode(&Batch::new(self.time, self.random.random(), inputs));
+        let entry = Bytes::from(entry);
         let start = Instant::now();
         self.out.clear();
-        let batch = wire::decode(&entry).unwrap();
+        let batch = self.decoder.decode(&entry).unwrap();
         self.world.apply(&batch, &mut self.out).unwrap();
-        drop(batch);
+        self.decoder.recycle(batch.inputs);
         self.busy += start.elapsed();
     }
 }

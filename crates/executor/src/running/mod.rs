@@ -19,7 +19,7 @@ use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
-use reprise_types::{LogIndex, LogLine, Moment, WorldId, whereabouts, wire};
+use reprise_types::{BatchDecoder, LogIndex, LogLine, Moment, WorldId, whereabouts};
 use reprise_world::{Frozen, Output, World};
 
 use self::editions::is_step_of_upgrade;
@@ -34,6 +34,7 @@ pub(super) struct Running {
     /// The world, and the last entry that it has run.
     applied: Label,
     process: Arc<Process>,
+    decoder: BatchDecoder,
     /// What the entries after `announced` did.
     output: Output,
     timings: Timings,
@@ -94,6 +95,7 @@ impl Running {
             quotas: Quotas::new(id, meter.clone()),
             meter,
             process,
+            decoder: BatchDecoder::default(),
             output: Output::default(),
             timings: Timings::new(),
             announced: None,
@@ -144,7 +146,7 @@ impl Running {
             self.unannounced_limit = FIRST_UNANNOUNCED;
         }
         for entry in entries {
-            let batch = (!entry.data.is_empty()).then(|| wire::decode(&entry.data));
+            let batch = (!entry.data.is_empty()).then(|| self.decoder.decode(&entry.data));
             if batch.iter().flatten().any(is_step_of_upgrade) {
                 self.announce(effects);
             }
@@ -210,6 +212,7 @@ impl Running {
         }
 
         self.checks.follow(&mut self.output.footprints);
+        self.decoder.recycle(batch.inputs);
         let has_checks = !batch.checks.is_empty();
         for check in batch.checks {
             let checked = self.checks.apply(check, self.applied.index, &self.world);
