@@ -21,6 +21,7 @@ use self::branch::Branch;
 pub(crate) use self::build::Builder;
 pub(crate) use self::cursor::Cursor;
 pub(crate) use self::hints::{Aids, Hints, Path};
+use self::layout::Probe;
 pub(crate) use self::layout::{Layout, compare};
 use self::leaf::{Age, Leaf};
 pub use self::sweep::{Span, Sweep};
