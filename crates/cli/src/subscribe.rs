@@ -1,7 +1,7 @@
 //! `reprise subscribe`: prints a view's rows, and then each change to them.
 
 use anyhow::Result;
-use reprise_client::{Cache, Client, Config, Event, RowChange};
+use reprise_client::{Cache, Client, Config, Event, LiveResult, RowChange};
 use reprise_types::{Escaped, Position, Table, Type, json};
 use serde_json::json;
 use tokio::sync::mpsc;
@@ -63,6 +63,9 @@ fn show(event: &Event, cache: &Cache, output: Output) -> Result<()> {
             for (table, change) in cache.changes() {
                 show_change(*position, cache.schema().table(table), change, output)?;
             }
+            for result in cache.results().filter(|result| result.has_changed()) {
+                show_result(*position, result, output)?;
+            }
         }
         Event::Disconnected(error) => eprintln!("reconnecting: {error}"),
         Event::ViewLost(error) | Event::Closed(Some(error)) => return Err(error.clone().into()),
@@ -89,4 +92,14 @@ fn show_change(
     output.show(&line, || {
         format!("{position:>8} {kind:<6} {name} {}", Escaped(row))
     })
+}
+
+/// A query that names columns or totals is shown whole each time that it changes.
+fn show_result(position: Position, result: &LiveResult, output: Output) -> Result<()> {
+    let (ty, position) = (Type::Struct(result.columns().to_vec()), position.0);
+    let rows = result.packed().map(|row| json::from_packed(&ty, row));
+    let rows = serde_json::Value::Array(rows.collect::<Result<_, _>>()?);
+    let line =
+        json!({"position": position, "change": "result", "query": result.sql(), "rows": rows});
+    output.show(&line, || format!("{position:>8} result {}", Escaped(rows)))
 }

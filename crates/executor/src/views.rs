@@ -12,7 +12,7 @@ use reprise_actor::{
 use reprise_query::{Budget, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage};
 use reprise_store::{Change, Tables};
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, Position, TableId, TableKind};
+use reprise_types::{Bytes, Error, ErrorCode, Identity, Moment, Position, TableKind};
 use reprise_world::{Event, Output};
 
 use super::quotas::Permit;
@@ -60,7 +60,7 @@ impl Views {
             loading: BTreeMap::new(),
             resumes: Resumes::default(),
         };
-        views.remember(position, position, &[], &[]);
+        views.remember(position, position, (&[], 0), &[]);
         views
     }
 
@@ -74,7 +74,7 @@ impl Views {
             self.release(watch.ticket.gateway(), watch.viewer, &feeds);
         }
         self.history.clear();
-        self.remember(position, position, &[], &[]);
+        self.remember(position, position, (&[], 0), &[]);
         self.feeds.carry_over(passage)
     }
 
@@ -82,14 +82,15 @@ impl Views {
         self.held[usize::from(gateway.0)] > 0
     }
 
+    /// The entry made the changes from `first` on.
     pub(super) fn remember(
         &mut self,
         from: Position,
         to: Position,
-        changes: &[Change],
+        (changes, first): (&[Change], usize),
         events: &[Event],
     ) {
-        self.history.record(from, to, changes, rows_of(events));
+        (self.history).record(from, to, &changes[first..], placed(events, first));
     }
 
     /// A node has a hundred worlds, most of them small, and cannot keep a full history for each.
@@ -112,7 +113,7 @@ impl Views {
     pub(super) fn advance(&mut self, tables: &Tables, output: &Output) -> FeedChanges {
         let changes = self
             .feeds
-            .advance(tables, &output.changes, rows_of(&output.events));
+            .advance(tables, &output.changes, placed(&output.events, 0));
         if !planted("load-misses-changes") {
             self.loading
                 .values_mut()
@@ -364,6 +365,11 @@ fn load(
     permit.spend(budget, load_all)
 }
 
-fn rows_of(events: &[Event]) -> impl Iterator<Item = (TableId, &[u8])> {
-    events.iter().map(|event| (event.table, &event.row[..]))
+/// Places events among the changes from `first` on.
+fn placed(events: &[Event], first: usize) -> impl Iterator<Item = reprise_query::Event<'_>> {
+    events.iter().map(move |event| reprise_query::Event {
+        table: event.table,
+        row: &event.row,
+        changes_before: event.changes_before - first,
+    })
 }

@@ -263,7 +263,7 @@ impl Gateway {
         {
             outbox.merge(tuning.merge_bytes, |delta| {
                 reached("node: a slow reader's updates are merged");
-                merge_delta(catalog.schema(), |query| player.view.table_of(query), delta)
+                merge_delta(|query| player.view.table_of(query, catalog.schema()), delta)
             });
         }
         if outbox.len() > tuning.client_backlog_bytes {

@@ -1,13 +1,15 @@
 //! A connection's live queries, and swapping some of them for others in one step.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use reprise_actor::{Edition, Purpose, Switch, Ticket, ToExecutor, Watch, Watching};
 use reprise_query::{Catalog, FeedId, LiveQuery};
 use reprise_types::limits::MAX_LIVE_QUERIES;
 use reprise_types::probe::planted;
-use reprise_types::protocol::{ServerMessage, Subscribe, Swap, delta};
-use reprise_types::{Error, ErrorCode, Identity, QueryId, TableId, WorldId};
+use reprise_types::protocol::delta::{self, Operation};
+use reprise_types::protocol::{ResultShape, ServerMessage, Subscribe, Swap};
+use reprise_types::{Error, ErrorCode, Identity, QueryId, Schema, Table, TableId, WorldId, wire};
 
 use super::Gateway;
 use super::venue::Watcher;
@@ -15,19 +17,52 @@ use crate::limits::MAX_WAITING_VIEW_CHANGES;
 
 #[derive(Default)]
 pub(super) struct View {
-    queries: BTreeMap<QueryId, (FeedId, TableId)>,
+    queries: BTreeMap<QueryId, (FeedId, Source)>,
     /// The first is with the executor. The others wait, since each depends on the one before.
     changes: VecDeque<Subscribe>,
     /// What each query that the first adds reads.
-    adding: Vec<TableId>,
+    adding: Vec<Source>,
     /// How often an upgrade has dropped the view and the client has yet to say that it knows. Its
     /// changes until then were meant for a view that has gone.
     unnoted: u32,
 }
 
+/// What describes a query's rows.
+enum Source {
+    Table(TableId),
+    /// It names columns or totals.
+    Result(Arc<Table>),
+}
+
+impl Source {
+    fn of(query: &LiveQuery) -> Self {
+        let result = query.result().cloned();
+        result.map_or(Self::Table(query.table()), Self::Result)
+    }
+
+    /// The table that the client is told of. A result of its own is described in the delta.
+    fn announce(&self, query: QueryId, delta: &mut Vec<u8>) -> TableId {
+        let result = match self {
+            Self::Table(table) => return *table,
+            Self::Result(result) => result,
+        };
+        let shape = ResultShape {
+            columns: result.columns.clone(),
+            key: result.indexes[0].columns.clone(),
+        };
+        let mut operation = Vec::new();
+        Operation::Event(&wire::encode(&shape)).write(&mut operation);
+        delta::write_section(delta, query, &operation);
+        ResultShape::TABLE
+    }
+}
+
 impl View {
-    pub(super) fn table_of(&self, query: QueryId) -> TableId {
-        self.queries[&query].1
+    pub(super) fn table_of<'a>(&'a self, query: QueryId, schema: &'a Schema) -> &'a Table {
+        match &self.queries[&query].1 {
+            Source::Table(table) => schema.table(*table),
+            Source::Result(result) => result,
+        }
     }
 
     fn purpose(&self) -> Purpose {
@@ -43,9 +78,10 @@ impl View {
 
     /// Follows its tables to their new ids, unless one of its feeds has ended.
     pub(super) fn carry_over(&mut self, switch: &Switch) -> bool {
-        self.queries.values_mut().all(|(feed, table)| {
-            let heir = switch.passage.table(*table);
-            *table = heir.unwrap_or(*table);
+        self.queries.values_mut().all(|(feed, source)| {
+            if let Source::Table(table) = source {
+                *table = switch.passage.table(*table).unwrap_or(*table);
+            }
             switch.ended.binary_search(feed).is_err()
         })
     }
@@ -107,7 +143,7 @@ impl Gateway {
 
         match player.view.plan(change, catalog, viewer) {
             Ok(queries) => {
-                player.view.adding = queries.iter().map(LiveQuery::table).collect();
+                player.view.adding = queries.iter().map(Source::of).collect();
                 let (edition, queries) = (venue.edition, queries.into());
                 let watch = Watch {
                     ticket,
@@ -191,12 +227,13 @@ impl Gateway {
             }
         }
 
-        let tables = std::mem::take(&mut view.adding);
-        let mut rows = Vec::new();
-        for (((query, _), (feed, operations)), &table) in
-            change.add.into_iter().zip(feeds).zip(&tables)
+        let sources = std::mem::take(&mut view.adding);
+        let (mut tables, mut rows) = (Vec::new(), Vec::new());
+        for (((query, _), (feed, operations)), source) in
+            change.add.into_iter().zip(feeds).zip(sources)
         {
-            view.queries.insert(query, (feed, table));
+            tables.push(source.announce(query, &mut rows));
+            view.queries.insert(query, (feed, source));
             watchers.add(feed, Watcher { slot, query });
             if !operations.is_empty() {
                 delta::write_section(&mut rows, query, &operations);

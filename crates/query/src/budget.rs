@@ -20,6 +20,15 @@ impl Budget {
         bytes: usize::MAX,
     };
 
+    /// Lets `work` spend no more than `rows` of it.
+    pub(crate) fn capped<T>(&mut self, rows: usize, work: impl FnOnce(&mut Self) -> T) -> T {
+        let withheld = self.rows.saturating_sub(rows);
+        self.rows -= withheld;
+        let result = work(self);
+        self.rows += withheld;
+        result
+    }
+
     pub(crate) fn spend_rows(&mut self, rows: usize) -> Result<(), Error> {
         let problem = "the query reads too many rows; filter on an indexed column";
         spend(&mut self.rows, rows, problem)

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use reprise_types::{
-    Error, ErrorCode, Field, Identity, Schema, Table, TableId, Type, Visibility, probe,
-};
+use reprise_types::{Error, ErrorCode, Field, Identity, Schema, Table, TableId, Type, Visibility};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
@@ -36,19 +34,26 @@ pub struct Outline {
 impl Catalog {
     /// Compiles the visibility rules. It fails if one of them makes no sense for its table.
     pub fn new(schema: Arc<Schema>) -> Result<Self, Error> {
-        let compile = |(place, table): (usize, &Table)| {
-            compile_rule(TableId(place as u16), table).map_err(|error| {
-                let (name, problem) = (&table.name, error.message);
-                ErrorCode::BadModule.because(format!("the visibility rule of `{name}`: {problem}"))
-            })
+        let parse = |table: &Table| match &table.visibility {
+            Visibility::Rule(text) => sql::parse_condition(text)
+                .map(Some)
+                .map_err(|error| bad_rule(table, &error)),
+            _ => Ok(None),
         };
-        let rules = schema.tables.iter().enumerate().map(compile);
-        let rules = rules.collect::<Result<_, _>>()?;
-        Ok(Self {
+        let catalog = Self {
+            rules: schema.tables.iter().map(parse).collect::<Result<_, _>>()?,
             schema,
-            rules,
             shared: RwLock::default(),
-        })
+        };
+        for (id, table) in (0..).map(TableId).zip(&catalog.schema.tables) {
+            if let Some(rule) = catalog.rule(id) {
+                // Whether a rule binds does not depend on who is asking.
+                let mut scope = Scope::new(&catalog, Identity::WORLD);
+                scope.add(&table.name, id)?;
+                (scope.bind_rule(rule)).map_err(|error| bad_rule(table, &error))?;
+            }
+        }
+        Ok(catalog)
     }
 
     /// The schema that its queries can be run on.
@@ -80,7 +85,7 @@ impl Catalog {
         let columns = Query::plan(&select, &scope, filter)?.columns().to_vec();
 
         // One that meets no column is a number of rows.
-        let mut met = scope.parameters.into_inner();
+        let mut met = scope.parameters.take();
         let parameters = (0..select.parameters).map(|it| met.remove(&it).unwrap_or(Type::U64));
         Ok(Outline {
             parameters: parameters.collect(),
@@ -98,7 +103,7 @@ impl Catalog {
 
         let select = LiveQuery::normalize(sql::parse_select(sql, Some(&[]))?)?;
         let (scope, filter) = self.bind(&select, viewer)?;
-        let query = LiveQuery::plan(&self.schema, &scope, filter)?;
+        let query = LiveQuery::plan(&self.schema, &select, &scope, filter)?;
         if sql.len() <= MAX_SHARED_PLAN_TEXT && self.is_impersonal(sql, &select) {
             let mut shared = self.shared.write().unwrap_or_else(PoisonError::into_inner);
             if shared.len() >= MAX_SHARED_PLANS {
@@ -115,36 +120,24 @@ impl Catalog {
             let table = self.schema.table_id(name).map(|id| self.schema.table(id));
             table.is_some_and(|table| table.visibility == Visibility::Public)
         };
-        !sql.contains(':') && select.tables.iter().all(|from| is_public(&from.table))
+        !sql.contains(':')
+            && !select.has_subqueries
+            && select.tables.iter().all(|from| is_public(&from.table))
     }
 
-    /// Finds the tables, and makes one filter of the query's conditions and their rules.
     fn bind<'a>(
         &'a self,
         select: &'a Select,
         viewer: Identity,
     ) -> Result<(Scope<'a>, Filter), Error> {
-        let mut scope = Scope::new(viewer);
-        let mut filters = Vec::new();
-        for from in &select.tables {
-            let id = self.find_table(&from.table, viewer)?;
-            scope.add(from.name(), id, self.schema.table(id))?;
-
-            let is_exempt = viewer.is_owner() || probe::planted("ignore-visibility-rule");
-            if let Some(rule) = self.rules[usize::from(id.0)]
-                .as_ref()
-                .filter(|_| !is_exempt)
-            {
-                filters.push(scope.bind_rule(rule)?);
-            }
-        }
-        for condition in &select.conditions {
-            filters.push(scope.bind(condition)?);
-        }
-        Ok((scope, Filter::all(filters)))
+        Scope::new(self, viewer).bind_select(select)
     }
 
-    fn find_table(&self, name: &str, viewer: Identity) -> Result<TableId, Error> {
+    pub(crate) fn rule(&self, table: TableId) -> Option<&Condition> {
+        self.rules[usize::from(table.0)].as_ref()
+    }
+
+    pub(crate) fn find_table(&self, name: &str, viewer: Identity) -> Result<TableId, Error> {
         let is_open = |table: &Table| viewer.is_owner() || table.visibility != Visibility::Private;
         match self.schema.table_id(name) {
             Some(id) if is_open(self.schema.table(id)) => Ok(id),
@@ -163,15 +156,7 @@ impl Catalog {
     }
 }
 
-fn compile_rule(id: TableId, table: &Table) -> Result<Option<Condition>, Error> {
-    let Visibility::Rule(text) = &table.visibility else {
-        return Ok(None);
-    };
-    let rule = sql::parse_condition(text)?;
-
-    // Whether a rule binds does not depend on who is asking.
-    let mut scope = Scope::new(Identity::WORLD);
-    scope.add(&table.name, id, table)?;
-    scope.bind_rule(&rule)?;
-    Ok(Some(rule))
+fn bad_rule(table: &Table, error: &Error) -> Error {
+    let (name, problem) = (&table.name, &error.message);
+    ErrorCode::BadModule.because(format!("the visibility rule of `{name}`: {problem}"))
 }

@@ -16,7 +16,7 @@ mod sql;
 
 pub use budget::Budget;
 pub use catalog::{Catalog, Outline};
-pub use live::{FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Past, merge_delta};
+pub use live::{Event, FeedChanges, FeedId, Feeds, History, LiveQuery, Passage, Past, merge_delta};
 pub use once::Query;
 
 use reprise_types::{Error, ErrorCode};

@@ -8,6 +8,12 @@ pub const MAX_COMPARISONS: usize = 256;
 pub const MAX_LISTED_VALUES: usize = 1024;
 /// Tables in a one-off query.
 pub const MAX_JOINED_TABLES: usize = 4;
+/// Subqueries in a query, and in a rule.
+pub const MAX_SUBQUERIES: usize = 8;
+/// Different values that a subquery may find, and the highest `LIMIT` of a subquery or a live query.
+pub const MAX_FOUND_VALUES: usize = 1024;
+/// Bytes in a pattern for `LIKE`. Matching needs a bit for each, and one more.
+pub const MAX_PATTERN_BYTES: usize = u128::BITS as usize - 1;
 
 /// Alternatives that the planner keeps apart. Past this it blurs them, and reads more rows.
 pub(crate) const MAX_REGIONS: usize = 32;
@@ -36,6 +42,9 @@ pub const JOIN_ROWS_PER_CHANGE: usize = 64;
 pub const JOIN_ROWS_PER_OPERATION: usize = 8;
 /// The most that a live join reads for one batch, beyond those rows for each change.
 pub const MAX_JOIN_BATCH_ROWS: usize = 250_000;
+/// The rows that a live query's subqueries and limit may read for one batch, whatever others do.
+/// Beyond that, all such queries share [`MAX_JOIN_BATCH_ROWS`].
+pub const OWN_BATCH_ROWS: usize = 4 * MAX_FOUND_VALUES;
 /// What one batch may yield for all live queries together.
 pub const MAX_ADVANCE_BYTES: usize = 512 << 20;
 

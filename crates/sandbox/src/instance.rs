@@ -43,6 +43,9 @@ pub struct Event {
     pub table: TableId,
     /// Packed and checked.
     pub row: Bytes,
+    /// Its place among the changes that it is handed on with: how many had been made when its
+    /// transaction ended. Whoever commits that sets it.
+    pub changes_before: usize,
 }
 
 /// A module's order to end a player's sessions.

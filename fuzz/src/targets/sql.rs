@@ -79,11 +79,12 @@ fn follow(query: &LiveQuery, scene: &Scene) {
     else {
         return;
     };
-    let table = SCHEMA.table(query.table());
+    let table = query.result().map_or(SCHEMA.table(query.table()), |it| it);
     let (expected, changes) = (rows(table, &[&after]), &scene.changes);
-    let events = || scene.events.iter().map(|it| (it.table, &it.row[..]));
+    let events = || scene.events.iter().map(placed);
 
     let fed = feeds.advance(&scene.after, changes, events());
+    assert_eq!(fed.overrun(), []);
     assert_eq!(
         rows(table, &[&before, fed.get(feed).unwrap_or(&[])]),
         expected
@@ -96,6 +97,14 @@ fn follow(query: &LiveQuery, scene: &Scene) {
     let past = history.since(Position(1)).unwrap();
     if let Some(missed) = past.resume(&scene.after, queries, &mut { BUDGET }) {
         assert_eq!(rows(table, &[&before, &missed[0]]), expected);
+    }
+}
+
+fn placed(event: &Event) -> reprise_query::Event<'_> {
+    reprise_query::Event {
+        table: event.table,
+        row: &event.row,
+        changes_before: event.changes_before,
     }
 }
 
@@ -127,6 +136,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
         "SELECT \"text\" FROM note WHERE id NOT IN (1, 2) ORDER BY id ASC LIMIT 3 OFFSET 1;",
         "SELECT SUM(an_f32) FROM sample WHERE who = :caller AND flag = TRUE AND blob <> x'00ff'",
         "SELECT * FROM sample WHERE moment >= 1 AND span <= 2e3 OR maybe IS NULL -- a remark",
+        "SELECT level, MIN(points), MAX(points) FROM score GROUP BY level ORDER BY COUNT(*) DESC",
+        "EXPLAIN SELECT * FROM note WHERE text LIKE 'a_%b'",
+        "SELECT * FROM note WHERE id NOT IN (SELECT id FROM letter WHERE recipient = :caller)",
+        "SELECT id FROM note WHERE id <= (SELECT id + 2 FROM letter) ORDER BY text LIMIT 2",
+        "SELECT COUNT(*), SUM(points) FROM score WHERE level > 0",
     ];
     let queries = LIVE_QUERIES.into_iter().chain(one_off).map(str::to_owned);
     let columns = SCHEMA.tables.iter().flat_map(|table| {

@@ -35,7 +35,7 @@ mod sans_io;
 #[cfg(feature = "driver")]
 pub mod typed;
 
-pub use cache::{Cache, CachedTable, RowChange};
+pub use cache::{Cache, CachedTable, LiveResult, RowChange};
 pub use config::{Config, Patience};
 #[cfg(feature = "driver")]
 pub use driver::Client;

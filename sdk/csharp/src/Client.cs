@@ -94,6 +94,12 @@ namespace Reprise
         /// <summary>Makes these the whole view, in one step. Those already in it are not loaded again.</summary>
         public Task SetView(params Query[] queries) => ChangeView(queries, sql => false);
 
+        /// <summary>
+        /// The rows of a live query that names columns or totals, by its text. What this returns is
+        /// kept, with its callbacks, for as long as the client.
+        /// </summary>
+        public LiveResult Result(string sql) => cache.Result(sql).CallingBackThrough(callbacks);
+
         /// <summary>Runs a query once.</summary>
         public Task<IReadOnlyList<TRow>> Query<TRow, TColumns>(
             Query<TRow, TColumns> query, Freshness freshness = Freshness.Latest) where TColumns : new() =>

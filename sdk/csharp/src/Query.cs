@@ -66,14 +66,14 @@ namespace Reprise
             });
         }
 
-        /// <summary>Sorts, after any earlier order. Only for a query that is run once.</summary>
+        /// <summary>Sorts, after any earlier order. In a view, it only says which rows a limit keeps.</summary>
         public Query<TRow, TColumns> OrderBy<T>(Func<TColumns, Column<T>> column, bool descending = false)
         {
             var term = $"a.\"{column(Columns).Name}\" {(descending ? "DESC" : "ASC")}";
             return With(it => it.Order += (it.Order == null ? " ORDER BY " : ", ") + term);
         }
 
-        /// <summary>Only for a query that is run once.</summary>
+        /// <summary>Keeps only the first rows. In a view, they are kept up to date.</summary>
         public Query<TRow, TColumns> Limit(int rows) => With(it => it.Limit = rows);
 
         public override string ToString()

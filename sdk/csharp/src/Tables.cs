@@ -44,6 +44,34 @@ namespace Reprise
         protected static TRow Only(IReadOnlyList<TRow> rows) => rows.Count == 0 ? null : rows[0];
     }
 
+    /// <summary>
+    /// The rows of a live query that names columns or totals. Each is its values by column, as in
+    /// <see cref="Reprise.Rows"/>. They are there while the query is in the view.
+    /// </summary>
+    public sealed class LiveResult
+    {
+        internal readonly Mirror<IReadOnlyDictionary<string, object>> Mirror =
+            new Mirror<IReadOnlyDictionary<string, object>> { Changed = (before, after) => { } };
+
+        internal LiveResult(string sql) { Sql = sql; }
+
+        /// <summary>A row as it is and as it was. The first is null if it left, and the second if it came.</summary>
+        public event Action<IReadOnlyDictionary<string, object>, IReadOnlyDictionary<string, object>> Changed;
+
+        public string Sql { get; }
+
+        public int Count => Mirror.Count;
+
+        /// <summary>In no particular order. Totals are one row.</summary>
+        public IEnumerable<IReadOnlyDictionary<string, object>> Rows => Mirror.Rows;
+
+        internal LiveResult CallingBackThrough(Callbacks callbacks)
+        {
+            Mirror.Changed = (before, after) => callbacks.Add(() => Changed?.Invoke(after, before));
+            return this;
+        }
+    }
+
     /// <summary>A stream of events, which are not kept.</summary>
     public sealed class Events<TRow, TColumns> : Query<TRow, TColumns> where TRow : class where TColumns : new()
     {

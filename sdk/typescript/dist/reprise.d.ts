@@ -121,9 +121,9 @@ export declare class Query<Row> {
 		Column<T>,
 		Column<T>
 	]): Query<Row>;
-	/** Sorts, after any earlier order. Only for a query that is run once. */
+	/** Sorts, after any earlier order. In a view, it only says which rows a limit keeps. */
 	orderBy(column: keyof Row & string, direction?: "asc" | "desc"): Query<Row>;
-	/** Only for a query that is run once. */
+	/** Keeps only the first rows. In a view, they are kept up to date. */
 	limit(rows: number): Query<Row>;
 	/** The SQL. */
 	toString(): string;
@@ -305,6 +305,8 @@ export declare class Table<Row = Fields> extends Query<Row> implements Iterable<
 	/** A row went out of view. */
 	onDelete(callback: (row: Row) => void): Unsubscribe;
 }
+/** The rows of a live query that names columns or totals. They are read as a table's are. */
+export type LiveResult<Row = Fields> = Iterable<Row> & Pick<Table<Row>, "size" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete">;
 /** A stream of events, which are not kept. */
 export declare class Events<Row = Fields> extends Query<Row> {
 	#private;
@@ -358,6 +360,11 @@ export declare class Client {
 	sql(sql: string, freshness?: Freshness): Promise<Rows>;
 	/** A table by name, for a program without bindings. */
 	table(name: string): Table;
+	/**
+	 * The rows of a live query that names columns or totals, by its text. They are there while the
+	 * query is in the view. What this returns is kept, with its callbacks, for as long as the client.
+	 */
+	result<Row = Fields>(sql: string): LiveResult<Row>;
 	/** A stream of events by name, for a program without bindings. */
 	eventsOf(name: string): Events;
 	/** A reducer by name. Bindings also say what they expect it to take and return. */

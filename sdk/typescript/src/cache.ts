@@ -8,7 +8,7 @@ import { malformed } from "./errors.js";
 import { RowSet } from "./rows.js";
 import { Reader } from "./wire/bytes.js";
 import type { ColumnSource } from "./wire/messages.js";
-import type { Schema, TableSchema } from "./wire/schema.js";
+import { readFields, type Schema, type TableSchema } from "./wire/schema.js";
 import { type Fields, isSame, packKey, unpack, unpackFields } from "./wire/values.js";
 
 /** One live query's rows, by key. */
@@ -16,6 +16,8 @@ interface Source {
   table: TableSchema;
   rows: Map<string, Fields>;
   shown: RowSet;
+  /** Set if it names columns or totals. Its rows then belong to no table. */
+  sql?: string;
 }
 
 /** One row's net change, or an event. */
@@ -27,12 +29,26 @@ interface Note {
   after?: Fields | undefined;
 }
 
-const [PUT, PATCH, REMOVE] = [0, 1, 2];
+/** A query to start, and the table that the node says it reads. */
+export type Added = [query: number, table: number, sql: string];
+
+const [PUT, PATCH, REMOVE, EVENT] = [0, 1, 2, 3];
+/** Stands for the table of a query that has a result of its own. */
+const OWN_RESULT = 65535;
+const UNDESCRIBED: TableSchema = {
+  name: "",
+  kind: "rows",
+  visibility: "public",
+  columns: [],
+  indexes: [],
+};
 
 export class Cache {
   /** The schema that the rows follow. */
   schema: Schema = { tables: [], reducers: [] };
   readonly #tables = new Map<string, RowSet>();
+  /** The results that the game has asked for, by their queries. */
+  readonly #results = new Map<string, RowSet>();
   readonly #sources = new Map<number, Source>();
   #notes: Note[] = [];
 
@@ -43,13 +59,24 @@ export class Cache {
     return table;
   }
 
+  /** The rows of a query that names columns or totals, whether or not it is in the view yet. */
+  result(sql: string): RowSet {
+    const held = [...this.#sources.values()].find((source) => source.sql === sql);
+    const result = this.#results.get(sql) ?? held?.shown ?? new RowSet(sql);
+    this.#results.set(sql, result);
+    return result;
+  }
+
   /**
    * Drops the rows of the `dropped` queries, starts the `added` ones and applies `delta`, as one
    * update. A query that is both starts empty, so a reload shows only as what differs.
    */
-  update(dropped: number[], added: [query: number, table: number][], delta: Uint8Array): void {
+  update(dropped: number[], added: Added[], delta: Uint8Array): void {
     for (const query of dropped) this.#drop(query);
-    for (const [query, table] of added) this.#add(query, table);
+    for (const [query, table, sql] of added) {
+      if (table === OWN_RESULT) this.#addResult(query, sql);
+      else this.#add(query, table);
+    }
 
     for (const reader = new Reader(delta); reader.remaining > 0;) {
       const source = this.#sources.get(reader.uint());
@@ -63,7 +90,8 @@ export class Cache {
   /** Moves every query's rows to a new schema. */
   carryOver(schema: Schema, kept: ColumnSource[][]): void {
     this.schema = schema;
-    for (const [query, { table: old }] of this.#sources) {
+    for (const [query, { table: old, sql }] of this.#sources) {
+      if (sql !== undefined) continue;
       const id = schema.tables.findIndex(({ name }) => name === old.name);
       const source = this.#add(query, id);
       if (!kept[id]?.length) continue;
@@ -101,11 +129,19 @@ export class Cache {
     return source;
   }
 
+  /** One that is resumed is there already. */
+  #addResult(query: number, sql: string): void {
+    if (this.#sources.has(query)) return;
+    const shown = this.#results.get(sql) ?? new RowSet(sql);
+    this.#sources.set(query, { table: UNDESCRIBED, rows: new Map(), shown, sql });
+  }
+
   #apply(source: Source, operations: Reader): void {
     const head = operations.uint();
     const [kind, bytes] = [head % 4, operations.take(Math.floor(head / 4))];
     if (kind === REMOVE) return this.#write(source, keyText(bytes), undefined);
     if (kind === PATCH) return this.#patch(source, keyText(bytes), operations);
+    if (kind === EVENT && source.sql !== undefined) return describe(source, new Reader(bytes));
 
     const { columns, indexes } = source.table;
     const row = unpackFields(new Reader(bytes), columns);
@@ -140,6 +176,13 @@ export class Cache {
     if (!shown.touched.has(key)) this.#notes.push({ shown, key });
     shown.touched.add(key);
   }
+}
+
+/** Takes the columns and the key of a query that has a result of its own. */
+function describe(source: Source, reader: Reader): void {
+  const columns = readFields(reader);
+  const key = { name: "", columns: reader.list(() => reader.oneOf(columns)), unique: true };
+  source.table = { ...UNDESCRIBED, columns, indexes: [key] };
 }
 
 /** Shows what a touched row has become. One that is as it was stays the same object. */

@@ -8,7 +8,7 @@ import { outdated, type RowSet } from "./rows.js";
 import { type Options, Session } from "./session/session.js";
 import type { Update } from "./session/view.js";
 import type { Unsubscribe } from "./signal.js";
-import { Events, Table } from "./tables.js";
+import { Events, type LiveResult, Table } from "./tables.js";
 import { Reader, Writer } from "./wire/bytes.js";
 import type { Freshness, Rows } from "./wire/messages.js";
 import { isUnit, type ReducerSchema, type Schema, signature } from "./wire/schema.js";
@@ -131,6 +131,14 @@ export class Client {
   /** A table by name, for a program without bindings. */
   table(name: string): Table {
     return new Table(this.#cache.table(name));
+  }
+
+  /**
+   * The rows of a live query that names columns or totals, by its text. They are there while the
+   * query is in the view. What this returns is kept, with its callbacks, for as long as the client.
+   */
+  result<Row = Fields>(sql: string): LiveResult<Row> {
+    return new Table<Row>(this.#cache.result(sql));
   }
 
   /** A stream of events by name, for a program without bindings. */

@@ -8,7 +8,7 @@ export type { Options } from "./session/session.js";
 export type { Update } from "./session/view.js";
 export type { Patience } from "./session/watch.js";
 export type { Unsubscribe } from "./signal.js";
-export { Events, Table } from "./tables.js";
+export { Events, type LiveResult, Table } from "./tables.js";
 export type { Freshness, Rows } from "./wire/messages.js";
 export type { Field, ReducerSchema, Schema, TableSchema, Type } from "./wire/schema.js";
 export { describe } from "./wire/schema.js";

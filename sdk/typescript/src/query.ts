@@ -111,13 +111,13 @@ export class Query<Row> {
     return this.#with({ join: { table, conditions, on: `a."${own.name}" = b."${theirs.name}"` } });
   }
 
-  /** Sorts, after any earlier order. Only for a query that is run once. */
+  /** Sorts, after any earlier order. In a view, it only says which rows a limit keeps. */
   orderBy(column: keyof Row & string, direction: "asc" | "desc" = "asc"): Query<Row> {
     const term = `a."${column}" ${direction === "desc" ? "DESC" : "ASC"}`;
     return this.#with({ order: [...this.#parts.order, term] });
   }
 
-  /** Only for a query that is run once. */
+  /** Keeps only the first rows. In a view, they are kept up to date. */
   limit(rows: number): Query<Row> {
     return this.#with({ limit: rows });
   }

@@ -53,6 +53,10 @@ export class Table<Row = Fields> extends Query<Row> implements Iterable<Row> {
   }
 }
 
+/** The rows of a live query that names columns or totals. They are read as a table's are. */
+export type LiveResult<Row = Fields> = Iterable<Row> &
+  Pick<Table<Row>, "size" | "filter" | "find" | "onInsert" | "onUpdate" | "onDelete">;
+
 /** A stream of events, which are not kept. */
 export class Events<Row = Fields> extends Query<Row> {
   readonly #rows: RowSet;

@@ -28,6 +28,8 @@ internal static class Player
         });
 
     private const string Counting = "SELECT COUNT(*) AS pieces FROM piece";
+    private const string Totals = "SELECT COUNT(*) AS pieces, SUM(worth) AS worth FROM piece WHERE zone = 1";
+    private const string Worths = "SELECT worth, slot, name FROM piece WHERE zone = 1";
     private static readonly Thread GameThread = Thread.CurrentThread;
     private static World world;
 
@@ -87,6 +89,7 @@ internal static class Player
             case "copy": await Copy(number(0), number(1)); break;
             case "match": return await Match(world.Tables.Sample.Get(number(0)));
             case "richest": return await Richest();
+            case "results": return Results();
             case "count": return (await world.Sql(Counting)).Select(row => row["pieces"].ToString());
             default: world.Dispose(); break;
         }
@@ -132,6 +135,9 @@ internal static class Player
             case "tally": return tables.Tally.Where(it => it.Owner.IsCaller());
             case "ticks": return world.Events.Tick;
             case "samples": return tables.Sample;
+            case "top": return tables.Piece.OrderBy(it => it.Worth, descending: true).Limit((int)number);
+            case "totals": return Totals;
+            case "worths": return Worths;
             default: return "SELECT * FROM secret";
         }
     }
@@ -141,6 +147,13 @@ internal static class Player
         var pieces = world.Tables.Piece;
         var found = new[] { pieces.Get($"é\0{tag}", tag % 2 == 1 ? (short?)-7 : null), pieces.ByTag(tag) };
         return found.Concat(pieces.ByZone(zone).OrderBy(piece => piece.Tag)).Select(Show);
+    }
+
+    private static IEnumerable<string> Results()
+    {
+        var totals = world.Result(Totals).Rows.Select(row => $"{row["pieces"]}/{row["worth"] ?? "-"}");
+        var worths = world.Result(Worths).Rows.Select(row => (long)row["worth"]).OrderBy(worth => worth);
+        return totals.Concat(worths.Select(worth => worth.ToString()));
     }
 
     private static void Bump(uint count, string timeoutMs)

@@ -32,6 +32,9 @@ const INVENTION: Sample = {
   grid: [[], [null, { tag: "Nothing" }, { tag: "Circle", value: 3 }]],
 };
 
+const TOTALS = "SELECT COUNT(*) AS pieces, SUM(worth) AS worth FROM piece WHERE zone = 1";
+const WORTHS = "SELECT worth, slot, name FROM piece WHERE zone = 1";
+
 let world: World;
 let authority: Buffer | undefined;
 
@@ -78,6 +81,9 @@ function query(word: string) {
     tally: tally.where((it) => it.owner.eq(CALLER)),
     ticks: world.events.tick,
     samples: sample,
+    top: piece.orderBy("worth", "desc").limit(number),
+    totals: TOTALS,
+    worths: WORTHS,
     secret: "SELECT * FROM secret",
   }[name]!;
 }
@@ -86,6 +92,12 @@ function look(tag: number, zone: number) {
   const { piece } = world.tables;
   const found = [piece.get(`é\0${tag}`, tag % 2 === 1 ? -7 : null), piece.by_tag(tag)];
   return [...found, ...byTag(piece.by_zone(zone))].map(show);
+}
+
+function results() {
+  const totals = [...world.result(TOTALS)].map((row) => `${row["pieces"]}/${row["worth"] ?? "-"}`);
+  const worths = [...world.result<{ worth: bigint }>(WORTHS)].map((row) => Number(row.worth));
+  return [...totals, ...worths.sort((left, right) => left - right)];
 }
 
 function bump(count: number, timeoutMs: number) {
@@ -149,6 +161,8 @@ async function obey(command: string, words: string[]): Promise<unknown[] | void>
       return match(first);
     case "richest":
       return (await world.query(world.tables.piece.orderBy("worth", "desc").limit(2))).map(show);
+    case "results":
+      return results();
     case "count":
       return [(await world.sql("SELECT COUNT(*) AS pieces FROM piece")).rows[0]?.["pieces"]];
     default:

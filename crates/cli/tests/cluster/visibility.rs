@@ -2,7 +2,7 @@
 
 use mischief::people::{Letter, Whisper};
 use reprise_client::{Config, RowChange};
-use reprise_types::{Data, ErrorCode};
+use reprise_types::{Data, ErrorCode, Identity};
 use serde_json::json;
 
 use crate::rig::{NODES, Player, Stage, finish};
@@ -129,4 +129,72 @@ fn a_rule_hides_rows_and_events_from_a_view_as_it_is_loaded_updated_and_resumed(
         RowChange::Event(Whisper { recipient, text })
     });
     assert_eq!(whispers.so_far(), heard);
+}
+
+/// The ids of the loot, and the coins in the purses, that are in a player's cache just now.
+fn spoils(player: &Player) -> (Vec<u32>, Vec<u32>) {
+    let loot = player.sees::<(u32, u32, u32)>("loot");
+    let purses = player.sees::<(Identity, u32)>("purse");
+    let mut ids: Vec<_> = loot.into_iter().map(|(id, ..)| id).collect();
+    let mut coins: Vec<_> = purses.into_iter().map(|(_, coins)| coins).collect();
+    ids.sort_unstable();
+    coins.sort_unstable();
+    (ids, coins)
+}
+
+#[test]
+fn a_party_sees_its_own_rows_and_events_from_the_joining_to_the_leaving() {
+    let mut stage = Stage::with("parties");
+    let (ann, bob) = (Player::starting_at(&stage, 0), Player::bound_to(&stage, 1));
+    let say = |party: u32, text: &str| bob.run::<()>("say", &(party, text.to_owned()));
+    for loot in [(1_u32, 1_u32, 10_u32), (2, 1, 20), (3, 2, 30)] {
+        bob.run::<()>("find", &loot);
+    }
+    ann.run::<()>("earn", &5_u32);
+    bob.run::<()>("earn", &7_u32);
+    bob.run::<()>("enlist", &(bob.identity, 1_u32));
+    ann.watch(&[
+        "SELECT * FROM loot",
+        "SELECT * FROM purse",
+        "SELECT * FROM chat",
+    ]);
+    let chat = ann.record::<(u32, String)>("chat");
+    assert_eq!(spoils(&ann), (vec![], vec![5]));
+
+    // The reply to the call comes after what it did to the view.
+    say(1, "before");
+    ann.run::<()>("enlist", &(ann.identity, 1_u32));
+    assert_eq!(spoils(&ann), (vec![1, 2], vec![5, 7]));
+    for node in NODES {
+        let ask = |sql: &str| stage.post(node, "sql", &ann.token, sql.as_bytes());
+        let totals = ask("SELECT party, COUNT(*), MAX(worth) FROM loot GROUP BY party").success();
+        assert_eq!(
+            totals.unwrap()["rows"],
+            json!([{"party": 1, "count": 2, "max": 20}])
+        );
+        assert_eq!(
+            ask("SELECT * FROM loot WHERE party IN (SELECT party FROM member)").status,
+            403
+        );
+    }
+
+    // While she is away, she is in the first party, then in none, then in the second.
+    let hold = ann.hold();
+    stage.kill(0).unwrap();
+    say(1, "still in");
+    bob.run::<()>("enlist", &(ann.identity, 0_u32));
+    say(1, "out of the first");
+    say(2, "not yet in the second");
+    bob.run::<()>("enlist", &(ann.identity, 2_u32));
+    drop(hold);
+    ann.catch_up();
+    assert_eq!(spoils(&ann), (vec![3], vec![5]));
+
+    let heard = [
+        (1, "one has joined"),
+        (1, "still in"),
+        (2, "one has joined"),
+    ];
+    let heard = heard.map(|(party, text)| RowChange::Event((party, text.to_owned())));
+    assert_eq!(chat.so_far(), heard);
 }

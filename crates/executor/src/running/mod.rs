@@ -209,7 +209,7 @@ impl Running {
             views.remember(
                 from,
                 to,
-                &self.output.changes[changes..],
+                (&self.output.changes, changes),
                 &self.output.events[events..],
             );
         }

@@ -1,7 +1,7 @@
 //! How a row finds the queries that might want it, and a query the rows that it might want.
 //!
-//! A [`Shape`] names some columns, and reduces any row to a [`Mark`]. An [`Anchor`] is a run of
-//! marks under one shape. Every row that passes a filter has its mark in one of the filter's
+//! A [`Shape`] names some columns, and reduces any row to a [`Mark`]. An [`Anchor`] is a run or
+//! a box of marks under one shape. Every row that passes a filter has its mark in one of the filter's
 //! anchors. Others may too, so whatever is found this way is then tested.
 
 use std::cmp::Reverse;
@@ -13,11 +13,13 @@ use rustc_hash::FxHasher;
 use crate::limits::MAX_COMBINED_ANCHORS;
 use crate::plan::{ColumnSet, Datum, Filter, Region, RowRef, ValueSet, narrowness};
 
-/// Columns that are matched exactly, and perhaps one that is matched by range.
+/// Columns that are matched exactly, and up to two that are matched by range.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Shape {
     exact: ColumnSet,
     pub(super) ranged: Option<u16>,
+    /// A second range, which makes a box of the first.
+    pub(super) crossed: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +28,8 @@ pub(super) struct Mark {
     pub(super) hash: u64,
     /// Of its ranged column's value, or zero.
     pub(super) rank: u64,
+    /// Likewise of its crossed column.
+    pub(super) cross: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,15 +63,16 @@ impl Shape {
         self.exact
             .places()
             .for_each(|place| row.datum(place).hash(&mut hasher));
-        let rank = self.ranged.map_or(0, |place| row.datum(place).rank());
+        let rank = |column: Option<u16>| column.map_or(0, |place| row.datum(place).rank());
         Mark {
             hash: hasher.finish(),
-            rank,
+            rank: rank(self.ranged),
+            cross: rank(self.crossed),
         }
     }
 
     pub(super) fn is_combined(self) -> bool {
-        self.exact.places().chain(self.ranged).count() > 1
+        self.crossed.is_some() || self.exact.places().chain(self.ranged).count() > 1
     }
 
     fn hasher(self) -> FxHasher {
@@ -82,15 +87,24 @@ impl Anchor {
     pub(super) fn exact(place: u16, value: &Datum<'_>) -> Self {
         let shape = Shape {
             exact: ColumnSet::default().with(place),
-            ranged: None,
+            ..Shape::default()
         };
         let hash = followed_by(shape.hasher(), value).finish();
-        Self::new(shape, hash, [0, 0])
+        Self::new(shape, hash, [0, 0], [0, 0])
     }
 
-    fn new(shape: Shape, hash: u64, ranks: [u64; 2]) -> Self {
-        let [first, last] = ranks.map(|rank| Mark { hash, rank });
+    fn new(shape: Shape, hash: u64, ranks: [u64; 2], crosses: [u64; 2]) -> Self {
+        let [first, last] = [0, 1].map(|end| Mark {
+            hash,
+            rank: ranks[end],
+            cross: crosses[end],
+        });
         Self { shape, first, last }
+    }
+
+    /// Whether a mark between its first and its last is in its second range too.
+    pub(super) fn crosses(&self, mark: Mark) -> bool {
+        (self.first.cross..=self.last.cross).contains(&mark.cross)
     }
 }
 
@@ -135,12 +149,17 @@ impl Anchors {
                 hashers.into_iter().flat_map(extend).collect()
             });
 
+        let ranks = |column: Option<u16>| match column {
+            Some(place) => (values(place).spans().iter())
+                .map(|span| span.each_ref().map(|cut| cut.datum.rank()))
+                .collect(),
+            None => vec![[0, 0]],
+        };
+        let (ranges, crosses) = (ranks(shape.ranged), ranks(shape.crossed));
         for hash in hashers.iter().map(Hasher::finish) {
-            match shape.ranged.map(values) {
-                None => self.list.push(Anchor::new(shape, hash, [0, 0])),
-                Some(ranges) => self.list.extend(ranges.spans().iter().map(|[start, end]| {
-                    Anchor::new(shape, hash, [start.datum.rank(), end.datum.rank()])
-                })),
+            for &range in &ranges {
+                let anchor = |&cross| Anchor::new(shape, hash, range, cross);
+                self.list.extend(crosses.iter().map(anchor));
             }
         }
     }
@@ -166,13 +185,14 @@ fn choose_shape(region: &Region, table: &Table, max_combined: usize) -> Option<(
     let (mut shape, mut total, mut anchors) = (Shape::default(), 0, 1);
     for (narrowness, place, values) in columns {
         let is_affordable = anchors * values.spans().len() <= max_combined
-            && (values.is_list() || (shape.ranged.is_none() && values.closed_ends() == 2));
+            && (values.is_list() || (shape.crossed.is_none() && values.closed_ends() == 2));
         if narrowness == 0 || (total > 0 && !is_affordable) {
             continue;
         }
         match values.is_list() {
             true => shape.exact = shape.exact.with(place),
-            false => shape.ranged = Some(place),
+            false if shape.ranged.is_none() => shape.ranged = Some(place),
+            false => shape.crossed = Some(place),
         }
         total += narrowness;
         anchors *= values.spans().len();

@@ -10,8 +10,8 @@ use reprise_types::upgrade::{Plan, Source};
 use reprise_types::{IndexId, Schema, Table, TableId, Visibility, probe};
 
 use super::LiveQuery;
-use super::query::{Definition, LinkEnd, OUTPUT, PARTNER, Side};
-use crate::plan::{Column, ColumnSet, Filter};
+use super::query::{Definition, LinkEnd, OUTPUT, PARTNER};
+use crate::plan::{Column, ColumnSet, Filter, Selection, SortKey, Subquery, Top};
 
 /// The tables whose watchers an upgrade need not disturb.
 pub struct Passage {
@@ -83,7 +83,7 @@ impl Passage {
 
     /// Whether a query's plan is right just as it stands, as most are.
     pub(super) fn spares(&self, query: &LiveQuery) -> bool {
-        let is_unmoved = |(number, side): (usize, &Side)| {
+        let is_unmoved = |(number, side): (usize, &Selection)| {
             self.heir(side.table).is_some_and(|heir| {
                 let stays = |place| heir.places[usize::from(place)] == Some(place);
                 heir.id == side.table
@@ -92,7 +92,9 @@ impl Passage {
             })
         };
         let mut ends = query.link().into_iter().flatten();
-        query.sides().enumerate().all(is_unmoved) && ends.all(|it| self.end(it) == Some(*it))
+        query.is_plain()
+            && query.sides().enumerate().all(is_unmoved)
+            && ends.all(|it| self.end(it) == Some(*it))
     }
 
     /// The same query under the new schema, if there is one.
@@ -105,17 +107,43 @@ impl Passage {
             None => None,
         };
         let output = self.side(query.side(OUTPUT))?;
-        Some(LiveQuery::new(&self.schema, Definition { output, join }))
+        let heir = self.heir(query.table())?;
+        let form = match query.form() {
+            Some(form) => Some(form.with_columns(|column| heir.column(column))?),
+            None => None,
+        };
+        Some(LiveQuery::new(
+            &self.schema,
+            Definition { output, join, form },
+        ))
     }
 
-    fn side(&self, side: &Side) -> Option<Side> {
+    fn side(&self, side: &Selection) -> Option<Selection> {
         let heir = self.heir(side.table)?;
         let guarded = side.guarded.places().map(|it| heir.places[usize::from(it)]);
-        Some(Side {
+        let filter = side
+            .filter
+            .with_columns(|column| heir.column(column).ok_or(()));
+        let filter = filter.ok()?.replace(&mut |test| match test {
+            Filter::Subquery(subquery) => self.subquery(subquery).ok_or(()),
+            _ => Ok(test.clone()),
+        });
+        Some(Selection {
             table: heir.id,
-            filter: heir.filter(&side.filter)?,
+            filter: filter.ok()?,
             guarded: guarded.collect::<Option<ColumnSet>>()?,
+            top: match &side.top {
+                Some(top) => Some(heir.top(top)?),
+                None => None,
+            },
         })
+    }
+
+    fn subquery(&self, old: &Subquery) -> Option<Filter> {
+        let mut new = old.clone();
+        new.rows = self.side(&old.rows)?;
+        new.column = self.heir(old.rows.table)?.places[usize::from(old.column)]?;
+        Some(Filter::Subquery(Arc::new(new)))
     }
 
     fn end(&self, end: &LinkEnd) -> Option<LinkEnd> {
@@ -133,24 +161,19 @@ impl Passage {
 }
 
 impl Heir {
-    fn filter(&self, filter: &Filter) -> Option<Filter> {
-        let column = |old: &Column| {
-            let place = self.places[usize::from(old.place)]?;
-            Some(Column { place, ..*old })
+    fn column(&self, old: Column) -> Option<Column> {
+        let place = self.places[usize::from(old.place)]?;
+        Some(Column { place, ..old })
+    }
+
+    fn top(&self, old: &Top) -> Option<Top> {
+        let key = |key: &SortKey| {
+            let column = self.column(key.column)?;
+            Some(SortKey { column, ..*key })
         };
-        let each = |parts: &[Filter]| {
-            parts
-                .iter()
-                .map(|it| self.filter(it))
-                .collect::<Option<_>>()
-        };
-        Some(match filter {
-            Filter::In(tested, values) => Filter::In(column(tested)?, values.clone()),
-            Filter::Compare(left, comparison, right) => {
-                Filter::compare(column(left)?, *comparison, column(right)?)
-            }
-            Filter::All(parts) => Filter::all(each(parts)?),
-            Filter::Any(parts) => Filter::any(each(parts)?),
+        Some(Top {
+            order: old.order.iter().map(key).collect::<Option<_>>()?,
+            limit: old.limit,
         })
     }
 }

@@ -11,12 +11,13 @@ use reprise_types::protocol::delta::Operation;
 use reprise_types::{Error, ErrorCode, Table, TableId};
 
 use super::anchor::{Anchors, Detail};
+use super::derived::Derived;
 use super::join::Join;
 use super::matcher::Matcher;
 use super::open::{Feed, OpenFeeds};
 use super::outbox::Outbox;
 use super::query::{Link, OUTPUT, PARTNER};
-use super::step::{NetSteps, Step};
+use super::step::{Event, NetSteps, Step};
 use super::{FeedChanges, FeedId, LiveQuery, Passage};
 use crate::Budget;
 use crate::limits::{MAX_ADVANCE_BYTES, MAX_JOIN_BATCH_ROWS, MAX_UNINDEXED_COMPARISONS};
@@ -24,13 +25,14 @@ use crate::plan::{ColumnCounts, RowRef};
 
 /// The open live queries of one world, all planned by the same [`Catalog`](crate::Catalog).
 pub struct Feeds {
-    open: OpenFeeds,
+    pub(super) open: OpenFeeds,
     by_query: HashMap<LiveQuery, FeedId, FixedState>,
     tables: BTreeMap<TableId, Watched>,
     joins: BTreeMap<Link, Join>,
     /// The most that a join may read, and that all feeds may yield, in one batch.
-    ceiling: Budget,
-    outbox: Outbox,
+    pub(super) ceiling: Budget,
+    pub(super) outbox: Outbox,
+    pub(super) derived: Derived,
 }
 
 /// A table that some feed reads.
@@ -41,6 +43,8 @@ struct Watched {
     tested: ColumnCounts,
     /// Feeds of any kind that read it.
     readers: usize,
+    /// Those of them that are derived.
+    derived_readers: usize,
     unindexed_comparisons: usize,
 }
 
@@ -72,10 +76,11 @@ impl Feeds {
             joins: BTreeMap::new(),
             ceiling,
             outbox: Outbox::default(),
+            derived: Derived::new(FixedState::with_seed(seed)),
         }
     }
 
-    /// How many distinct queries are open.
+    /// How many distinct queries are open, with the plain ones that derived ones come to.
     pub fn len(&self) -> usize {
         self.by_query.len()
     }
@@ -85,21 +90,43 @@ impl Feeds {
         self.by_query.is_empty()
     }
 
+    /// The tables that the open queries read.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.tables.keys().copied()
+    }
+
     /// Starts following a query, or takes another hold on the feed of an equal one.
     pub fn open(&mut self, query: LiveQuery) -> Result<FeedId, Error> {
-        if let Some(&id) = self.by_query.get(&query) {
-            self.open.hold(id);
+        if let Some(id) = self.hold_again(&query) {
             return Ok(id);
         }
         let anchors = self.choose_anchors(&query);
-        let feed = Feed::new(query, anchors);
+        let unindexed = (anchors.as_ref()).map_or_else(|| query.unindexed_comparisons(), |_| 0);
+        let feed = Feed::new(query, anchors, unindexed);
         self.check_room_for(&feed)?;
+        Ok(self.insert(feed))
+    }
 
+    /// The same for a derived feed, which was given its room when it was opened.
+    pub(super) fn hold(&mut self, query: LiveQuery) -> FeedId {
+        self.hold_again(&query).unwrap_or_else(|| {
+            let anchors = self.choose_anchors(&query);
+            self.insert(Feed::new(query, anchors, 0))
+        })
+    }
+
+    fn hold_again(&mut self, query: &LiveQuery) -> Option<FeedId> {
+        let id = *self.by_query.get(query)?;
+        self.open.get_mut(id).holders += 1;
+        Some(id)
+    }
+
+    fn insert(&mut self, feed: Feed) -> FeedId {
         let id = self.open.reserve();
         self.register(id, &feed);
         self.by_query.insert(feed.query.clone(), id);
         self.open.insert(id, feed);
-        Ok(id)
+        id
     }
 
     /// Lets go of a feed, once for each time that it was opened.
@@ -113,6 +140,7 @@ impl Feeds {
     /// Goes on under a new schema, with the same ids. Returns, in order, the feeds that cannot.
     /// They get no more operations, and must still be closed.
     pub fn carry_over(&mut self, passage: &Passage) -> Vec<FeedId> {
+        self.unbind_all();
         let moving = (self.open).lift(|feed| !feed.has_ended && !passage.spares(&feed.query));
         for (id, feed) in &moving {
             self.unregister(*id, feed);
@@ -152,18 +180,24 @@ impl Feeds {
         &mut self,
         tables: &Tables,
         changes: &[Change],
-        events: impl IntoIterator<Item = (TableId, &'a [u8])>,
+        events: impl IntoIterator<Item = Event<'a>>,
     ) -> FeedChanges {
-        self.follow(tables, changes.iter().map(Step::from), events.into_iter())
+        self.follow(tables, Step::interleave(changes, events))
     }
 
-    pub(super) fn follow<'a, 'b>(
+    /// The steps are changes and events, in the order in which they happened.
+    pub(super) fn follow<'a>(
         &mut self,
         tables: &Tables,
         steps: impl Iterator<Item = Step<'a>>,
-        events: impl Iterator<Item = (TableId, &'b [u8])>,
     ) -> FeedChanges {
-        let net = NetSteps::merge(steps.filter(|step| self.tables.contains_key(&step.table)));
+        let steps: Vec<_> = (steps.filter(|it| self.tables.contains_key(&it.table))).collect();
+        let has_derived = !self.derived.is_empty();
+        if has_derived {
+            self.rebind(tables, &steps);
+        }
+
+        let net = NetSteps::merge(steps.iter().copied().filter(|it| it.as_event().is_none()));
         for (id, steps) in net.by_table() {
             self.tables[&id].follow(
                 tables.schema().table(id),
@@ -177,25 +211,36 @@ impl Feeds {
         }
 
         let (mut listeners, mut changes) = (Vec::new(), net.len());
-        for (id, event) in events {
+        for (id, event) in steps
+            .iter()
+            .filter_map(|it| Some((it.table, it.as_event()?)))
+        {
             changes += 1;
-            if let Some(watched) = self.tables.get(&id) {
-                watched.find(
-                    tables.schema().table(id),
-                    Some(event),
-                    &mut self.open,
-                    &mut listeners,
-                );
-                self.outbox.send(Operation::Event(event), listeners.iter());
-            }
+            self.tables[&id].find(
+                tables.schema().table(id),
+                Some(event),
+                &mut self.open,
+                &mut listeners,
+            );
+            self.outbox.send(Operation::Event(event), listeners.iter());
         }
 
         self.outbox.give_up_on(self.open.settle(changes));
-        self.outbox.deal(self.open.id_count(), self.ceiling.bytes)
+        let mut changes = self.outbox.deal(self.open.id_count(), self.ceiling.bytes);
+        if has_derived {
+            self.pass_on(&mut changes, tables, &net);
+        }
+        changes
+    }
+
+    pub(super) fn is_read_by_derived(&self, table: TableId) -> bool {
+        (self.tables.get(&table)).is_some_and(|watched| watched.derived_readers > 0)
     }
 
     fn choose_anchors(&self, query: &LiveQuery) -> Option<Anchors> {
-        let anchors = query.anchors(Detail::Combined)?;
+        let anchors = query
+            .is_plain()
+            .then(|| query.anchors(Detail::Combined))??;
         let matcher = match query.link() {
             Some(link) => self.joins.get(link).map(|join| join.matcher(anchors.side)),
             None => self
@@ -230,12 +275,14 @@ impl Feeds {
 
     fn register(&mut self, id: FeedId, feed: &Feed) {
         let hasher = self.by_query.hasher();
-        for side in feed.query.sides() {
+        let is_derived = !feed.query.is_plain();
+        for table in feed.query.tables() {
             let watched = self
                 .tables
-                .entry(side.table)
+                .entry(table)
                 .or_insert_with(|| Watched::new(hasher));
             watched.readers += 1;
+            watched.derived_readers += usize::from(is_derived);
         }
         let watched = self
             .tables
@@ -243,7 +290,9 @@ impl Feeds {
             .expect("it was just entered");
         watched.unindexed_comparisons += feed.unindexed_comparisons();
 
-        if let Some(link) = feed.query.link() {
+        if is_derived {
+            self.derived.add(id);
+        } else if let Some(link) = feed.query.link() {
             let new_join = || Join::new(*link, hasher, self.ceiling.rows);
             let join = self.joins.entry(*link).or_insert_with(new_join);
             join.insert(id, &feed.query.side(PARTNER).filter, feed.anchors.as_ref());
@@ -262,7 +311,10 @@ impl Feeds {
             .expect("it was registered");
         watched.unindexed_comparisons -= feed.unindexed_comparisons();
 
-        if let Some(link) = feed.query.link() {
+        let is_derived = !feed.query.is_plain();
+        if is_derived {
+            self.remove_derived(id);
+        } else if let Some(link) = feed.query.link() {
             let join = self.joins.get_mut(link).expect("it was registered");
             join.remove(id, &feed.query.side(PARTNER).filter, feed.anchors.as_ref());
             if join.is_empty() {
@@ -275,11 +327,12 @@ impl Feeds {
                 .remove(feed.query.side(OUTPUT).filter.columns(OUTPUT));
         }
 
-        for side in feed.query.sides() {
-            let watched = self.tables.get_mut(&side.table).expect("it was registered");
+        for table in feed.query.tables() {
+            let watched = self.tables.get_mut(&table).expect("it was registered");
             watched.readers -= 1;
+            watched.derived_readers -= usize::from(is_derived);
             if watched.readers == 0 {
-                self.tables.remove(&side.table);
+                self.tables.remove(&table);
             }
         }
     }
@@ -291,6 +344,7 @@ impl Watched {
             plain: Matcher::new(hasher.clone()),
             tested: ColumnCounts::default(),
             readers: 0,
+            derived_readers: 0,
             unindexed_comparisons: 0,
         }
     }

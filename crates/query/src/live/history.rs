@@ -7,8 +7,8 @@ use reprise_types::{Position, TableId};
 use triomphe::Arc;
 
 use super::past::Past;
-use super::segment::Segment;
-use super::step::Step;
+use super::segment::{Segment, Time};
+use super::step::{Event, Step};
 use crate::limits::{MAX_HISTORY_ENTRIES, MIN_SEGMENT_CHANGES, SEGMENTS_PER_HISTORY};
 
 /// What has happened to one world since some position, under one schema.
@@ -49,7 +49,16 @@ impl History {
         from: Position,
         to: Position,
         changes: &[Change],
-        events: impl IntoIterator<Item = (TableId, &'a [u8])>,
+        events: impl IntoIterator<Item = Event<'a>>,
+    ) {
+        self.record_steps(from, to, Step::interleave(changes, events));
+    }
+
+    pub(super) fn record_steps<'a>(
+        &mut self,
+        from: Position,
+        to: Position,
+        steps: impl Iterator<Item = Step<'a>>,
     ) {
         if self.boundaries.back() != Some(&from) {
             self.clear();
@@ -59,19 +68,10 @@ impl History {
             self.boundaries.push_back(to);
         }
 
-        changes
-            .iter()
-            .for_each(|change| self.push(to, &change.into()));
-        for (table, event) in events {
-            self.push(
-                to,
-                &Step {
-                    table,
-                    key: &[],
-                    before: None,
-                    after: Some(event),
-                },
-            );
+        let mut time = Time::start_of(to);
+        for step in steps {
+            self.push(time, &step);
+            time.events += u32::from(step.as_event().is_some());
         }
         if self.boundaries.len() > MAX_HISTORY_ENTRIES {
             self.boundaries.pop_front();
@@ -109,7 +109,7 @@ impl History {
         };
         let tables = self.tables.iter().map(|(&id, it)| (id, recent(it)));
         Some(Past {
-            from,
+            from: Time::end_of(from),
             tables: tables.collect(),
         })
     }
@@ -119,7 +119,7 @@ impl History {
         self.bytes = self.tables.values().flatten().map(|it| it.size()).sum();
     }
 
-    fn push(&mut self, position: Position, step: &Step<'_>) {
+    fn push(&mut self, time: Time, step: &Step<'_>) {
         // A segment's offsets are 32 bits wide.
         let segment_bytes = (self.max_bytes / SEGMENTS_PER_HISTORY).min(1 << 30);
         let segments = self.tables.entry(step.table).or_default();
@@ -133,7 +133,7 @@ impl History {
         }
         let segment = Arc::make_mut(segments.back_mut().expect("there is one with room"));
         self.bytes = self.bytes.saturating_sub(segment.size());
-        segment.push(position, step);
+        segment.push(time, step);
         self.bytes += segment.size();
     }
 

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::FeedId;
 use super::anchor::{Anchor, Anchors, Mark, Shape};
+use super::boxes::Boxes;
 use crate::limits::MAX_COMBINED_SHAPES;
 use crate::plan::RowRef;
 
@@ -22,6 +23,7 @@ pub(super) struct Matcher {
     exact: HashMap<u64, Bucket, FixedState>,
     /// The flag turns a closed run of marks into the half-open range that the tree takes.
     ranged: IntervalMap<(Mark, bool), Bucket>,
+    boxes: HashMap<u64, Boxes, FixedState>,
     unanchored: Vec<FeedId>,
 }
 
@@ -29,8 +31,9 @@ impl Matcher {
     pub(super) fn new(hasher: FixedState) -> Self {
         Self {
             shapes: Vec::new(),
-            exact: HashMap::with_hasher(hasher),
+            exact: HashMap::with_hasher(hasher.clone()),
             ranged: IntervalMap::new(),
+            boxes: HashMap::with_hasher(hasher),
             unanchored: Vec::new(),
         }
     }
@@ -61,9 +64,12 @@ impl Matcher {
                 Some(place) => self.shapes[place].1 += 1,
                 None => self.shapes.push((anchor.shape, 1)),
             }
-            match anchor.shape.ranged {
-                None => self.exact.entry(anchor.first.hash).or_default().push(feed),
-                Some(_) => self.ranged.entry(interval(anchor)).or_default().push(feed),
+            match (anchor.shape.ranged, anchor.shape.crossed) {
+                (None, _) => self.exact.entry(anchor.first.hash).or_default().push(feed),
+                (_, None) => self.ranged.entry(interval(anchor)).or_default().push(feed),
+                _ => (self.boxes.entry(anchor.first.hash))
+                    .or_insert_with(|| Boxes::around(anchor.first))
+                    .insert(feed, anchor),
             }
         }
     }
@@ -81,7 +87,14 @@ impl Matcher {
             let place = self.place_of(anchor.shape).expect("it was inserted");
             self.shapes[place].1 -= 1;
 
-            if anchor.shape.ranged.is_some() {
+            if anchor.shape.crossed.is_some() {
+                let boxes = self.boxes.get_mut(&anchor.first.hash);
+                let boxes = boxes.expect("it was inserted");
+                boxes.remove(feed, anchor);
+                if boxes.is_empty() {
+                    self.boxes.remove(&anchor.first.hash);
+                }
+            } else if anchor.shape.ranged.is_some() {
                 if self
                     .ranged
                     .get_mut(interval(anchor))
@@ -106,7 +119,11 @@ impl Matcher {
         let mut visit_all = |feeds: &[FeedId]| feeds.iter().copied().for_each(&mut visit);
         for (shape, _) in &self.shapes {
             let mark = shape.mark(row);
-            if shape.ranged.is_some() {
+            if shape.crossed.is_some() {
+                if let Some(boxes) = self.boxes.get(&mark.hash) {
+                    boxes.find(mark, |feed| visit_all(&[feed]));
+                }
+            } else if shape.ranged.is_some() {
                 self.ranged
                     .values_overlap((mark, false))
                     .for_each(|bucket| visit_all(bucket));

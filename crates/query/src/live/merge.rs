@@ -4,24 +4,18 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::{Field, IndexId, QueryId, Reader, Schema, Table, TableId};
+use reprise_types::{Field, IndexId, QueryId, Reader, Table};
 
 const OUR_OWN: &str = "the delta was written by this node";
 
 /// A delta with the same effect, and at most one operation for each row of each query. Every event
-/// is kept, in order. The delta must be one that this node made under `schema`.
-pub fn merge_delta(
-    schema: &Schema,
-    table_of: impl Fn(QueryId) -> TableId,
-    delta: &[u8],
-) -> Vec<u8> {
+/// is kept, in order. The delta must be one that this node made, and `table_of` describes
+/// each query's rows.
+pub fn merge_delta<'a>(table_of: impl Fn(QueryId) -> &'a Table, delta: &[u8]) -> Vec<u8> {
     let mut queries = BTreeMap::<QueryId, Section<'_>>::new();
     for section in delta::sections(delta) {
         let (query, operations) = section.expect(OUR_OWN);
-        let (merged, table) = (
-            queries.entry(query).or_default(),
-            schema.table(table_of(query)),
-        );
+        let (merged, table) = (queries.entry(query).or_default(), table_of(query));
         delta::operations(operations).for_each(|it| merged.add(table, it.expect(OUR_OWN)));
     }
 

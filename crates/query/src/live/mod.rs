@@ -3,10 +3,17 @@
 //! A [`LiveQuery`] loads its rows once. After that [`Feeds`] turns each batch of changes into
 //! operations for the queries that they touch, and the [`Past`] that a [`History`] keeps does
 //! the same for a client that has been away.
+//!
+//! A query is *plain* if it gives whole rows under conditions on constants. Any other is *derived*:
+//! it has subqueries, a limit, or columns of its own. `derived` follows one by way of the plain
+//! query that it comes to for the time being.
 
 mod anchor;
+mod boxes;
 mod carry;
+mod derived;
 mod feeds;
+mod form;
 mod history;
 mod join;
 mod matcher;
@@ -15,8 +22,10 @@ mod open;
 mod outbox;
 mod past;
 mod query;
+mod replay;
 mod segment;
 mod step;
+mod triggers;
 
 pub use carry::Passage;
 pub use feeds::Feeds;
@@ -26,3 +35,4 @@ pub use open::FeedId;
 pub use outbox::FeedChanges;
 pub use past::Past;
 pub use query::LiveQuery;
+pub use step::Event;

@@ -5,6 +5,8 @@
 //! the rows that a join reads in vain, and when there are too many for the changes seen, the feeds
 //! most to blame are given up on.
 
+use std::collections::BTreeSet;
+
 use super::LiveQuery;
 use super::anchor::Anchors;
 use super::query::PARTNER;
@@ -19,6 +21,8 @@ pub(super) struct Feed {
     pub(super) query: LiveQuery,
     pub(super) anchors: Option<Anchors>,
     pub(super) holders: usize,
+    /// The derived feeds that come to this one. Each is one of its holders.
+    pub(super) followers: BTreeSet<FeedId>,
     /// Whether an upgrade has left it with nothing to do but wait to be closed.
     pub(super) has_ended: bool,
     comparisons: usize,
@@ -31,7 +35,14 @@ pub(super) struct Feed {
 #[derive(Clone, Copy)]
 enum Shortcut {
     Always,
-    Equals { place: u16, number: u128 },
+    Equals {
+        place: u16,
+        number: u128,
+    },
+    Within {
+        places: [u16; 2],
+        ranges: [[u64; 2]; 2],
+    },
     None,
 }
 
@@ -59,7 +70,9 @@ impl Shortcut {
             *shortcut = match side.filter.as_point() {
                 Some((place, number)) => Self::Equals { place, number },
                 None if side.filter == Filter::ALWAYS => Self::Always,
-                None => Self::None,
+                None => (side.filter.as_box()).map_or(Self::None, |(places, ranges)| {
+                    Self::Within { places, ranges }
+                }),
             };
         }
         shortcuts
@@ -67,15 +80,19 @@ impl Shortcut {
 }
 
 impl Feed {
-    pub(super) fn new(query: LiveQuery, anchors: Option<Anchors>) -> Self {
+    pub(super) fn new(
+        query: LiveQuery,
+        anchors: Option<Anchors>,
+        unindexed_comparisons: usize,
+    ) -> Self {
         let comparisons = query.sides().map(|side| side.filter.comparisons()).sum();
         Self {
-            // A whole table has none, so it can always be watched.
-            unindexed_comparisons: if anchors.is_some() { 0 } else { comparisons },
+            unindexed_comparisons,
             shortcuts: Shortcut::for_sides_of(&query),
             query,
             anchors,
             holders: 1,
+            followers: BTreeSet::new(),
             has_ended: false,
             comparisons,
         }
@@ -124,11 +141,8 @@ impl OpenFeeds {
         self.feeds[id.place()].as_ref().expect("the feed is open")
     }
 
-    pub(super) fn hold(&mut self, id: FeedId) {
-        self.feeds[id.place()]
-            .as_mut()
-            .expect("the feed is open")
-            .holders += 1;
+    pub(super) fn get_mut(&mut self, id: FeedId) -> &mut Feed {
+        self.feeds[id.place()].as_mut().expect("the feed is open")
     }
 
     /// Returns the feed if that was its last holder.
@@ -148,6 +162,11 @@ impl OpenFeeds {
         let is_passed = match feed.shortcuts[side] {
             Shortcut::Always => true,
             Shortcut::Equals { place, number } => row.datum(place) == Datum::Number(number),
+            Shortcut::Within { places, ranges } => {
+                places.into_iter().zip(ranges).all(|(place, [least, most])| {
+                    matches!(row.datum(place), Datum::Number(it) if (least.into()..=most.into()).contains(&it))
+                })
+            }
             Shortcut::None => feed.query.side(side).filter.accepts(row),
         };
         if !is_passed || side == PARTNER {
@@ -161,6 +180,11 @@ impl OpenFeeds {
     pub(super) fn charge(&mut self, id: FeedId, work: usize) {
         self.idle[id.place()] += work;
         self.total_idle += work;
+    }
+
+    /// Moves all that one feed has been charged to another.
+    pub(super) fn pass_charge(&mut self, from: FeedId, to: FeedId) {
+        self.idle[to.place()] += std::mem::take(&mut self.idle[from.place()]);
     }
 
     /// Takes back the charge for a partner that passed, now that something has come of it.

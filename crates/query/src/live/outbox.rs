@@ -11,10 +11,10 @@ use super::step::Step;
 /// What a batch did to the feeds.
 #[derive(Debug, Default)]
 pub struct FeedChanges {
-    operations: Vec<u8>,
-    /// In the order of their ids.
-    feeds: Vec<(FeedId, Range<usize>)>,
-    overrun: Vec<FeedId>,
+    pub(super) operations: Vec<u8>,
+    /// In the order of their ids. Several may have the same range.
+    pub(super) feeds: Vec<(FeedId, Range<usize>)>,
+    pub(super) overrun: Vec<FeedId>,
 }
 
 impl FeedChanges {
@@ -36,6 +36,15 @@ impl FeedChanges {
     /// changes, and must be told so before being shown this batch's position.
     pub fn overrun(&self) -> &[FeedId] {
         &self.overrun
+    }
+
+    /// Appends a feed's operations, if there are any. The feeds are then out of order.
+    pub(super) fn add(&mut self, feed: FeedId, operations: &[u8]) {
+        let start = self.operations.len();
+        self.operations.extend_from_slice(operations);
+        if !operations.is_empty() {
+            self.feeds.push((feed, start..self.operations.len()));
+        }
     }
 
     /// Whether there is nothing to tell anyone.
@@ -170,13 +179,17 @@ impl Outbox {
             .for_each(|feed| self.cursors[feed.place()] = 0);
         self.encoded.clear();
 
-        let mut overrun = std::mem::take(&mut self.overrun);
-        overrun.retain(|_| !probe::planted("hide-overrun"));
         FeedChanges {
             operations,
             feeds,
-            overrun,
+            overrun: self.take_overrun(),
         }
+    }
+
+    pub(super) fn take_overrun(&mut self) -> Vec<FeedId> {
+        let mut overrun = std::mem::take(&mut self.overrun);
+        overrun.retain(|_| !probe::planted("hide-overrun"));
+        overrun
     }
 
     /// Gives up on the largest feeds until the rest fit, and drops all that was found for any feed

@@ -8,20 +8,22 @@
 use std::collections::BTreeMap;
 
 use reprise_store::Tables;
-use reprise_types::{Bytes, Error, Position, TableId, probe};
+use reprise_types::{Bytes, Error, Position, Schema, TableId, probe};
 use triomphe::Arc;
 
-use super::anchor::{Anchor, Detail};
+use super::anchor::{Anchor, Anchors, Detail};
+use super::outbox::Outbox;
 use super::query::{OUTPUT, PARTNER};
-use super::segment::Segment;
+use super::replay::Replay;
+use super::segment::{Segment, Time};
 use super::step::Step;
-use super::{Feeds, LiveQuery};
+use super::{FeedId, Feeds, History, LiveQuery};
 use crate::Budget;
-use crate::plan::RowRef;
+use crate::plan::{RowRef, Selection};
 
 /// The end of a [`History`](super::History), as it stood at one moment.
 pub struct Past {
-    pub(super) from: Position,
+    pub(super) from: Time,
     /// The segments that have any change after `from`.
     pub(super) tables: BTreeMap<TableId, Vec<Arc<Segment>>>,
 }
@@ -43,10 +45,60 @@ struct Search<'a> {
 }
 
 impl Past {
+    /// That of a single batch.
+    pub(super) fn of<'a>(steps: impl Iterator<Item = Step<'a>>) -> Self {
+        let mut history = History::new(usize::MAX);
+        history.record_steps(Position(0), Position(1), steps);
+        history.since(Position(0)).expect("nothing is forgotten")
+    }
+
     /// For each query, the operations that take its rows as they were to its rows in `tables`, and
     /// the events in between. `tables` must be of the same moment as this. There is no answer if
     /// finding out costs too much.
     pub fn resume(
+        &self,
+        tables: &Tables,
+        queries: &[LiveQuery],
+        budget: &mut Budget,
+    ) -> Option<Vec<Bytes>> {
+        let plain: Vec<_> = queries.iter().filter(|it| it.is_plain()).cloned().collect();
+        let mut plain = self.resume_plain(tables, &plain, budget)?.into_iter();
+        let mut replay = Replay::new(self, tables);
+        let resume = |query: &LiveQuery| match query.is_plain() {
+            true => plain.next(),
+            false => self.resume_derived(tables, query, &mut replay, budget).ok(),
+        };
+        queries.iter().map(resume).collect()
+    }
+
+    fn resume_derived(
+        &self,
+        tables: &Tables,
+        query: &LiveQuery,
+        replay: &mut Replay<'_>,
+        budget: &mut Budget,
+    ) -> Result<Bytes, Error> {
+        if query.form().is_some_and(|form| form.is_totals()) {
+            return query.load(tables, budget);
+        }
+        let (feed, mut outbox) = (FeedId(0), Outbox::default());
+        if query.is_on_events() {
+            replay.send_events(query, feed, &mut outbox, budget)?;
+        } else {
+            let (old, _) = replay.resolve(query, self.from, budget)?;
+            let (new, _) = replay.resolve(query, Time::NOW, budget)?;
+            replay.send_rows([&old, &new], &[feed], &mut outbox, budget)?;
+        }
+        let operations = outbox.deal(1, usize::MAX).operations;
+        budget.spend_bytes(operations.len())?;
+        Ok(match query.form() {
+            Some(form) => form.project(tables.schema().table(query.table()), &operations),
+            None => operations,
+        }
+        .into())
+    }
+
+    fn resume_plain(
         &self,
         tables: &Tables,
         queries: &[LiveQuery],
@@ -83,13 +135,12 @@ impl Past {
         let ids = queries.iter().map(|query| feeds.open(query.clone()).ok());
         let ids: Vec<_> = ids.collect::<Option<_>>()?;
 
-        let steps = found.iter().map(|&place| self.step(place));
-        let (events, mut steps): (Vec<_>, Vec<_>) = steps.partition(|step| step.key.is_empty());
+        // No plain query cares about the order of one table's steps against another's.
+        let mut steps: Vec<_> = found.iter().map(|&place| self.step(place)).collect();
         if probe::planted("resume-misses-removals") {
             steps.retain(|step| step.after.is_some());
         }
-        let events = events.iter().filter_map(|it| Some((it.table, it.after?)));
-        let changes = feeds.follow(tables, steps.into_iter(), events);
+        let changes = feeds.follow(tables, steps.into_iter());
         if !changes.overrun().is_empty() {
             return None;
         }
@@ -113,7 +164,55 @@ impl Past {
         self.tables[&table][segment as usize].step(table, entry)
     }
 
-    fn has_changes(&self, table: TableId) -> bool {
+    /// The steps after some time, in order, that have a row of any of some resolved selections of
+    /// one table. There may be others among them.
+    pub(super) fn find(
+        &self,
+        schema: &Schema,
+        selections: &[&Selection],
+        after: Time,
+        budget: &mut Budget,
+    ) -> Result<Vec<(Time, Step<'_>)>, Error> {
+        let (id, mut places) = (selections[0].table, Vec::new());
+        for selection in selections.iter().filter(|_| self.has_changes(id)) {
+            let anchors = Anchors::of(&selection.filter, 0, schema.table(id), Detail::Combined);
+            let anchors = anchors.as_ref().map(|anchors| &anchors.list[..]);
+            self.search(schema, id, anchors, after, budget, &mut places)?;
+        }
+        places.sort_unstable();
+        places.dedup();
+
+        let timed = |place: Place| {
+            let time = self.tables[&id][place.segment as usize].time(place.entry);
+            (time, self.step(place))
+        };
+        Ok(places.into_iter().map(timed).collect())
+    }
+
+    fn search(
+        &self,
+        schema: &Schema,
+        table: TableId,
+        anchors: Option<&[Anchor]>,
+        after: Time,
+        budget: &mut Budget,
+        places: &mut Vec<Place>,
+    ) -> Result<(), Error> {
+        let segments = self.tables.get(&table).into_iter().flatten();
+        for (segment, changes) in (0..).zip(segments) {
+            let found = |entry| {
+                places.push(Place {
+                    table,
+                    segment,
+                    entry,
+                })
+            };
+            changes.search(schema.table(table), anchors, after, budget, found)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_changes(&self, table: TableId) -> bool {
         self.tables.get(&table).is_some_and(|it| !it.is_empty())
     }
 }
@@ -154,18 +253,7 @@ impl Search<'_> {
     }
 
     fn search(&mut self, table: TableId, anchors: Option<&[Anchor]>) -> Result<(), Error> {
-        let definition = self.tables.schema().table(table);
-        let segments = self.past.tables.get(&table).into_iter().flatten();
-        for (segment, changes) in (0..).zip(segments) {
-            let found = |entry| {
-                self.found.push(Place {
-                    table,
-                    segment,
-                    entry,
-                })
-            };
-            changes.search(definition, anchors, self.past.from, self.budget, found)?;
-        }
-        Ok(())
+        let (schema, from) = (self.tables.schema(), self.past.from);
+        (self.past).search(schema, table, anchors, from, self.budget, &mut self.found)
     }
 }

@@ -1,18 +1,22 @@
-//! A live query: whole rows of one table, perhaps only those with a partner in another.
+//! A live query: rows of one table, perhaps only those with a partner in another.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use reprise_store::Tables;
 use reprise_types::protocol::delta::Operation;
-use reprise_types::{Bytes, Error, IndexId, Schema, TableId, TableKind};
+use reprise_types::{Bytes, Error, IndexId, Schema, Table, TableId, TableKind};
 
 use super::anchor::{Anchors, Detail};
+use super::form::Form;
+use crate::limits::MAX_JOIN_BATCH_ROWS;
 use crate::plan::{
-    Access, Column, ColumnSet, Datum, Filter, RowRef, Scope, Source, lookup, unknown_qualifier,
+    Access, Column, Datum, Filter, Resolver, RowRef, Scope, Selection, Source, Top, lookup,
+    unknown_qualifier,
 };
-use crate::sql::{Item, Select};
+use crate::sql::{Item, Select, Term};
 use crate::{Budget, bad_query};
 
 /// The side whose rows are sent.
@@ -32,16 +36,10 @@ pub struct LiveQuery {
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub(super) struct Definition {
-    pub(super) output: Side,
-    pub(super) join: Option<(Side, Link)>,
-}
-
-/// One table of a live query, and what is asked of its rows.
-#[derive(Debug, PartialEq, Eq, Hash)]
-pub(super) struct Side {
-    pub(super) table: TableId,
-    pub(super) filter: Filter,
-    pub(super) guarded: ColumnSet,
+    pub(super) output: Selection,
+    pub(super) join: Option<(Selection, Link)>,
+    /// Set if it does not give the rows whole.
+    pub(super) form: Option<Form>,
 }
 
 /// The two columns that a join says are equal, by side.
@@ -58,43 +56,52 @@ pub(super) struct LinkEnd {
 impl LiveQuery {
     /// Refuses what only a one-off query can do, and puts the selected table first.
     pub(crate) fn normalize(mut select: Select) -> Result<Select, Error> {
-        if !select.order.is_empty() || select.limit.is_some() || select.offset.is_some() {
+        if select.is_explained || !select.groups.is_empty() || select.offset.is_some() {
             return Err(bad_query(
-                "a live query has no ORDER BY, LIMIT or OFFSET; narrow it with WHERE",
+                "a live query has no EXPLAIN, GROUP BY or OFFSET; run it once, or narrow it with WHERE",
+            ));
+        }
+        if !select.order.is_empty() && select.limit.is_none() {
+            return Err(bad_query(
+                "a view's rows have no order, so a live query has ORDER BY only with LIMIT",
             ));
         }
         if select.tables.len() > 2 {
             return Err(bad_query("a live query joins at most two tables"));
         }
-        let selected = match &select.items[..] {
-            [Item::Everything { table: None }] if select.tables.len() == 1 => 0,
-            [Item::Everything { table: Some(name) }] => {
-                let place = select.tables.iter().position(|from| from.name() == name);
-                place.ok_or_else(|| unknown_qualifier(name))?
-            }
-            _ => {
-                return Err(bad_query(
-                    "a live query gives whole rows of one table; write `SELECT *`, or with a join \
-                     `SELECT name.*`",
-                ));
-            }
+        let qualifier = match &select.items[0] {
+            Item::Everything { table } => table.as_ref(),
+            Item::One {
+                term: Term::Column(name),
+                ..
+            } => name.table.as_ref(),
+            Item::One { .. } => None,
         };
-        select.tables.swap(OUTPUT, selected);
+        if let Some(name) = qualifier {
+            let place = select.tables.iter().position(|from| from.name() == name);
+            let selected = place.ok_or_else(|| unknown_qualifier(name))?;
+            select.tables.swap(OUTPUT, selected);
+        }
         Ok(select)
     }
 
     pub(crate) fn plan(
         schema: &Arc<Schema>,
+        select: &Select,
         scope: &Scope<'_>,
         filter: Filter,
     ) -> Result<Self, Error> {
-        let definition = if scope.sources.len() == 1 || filter == Filter::NEVER {
-            let output = Side::new(&scope.sources[OUTPUT], filter);
-            Definition { output, join: None }
+        let form = Form::bind(select, scope)?;
+        let top = select.limit.map(|it| Top::bind(scope, &select.order, it));
+        let top = top.transpose()?;
+        let (output, join) = if scope.sources.len() == 1 || filter == Filter::NEVER {
+            (Selection::new(&scope.sources[OUTPUT], filter), None)
         } else {
-            plan_join(scope, filter)?
+            let (output, join) = plan_join(scope, filter)?;
+            (output, Some(join))
         };
-        Ok(Self::new(schema, definition))
+        let output = Selection { top, ..output };
+        Ok(Self::new(schema, Definition { output, join, form }))
     }
 
     pub(super) fn new(schema: &Arc<Schema>, definition: Definition) -> Self {
@@ -104,15 +111,101 @@ impl LiveQuery {
         }
     }
 
-    /// The table whose rows it gives.
+    /// The table whose rows it gives, or makes its own from.
     pub fn table(&self) -> TableId {
         self.definition.output.table
     }
 
+    /// Every table that is read to load it, follow it or resume it. One may come more than once.
+    pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
+        let mut tables = Vec::new();
+        self.sides().for_each(|side| side.list_tables(&mut tables));
+        tables.into_iter()
+    }
+
+    /// If it names columns or totals, a table that describes its rows: their columns, and their key.
+    pub fn result(&self) -> Option<&Arc<Table>> {
+        self.form().map(|form| &form.result)
+    }
+
     /// Its rows as they stand, as `Put` operations. A stream of events starts empty.
     pub fn load(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
+        if self.is_plain() {
+            return self.load_plain(tables, budget);
+        }
+        // What could not be done again within a batch is refused now.
+        let within_batch = |budget: &mut Budget| {
+            let plain = self.resolve(&mut Resolver::new(tables, None), budget)?;
+            let totals = self.form().filter(|form| form.is_totals());
+            let totals = totals.map(|form| form.load_totals(plain.side(OUTPUT), tables, budget));
+            Ok((plain, totals.transpose()?))
+        };
+        match (
+            budget.capped(MAX_JOIN_BATCH_ROWS, within_batch)?,
+            self.form(),
+        ) {
+            ((_, Some(totals)), _) => Ok(totals.into()),
+            ((plain, _), None) => plain.load_plain(tables, budget),
+            ((plain, _), Some(form)) => {
+                let rows = plain.load_plain(tables, budget)?;
+                Ok(form.project(self.schema.table(self.table()), &rows).into())
+            }
+        }
+    }
+
+    pub(super) fn is_plain(&self) -> bool {
+        self.form().is_none() && self.sides().all(Selection::is_resolved)
+    }
+
+    pub(super) fn is_on_events(&self) -> bool {
+        self.schema.table(self.table()).kind == TableKind::Events
+    }
+
+    pub(super) fn form(&self) -> Option<&Form> {
+        self.definition.form.as_ref()
+    }
+
+    /// The plain query that has the same rows, whole, at the resolver's moment.
+    pub(super) fn resolve(
+        &self,
+        resolver: &mut Resolver<'_>,
+        budget: &mut Budget,
+    ) -> Result<Self, Error> {
+        self.with_sides(|side| resolver.selection(side, budget))
+    }
+
+    /// How many comparisons it makes on every change. A whole table makes none, so it can always be
+    /// watched. A derived query is judged by the kinds of plain one that it may come to.
+    pub(super) fn unindexed_comparisons(&self) -> usize {
+        if self.is_plain() {
+            let comparisons = self.sides().map(|side| side.filter.comparisons());
+            return (self.anchors(Detail::Single)).map_or_else(|| comparisons.sum(), |_| 0);
+        }
+        let of_example = |does_caller_pass| {
+            let Ok(example) = self.with_sides(|side| {
+                Ok::<_, Infallible>(side.with_filter(side.filter.example(does_caller_pass)))
+            });
+            example.unindexed_comparisons()
+        };
+        of_example(true).max(of_example(false))
+    }
+
+    fn with_sides<E>(
+        &self,
+        mut replace: impl FnMut(&Selection) -> Result<Selection, E>,
+    ) -> Result<Self, E> {
+        let output = replace(&self.definition.output)?;
+        let join = match &self.definition.join {
+            Some((partner, link)) => Some((replace(partner)?, *link)),
+            None => None,
+        };
+        let form = None;
+        Ok(Self::new(&self.schema, Definition { output, join, form }))
+    }
+
+    fn load_plain(&self, tables: &Tables, budget: &mut Budget) -> Result<Bytes, Error> {
         let mut operations = Vec::new();
-        if self.schema.table(self.table()).kind != TableKind::Events {
+        if !self.is_on_events() {
             self.read_result(tables, budget, |row, budget| {
                 let start = operations.len();
                 Operation::Put(row.bytes).write(&mut operations);
@@ -194,28 +287,12 @@ impl LiveQuery {
     }
 
     pub(super) fn access(&self, side: usize) -> Access {
-        let Side {
-            table: id,
-            ref filter,
-            guarded,
-        } = *self.side(side);
-        let table = self.schema.table(id);
-        Access::plan(
-            &Source {
-                name: &table.name,
-                id,
-                table,
-                guarded,
-            },
-            side,
-            filter,
-            &[],
-        )
+        self.side(side).access(&self.schema, side, &[])
     }
 
     /// The side by which changes should find this query, and how, if either side is of any use.
     pub(super) fn anchors(&self, detail: Detail) -> Option<Anchors> {
-        let on_side = |(side, it): (usize, &Side)| {
+        let on_side = |(side, it): (usize, &Selection)| {
             Anchors::of(&it.filter, side, self.schema.table(it.table), detail)
         };
         self.sides()
@@ -225,14 +302,14 @@ impl LiveQuery {
     }
 
     #[inline]
-    pub(super) fn side(&self, side: usize) -> &Side {
+    pub(super) fn side(&self, side: usize) -> &Selection {
         match &self.definition.join {
             Some((partner, _)) if side == PARTNER => partner,
             _ => &self.definition.output,
         }
     }
 
-    pub(super) fn sides(&self) -> impl Iterator<Item = &Side> {
+    pub(super) fn sides(&self) -> impl Iterator<Item = &Selection> {
         let partner = self.definition.join.iter().map(|(partner, _)| partner);
         [&self.definition.output].into_iter().chain(partner)
     }
@@ -256,42 +333,20 @@ impl Hash for LiveQuery {
     }
 }
 
-fn plan_join(scope: &Scope<'_>, filter: Filter) -> Result<Definition, Error> {
-    let mut parts = filter.into_conjuncts();
-    let spans_both = |part: &mut Filter| part.reads(OUTPUT) && part.reads(PARTNER);
-    let across: Vec<_> = parts.extract_if(.., spans_both).collect();
-    let link = across
-        .first()
-        .and_then(Filter::as_link)
-        .filter(|_| across.len() == 1);
-    let [output_column, partner_column] = link.ok_or_else(|| {
+fn plan_join(scope: &Scope<'_>, filter: Filter) -> Result<(Selection, (Selection, Link)), Error> {
+    let (columns, [on_output, on_partner]) = filter.split_join().ok_or_else(|| {
         bad_query(
             "a live join needs exactly one equality between its two tables, and every other \
              condition must be about one of them alone",
         )
     })?;
     let link = [
-        LinkEnd::new(scope, output_column)?,
-        LinkEnd::new(scope, partner_column)?,
+        LinkEnd::new(scope, columns[OUTPUT])?,
+        LinkEnd::new(scope, columns[PARTNER])?,
     ];
-
-    let (on_partner, on_output) = parts.into_iter().partition(|part| part.reads(PARTNER));
-    let output = Side::new(&scope.sources[OUTPUT], Filter::all(on_output));
-    let partner = Side::new(&scope.sources[PARTNER], Filter::all(on_partner));
-    Ok(Definition {
-        output,
-        join: Some((partner, link)),
-    })
-}
-
-impl Side {
-    fn new(source: &Source<'_>, filter: Filter) -> Self {
-        Self {
-            table: source.id,
-            filter,
-            guarded: source.guarded,
-        }
-    }
+    let output = Selection::new(&scope.sources[OUTPUT], on_output);
+    let partner = Selection::new(&scope.sources[PARTNER], on_partner);
+    Ok((output, (partner, link)))
 }
 
 impl LinkEnd {

@@ -19,11 +19,20 @@ pub(super) struct Segment {
     indexes: [OnceLock<Index>; MAX_SEGMENT_INDEXES],
 }
 
+/// When something happened, as finely as an event can tell. A change is at the same time as the
+/// next event, which sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Time {
+    /// Where its log entry ended.
+    position: Position,
+    /// How many events that entry had had.
+    pub(super) events: u32,
+}
+
 /// A change, or an event, which is kept as a change with no key.
 #[derive(Clone)]
 struct Entry {
-    /// Where its log entry ended.
-    position: Position,
+    time: Time,
     /// Where its key, its row before and its row after start, and where the last of them ends.
     bounds: [u32; 4],
 }
@@ -35,8 +44,23 @@ struct Index {
     marks: Vec<(Mark, u32)>,
 }
 
+impl Time {
+    /// Later than everything that is kept.
+    pub(super) const NOW: Self = Self::end_of(Position(u64::MAX));
+
+    pub(super) const fn start_of(position: Position) -> Self {
+        let events = 0;
+        Self { position, events }
+    }
+
+    pub(super) const fn end_of(position: Position) -> Self {
+        let events = u32::MAX;
+        Self { position, events }
+    }
+}
+
 impl Segment {
-    pub(super) fn push(&mut self, position: Position, step: &Step<'_>) {
+    pub(super) fn push(&mut self, time: Time, step: &Step<'_>) {
         if self.indexes[0].get().is_some() {
             self.indexes = Default::default();
         }
@@ -48,7 +72,7 @@ impl Segment {
             self.bytes.extend_from_slice(part.unwrap_or_default());
             *end = self.bytes.len() as u32;
         }
-        self.entries.push(Entry { position, bounds });
+        self.entries.push(Entry { time, bounds });
     }
 
     pub(super) fn step(&self, table: TableId, place: u32) -> Step<'_> {
@@ -59,6 +83,10 @@ impl Segment {
             before,
             after,
         }
+    }
+
+    pub(super) fn time(&self, place: u32) -> Time {
+        self.entries[place as usize].time
     }
 
     /// A stored row has a key, so it is never empty. An event may be.
@@ -76,7 +104,7 @@ impl Segment {
     pub(super) fn last_position(&self) -> Position {
         self.entries
             .last()
-            .map_or(Position(0), |entry| entry.position)
+            .map_or(Position(0), |entry| entry.time.position)
     }
 
     pub(super) fn len(&self) -> usize {
@@ -106,11 +134,11 @@ impl Segment {
         &self,
         table: &Table,
         anchors: Option<&[Anchor]>,
-        from: Position,
+        from: Time,
         budget: &mut Budget,
         mut found: impl FnMut(u32),
     ) -> Result<(), Error> {
-        let first = self.entries.partition_point(|entry| entry.position <= from) as u32;
+        let first = self.entries.partition_point(|entry| entry.time <= from) as u32;
         let mut since = first..self.entries.len() as u32;
         let is_indexed = |anchor: &Anchor| self.index(table, anchor.shape).is_some();
         let anchors = anchors.filter(|it| it.len() < since.len() && it.iter().all(is_indexed));
@@ -124,12 +152,12 @@ impl Segment {
             let start = marks.partition_point(|&entry| entry < (anchor.first, first));
 
             budget.spend_rows(1)?;
-            for &(_, place) in marks[start..]
+            for &(mark, place) in marks[start..]
                 .iter()
                 .take_while(|(mark, _)| *mark <= anchor.last)
             {
                 budget.spend_rows(1)?;
-                if place >= first {
+                if place >= first && anchor.crosses(mark) {
                     found(place);
                 }
             }

@@ -8,6 +8,18 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::plan::ColumnSet;
 
+/// An event, and its place among the changes that it comes with.
+#[derive(Clone, Copy, Debug)]
+pub struct Event<'a> {
+    /// Its table.
+    pub table: TableId,
+    /// Packed.
+    pub row: &'a [u8],
+    /// How many of those changes had been made when its transaction ended. Who may see the event is
+    /// decided by the tables as they were then.
+    pub changes_before: usize,
+}
+
 /// A change to one row, or several in a run.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Step<'a> {
@@ -31,7 +43,36 @@ impl<'a> From<&'a Change> for Step<'a> {
     }
 }
 
-impl Step<'_> {
+impl<'a> Step<'a> {
+    /// An event is kept as a change with no key.
+    pub(super) fn event(table: TableId, event: &'a [u8]) -> Self {
+        Self {
+            table,
+            key: &[],
+            before: None,
+            after: Some(event),
+        }
+    }
+
+    /// Changes and events together, in the order in which they happened.
+    pub(super) fn interleave<'b: 'a>(
+        changes: &'a [Change],
+        events: impl IntoIterator<Item = Event<'b>>,
+    ) -> impl Iterator<Item = Self> {
+        let (mut events, mut made) = (events.into_iter().peekable(), 0);
+        std::iter::from_fn(move || {
+            if let Some(event) = events.next_if(|it| it.changes_before.min(changes.len()) <= made) {
+                return Some(Self::event(event.table, event.row));
+            }
+            made += 1;
+            changes.get(made - 1).map(Self::from)
+        })
+    }
+
+    pub(super) fn as_event(&self) -> Option<&'a [u8]> {
+        self.after.filter(|_| self.key.is_empty())
+    }
+
     /// Whether it adds or removes its row, or alters one of these columns.
     pub(super) fn touches(&self, table: &Table, columns: ColumnSet) -> bool {
         let (Some(before), Some(after)) = (self.before, self.after) else {

@@ -3,22 +3,16 @@
 use std::cmp::Reverse;
 
 use reprise_store::Tables;
-use reprise_types::{Error, IndexId, TableId, Type};
+use reprise_types::{Error, IndexId, Schema, TableId, Type};
 
 use crate::limits::MAX_JOINED_TABLES;
-use crate::plan::{Access, Column, Datum, Filter, Merit, RowRef, Scope, SortKey, lookup};
+use crate::plan::{Access, Column, Datum, Filter, Halt, Merit, RowRef, SortKey, Source, lookup};
 use crate::{Budget, bad_query};
 
 /// A row of each table, in the order of the scope.
 pub(super) type Joined<'a> = [RowRef<'a>; MAX_JOINED_TABLES];
 
 type Visit<'v, 'a> = dyn FnMut(&Joined<'a>, &mut Budget) -> Result<(), Halt> + 'v;
-
-/// Why a search ends early.
-pub(super) enum Halt {
-    Enough,
-    Failed(Error),
-}
 
 #[derive(Debug)]
 pub(super) struct JoinPlan {
@@ -50,17 +44,15 @@ enum KeyPart {
     Linked(Column),
 }
 
-impl From<Error> for Halt {
-    fn from(error: Error) -> Self {
-        Self::Failed(error)
-    }
-}
-
 impl JoinPlan {
     /// Starts from the most promising table that the others can all be reached from.
-    pub(super) fn new(scope: &Scope<'_>, filter: Filter, order: &[SortKey]) -> Result<Self, Error> {
-        let sides = 0..scope.sources.len();
-        let plans = sides.filter_map(|side| Self::starting_at(side, scope, &filter, order));
+    pub(super) fn new(
+        sources: &[Source<'_>],
+        filter: &Filter,
+        order: &[SortKey],
+    ) -> Result<Self, Error> {
+        let sides = 0..sources.len();
+        let plans = sides.filter_map(|side| Self::starting_at(side, sources, filter, order));
         plans.min_by_key(|plan| Reverse(plan.merit())).ok_or_else(|| {
             bad_query(
                 "each JOIN needs an equality with an indexed column, as in `ON b.key = a.column`, \
@@ -71,24 +63,24 @@ impl JoinPlan {
 
     fn starting_at(
         side: usize,
-        scope: &Scope<'_>,
+        sources: &[Source<'_>],
         filter: &Filter,
         order: &[SortKey],
     ) -> Option<Self> {
         let mut untested = filter.clone().into_conjuncts();
-        let mut waiting: Vec<_> = (0..scope.sources.len()).collect();
-        let first = Stage::take(side, scope, &mut waiting, &mut untested);
+        let mut waiting: Vec<_> = (0..sources.len()).collect();
+        let first = Stage::take(side, sources, &mut waiting, &mut untested);
 
         let mut probes = Vec::new();
         // A filter that never holds has lost its links, and has no rows to need them for.
         while !waiting.is_empty() && *filter != Filter::NEVER {
             let (side, (index, key)) = waiting
                 .iter()
-                .find_map(|&side| Some((side, best_key(side, scope, &waiting, &untested)?)))?;
-            let stage = Stage::take(side, scope, &mut waiting, &mut untested);
+                .find_map(|&side| Some((side, best_key(side, sources, &waiting, &untested)?)))?;
+            let stage = Stage::take(side, sources, &mut waiting, &mut untested);
             probes.push(Probe { stage, index, key });
         }
-        let access = Access::plan(&scope.sources[side], side, filter, order);
+        let access = Access::plan(&sources[side], side, filter, order);
         Some(Self {
             access,
             first,
@@ -104,8 +96,16 @@ impl JoinPlan {
         self.access.is_ordered()
     }
 
-    pub(super) fn reads(&self, table: TableId) -> bool {
-        self.first.table == table || self.probes.iter().any(|it| it.stage.table == table)
+    /// A line for each table, in their turns.
+    pub(super) fn describe(&self, schema: &Schema) -> Vec<String> {
+        let table = schema.table(self.first.table);
+        let first = format!("read {}: {}", table.name, self.access.describe(table));
+        let probes = self.probes.iter().map(|probe| {
+            let table = schema.table(probe.stage.table);
+            let index = &table.indexes[usize::from(probe.index.0)].name;
+            format!("for each row, look up {} in index {index}", table.name)
+        });
+        [first].into_iter().chain(probes).collect()
     }
 
     /// The table, if the plan finds all of its rows and nothing else.
@@ -127,17 +127,14 @@ impl JoinPlan {
         let ended = (self.access).read(tables, budget, |row, budget| {
             search.enter(&self.first, row, &self.probes, budget)
         });
-        match ended {
-            Ok(()) | Err(Halt::Enough) => Ok(()),
-            Err(Halt::Failed(error)) => Err(error),
-        }
+        Halt::settle(ended)
     }
 }
 
 impl Stage {
     fn take(
         side: usize,
-        scope: &Scope<'_>,
+        sources: &[Source<'_>],
         waiting: &mut Vec<usize>,
         untested: &mut Vec<Filter>,
     ) -> Self {
@@ -146,7 +143,7 @@ impl Stage {
         let filter = Filter::all(untested.extract_if(.., is_ready).collect());
         Self {
             side,
-            table: scope.sources[side].id,
+            table: sources[side].id,
             filter,
         }
     }
@@ -155,17 +152,20 @@ impl Stage {
 /// The index of a waiting table that the rows found so far narrow down the most, and its key.
 fn best_key(
     side: usize,
-    scope: &Scope<'_>,
+    sources: &[Source<'_>],
     waiting: &[usize],
     untested: &[Filter],
 ) -> Option<(IndexId, Vec<(Type, KeyPart)>)> {
     let part = |&place: &u16| {
         let column = Column { side, place };
         let part = key_part(column, waiting, untested)?;
-        Some((scope.field(column).ty.clone(), part))
+        Some((
+            sources[side].table.columns[usize::from(place)].ty.clone(),
+            part,
+        ))
     };
     let keys = (0..)
-        .zip(&scope.sources[side].table.indexes)
+        .zip(&sources[side].table.indexes)
         .filter_map(|(id, index)| {
             let key: Vec<_> = index.columns.iter().map_while(part).collect();
             let is_linked = key

@@ -1,5 +1,7 @@
 //! Queries that run once: find the rows, then sort, cut and project them, or add them up.
 
+mod explain;
+mod groups;
 mod join;
 mod output;
 mod total;
@@ -7,75 +9,66 @@ mod total;
 use std::cmp::Ordering;
 
 use reprise_store::Tables;
-use reprise_types::{Bytes, Error, Field, TableId, TableKind};
+use reprise_types::{Bytes, Error, Field, TableId};
 
-use crate::plan::{Column, Filter, RowRef, Scope, SortKey};
+use crate::Budget;
+use crate::plan::{Column, ColumnSet, Filter, Halt, Resolver, RowRef, Scope, SortKey, Source};
 use crate::sql::Select;
-use crate::{Budget, bad_query};
-use join::{Halt, JoinPlan, Joined};
+use join::{JoinPlan, Joined};
+pub(crate) use output::Selected;
 use output::{Output, Projection};
-use total::{Tally, Total};
+pub(crate) use total::{Tally, Total};
 
 /// A planned query. It can be run on any [`Tables`] with the schema that it was planned for.
 #[derive(Debug)]
 pub struct Query {
+    /// Its tables, each with its guarded columns.
+    sources: Vec<(TableId, ColumnSet)>,
+    filter: Filter,
+    /// If the filter has subqueries, it is planned again with what they find.
     plan: JoinPlan,
     output: Output,
-    /// Empty if the plan finds the rows in the right order.
-    sort: Vec<SortKey>,
     offset: usize,
     limit: usize,
+    /// The column of the plan, if that is what was asked for.
+    explained: Option<[Field; 1]>,
 }
 
 impl Query {
     pub(crate) fn plan(select: &Select, scope: &Scope<'_>, filter: Filter) -> Result<Self, Error> {
-        if let Some(source) = scope
-            .sources
-            .iter()
-            .find(|it| it.table.kind == TableKind::Events)
-        {
-            let name = &source.table.name;
-            return Err(bad_query(format!(
-                "`{name}` holds events, which are not kept; subscribe to it"
-            )));
-        }
-        let output = Output::bind(&select.items, scope)?;
-        let sort = select
-            .order
-            .iter()
-            .map(|order| output.sort_key(order, scope));
-        let mut sort = sort.collect::<Result<Vec<_>, _>>()?;
-
-        let plan = JoinPlan::new(scope, filter, &sort)?;
-        if plan.is_ordered() {
-            sort.clear();
-        }
-        let (offset, limit) = (
-            select.offset.unwrap_or(0),
-            select.limit.unwrap_or(usize::MAX),
-        );
+        scope.check_stored()?;
+        let output = Output::bind(select, scope)?;
         Ok(Self {
-            plan,
+            sources: scope.sources.iter().map(|it| (it.id, it.guarded)).collect(),
+            plan: JoinPlan::new(&scope.sources, &filter, &output.order)?,
+            filter,
             output,
-            sort,
-            offset,
-            limit,
+            offset: select.offset.unwrap_or(0),
+            limit: select.limit.unwrap_or(usize::MAX),
+            explained: select.is_explained.then(explain::columns),
         })
     }
 
     /// What each row of the result holds.
     pub fn columns(&self) -> &[Field] {
-        &self.output.fields
+        match &self.explained {
+            Some(columns) => columns,
+            None => &self.output.fields,
+        }
     }
 
     /// Whether a change to this table could change the result.
     pub fn reads(&self, table: TableId) -> bool {
-        self.plan.reads(table)
+        let mut tables: Vec<_> = self.sources.iter().map(|(id, _)| *id).collect();
+        for subquery in self.filter.subqueries() {
+            subquery.rows.list_tables(&mut tables);
+        }
+        tables.contains(&table)
     }
 
-    /// Whether the result is one row of counts and sums, whatever is found.
+    /// Whether the result is one row of totals, whatever is found.
     pub fn is_totals(&self) -> bool {
-        matches!(self.output.projection, Projection::Totals(_))
+        matches!(&self.output.projection, Projection::Groups(groups) if groups.keys.is_empty())
     }
 
     /// Finds the packed rows, or fails once it has spent the budget.
@@ -85,30 +78,50 @@ impl Query {
 
     /// The same, leaving in the budget what was not used.
     pub fn spend(&self, tables: &Tables, budget: &mut Budget) -> Result<Vec<Bytes>, Error> {
+        let replanned = self.replan(tables, budget)?;
+        let plan = replanned.as_ref().unwrap_or(&self.plan);
         match &self.output.projection {
+            _ if self.explained.is_some() => self.explain(plan, tables.schema(), budget),
             _ if self.limit == 0 => Ok(Vec::new()),
-            Projection::Columns(columns) if self.sort.is_empty() => {
-                self.as_found(columns, tables, budget)
+            Projection::Columns(columns) if !self.needs_sort(plan) => {
+                self.as_found(columns, plan, tables, budget)
             }
             Projection::Columns(columns) => {
-                let found = self.sorted(tables, budget)?;
+                let found = self.sorted(plan, tables, budget)?;
                 let wanted = found.iter().skip(self.offset).take(self.limit);
                 wanted.map(|rows| project(columns, rows, budget)).collect()
             }
-            Projection::Totals(_) if self.offset > 0 => Ok(Vec::new()),
-            Projection::Totals(totals) => Ok(vec![self.add_up(totals, tables, budget)?]),
+            Projection::Groups(groups) => {
+                let rows = groups.run(plan, tables, budget)?.into_iter();
+                Ok(rows.skip(self.offset).take(self.limit).collect())
+            }
         }
+    }
+
+    fn replan(&self, tables: &Tables, budget: &mut Budget) -> Result<Option<JoinPlan>, Error> {
+        if self.filter.subqueries().is_empty() {
+            return Ok(None);
+        }
+        let filter = Resolver::new(tables, None).filter(&self.filter, budget)?;
+        let source = |&(id, guarded): &_| Source::new(tables.schema(), id, guarded);
+        let sources: Vec<_> = self.sources.iter().map(source).collect();
+        JoinPlan::new(&sources, &filter, &self.output.order).map(Some)
+    }
+
+    fn needs_sort(&self, plan: &JoinPlan) -> bool {
+        !self.output.order.is_empty() && !plan.is_ordered()
     }
 
     /// The result, when the plan finds rows in the right order. Nothing else is held.
     fn as_found(
         &self,
         columns: &[Column],
+        plan: &JoinPlan,
         tables: &Tables,
         budget: &mut Budget,
     ) -> Result<Vec<Bytes>, Error> {
         let (mut result, mut to_skip) = (Vec::new(), self.offset);
-        self.plan.run(tables, budget, &mut |rows, budget| {
+        plan.run(tables, budget, &mut |rows, budget| {
             match to_skip {
                 0 => result.push(project(columns, rows, budget)?),
                 _ => to_skip -= 1,
@@ -124,12 +137,13 @@ impl Query {
     /// The matching rows in order, at least as far as the limit.
     fn sorted<'a>(
         &self,
+        plan: &JoinPlan,
         tables: &'a Tables,
         budget: &mut Budget,
     ) -> Result<Vec<Joined<'a>>, Error> {
         let enough = self.offset.saturating_add(self.limit);
         let (mut found, mut paid_for) = (Vec::new(), 0);
-        self.plan.run(tables, budget, &mut |rows, budget| {
+        plan.run(tables, budget, &mut |rows, budget| {
             if found.len() == paid_for {
                 budget.spend_bytes(size_of::<Joined<'_>>())?;
                 paid_for += 1;
@@ -147,47 +161,13 @@ impl Query {
     }
 
     fn compare(&self, left: &[RowRef<'_>], right: &[RowRef<'_>]) -> Ordering {
-        let mut orderings = self.sort.iter().map(|key| {
-            let Column { side, place } = key.column;
-            let ordering = left[side].datum(place).cmp(&right[side].datum(place));
-            if key.is_descending {
-                ordering.reverse()
-            } else {
-                ordering
-            }
-        });
         // Breaking ties by the rows themselves keeps pages from overlapping.
         let by_bytes = || {
             left.iter()
                 .map(|row| row.bytes)
                 .cmp(right.iter().map(|row| row.bytes))
         };
-        orderings.find(|it| it.is_ne()).unwrap_or_else(by_bytes)
-    }
-
-    fn add_up(
-        &self,
-        totals: &[Total],
-        tables: &Tables,
-        budget: &mut Budget,
-    ) -> Result<Bytes, Error> {
-        let mut tallies = vec![Tally::default(); totals.len()];
-        match self.plan.whole_table() {
-            Some(table) if totals.iter().all(|total| *total == Total::Rows) => {
-                tallies.fill(Tally::of_rows(tables.len(table)));
-            }
-            _ => self.plan.run(tables, budget, &mut |rows, _| {
-                (tallies.iter_mut().zip(totals)).for_each(|(tally, total)| tally.add(*total, rows));
-                Ok(())
-            })?,
-        }
-
-        let mut row = Vec::new();
-        for (tally, field) in tallies.iter().zip(self.columns()) {
-            tally.pack(field, &mut row)?;
-        }
-        budget.spend_bytes(row.len())?;
-        Ok(row.into())
+        SortKey::compare(&self.output.order, left, right).then_with(by_bytes)
     }
 }
 

@@ -1,128 +1,140 @@
-//! What a query returns: its columns' names and types, and where their values come from.
+//! What a query returns: its columns' names and types, where their values come from, and its order.
 
-use reprise_types::{Error, Field, Type};
+use reprise_types::{Error, Field};
 
-use super::total::{Total, sum_type};
+use super::groups::Groups;
+use super::total::Total;
 use crate::bad_query;
-use crate::plan::{Column, Scope, SortKey, is_comparable};
-use crate::sql::{Item, OrderBy, Term};
+use crate::plan::{Column, Scope, SortKey, check_order};
+use crate::sql::{Item, OrderBy, Select, Term};
 
 #[derive(Debug)]
 pub(super) struct Output {
     pub(super) fields: Vec<Field>,
     pub(super) projection: Projection,
+    /// The order in which rows are best found.
+    pub(super) order: Vec<SortKey>,
 }
 
 #[derive(Debug)]
 pub(super) enum Projection {
     /// A row for each match.
     Columns(Vec<Column>),
-    /// One row for all the matches.
-    Totals(Vec<Total>),
+    Groups(Groups),
 }
 
-/// The list after `SELECT`, as far as it has been bound.
+/// The list after `SELECT`, bound.
 #[derive(Default)]
-struct Selected {
-    fields: Vec<Field>,
-    columns: Vec<Column>,
-    totals: Vec<Total>,
+pub(crate) struct Selected {
+    pub(crate) fields: Vec<Field>,
+    /// One for each field.
+    pub(crate) totals: Vec<Total>,
 }
 
 impl Output {
-    pub(super) fn bind(items: &[Item], scope: &Scope<'_>) -> Result<Self, Error> {
-        let mut selected = Selected::default();
-        for item in items {
-            match item {
-                Item::Everything { table } => selected.add_all(table.as_deref(), scope)?,
-                Item::One { term, alias } => selected.add(term, alias.as_deref(), scope)?,
-            }
-        }
-
-        let Selected {
+    pub(super) fn bind(select: &Select, scope: &Scope<'_>) -> Result<Self, Error> {
+        let selected = Selected::bind(&select.items, scope)?;
+        let fields = selected.fields.clone();
+        let (projection, order) = if select.is_grouped() {
+            let groups = selected.into_groups(select, scope)?;
+            let order = Vec::from_iter(groups.helpful_order());
+            (Projection::Groups(groups), order)
+        } else {
+            let plain = |total: Total| total.as_plain().expect("the query has no totals");
+            let key = |order: &OrderBy| {
+                let column = plain(selected.sorted_by(&order.term, scope)?);
+                SortKey::new(column, scope.field(column), order.is_descending)
+            };
+            let order = select.order.iter().map(key).collect::<Result<_, _>>()?;
+            let columns = selected.totals.into_iter().map(plain).collect();
+            (Projection::Columns(columns), order)
+        };
+        Ok(Self {
             fields,
-            columns,
-            totals,
-        } = selected;
-        let projection = match (columns.is_empty(), totals.is_empty()) {
-            (_, true) => Projection::Columns(columns),
-            (true, _) => Projection::Totals(totals),
-            _ => {
-                return Err(bad_query(
-                    "COUNT and SUM cannot be selected beside plain columns",
-                ));
-            }
-        };
-        Ok(Self { fields, projection })
-    }
-
-    /// As in SQL, a bare name means a column of the result before a column of a table.
-    pub(super) fn sort_key(&self, order: &OrderBy, scope: &Scope<'_>) -> Result<SortKey, Error> {
-        let Projection::Columns(columns) = &self.projection else {
-            return Err(bad_query(
-                "COUNT and SUM give a single row; leave out ORDER BY",
-            ));
-        };
-        let name = &order.column;
-        let is_named = |field: &Field| name.table.is_none() && field.name == name.column;
-        let column = match self.fields.iter().position(is_named) {
-            Some(place) => columns[place],
-            None => scope.column(name)?,
-        };
-
-        let Field { name, ty } = scope.field(column);
-        if !is_comparable(ty) {
-            return Err(bad_query(format!(
-                "`{name}` is of type {ty}, which has no order"
-            )));
-        }
-        Ok(SortKey {
-            column,
-            is_descending: order.is_descending,
+            projection,
+            order,
         })
     }
 }
 
 impl Selected {
+    pub(crate) fn bind(items: &[Item], scope: &Scope<'_>) -> Result<Self, Error> {
+        let mut selected = Self::default();
+        for item in items {
+            match item {
+                Item::Everything { table } => selected.add_all(table.as_deref(), scope)?,
+                Item::One { term, alias } => {
+                    selected.add(Total::bind(term, scope)?, alias.as_deref(), scope)?;
+                }
+            }
+        }
+        Ok(selected)
+    }
+
     fn add_all(&mut self, table: Option<&str>, scope: &Scope<'_>) -> Result<(), Error> {
         for side in scope.sides(table)? {
-            for (place, field) in (0..).zip(&scope.sources[side].table.columns) {
-                self.columns.push(Column { side, place });
-                self.add_field(&field.name, field.ty.clone())?;
+            for place in 0..scope.sources[side].table.columns.len() as u16 {
+                self.add(Total::Plain(Column { side, place }), None, scope)?;
             }
         }
         Ok(())
     }
 
-    fn add(&mut self, term: &Term, alias: Option<&str>, scope: &Scope<'_>) -> Result<(), Error> {
-        let (name, ty) = match term {
-            Term::Column(name) => {
-                let column = scope.column(name)?;
-                self.columns.push(column);
-                (name.column.as_str(), scope.field(column).ty.clone())
-            }
-            Term::Count(name) => {
-                let column = name.as_ref().map(|name| scope.column(name)).transpose()?;
-                self.totals.push(column.map_or(Total::Rows, Total::Count));
-                ("count", Type::U64)
-            }
-            Term::Sum(name) => {
-                let column = scope.column(name)?;
-                self.totals.push(Total::Sum(column));
-                ("sum", sum_type(scope.field(column))?)
-            }
-        };
-        self.add_field(alias.unwrap_or(name), ty)
-    }
-
     /// Names must differ, or a row shown as a JSON object would lose a column.
-    fn add_field(&mut self, name: &str, ty: Type) -> Result<(), Error> {
+    fn add(&mut self, total: Total, alias: Option<&str>, scope: &Scope<'_>) -> Result<(), Error> {
+        let field = total.field(scope)?;
+        let name = alias.unwrap_or(&field.name);
         if self.fields.iter().any(|field| field.name == name) {
             return Err(bad_query(format!(
                 "two columns of the result are called `{name:.64}`; list them, and rename one with AS"
             )));
         }
-        self.fields.push(Field::new(name, ty));
+        self.fields.push(Field::new(name, field.ty.clone()));
+        self.totals.push(total);
         Ok(())
+    }
+
+    /// As in SQL, a bare name means a column of the result before a column of a table.
+    fn sorted_by(&self, term: &Term, scope: &Scope<'_>) -> Result<Total, Error> {
+        let is_named = |field: &Field| matches!(term, Term::Column(name) if name.table.is_none() && name.column == field.name);
+        match self.fields.iter().position(is_named) {
+            Some(place) => Ok(self.totals[place]),
+            None => Total::bind(term, scope),
+        }
+    }
+
+    fn into_groups(self, select: &Select, scope: &Scope<'_>) -> Result<Groups, Error> {
+        let mut groups = Groups {
+            selected: self.totals.len(),
+            totals: self.totals.clone(),
+            fields: self.fields.clone(),
+            ..Groups::default()
+        };
+        for name in &select.groups {
+            let column = scope.column(name)?;
+            check_order(scope.field(column))?;
+            groups.keys.push(column);
+        }
+        for order in &select.order {
+            let total = self.sorted_by(&order.term, scope)?;
+            let known = groups.totals.iter().position(|it| *it == total);
+            let place = known.unwrap_or(groups.totals.len());
+            if known.is_none() {
+                groups.totals.push(total);
+                groups.fields.push(total.field(scope)?);
+            }
+            let (field, place) = (&groups.fields[place], place as u16);
+            let key = SortKey::new(Column { side: 0, place }, field, order.is_descending)?;
+            groups.order.push(key);
+        }
+
+        let mut plain = groups.totals.iter().filter_map(|total| total.as_plain());
+        match plain.find(|column| !groups.keys.contains(column)) {
+            Some(column) => Err(bad_query(format!(
+                "`{}` may differ among the rows that are added up; put it in GROUP BY",
+                scope.field(column).name
+            ))),
+            None => Ok(groups),
+        }
     }
 }

@@ -1,31 +1,78 @@
-//! `COUNT` and `SUM`.
+//! `COUNT`, `SUM`, `MIN` and `MAX`.
 
 use reprise_types::{Error, Field, Type, Value};
 
 use crate::bad_query;
-use crate::plan::{Column, Datum, RowRef, without_option};
+use crate::plan::{Column, Datum, RowRef, Scope, check_order, without_option};
+use crate::sql::Term;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Total {
+/// What is worked out for a group of rows. All that name a column leave out its nulls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Total {
+    /// A column by itself, which all the rows of a group have in common.
+    Plain(Column),
     /// `COUNT(*)`.
     Rows,
-    /// Leaves out nulls, as `Sum` does.
     Count(Column),
     Sum(Column),
+    Min(Column),
+    Max(Column),
 }
 
 /// A total so far.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Tally {
+pub(crate) struct Tally<'a> {
     count: u64,
     /// Wide enough for 2^63 values of any column, so only the final sum can be out of range.
     integer: i128,
     float: f64,
     saw_non_finite: bool,
+    /// The row whose value stands for the group's.
+    chosen: Option<RowRef<'a>>,
+}
+
+impl Total {
+    pub(super) fn bind(term: &Term, scope: &Scope<'_>) -> Result<Self, Error> {
+        Ok(match term {
+            Term::Column(name) => Self::Plain(scope.column(name)?),
+            Term::Count(None) => Self::Rows,
+            Term::Count(Some(name)) => Self::Count(scope.column(name)?),
+            Term::Sum(name) => Self::Sum(scope.column(name)?),
+            Term::Min(name) => Self::Min(scope.column(name)?),
+            Term::Max(name) => Self::Max(scope.column(name)?),
+            Term::Shifted(..) => {
+                return Err(bad_query("there is no arithmetic, except in a subquery"));
+            }
+        })
+    }
+
+    pub(crate) fn as_plain(self) -> Option<Column> {
+        match self {
+            Self::Plain(column) => Some(column),
+            _ => None,
+        }
+    }
+
+    /// Its usual name, and its type.
+    pub(super) fn field(self, scope: &Scope<'_>) -> Result<Field, Error> {
+        let extreme = |name, column| {
+            let field = scope.field(column);
+            check_order(field)?;
+            let ty = Box::new(without_option(&field.ty).clone());
+            Ok(Field::new(name, Type::Option(ty)))
+        };
+        match self {
+            Self::Plain(column) => Ok(scope.field(column).clone()),
+            Self::Rows | Self::Count(_) => Ok(Field::new("count", Type::U64)),
+            Self::Sum(column) => Ok(Field::new("sum", sum_type(scope.field(column))?)),
+            Self::Min(column) => extreme("min", column),
+            Self::Max(column) => extreme("max", column),
+        }
+    }
 }
 
 /// The type of a column's sum, which is null if there is nothing to add.
-pub(super) fn sum_type(Field { name, ty }: &Field) -> Result<Type, Error> {
+fn sum_type(Field { name, ty }: &Field) -> Result<Type, Error> {
     let widest = match without_option(ty) {
         Type::U8 | Type::U16 | Type::U32 | Type::U64 => Type::U64,
         Type::I8 | Type::I16 | Type::I32 | Type::I64 => Type::I64,
@@ -39,16 +86,32 @@ pub(super) fn sum_type(Field { name, ty }: &Field) -> Result<Type, Error> {
     Ok(Type::Option(Box::new(widest)))
 }
 
-impl Tally {
-    pub(super) fn of_rows(count: u64) -> Self {
+impl<'a> Tally<'a> {
+    pub(crate) fn of_rows(count: u64) -> Self {
         Self {
             count,
             ..Self::default()
         }
     }
 
-    pub(super) fn add(&mut self, total: Total, rows: &[RowRef<'_>]) {
+    /// Whether a `MIN` or a `MAX` has yet to meet a value.
+    pub(super) fn is_empty(&self) -> bool {
+        self.chosen.is_none()
+    }
+
+    pub(crate) fn add(&mut self, total: Total, rows: &[RowRef<'a>]) {
         match total {
+            Total::Plain(column) => self.chosen = Some(rows[column.side]),
+            Total::Min(Column { side, place }) | Total::Max(Column { side, place }) => {
+                let value = rows[side].datum(place);
+                let beats = |best: RowRef<'_>| match total {
+                    Total::Min(_) => value < best.datum(place),
+                    _ => value > best.datum(place),
+                };
+                if value != Datum::Null && self.chosen.is_none_or(beats) {
+                    self.chosen = Some(rows[side]);
+                }
+            }
             Total::Rows => self.count += 1,
             Total::Count(Column { side, place }) => {
                 self.count += u64::from(rows[side].datum(place) != Datum::Null);
@@ -59,6 +122,18 @@ impl Tally {
                 self.add_value(&value.expect("the row was checked"));
             }
         }
+    }
+
+    /// Takes back what another has added up. It is for counts, and sums of whole numbers.
+    pub(crate) fn subtract(&mut self, other: &Tally<'_>) {
+        self.count -= other.count;
+        self.integer -= other.integer;
+    }
+
+    /// Takes in what another has added up, under the same conditions.
+    pub(crate) fn absorb(&mut self, other: &Tally<'_>) {
+        self.count += other.count;
+        self.integer += other.integer;
     }
 
     fn add_value(&mut self, value: &Value) {
@@ -74,8 +149,26 @@ impl Tally {
         self.count += 1;
     }
 
-    /// Appends the result. Sums are the totals whose type is optional.
-    pub(super) fn pack(&self, Field { name, ty }: &Field, row: &mut Vec<u8>) -> Result<(), Error> {
+    /// Appends the result.
+    pub(crate) fn pack(&self, total: Total, field: &Field, row: &mut Vec<u8>) -> Result<(), Error> {
+        match (total, self.chosen) {
+            (Total::Rows | Total::Count(_) | Total::Sum(_), _) => {
+                return self.pack_number(field, row);
+            }
+            (_, None) => row.push(0),
+            (Total::Plain(column), Some(chosen)) => row.extend(chosen.packed(column.place)),
+            (Total::Min(column) | Total::Max(column), Some(chosen)) => {
+                if chosen.fields[usize::from(column.place)].ty != field.ty {
+                    row.push(1);
+                }
+                row.extend(chosen.packed(column.place));
+            }
+        }
+        Ok(())
+    }
+
+    /// Sums are the numbers whose type is optional.
+    fn pack_number(&self, Field { name, ty }: &Field, row: &mut Vec<u8>) -> Result<(), Error> {
         let overflow = || {
             let ty = without_option(ty);
             bad_query(format!(

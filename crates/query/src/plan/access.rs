@@ -6,15 +6,14 @@ use std::ops::Bound;
 use reprise_store::{Direction, KeyRange, Tables};
 use reprise_types::{Error, Index, IndexId, Table, TableId, Type};
 
-use super::{Column, Cut, Datum, Filter, Region, RowRef, Source, ValueSet, without_option};
+use super::{Cut, Datum, Filter, Region, RowRef, SortKey, Source, ValueSet, without_option};
 use crate::Budget;
 use crate::limits::MAX_INDEX_RANGES;
 
-/// One column of an `ORDER BY`.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SortKey {
-    pub(crate) column: Column,
-    pub(crate) is_descending: bool,
+/// Why a search ends early.
+pub(crate) enum Halt {
+    Enough,
+    Failed(Error),
 }
 
 /// How good a way of reading looks, the weightiest reason first. There are no statistics, so a
@@ -56,6 +55,22 @@ struct Fit<'a> {
     merit: Merit,
 }
 
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl Halt {
+    /// A search that has found enough has not failed.
+    pub(crate) fn settle(ended: Result<(), Self>) -> Result<(), Error> {
+        match ended {
+            Ok(()) | Err(Self::Enough) => Ok(()),
+            Err(Self::Failed(error)) => Err(error),
+        }
+    }
+}
+
 impl Access {
     pub(crate) fn plan(
         source: &Source<'_>,
@@ -80,7 +95,7 @@ impl Access {
         let best_fit = |region| {
             let indexes = (0..source.table.indexes.len() as u16).map(IndexId);
             let fits = indexes.map(|index| Fit::new(source, index, region, order, max_ranges));
-            let best = fits.min_by_key(|fit| Reverse(fit.merit));
+            let best = fits.min_by_key(|fit| (Reverse(fit.merit), fit.width()));
             best.expect("a stored table has a primary key")
         };
         let fits: Vec<_> = regions.iter().map(best_fit).collect();
@@ -108,6 +123,22 @@ impl Access {
 
     pub(crate) fn is_ordered(&self) -> bool {
         self.order.is_some()
+    }
+
+    /// How it reads, in words.
+    pub(crate) fn describe(&self, table: &Table) -> String {
+        let way = |scan: &Scan| {
+            let name = &table.indexes[usize::from(scan.index.0)].name;
+            match scan.ranges.len() {
+                1 if scan.ranges[0] == KeyRange::all() => format!("all of index {name}"),
+                1 => format!("1 range of index {name}"),
+                count => format!("{count} ranges of index {name}"),
+            }
+        };
+        match self.scans.is_empty() {
+            true => "nothing, since no row can match".to_owned(),
+            false => Vec::from_iter(self.scans.iter().map(way)).join(", then "),
+        }
     }
 
     /// Shows `visit` every row that could pass the filter, and perhaps others.
@@ -199,7 +230,10 @@ impl<'a> Fit<'a> {
         let (table, index) = (source.table, &source.table.indexes[usize::from(id.0)]);
         let (mut sets, mut merit, mut ranges) = (Vec::new(), Merit::default(), 1);
 
-        for &place in &index.columns {
+        // An entry that need not be unique ends with the primary key, so a range can start among ties.
+        let tie_break = table.indexes[0].columns.iter();
+        let tie_break = tie_break.take_while(|it| !index.unique && !index.columns.contains(it));
+        for &place in index.columns.iter().chain(tie_break) {
             let Some(values) = region.values(place) else {
                 break;
             };
@@ -209,7 +243,9 @@ impl<'a> Fit<'a> {
             }
             let ty = &table.columns[usize::from(place)].ty;
             sets.push((ty, values));
-            merit.narrowness += narrowness(ty, values);
+            if sets.len() <= index.columns.len() {
+                merit.narrowness += narrowness(ty, values);
+            }
             if !values.is_list() {
                 break;
             }
@@ -225,6 +261,11 @@ impl<'a> Fit<'a> {
             order,
             merit,
         }
+    }
+
+    /// Of two ranges that look alike, such as the sides of a thin box, the shorter is read.
+    fn width(&self) -> u64 {
+        self.sets.first().map_or(0, |(_, values)| values.width())
     }
 
     fn ranges(&self) -> Vec<KeyRange> {

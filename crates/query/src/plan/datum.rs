@@ -59,6 +59,15 @@ impl<'a> Datum<'a> {
         }
     }
 
+    pub(crate) fn into_owned(self) -> Datum<'static> {
+        match self {
+            Self::Null => Datum::Null,
+            Self::Number(bits) => Datum::Number(bits),
+            Self::Bytes(bytes) => Datum::Bytes(bytes.into_owned().into()),
+            Self::Top => Datum::Top,
+        }
+    }
+
     /// As in PostgreSQL, the two zeros are equal, and NaN equals itself and is above all else.
     pub(crate) fn float(float: f64) -> Self {
         let bits = (float + 0.0).to_bits();

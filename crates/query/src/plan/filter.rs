@@ -4,14 +4,22 @@
 //! be treated as false, and queries that differ only in spelling are equal.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
 
-use super::{Column, ColumnSet, Datum, RowRef, ValueSet};
+use reprise_types::{Table, Type};
+
+use super::{Column, ColumnSet, Cut, Datum, Pattern, RowRef, Subquery, ValueSet};
 use crate::sql::Comparison;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Filter {
     In(Column, ValueSet),
     Compare(Column, Comparison, Column),
+    /// With the flag off, `NOT LIKE`.
+    Like(Column, Pattern, bool),
+    /// A [`Resolver`](super::Resolver) replaces this before any row is tested.
+    Subquery(Arc<Subquery>),
     All(Vec<Filter>),
     Any(Vec<Filter>),
 }
@@ -88,6 +96,125 @@ impl Filter {
         }
     }
 
+    /// Puts another filter in place of each test.
+    pub(crate) fn replace<E>(
+        &self,
+        replace: &mut impl FnMut(&Self) -> Result<Self, E>,
+    ) -> Result<Self, E> {
+        let mut each = |parts: &[Self]| -> Result<_, E> {
+            parts.iter().map(|part| part.replace(replace)).collect()
+        };
+        match self {
+            Self::All(parts) => each(parts).map(Self::all),
+            Self::Any(parts) => each(parts).map(Self::any),
+            test => replace(test),
+        }
+    }
+
+    /// The same tests of other columns. Those that subqueries read are left alone.
+    pub(crate) fn with_columns<E>(
+        &self,
+        moved: impl Fn(Column) -> Result<Column, E>,
+    ) -> Result<Self, E> {
+        self.replace(&mut |test| {
+            Ok(match test {
+                Self::In(column, values) => Self::In(moved(*column)?, values.clone()),
+                Self::Compare(left, comparison, right) => {
+                    Self::compare(moved(*left)?, *comparison, moved(*right)?)
+                }
+                Self::Like(column, pattern, wanted) => {
+                    Self::Like(moved(*column)?, pattern.clone(), *wanted)
+                }
+                Self::Subquery(subquery) => {
+                    let mut subquery = Subquery::clone(subquery);
+                    if let Some(column) = subquery.subject.column() {
+                        subquery.subject = super::Subject::Column(moved(column)?);
+                    }
+                    Self::Subquery(Arc::new(subquery))
+                }
+                Self::All(_) | Self::Any(_) => unreachable!("it is not a test"),
+            })
+        })
+    }
+
+    /// A filter on one table, as it would be if that were the query's first.
+    pub(crate) fn on_first_side(&self) -> Self {
+        let moved = |column| Ok::<_, Infallible>(Column { side: 0, ..column });
+        let Ok(filter) = self.with_columns(moved);
+        filter
+    }
+
+    /// A filter of the kind that it will come to once its subqueries are resolved.
+    pub(crate) fn example(&self, does_caller_pass: bool) -> Self {
+        let Ok(example) = self.replace(&mut |test| match test {
+            Self::Subquery(subquery) => Ok::<_, Infallible>(subquery.example(does_caller_pass)),
+            _ => Ok(test.clone()),
+        });
+        example
+    }
+
+    /// Its subqueries, without those inside them.
+    pub(crate) fn subqueries(&self) -> Vec<&Subquery> {
+        match self {
+            Self::Subquery(subquery) => vec![subquery],
+            Self::All(parts) | Self::Any(parts) => {
+                parts.iter().flat_map(Self::subqueries).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Holds for the rows of `table` that pass this filter and fail the other.
+    pub(crate) fn except(&self, other: &Self, table: &Table) -> Self {
+        let mut parts = self.clone().into_conjuncts();
+        let mut others = other.clone().into_conjuncts();
+        others.retain(|part| !parts.contains(part));
+        parts.push(Self::All(others).failing(table));
+        Self::all(parts)
+    }
+
+    /// Holds just where this does not, which unlike SQL's `NOT` takes in the nulls.
+    fn failing(&self, table: &Table) -> Self {
+        let null = |column: &Column| match table.columns[usize::from(column.place)].ty {
+            Type::Option(_) => Self::In(*column, ValueSet::of([Cut::around(Datum::Null)])),
+            _ => Self::NEVER,
+        };
+        let each = |parts: &[Self]| parts.iter().map(|part| part.failing(table)).collect();
+        match self {
+            Self::In(column, values) => {
+                let others = Self::among(*column, values.complement());
+                match values.contains(&Datum::Null) {
+                    true => others,
+                    false => Self::any(vec![others, null(column)]),
+                }
+            }
+            Self::Compare(left, comparison, right) => {
+                let opposite = Self::Compare(*left, comparison.negated(), *right);
+                Self::any(vec![opposite, null(left), null(right)])
+            }
+            Self::Like(column, pattern, wanted) => {
+                let opposite = Self::Like(*column, pattern.clone(), !wanted);
+                Self::any(vec![opposite, null(column)])
+            }
+            Self::Subquery(_) => unreachable!("subqueries are resolved first"),
+            Self::All(parts) => Self::any(each(parts)),
+            Self::Any(parts) => Self::all(each(parts)),
+        }
+    }
+
+    /// Takes apart a filter on two tables that are joined by one equality and by nothing else.
+    /// Returns the two columns, and what is asked of each table alone.
+    pub(crate) fn split_join(self) -> Option<([Column; 2], [Self; 2])> {
+        let mut parts = self.into_conjuncts();
+        let spans_both = |part: &mut Self| part.reads(0) && part.reads(1);
+        let across: Vec<_> = parts.extract_if(.., spans_both).collect();
+        let [link] = &across[..] else {
+            return None;
+        };
+        let (second, first) = parts.into_iter().partition(|part| part.reads(1));
+        Some((link.as_link()?, [first, second].map(Self::all)))
+    }
+
     /// Tests a row of each table.
     pub(crate) fn holds(&self, rows: &[RowRef<'_>]) -> bool {
         self.evaluate(&|column| rows[column.side].datum(column.place))
@@ -106,6 +233,10 @@ impl Filter {
                 (Datum::Null, _) | (_, Datum::Null) => false,
                 (left, right) => comparison.accepts(left.cmp(&right)),
             },
+            Self::Like(column, pattern, wanted) => {
+                matches!(read(*column), Datum::Bytes(text) if pattern.matches(&text) == *wanted)
+            }
+            Self::Subquery(_) => unreachable!("subqueries are resolved first"),
             Self::All(parts) => parts.iter().all(|part| part.evaluate(read)),
             Self::Any(parts) => parts.iter().any(|part| part.evaluate(read)),
         }
@@ -115,7 +246,8 @@ impl Filter {
     pub(crate) fn columns(&self, side: usize) -> ColumnSet {
         let bit = |column: &Column| u64::from(column.side == side) << column.place;
         ColumnSet(match self {
-            Self::In(column, _) => bit(column),
+            Self::In(column, _) | Self::Like(column, ..) => bit(column),
+            Self::Subquery(subquery) => subquery.subject.column().as_ref().map_or(0, bit),
             Self::Compare(left, _, right) => bit(left) | bit(right),
             Self::All(parts) | Self::Any(parts) => {
                 (parts.iter()).fold(0, |bits, part| bits | part.columns(side).0)
@@ -129,7 +261,7 @@ impl Filter {
 
     pub(crate) fn comparisons(&self) -> usize {
         match self {
-            Self::In(..) | Self::Compare(..) => 1,
+            Self::In(..) | Self::Compare(..) | Self::Like(..) | Self::Subquery(_) => 1,
             Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::comparisons).sum(),
         }
     }
@@ -143,6 +275,31 @@ impl Filter {
             Datum::Number(number) => Some((column.place, number)),
             _ => None,
         }
+    }
+
+    /// Two columns, each with its least and its greatest number, if that is all that it asks.
+    pub(crate) fn as_box(&self) -> Option<([u16; 2], [[u64; 2]; 2])> {
+        let side = |test: &Self| {
+            let Self::In(column, values) = test else {
+                return None;
+            };
+            let [[start, end]] = values.spans() else {
+                return None;
+            };
+            let number = |cut: &Cut| match cut.datum {
+                Datum::Number(number) => u64::try_from(number).ok(),
+                _ => None,
+            };
+            let least = number(start)?.checked_add(start.is_after.into())?;
+            let most = number(end)?.checked_sub((!end.is_after).into())?;
+            Some((column.place, [least, most]))
+        };
+        let Self::All(parts) = self else {
+            return None;
+        };
+        let [one, other] = <&[_; 2]>::try_from(&parts[..]).ok()?;
+        let (one, other) = (side(one)?, side(other)?);
+        Some(([one.0, other.0], [one.1, other.1]))
     }
 
     /// The two columns, in the order of their tables, if this is an equality that joins them.

@@ -33,7 +33,7 @@ pub(super) fn locate(
     })
 }
 
-fn integer_range(ty: &Type) -> Option<(i128, i128)> {
+pub(super) fn integer_range(ty: &Type) -> Option<(i128, i128)> {
     let values = || ty.number_bytes().map(|bytes| 1 << (8 * bytes));
     match ty {
         Type::U8 | Type::U16 | Type::U32 | Type::U64 | Type::Duration => Some((0, values()? - 1)),
@@ -44,7 +44,7 @@ fn integer_range(ty: &Type) -> Option<(i128, i128)> {
     }
 }
 
-fn locate_integer(number: i128, (least, most): (i128, i128)) -> [Cut; 2] {
+pub(super) fn locate_integer(number: i128, (least, most): (i128, i128)) -> [Cut; 2] {
     match number {
         _ if number < least => [Cut::FIRST; 2],
         _ if number > most => [Cut::LAST; 2],

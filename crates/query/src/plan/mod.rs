@@ -3,20 +3,33 @@
 //! A [`Scope`] binds syntax to a [`Filter`], which alone decides whether a row belongs. A filter is
 //! covered by a few [`Region`]s, which are simple enough to look up in an index. They may cover too
 //! much but never too little, so a poor plan is slow and not wrong.
+//!
+//! A filter may have [`Subquery`]s, and a [`Selection`] may keep only its first rows. A [`Resolver`]
+//! reads the tables and turns both into tests against constants, so nothing else knows of them.
 
 mod access;
 mod columns;
 mod datum;
 mod filter;
 mod literal;
+mod order;
+mod pattern;
 mod region;
+mod resolver;
 mod scope;
+mod selection;
+mod subquery;
 mod values;
 
-pub(crate) use access::{Access, Merit, SortKey, lookup, narrowness};
+pub(crate) use access::{Access, Halt, Merit, lookup, narrowness};
 pub(crate) use columns::{Column, ColumnCounts, ColumnSet};
 pub(crate) use datum::{Datum, RowRef, is_comparable, without_option};
 pub(crate) use filter::Filter;
+pub(crate) use order::{SortKey, Top, check_order};
+pub(crate) use pattern::Pattern;
 pub(crate) use region::Region;
+pub(crate) use resolver::{Dependency, Resolver, Undo};
 pub(crate) use scope::{Scope, Source, unknown_qualifier};
+pub(crate) use selection::Selection;
+pub(crate) use subquery::{Subject, Subquery};
 pub(crate) use values::{Cut, ValueSet};

@@ -19,7 +19,9 @@ impl Region {
             Filter::In(column, values) if column.side == side => {
                 vec![Self([(column.place, values.clone())].into())]
             }
-            Filter::In(..) | Filter::Compare(..) => vec![Self::default()],
+            Filter::In(..) | Filter::Compare(..) | Filter::Like(..) | Filter::Subquery(_) => {
+                vec![Self::default()]
+            }
             Filter::Any(parts) => {
                 let regions = parts.iter().flat_map(|part| Self::covering(part, side));
                 let regions: Vec<_> = regions.collect();

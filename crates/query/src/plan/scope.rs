@@ -2,13 +2,15 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
-use reprise_types::{Error, Field, Identity, Table, TableId, Type};
+use reprise_types::{Error, Field, Identity, Schema, Table, TableId, TableKind, Type, probe};
 
 use super::literal::locate;
-use super::{Column, ColumnSet, Cut, Datum, Filter, ValueSet, is_comparable, without_option};
-use crate::bad_query;
-use crate::sql::{ColumnName, Comparison, Condition, Literal, Operand};
+use super::subquery::{Test, check_comparable};
+use super::{Column, ColumnSet, Cut, Datum, Filter, Pattern, Subquery, ValueSet, without_option};
+use crate::sql::{ColumnName, Comparison, Condition, Literal, Operand, Select};
+use crate::{Catalog, bad_query};
 
 /// One of a query's tables.
 #[derive(Clone, Copy, Debug)]
@@ -17,48 +19,98 @@ pub(crate) struct Source<'a> {
     pub(crate) name: &'a str,
     pub(crate) id: TableId,
     pub(crate) table: &'a Table,
-    /// The identity columns that its visibility rule tests, if the viewer is under one.
+    /// If the viewer is under its visibility rule, the columns by which that finds their rows:
+    /// identities, and those that it tests against a subquery.
     pub(crate) guarded: ColumnSet,
 }
 
 #[derive(Debug)]
 pub(crate) struct Scope<'a> {
     pub(crate) sources: Vec<Source<'a>>,
-    viewer: Identity,
+    catalog: &'a Catalog,
+    pub(super) viewer: Identity,
+    /// Whose rights the tables are read with. A rule's subqueries have the owner's.
+    reader: Identity,
     /// While a rule is bound, the only table that can be seen.
     ruled: Option<usize>,
+    is_subquery: bool,
     /// The type of the column that each parameter has met, by its place.
-    pub(crate) parameters: RefCell<BTreeMap<usize, Type>>,
+    pub(crate) parameters: Rc<RefCell<BTreeMap<usize, Type>>>,
+}
+
+impl<'a> Source<'a> {
+    pub(crate) fn new(schema: &'a Schema, id: TableId, guarded: ColumnSet) -> Self {
+        let table = schema.table(id);
+        Self {
+            name: &table.name,
+            id,
+            table,
+            guarded,
+        }
+    }
 }
 
 impl<'a> Scope<'a> {
-    pub(crate) fn new(viewer: Identity) -> Self {
+    pub(crate) fn new(catalog: &'a Catalog, viewer: Identity) -> Self {
         Self {
             sources: Vec::new(),
+            catalog,
             viewer,
+            reader: viewer,
             ruled: None,
-            parameters: RefCell::default(),
+            is_subquery: false,
+            parameters: Rc::default(),
         }
     }
 
-    pub(crate) fn add(
-        &mut self,
-        name: &'a str,
-        id: TableId,
-        table: &'a Table,
-    ) -> Result<(), Error> {
+    /// Finds a query's tables, and makes one filter of its conditions and their rules.
+    pub(crate) fn bind_select(mut self, select: &'a Select) -> Result<(Self, Filter), Error> {
+        let mut filters = Vec::new();
+        for from in &select.tables {
+            let id = self.catalog.find_table(&from.table, self.reader)?;
+            self.add(from.name(), id)?;
+
+            let is_exempt = self.reader.is_owner() || probe::planted("ignore-visibility-rule");
+            if let Some(rule) = self.catalog.rule(id).filter(|_| !is_exempt) {
+                filters.push(self.bind_rule(rule)?);
+            }
+        }
+        for condition in &select.conditions {
+            filters.push(self.bind(condition)?);
+        }
+        Ok((self, Filter::all(filters)))
+    }
+
+    pub(super) fn bind_subquery(&self, select: &'a Select) -> Result<(Self, Filter), Error> {
+        let inner = Self {
+            reader: self.reader,
+            is_subquery: true,
+            parameters: self.parameters.clone(),
+            ..Self::new(self.catalog, self.viewer)
+        };
+        let (inner, filter) = inner.bind_select(select)?;
+        inner.check_stored()?;
+        Ok((inner, filter))
+    }
+
+    pub(crate) fn check_stored(&self) -> Result<(), Error> {
+        let mut tables = self.sources.iter().map(|source| source.table);
+        match tables.find(|table| table.kind == TableKind::Events) {
+            Some(Table { name, .. }) => Err(bad_query(format!(
+                "`{name}` holds events, which are not kept; subscribe to it"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn add(&mut self, name: &'a str, id: TableId) -> Result<(), Error> {
         if self.sources.iter().any(|source| source.name == name) {
             return Err(bad_query(format!(
                 "two tables are called `{name:.64}`; rename one with AS"
             )));
         }
-        let guarded = ColumnSet::default();
-        self.sources.push(Source {
-            name,
-            id,
-            table,
-            guarded,
-        });
+        let source = Source::new(self.catalog.schema(), id, ColumnSet::default());
+        self.sources.push(Source { name, ..source });
         Ok(())
     }
 
@@ -70,21 +122,24 @@ impl<'a> Scope<'a> {
         let mut sources = self.sources.clone();
         sources[side].name = &source.table.name;
         let filter = Self {
-            parameters: RefCell::default(),
             sources,
-            viewer: self.viewer,
+            reader: Identity::OWNER,
             ruled: Some(side),
+            ..Self::new(self.catalog, self.viewer)
         }
         .bind(rule)?;
 
         let is_identity = |&place: &u16| {
             *without_option(&self.field(Column { side, place }).ty) == Type::Identity
         };
-        self.sources[side].guarded = filter.columns(side).places().filter(is_identity).collect();
+        let identities = filter.columns(side).places().filter(is_identity);
+        let subqueries = filter.subqueries().into_iter();
+        let looked_up = subqueries.filter_map(|it| Some(it.subject.column()?.place));
+        self.sources[side].guarded = identities.chain(looked_up).collect();
         Ok(filter)
     }
 
-    pub(crate) fn bind(&self, condition: &Condition) -> Result<Filter, Error> {
+    fn bind(&self, condition: &Condition) -> Result<Filter, Error> {
         self.bind_as(condition, true)
     }
 
@@ -100,6 +155,9 @@ impl<'a> Scope<'a> {
         };
         let sides: Vec<_> = (0..self.sources.len()).filter(fits).collect();
         match qualifier {
+            Some(name) if sides.is_empty() && self.is_subquery => Err(bad_query(format!(
+                "`{name:.64}` is not in the subquery, which sees only its own tables"
+            ))),
             Some(name) if sides.is_empty() => Err(unknown_qualifier(name)),
             _ => Ok(sides),
         }
@@ -148,6 +206,11 @@ impl<'a> Scope<'a> {
                 false => self.bind_comparison(left, comparison.negated(), right),
             },
             Condition::In(subject, literals) => self.bind_list(subject, literals, wanted),
+            Condition::InSubquery(subject, select) => {
+                let test = if wanted { Test::In } else { Test::NotIn };
+                Subquery::bind(self, subject, test, select)
+            }
+            Condition::Like(subject, pattern) => self.bind_pattern(subject, pattern, wanted),
             Condition::IsNull(subject) => self.bind_null_test(subject, wanted),
         }
     }
@@ -160,14 +223,22 @@ impl<'a> Scope<'a> {
     ) -> Result<Filter, Error> {
         match (left, right) {
             (Operand::Column(left), Operand::Column(right)) => {
-                self.compare_columns(self.column(left)?, comparison, self.column(right)?)
+                let (left, right) = (self.column(left)?, self.column(right)?);
+                check_comparable(self.field(left), self.field(right))?;
+                Ok(Filter::compare(left, comparison, right))
+            }
+            (subject, Operand::Subquery(select)) => {
+                Subquery::bind(self, subject, Test::Compare(comparison), select)
             }
             (Operand::Column(name), Operand::Literal(literal)) => {
                 let column = self.column(name)?;
                 let span = self.locate(literal, column)?;
-                Ok(Filter::among(column, values_that_compare(comparison, span)))
+                Ok(Filter::among(
+                    column,
+                    ValueSet::that_compare(comparison, span),
+                ))
             }
-            (Operand::Literal(_), Operand::Column(_)) => {
+            (Operand::Literal(_), Operand::Column(_)) | (Operand::Subquery(_), _) => {
                 self.bind_comparison(right, comparison.mirrored(), left)
             }
             (Operand::Literal(left), Operand::Literal(right)) => {
@@ -199,20 +270,33 @@ impl<'a> Scope<'a> {
         Ok(Datum::Number(self.viewer.0).cmp(&cut.datum))
     }
 
-    fn compare_columns(
+    fn bind_pattern(
         &self,
-        left: Column,
-        comparison: Comparison,
-        right: Column,
+        subject: &Operand,
+        pattern: &Literal,
+        wanted: bool,
     ) -> Result<Filter, Error> {
-        let (one, other) = (self.field(left), self.field(right));
-        if without_option(&one.ty) != without_option(&other.ty) || !is_comparable(&one.ty) {
+        let column = self.subject(subject)?;
+        let Field { name, ty } = self.field(column);
+        if *without_option(ty) != Type::String {
             return Err(bad_query(format!(
-                "`{}` ({}) cannot be compared with `{}` ({}); they must be of the same simple type",
-                one.name, one.ty, other.name, other.ty
+                "LIKE needs text, but `{name}` is of type {ty}"
             )));
         }
-        Ok(Filter::compare(left, comparison, right))
+        self.locate(pattern, column)?;
+        let pattern = Pattern::parse(match pattern {
+            Literal::Text(text) | Literal::Parameter(_, Some(text)) => text,
+            _ => "",
+        })?;
+
+        let (range, is_exact) = pattern.range();
+        let like = Filter::Like(column, pattern, wanted);
+        Ok(match (is_exact, wanted) {
+            (true, true) => Filter::among(column, range),
+            (true, false) => Filter::among(column, range.complement()),
+            (false, true) => Filter::all(vec![Filter::among(column, range), like]),
+            (false, false) => like,
+        })
     }
 
     fn bind_list(
@@ -243,18 +327,10 @@ impl<'a> Scope<'a> {
         match operand {
             Operand::Column(name) => self.column(name),
             Operand::Literal(literal) => Err(needs_a_column(literal)),
+            Operand::Subquery(_) => {
+                Err(bad_query("a subquery is compared with a column or :caller"))
+            }
         }
-    }
-}
-
-fn values_that_compare(comparison: Comparison, [before, after]: [Cut; 2]) -> ValueSet {
-    match comparison {
-        Comparison::Equal => ValueSet::of([[before, after]]),
-        Comparison::NotEqual => ValueSet::of([[Cut::FIRST, before], [after, Cut::LAST]]),
-        Comparison::Less => ValueSet::of([[Cut::FIRST, before]]),
-        Comparison::AtMost => ValueSet::of([[Cut::FIRST, after]]),
-        Comparison::Greater => ValueSet::of([[after, Cut::LAST]]),
-        Comparison::AtLeast => ValueSet::of([[before, Cut::LAST]]),
     }
 }
 

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use super::Datum;
+use crate::sql::Comparison;
 
 /// A place between values: just before one, or just after it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,6 +43,24 @@ impl ValueSet {
         Self::covered(spans, 1)
     }
 
+    /// The values given, but for null, which equals nothing.
+    pub(crate) fn list<'a>(values: impl IntoIterator<Item = Datum<'a>>) -> Self {
+        let values = values.into_iter().filter(|datum| *datum != Datum::Null);
+        Self::of(values.map(|datum| Cut::around(datum.into_owned())))
+    }
+
+    /// The values that compare so with the constant between two cuts.
+    pub(crate) fn that_compare(comparison: Comparison, [before, after]: [Cut; 2]) -> Self {
+        match comparison {
+            Comparison::Equal => Self::of([[before, after]]),
+            Comparison::NotEqual => Self::of([[Cut::FIRST, before], [after, Cut::LAST]]),
+            Comparison::Less => Self::of([[Cut::FIRST, before]]),
+            Comparison::AtMost => Self::of([[Cut::FIRST, after]]),
+            Comparison::Greater => Self::of([[after, Cut::LAST]]),
+            Comparison::AtLeast => Self::of([[before, Cut::LAST]]),
+        }
+    }
+
     pub(crate) fn union(sets: &[Self]) -> Self {
         Self::covered(sets.iter().flat_map(Self::spans).cloned(), 1)
     }
@@ -71,7 +90,7 @@ impl ValueSet {
         Self(result.into())
     }
 
-    /// The values, other than null, that are not in this set. It must not hold null itself.
+    /// The values, other than null, that are not in this set.
     pub(crate) fn complement(&self) -> Self {
         let starts = [Cut::FIRST]
             .into_iter()
@@ -113,6 +132,12 @@ impl ValueSet {
         self.listed()
             .next()
             .filter(|_| self.0.len() == 1 && self.is_list())
+    }
+
+    /// A guess at how many values it has.
+    pub(crate) fn width(&self) -> u64 {
+        let width = |[start, end]: &[Cut; 2]| end.datum.rank() - start.datum.rank();
+        self.0.iter().map(width).fold(0, u64::saturating_add)
     }
 
     /// How many of its two outer ends stop somewhere. With none, it rules out next to nothing.

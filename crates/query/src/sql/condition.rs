@@ -1,5 +1,5 @@
-//! The grammar of a condition. A chain of `AND`s or `OR`s is one flat node, so only brackets and
-//! `NOT` make a tree deeper, and they are counted.
+//! The grammar of a condition. A chain of `AND`s or `OR`s is one flat node, so only brackets,
+//! subqueries and `NOT` make a tree deeper, and they are counted.
 
 use reprise_types::Error;
 use sqlparser::keywords::Keyword;
@@ -12,12 +12,8 @@ use crate::limits::{MAX_COMPARISONS, MAX_LISTED_VALUES, MAX_NESTING};
 
 impl Cursor<'_> {
     pub(super) fn condition(&mut self) -> Result<Condition, Error> {
-        self.alternatives(0)
-    }
-
-    fn alternatives(&mut self, depth: usize) -> Result<Condition, Error> {
         let conjunction =
-            |cursor: &mut Self| cursor.chain(Keyword::AND, Condition::And, |it| it.factor(depth));
+            |cursor: &mut Self| cursor.chain(Keyword::AND, Condition::And, Self::factor);
         self.chain(Keyword::OR, Condition::Or, conjunction)
     }
 
@@ -38,17 +34,24 @@ impl Cursor<'_> {
         Ok(node(parts))
     }
 
-    fn factor(&mut self, depth: usize) -> Result<Condition, Error> {
-        if depth > MAX_NESTING {
+    fn factor(&mut self) -> Result<Condition, Error> {
+        if self.depth > MAX_NESTING {
             return Err(bad_query(format!(
                 "conditions nest at most {MAX_NESTING} deep"
             )));
         }
+        self.depth += 1;
+        let factor = self.negation_or_brackets_or_test();
+        self.depth -= 1;
+        factor
+    }
+
+    fn negation_or_brackets_or_test(&mut self) -> Result<Condition, Error> {
         if self.take_keyword(Keyword::NOT) {
-            return Ok(negate_if(true, self.factor(depth + 1)?));
+            return Ok(negate_if(true, self.factor()?));
         }
-        if self.take(&Token::LParen) {
-            let inner = self.alternatives(depth + 1)?;
+        if !self.is_at_subquery() && self.take(&Token::LParen) {
+            let inner = self.condition()?;
             self.require(&Token::RParen)?;
             return Ok(inner);
         }
@@ -75,11 +78,17 @@ impl Cursor<'_> {
 
         let is_negated = self.take_keyword(Keyword::NOT);
         let test = if self.take_keyword(Keyword::IN) {
-            Condition::In(subject, self.values()?)
+            match self.is_at_subquery() {
+                true => Condition::InSubquery(subject, self.subquery()?),
+                false => Condition::In(subject, self.values()?),
+            }
+        } else if self.take_keyword(Keyword::LIKE) {
+            let pattern = self.take_literal()?;
+            Condition::Like(subject, pattern.ok_or_else(|| self.expected("a pattern"))?)
         } else if self.take_keyword(Keyword::BETWEEN) {
             self.between(subject)?
         } else if is_negated {
-            return Err(self.expected("IN or BETWEEN"));
+            return Err(self.expected("IN, BETWEEN or LIKE"));
         } else {
             Condition::Compare(
                 subject,
@@ -128,6 +137,7 @@ impl Cursor<'_> {
     fn operand(&mut self) -> Result<Operand, Error> {
         match self.take_literal()? {
             Some(literal) => Ok(Operand::Literal(literal)),
+            None if self.is_at_subquery() => self.subquery().map(Operand::Subquery),
             None if matches!(self.peek(), Token::Word(_)) => {
                 self.column_name().map(Operand::Column)
             }

@@ -11,6 +11,8 @@ use super::{Arguments, ColumnName};
 use crate::bad_query;
 use crate::limits::MAX_LISTED_VALUES;
 
+const ON_SUBQUERIES: &str = "write a subquery as `column IN (SELECT …)`";
+
 /// Names are those that a schema allows, and no other database's extensions are on.
 #[derive(Debug)]
 struct Plain;
@@ -34,6 +36,9 @@ pub(super) struct Cursor<'a> {
     pub(super) comparisons: usize,
     pub(super) listed_values: usize,
     pub(super) parameters: usize,
+    pub(super) subqueries: usize,
+    /// How many brackets, `NOT`s and subqueries it is inside.
+    pub(super) depth: usize,
     arguments: Arguments<'a>,
     /// How long the query would be so far with its arguments written out.
     length: usize,
@@ -55,6 +60,8 @@ impl<'a> Cursor<'a> {
             comparisons: 0,
             listed_values: 0,
             parameters: 0,
+            subqueries: 0,
+            depth: 0,
             arguments,
             length: sql.len(),
         };
@@ -131,9 +138,12 @@ impl<'a> Cursor<'a> {
             false => (None, first),
         };
         if self.peek() == &Token::LParen {
+            if column.eq_ignore_ascii_case("exists") {
+                return Err(bad_query(format!("there is no EXISTS; {ON_SUBQUERIES}")));
+            }
             return Err(bad_query(format!(
-                "`{column:.64}(…)` is not supported here; the only functions are COUNT and SUM, \
-                 directly after SELECT"
+                "`{column:.64}(…)` is not supported here; the only functions are COUNT, SUM, MIN \
+                 and MAX, directly after SELECT or ORDER BY"
             )));
         }
         Ok(ColumnName { table, column })
@@ -207,10 +217,11 @@ fn advice(found: &Token) -> Option<&'static str> {
     Some(match keyword {
         INSERT | UPDATE | DELETE | CREATE | DROP | ALTER => "SQL only reads, so call a reducer",
         LEFT | RIGHT | FULL | CROSS | NATURAL | USING => "the only join is [INNER] JOIN … ON",
-        GROUP | HAVING | DISTINCT => "rows cannot be grouped, so ask once for each group",
+        DISTINCT => "use GROUP BY",
+        HAVING => "groups cannot be filtered, so use ORDER BY and LIMIT",
         UNION | INTERSECT | EXCEPT => "queries cannot be combined, so use OR and AND",
-        SELECT | WITH | EXISTS => "there are no subqueries, so use a JOIN",
-        LIKE | ILIKE => "there are no patterns, but a range finds a prefix: >= 'ab' AND < 'ac'",
+        SELECT | WITH => ON_SUBQUERIES,
+        ILIKE | ESCAPE => "the only patterns are LIKE's, in which case matters and `\\` escapes",
         NULL => "to test for an empty option, write IS NULL or IS NOT NULL",
         FROM | WHERE | AND | OR => "if that is a name, put it in double quotes",
         _ => return None,

@@ -10,6 +10,7 @@ mod select;
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::sync::Arc;
 
 use reprise_types::Error;
 
@@ -19,7 +20,7 @@ use cursor::Cursor;
 pub(crate) type Arguments<'a> = Option<&'a [String]>;
 
 pub(crate) fn parse_select(sql: &str, arguments: Arguments<'_>) -> Result<Select, Error> {
-    Cursor::parse_all(sql, arguments, Cursor::select)
+    Cursor::parse_all(sql, arguments, Cursor::statement)
 }
 
 pub(crate) fn parse_condition(sql: &str) -> Result<Condition, Error> {
@@ -28,15 +29,19 @@ pub(crate) fn parse_condition(sql: &str) -> Result<Condition, Error> {
 
 #[derive(Debug, Default)]
 pub(crate) struct Select {
+    /// Whether it asks for its plan, and not for its rows.
+    pub(crate) is_explained: bool,
     pub(crate) items: Vec<Item>,
     pub(crate) tables: Vec<FromTable>,
     /// Every `ON` and the `WHERE`. All joins are inner, so they mean the same.
     pub(crate) conditions: Vec<Condition>,
+    pub(crate) groups: Vec<ColumnName>,
     pub(crate) order: Vec<OrderBy>,
     pub(crate) limit: Option<usize>,
     pub(crate) offset: Option<usize>,
     /// The highest number after a `$`.
     pub(crate) parameters: usize,
+    pub(crate) has_subqueries: bool,
 }
 
 /// One entry of the list after `SELECT`.
@@ -57,6 +62,10 @@ pub(crate) enum Term {
     Column(ColumnName),
     Count(Option<ColumnName>),
     Sum(ColumnName),
+    Min(ColumnName),
+    Max(ColumnName),
+    /// A column plus a whole number, which only a subquery may select.
+    Shifted(ColumnName, i128),
 }
 
 #[derive(Debug)]
@@ -67,7 +76,7 @@ pub(crate) struct FromTable {
 
 #[derive(Debug)]
 pub(crate) struct OrderBy {
-    pub(crate) column: ColumnName,
+    pub(crate) term: Term,
     pub(crate) is_descending: bool,
 }
 
@@ -84,6 +93,8 @@ pub(crate) enum Condition {
     Not(Box<Condition>),
     Compare(Operand, Comparison, Operand),
     In(Operand, Vec<Literal>),
+    InSubquery(Operand, Arc<Select>),
+    Like(Operand, Literal),
     IsNull(Operand),
 }
 
@@ -91,6 +102,8 @@ pub(crate) enum Condition {
 pub(crate) enum Operand {
     Column(ColumnName),
     Literal(Literal),
+    /// The value in its first row.
+    Subquery(Arc<Select>),
 }
 
 /// A constant, which has no type until it meets a column.
@@ -154,6 +167,19 @@ impl Comparison {
             Self::Greater => Self::AtMost,
             Self::AtLeast => Self::Less,
         }
+    }
+}
+
+impl Select {
+    /// Whether its rows stand for groups of rows.
+    pub(crate) fn is_grouped(&self) -> bool {
+        let selected = self.items.iter().filter_map(|item| match item {
+            Item::One { term, .. } => Some(term),
+            Item::Everything { .. } => None,
+        });
+        let mut terms = selected.chain(self.order.iter().map(|order| &order.term));
+        !self.groups.is_empty()
+            || terms.any(|term| !matches!(term, Term::Column(_) | Term::Shifted(..)))
     }
 }
 

@@ -1,5 +1,7 @@
 //! The grammar of a `SELECT`, down to its conditions.
 
+use std::sync::Arc;
+
 use reprise_types::Error;
 use reprise_types::limits::MAX_COLUMNS;
 use sqlparser::keywords::{Keyword, RESERVED_FOR_TABLE_ALIAS};
@@ -7,10 +9,39 @@ use sqlparser::tokenizer::Token;
 
 use super::{Cursor, FromTable, Item, OrderBy, Select, Term};
 use crate::bad_query;
-use crate::limits::MAX_JOINED_TABLES;
+use crate::limits::{MAX_JOINED_TABLES, MAX_SUBQUERIES};
 
 impl Cursor<'_> {
-    pub(super) fn select(&mut self) -> Result<Select, Error> {
+    pub(super) fn statement(&mut self) -> Result<Select, Error> {
+        let is_explained = self.take_keyword(Keyword::EXPLAIN);
+        let select = self.select()?;
+        Ok(Select {
+            is_explained,
+            parameters: self.parameters,
+            has_subqueries: self.subqueries > 0,
+            ..select
+        })
+    }
+
+    pub(super) fn is_at_subquery(&self) -> bool {
+        self.peek() == &Token::LParen
+            && matches!(self.peek_second(), Token::Word(word) if word.keyword == Keyword::SELECT)
+    }
+
+    pub(super) fn subquery(&mut self) -> Result<Arc<Select>, Error> {
+        self.subqueries += 1;
+        if self.subqueries > MAX_SUBQUERIES {
+            return Err(bad_query(format!(
+                "a query has at most {MAX_SUBQUERIES} subqueries"
+            )));
+        }
+        self.require(&Token::LParen)?;
+        let select = self.select()?;
+        self.require(&Token::RParen)?;
+        Ok(Arc::new(select))
+    }
+
+    fn select(&mut self) -> Result<Select, Error> {
         let mut select = Select::default();
         self.require_keyword(Keyword::SELECT)?;
         select.items = self.list(Self::item)?;
@@ -28,20 +59,24 @@ impl Cursor<'_> {
         if self.take_keyword(Keyword::WHERE) {
             select.conditions.push(self.condition()?);
         }
+        if self.take_keyword(Keyword::GROUP) {
+            self.require_keyword(Keyword::BY)?;
+            select.groups = self.list(Self::column_name)?;
+        }
         if self.take_keyword(Keyword::ORDER) {
             self.require_keyword(Keyword::BY)?;
             select.order = self.list(Self::order_by)?;
         }
         select.limit = self.row_count(Keyword::LIMIT)?;
         select.offset = self.row_count(Keyword::OFFSET)?;
-        select.parameters = self.parameters;
 
         if select.tables.len() > MAX_JOINED_TABLES {
             return Err(bad_query(format!(
                 "a query joins at most {MAX_JOINED_TABLES} tables"
             )));
         }
-        if select.items.len().max(select.order.len()) > MAX_COLUMNS {
+        let lists = [select.items.len(), select.groups.len(), select.order.len()];
+        if lists.iter().any(|&length| length > MAX_COLUMNS) {
             return Err(bad_query(format!(
                 "a query lists at most {MAX_COLUMNS} columns"
             )));
@@ -72,11 +107,27 @@ impl Cursor<'_> {
             }
         } else if self.take_function(Keyword::SUM) {
             Term::Sum(self.column_name()?)
+        } else if self.take_function(Keyword::MIN) {
+            Term::Min(self.column_name()?)
+        } else if self.take_function(Keyword::MAX) {
+            Term::Max(self.column_name()?)
         } else {
-            return self.column_name().map(Term::Column);
+            return self.column_term();
         };
         self.require(&Token::RParen)?;
         Ok(term)
+    }
+
+    fn column_term(&mut self) -> Result<Term, Error> {
+        let column = self.column_name()?;
+        let sign = match self.peek() {
+            Token::Plus => 1,
+            Token::Minus => -1,
+            _ => return Ok(Term::Column(column)),
+        };
+        self.parser.advance_token();
+        let amount: u64 = self.whole_number("a whole number")?;
+        Ok(Term::Shifted(column, sign * i128::from(amount)))
     }
 
     fn take_function(&mut self, name: Keyword) -> bool {
@@ -102,10 +153,10 @@ impl Cursor<'_> {
     }
 
     fn order_by(&mut self) -> Result<OrderBy, Error> {
-        let column = self.column_name()?;
+        let term = self.term()?;
         let is_descending = !self.take_keyword(Keyword::ASC) && self.take_keyword(Keyword::DESC);
         Ok(OrderBy {
-            column,
+            term,
             is_descending,
         })
     }
@@ -118,13 +169,17 @@ impl Cursor<'_> {
             let count = argument.map(|count| count.parse()).transpose();
             return count.map_err(|_| bad_query(format!("{clause:?} takes a number of rows")));
         }
-        let count = match self.peek() {
+        self.whole_number("a number of rows").map(Some)
+    }
+
+    fn whole_number<T: std::str::FromStr>(&mut self, what: &str) -> Result<T, Error> {
+        let number = match self.peek() {
             Token::Number(digits, false) => digits.parse().ok(),
             _ => None,
         };
-        let count = count.ok_or_else(|| self.expected("a number of rows"))?;
+        let number = number.ok_or_else(|| self.expected(what))?;
         self.parser.advance_token();
-        Ok(Some(count))
+        Ok(number)
     }
 }
 

@@ -1,12 +1,15 @@
 //! Random conditions, each with its SQL and its meaning in three-valued logic.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
+use std::rc::Rc;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use reprise_types::{Identity, Table, Type, Value};
 
 use crate::Dice;
+use crate::subquery::{Reading, Subquery};
 use crate::world::{Row, value};
 
 /// Which table, and which of its columns.
@@ -20,6 +23,8 @@ pub(crate) enum Condition {
     Compare(Operand, &'static str, Operand),
     In(Operand, Vec<Operand>),
     Between(Operand, Operand, Operand),
+    InSubquery(Operand, Box<Subquery>),
+    Like(Operand, String),
     IsNull(Operand),
 }
 
@@ -28,20 +33,41 @@ pub(crate) enum Operand {
     Column(Column),
     Constant(Value),
     Caller,
+    Subquery(Box<Subquery>),
+    /// Only a subquery gives one.
+    Null,
 }
 
-/// The columns that a condition may test, with their types inside any option.
+/// What a condition may test.
 #[derive(Clone, Default)]
-pub(crate) struct Terms(pub(crate) Vec<(Column, Type)>);
+pub(crate) struct Terms {
+    /// With their types inside any option.
+    pub(crate) columns: Vec<(Column, Type)>,
+    /// What its subqueries may read.
+    pub(crate) tables: Rc<[Table]>,
+    /// How many more subqueries the whole text may have.
+    pub(crate) subqueries: Rc<Cell<usize>>,
+}
 
 impl Terms {
-    pub(crate) fn of(side: usize, table: &Table) -> Self {
+    /// For a new text, with no columns yet. About half may have subqueries.
+    pub(crate) fn new(dice: &mut Dice, tables: &[Table]) -> Self {
+        Self {
+            columns: Vec::new(),
+            tables: tables.into(),
+            subqueries: Rc::new(Cell::new(*[0, 0, 1, 4].choose(dice).unwrap())),
+        }
+    }
+
+    /// For another part of the same text.
+    pub(crate) fn beside(&self, side: usize, table: &Table) -> Self {
         let columns = table.columns.iter().enumerate();
-        Self(
-            columns
+        Self {
+            columns: columns
                 .map(|(place, field)| ((side, place), plain(&field.ty).clone()))
                 .collect(),
-        )
+            ..self.clone()
+        }
     }
 
     pub(crate) fn condition(&self, dice: &mut Dice, depth: u32) -> Condition {
@@ -59,16 +85,40 @@ impl Terms {
     }
 
     fn test(&self, dice: &mut Dice) -> Condition {
-        let (column, ty) = self.0.choose(dice).unwrap();
+        let (column, ty) = self.columns.choose(dice).unwrap();
         let subject = Operand::Column(*column);
         let operator = *["=", "=", "=", "<>", "<", "<=", ">", ">="]
             .choose(dice)
             .unwrap();
+        let is_single = dice.random_bool(0.3);
+        if !matches!(ty, Type::List(_))
+            && dice.random_bool(0.6)
+            && let Some(subquery) = Subquery::generate(dice, self, ty, is_single)
+        {
+            let is_caller = *ty == Type::Identity && dice.random_bool(0.3);
+            let subject = if is_caller { Operand::Caller } else { subject };
+            return match is_single {
+                true => Condition::Compare(subject, operator, Operand::Subquery(subquery.into())),
+                false => Condition::InSubquery(subject, subquery.into()),
+            };
+        }
         match dice.random_range(0..12) {
             _ if matches!(ty, Type::List(_)) => Condition::IsNull(subject),
+            7..10 if *ty == Type::String => {
+                let pieces = [
+                    "%", "%", "_", "a", "long", " prefix ", "1", "é", "it's", "\\%",
+                ];
+                let length = dice.random_range(0..4);
+                let pieces = (0..length).map(|_| *pieces.choose(dice).unwrap());
+                Condition::Like(subject, pieces.collect())
+            }
             0 => Condition::IsNull(subject),
             1 => {
-                let alike: Vec<_> = self.0.iter().filter(|(_, other)| other == ty).collect();
+                let alike: Vec<_> = self
+                    .columns
+                    .iter()
+                    .filter(|(_, other)| other == ty)
+                    .collect();
                 Condition::Compare(
                     subject,
                     operator,
@@ -105,9 +155,10 @@ impl Condition {
             format!("({})", parts.join(operator))
         };
         match self {
+            Self::And(parts) if parts.is_empty() => "TRUE".to_owned(),
             Self::And(parts) => chain(parts, " AND "),
             Self::Or(parts) => chain(parts, " or "),
-            Self::Not(inner) if matches!(**inner, Self::In(..)) => {
+            Self::Not(inner) if matches!(**inner, Self::In(..) | Self::InSubquery(..)) => {
                 inner.sql(names).replacen(" IN ", " NOT IN ", 1)
             }
             Self::Not(inner) => format!("NOT {}", inner.sql(names)),
@@ -126,7 +177,33 @@ impl Condition {
                     high.sql(names)
                 )
             }
+            Self::InSubquery(subject, subquery) => {
+                format!("{} IN {}", subject.sql(names), subquery.sql())
+            }
+            Self::Like(subject, pattern) => {
+                format!(
+                    "{} LIKE '{}'",
+                    subject.sql(names),
+                    pattern.replace('\'', "''")
+                )
+            }
             Self::IsNull(subject) => format!("{} IS NULL", subject.sql(names)),
+        }
+    }
+
+    /// The same, with what each subquery finds in its place.
+    pub(crate) fn resolved(&self, reading: Reading<'_>) -> Self {
+        let each = |parts: &[Self]| parts.iter().map(|it| it.resolved(reading)).collect();
+        match self {
+            Self::And(parts) => Self::And(each(parts)),
+            Self::Or(parts) => Self::Or(each(parts)),
+            Self::Not(inner) => Self::Not(inner.resolved(reading).into()),
+            Self::InSubquery(subject, it) => Self::In(subject.clone(), it.values(reading)),
+            Self::Compare(subject, operator, Operand::Subquery(it)) => {
+                let first = it.values(reading).into_iter().next();
+                Self::Compare(subject.clone(), operator, first.unwrap_or(Operand::Null))
+            }
+            _ => self.clone(),
         }
     }
 
@@ -152,9 +229,30 @@ impl Condition {
                 false,
                 [compare(subject, ">=", low), compare(subject, "<=", high)],
             ),
+            Self::Like(subject, pattern) => match subject.value(rows, viewer)? {
+                Value::String(text) => Some(is_like(&text, pattern)),
+                other => unreachable!("{other:?} is not text"),
+            },
+            Self::InSubquery(..) => unreachable!("it is resolved first"),
             Self::IsNull(subject) => Some(subject.value(rows, viewer).is_none()),
         }
     }
+}
+
+fn is_like(text: &str, pattern: &str) -> bool {
+    let (mut texts, mut patterns) = (text.chars(), pattern.chars());
+    let (next, wanted) = (texts.next(), patterns.next());
+    let is_matched = match wanted {
+        None => return next.is_none(),
+        Some('%') => {
+            return is_like(text, patterns.as_str())
+                || next.is_some() && is_like(texts.as_str(), pattern);
+        }
+        Some('_') => next.is_some(),
+        Some('\\') => next == patterns.next(),
+        _ => next == wanted,
+    };
+    is_matched && is_like(texts.as_str(), patterns.as_str())
 }
 
 /// `OR` is decided by a true part, and `AND` by a false one.
@@ -182,7 +280,8 @@ impl Operand {
             Self::Constant(Value::Enum(tag, _)) => {
                 format!("'{}'", ["Ore", "Wood", "Gem"][usize::from(*tag)])
             }
-            Self::Constant(other) => unreachable!("{other:?} has no literal"),
+            Self::Subquery(subquery) => subquery.sql(),
+            other => unreachable!("{other:?} has no literal"),
         }
     }
 
@@ -194,6 +293,8 @@ impl Operand {
             },
             Self::Constant(value) => Some(value.clone()),
             Self::Caller => Some(Value::Identity(viewer)),
+            Self::Null => None,
+            Self::Subquery(_) => unreachable!("it is resolved first"),
         }
     }
 }

@@ -4,16 +4,14 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use reprise_query::{Budget, FeedId, Feeds, History, LiveQuery, merge_delta};
+use reprise_query::{Budget, Event, FeedId, Feeds, History, merge_delta};
 use reprise_store::{Change, Tables};
 use reprise_types::protocol::delta::{self, Operation};
-use reprise_types::{ErrorCode, Identity, Position, QueryId, Table, TableId};
+use reprise_types::{ErrorCode, Position, QueryId, Table};
 
-use crate::condition::{Condition, Operand, Terms, plain};
-use crate::world::{EVENTS, STORED_TABLES, VIEWERS, World, key_of, pack, unpack};
+use crate::watch::Watch;
+use crate::world::{EVENTS, World, key_of, unpack};
 use crate::{Dice, for_each_seed};
-
-const NAMES: [&str; 2] = ["x", "l"];
 
 #[test]
 fn a_view_kept_by_advancing_equals_its_query_run_afresh() {
@@ -28,6 +26,7 @@ fn a_view_kept_by_advancing_equals_its_query_run_afresh() {
 
             let (changes, events) = story.run_entries(dice);
             let changed = feeds.advance(story.tables(), &changes, as_events(&events));
+            assert_eq!(changed.overrun(), []);
             for (feed, watch, view) in &mut watching {
                 view.apply_exactly(story.table(watch), changed.get(*feed).unwrap_or_default());
                 assert_eq!(*view, story.expected(watch, view.since), "{}", watch.sql);
@@ -39,7 +38,7 @@ fn a_view_kept_by_advancing_equals_its_query_run_afresh() {
             );
         }
         watching.iter().for_each(|(feed, ..)| feeds.close(*feed));
-        assert!(feeds.is_empty());
+        assert!(feeds.is_empty() && feeds.tables().next().is_none());
     });
 }
 
@@ -63,8 +62,8 @@ fn merging_a_backlog_does_not_change_where_it_leads() {
                 );
             }
             if round % 4 == 3 {
-                let table_of = |id: QueryId| watching[id.0 as usize].1.query.table();
-                backlog = merge_delta(&story.world.schema, table_of, &backlog);
+                let table_of = |id: QueryId| story.table(&watching[id.0 as usize].1);
+                backlog = merge_delta(table_of, &backlog);
             }
         }
 
@@ -118,15 +117,21 @@ fn position(entry: usize) -> Position {
     Position(3 * entry as u64)
 }
 
-fn as_events(events: &[Vec<u8>]) -> impl Iterator<Item = (TableId, &[u8])> {
-    events.iter().map(|event| (EVENTS, &event[..]))
+/// Each event comes with how many changes there had been.
+fn as_events(events: &[(Vec<u8>, usize)]) -> impl Iterator<Item = Event<'_>> {
+    events.iter().map(|&(ref row, changes_before)| Event {
+        table: EVENTS,
+        row,
+        changes_before,
+    })
 }
 
 /// A world, and all that has happened in it.
 struct Story {
     world: World,
     history: History,
-    events: Vec<Vec<u8>>,
+    /// Each with the tables as its transaction left them.
+    events: Vec<(Vec<u8>, Tables)>,
     /// After each log entry: the tables, and how many events there had been.
     past: Vec<(Tables, usize)>,
 }
@@ -147,29 +152,36 @@ impl Story {
         self.world.store.tables()
     }
 
-    fn table(&self, watch: &Watch) -> &Table {
-        self.world.schema.table(watch.query.table())
+    fn table<'a>(&'a self, watch: &'a Watch) -> &'a Table {
+        watch.table(&self.world)
     }
 
-    fn run_entries(&mut self, dice: &mut Dice) -> (Vec<Change>, Vec<Vec<u8>>) {
-        let (mut changes, first_event) = (Vec::new(), self.events.len());
+    fn run_entries(&mut self, dice: &mut Dice) -> (Vec<Change>, Vec<(Vec<u8>, usize)>) {
+        let (mut changes, mut events) = (Vec::new(), Vec::new());
         for _ in 0..dice.random_range(1..4) {
-            let (change_count, event_count) = (changes.len(), self.events.len());
-            (0..dice.random_range(0..4)).for_each(|_| self.world.transact(dice, &mut changes));
-            self.events
-                .extend((0..dice.random_range(0..3)).map(|_| self.world.random_row(dice, EVENTS)));
+            let (mut made, mut emitted) = (Vec::new(), Vec::new());
+            for _ in 0..dice.random_range(0..6) {
+                if dice.random_bool(0.6) {
+                    self.world.transact(dice, &mut made);
+                } else {
+                    let event = self.world.random_row(dice, EVENTS);
+                    emitted.push((event.clone(), made.len()));
+                    self.events.push((event, self.world.store.freeze()));
+                }
+            }
 
             let (from, to) = (position(self.past.len() - 1), position(self.past.len()));
-            self.history.record(
-                from,
-                to,
-                &changes[change_count..],
-                as_events(&self.events[event_count..]),
-            );
+            self.history.record(from, to, &made, as_events(&emitted));
             self.past
                 .push((self.world.store.freeze(), self.events.len()));
+            events.extend(
+                emitted
+                    .into_iter()
+                    .map(|(it, made)| (it, changes.len() + made)),
+            );
+            changes.append(&mut made);
         }
-        (changes, self.events[first_event..].to_vec())
+        (changes, events)
     }
 
     fn watch(&self, dice: &mut Dice, feeds: &mut Feeds) -> Option<(FeedId, Watch, View)> {
@@ -205,113 +217,16 @@ impl Story {
                 since,
             };
         }
-        let is_wanted = |event: &&Vec<u8>| {
-            let row = unpack(self.table(watch), event);
-            self.world.may_see(watch.viewer, EVENTS, &row)
-                && watch.condition.truth(&[&row], watch.viewer) == Some(true)
+        let is_wanted = |(event, then): &&(Vec<u8>, Tables)| {
+            watch.wants_event(&self.world, then, &unpack(self.table(watch), event))
         };
+        let events = self.events[since..].iter().filter(is_wanted);
         View {
             rows: BTreeMap::new(),
-            events: self.events[since..]
-                .iter()
-                .filter(is_wanted)
-                .cloned()
-                .collect(),
+            events: events.map(|(event, _)| event.clone()).collect(),
             since,
         }
     }
-}
-
-struct Watch {
-    sql: String,
-    query: LiveQuery,
-    viewer: Identity,
-    partner: Option<TableId>,
-    condition: Condition,
-}
-
-impl Watch {
-    fn generate(dice: &mut Dice, world: &World) -> Self {
-        let (id, other) = (
-            TableId(dice.random_range(0..=STORED_TABLES)),
-            TableId(dice.random_range(0..STORED_TABLES)),
-        );
-        let tables = [id, other].map(|id| world.schema.table(id));
-        let link = choose_link(dice, tables).filter(|_| dice.random_bool(0.7));
-        let partner = link.is_some().then_some(other);
-
-        let mut parts = Vec::from_iter(link);
-        for (side, table) in tables.iter().enumerate().take(1 + parts.len()) {
-            if dice.random_bool(0.75) {
-                let depth = dice.random_range(0..3);
-                parts.push(Terms::of(side, table).condition(dice, depth));
-            }
-        }
-        let clause = |lead| {
-            Condition::And(parts.clone())
-                .sql(&NAMES)
-                .replacen('(', lead, 1)
-        };
-        let sql = match partner {
-            Some(_) if dice.random() => {
-                format!("SELECT x.* FROM t{id} x JOIN t{other} l {}", clause("ON ("))
-            }
-            Some(_) => format!("SELECT x.* FROM t{other} l JOIN t{id} x {}", clause("ON (")),
-            None if parts.is_empty() => format!("SELECT * FROM t{id}"),
-            None => format!("SELECT * FROM t{id} x {}", clause("WHERE (")),
-        };
-
-        let viewer = *VIEWERS.choose(dice).unwrap();
-        let query = world
-            .catalog
-            .live(&sql, viewer)
-            .unwrap_or_else(|error| panic!("{sql}: {error}"));
-        Self {
-            sql,
-            query,
-            viewer,
-            partner,
-            condition: Condition::And(parts),
-        }
-    }
-
-    fn rows(&self, world: &World, tables: &Tables) -> BTreeMap<Vec<u8>, Vec<u8>> {
-        let (id, table) = (self.query.table(), world.schema.table(self.query.table()));
-        if id == EVENTS {
-            return BTreeMap::new();
-        }
-        let partners = self.partner.map_or(vec![Vec::new()], |id| {
-            world.visible_rows(tables, self.viewer, id)
-        });
-        let mut rows = world.visible_rows(tables, self.viewer, id);
-        rows.retain(|row| {
-            partners
-                .iter()
-                .any(|it| self.condition.truth(&[row, it], self.viewer) == Some(true))
-        });
-        rows.iter()
-            .map(|row| pack(table, row))
-            .map(|row| (key_of(table, &row), row))
-            .collect()
-    }
-}
-
-fn choose_link(dice: &mut Dice, [output, partner]: [&Table; 2]) -> Option<Condition> {
-    let leading =
-        |table: &Table| Vec::from_iter(table.indexes.iter().map(|it| usize::from(it.columns[0])));
-    let mut links = Vec::new();
-    for ours in leading(output) {
-        for theirs in leading(partner) {
-            if plain(&output.columns[ours].ty) == plain(&partner.columns[theirs].ty) {
-                links.push(Condition::Compare(
-                    Operand::Column((0, ours)),
-                    "=",
-                    Operand::Column((1, theirs)),
-                ));
-            }
-        }
-    }
-    links.choose(dice).cloned()
 }
 
 /// What a client holds for one query.
@@ -350,7 +265,8 @@ impl View {
                 Operation::Remove(key) | Operation::Patch { key, .. } => (key.to_vec(), true),
                 Operation::Event(_) => continue,
             };
-            assert_eq!(self.rows.contains_key(&key), was_held);
+            // The one row of totals has no key, and is put whether or not it is there.
+            assert!(self.rows.contains_key(&key) == was_held || key.is_empty());
             assert!(!keys.contains(&key), "a row has two operations");
             keys.push(key);
         }

@@ -6,6 +6,8 @@
 mod condition;
 mod live;
 mod once;
+mod subquery;
+mod watch;
 mod world;
 
 use rand::SeedableRng;

@@ -38,11 +38,71 @@ fn counts_and_sums_match_a_naive_evaluation_or_overflow() {
     });
 }
 
+#[test]
+fn groups_and_their_least_and_greatest_values_match_a_naive_evaluation() {
+    for_each_seed(|dice| {
+        let world = World::generate(dice);
+        (0..10).for_each(|_| check_groups(dice, &world));
+    });
+}
+
+/// The groups are ordered by size, and then by their keys, so there are no ties.
+fn check_groups(dice: &mut Dice, world: &World) {
+    let source = Source::generate(dice, world);
+    let mut columns = source.terms.columns.clone();
+    columns.retain(|(_, ty)| !matches!(ty, Type::List(_)));
+    let count = dice.random_range(0..3);
+    let keys = Vec::from_iter(columns.choose_multiple(dice, count).map(|it| it.0));
+    let (column, is_max) = (columns.choose(dice).unwrap().0, dice.random::<bool>());
+
+    let name = |column| Operand::Column(column).sql(&NAMES);
+    let extreme = format!("{}({})", if is_max { "MAX" } else { "MIN" }, name(column));
+    let list = Vec::from_iter(keys.iter().map(|&it| name(it))).join(", ");
+    let sql = match keys.first() {
+        None => format!("SELECT {extreme} {}", source.sql),
+        Some(&first) => format!(
+            "SELECT {extreme}, {} {} GROUP BY {list} ORDER BY COUNT(*) DESC, {list} LIMIT 4",
+            name(first),
+            source.sql
+        ),
+    };
+
+    let order = Vec::from_iter(keys.iter().map(|&it| (it, false)));
+    let mut matches = source.matches(world);
+    matches.sort_by(|a, b| compare(&order, a, b));
+    let mut groups = Vec::from_iter(matches.chunk_by(|a, b| compare(&order, a, b).is_eq()));
+    groups.sort_by_key(|group| std::cmp::Reverse(group.len()));
+    groups.truncate(4);
+    groups.extend((keys.is_empty() && matches.is_empty()).then_some(&[][..]));
+
+    let query = world.catalog.query(&sql, source.viewer).unwrap();
+    let found = query.run(world.store.tables(), Budget::UNLIMITED).unwrap();
+    assert_eq!(found.len(), groups.len(), "{sql}");
+    for (row, group) in found.iter().zip(groups) {
+        let Value::Struct(row) =
+            Value::from_packed(&Type::Struct(query.columns().into()), row).unwrap()
+        else {
+            unreachable!("a row is a struct")
+        };
+        let known = group.iter().filter(|rows| cell(rows, column).is_some());
+        let best = known.min_by(|a, b| compare(&[(column, is_max)], a, b));
+        let mut expected = vec![best.and_then(|rows| cell(rows, column))];
+        expected.extend(keys.first().map(|&first| cell(&group[0], first)));
+        for (place, expected) in expected.into_iter().enumerate() {
+            let is_same = match (cell(std::slice::from_ref(&row), (0, place)), expected) {
+                (Some(found), Some(expected)) => crate::condition::order(&found, &expected).is_eq(),
+                (found, expected) => found == expected,
+            };
+            assert!(is_same, "{sql}: {row:?}");
+        }
+    }
+}
+
 fn check_rows(dice: &mut Dice, world: &World) {
     let source = Source::generate(dice, world);
     let selected: Vec<_> = source
         .terms
-        .0
+        .columns
         .choose_multiple(dice, 4)
         .map(|it| it.0)
         .collect();
@@ -93,7 +153,7 @@ fn check_totals(dice: &mut Dice, world: &World) {
     let is_integer = |ty: &Type| matches!(ty, Type::U8 | Type::U64 | Type::I16 | Type::I64);
     let integers: Vec<_> = source
         .terms
-        .0
+        .columns
         .iter()
         .filter(|(_, ty)| is_integer(ty))
         .collect();
@@ -166,7 +226,7 @@ impl Source {
         let mut source = Self {
             viewer: *VIEWERS.choose(dice).unwrap(),
             tables: vec![first],
-            terms: Terms::of(0, world.schema.table(first)),
+            terms: Terms::new(dice, &world.schema.tables).beside(0, world.schema.table(first)),
             conditions: Vec::new(),
             sql: format!("FROM t{first} a"),
         };
@@ -191,7 +251,7 @@ impl Source {
         let place = usize::from(table.indexes.choose(dice).unwrap().columns[0]);
         let alike = self
             .terms
-            .0
+            .columns
             .iter()
             .filter(|(_, ty)| ty == plain(&table.columns[place].ty));
         let Some(&earlier) = alike.map(|it| it.0).collect::<Vec<_>>().choose(dice) else {
@@ -206,7 +266,8 @@ impl Source {
         self.sql += &format!(" JOIN t{id} AS {} ON {}", NAMES[side], link.sql(&NAMES));
         self.conditions.push(link);
         self.tables.push(id);
-        self.terms.0.extend(Terms::of(side, table).0);
+        let added = self.terms.beside(side, table);
+        self.terms.columns.extend(added.columns);
     }
 
     /// Half the time they follow an index, so that the planner can leave out the sort.
@@ -226,7 +287,7 @@ impl Source {
                 .map(|&place| (0, place.into()))
                 .collect()
         } else {
-            let chosen = self.terms.0.choose_multiple(dice, count);
+            let chosen = self.terms.columns.choose_multiple(dice, count);
             chosen
                 .filter(|(_, ty)| !matches!(ty, Type::List(_)))
                 .map(|it| it.0)
@@ -247,11 +308,9 @@ impl Source {
                 .flat_map(|start| rows.iter().map(|row| [&start[..], &[row]].concat()))
                 .collect()
         });
-        let holds = |rows: &Vec<&Row>| {
-            self.conditions
-                .iter()
-                .all(|it| it.truth(rows, self.viewer) == Some(true))
-        };
+        let reading = world.reading(world.store.tables(), self.viewer);
+        let condition = Condition::And(self.conditions.clone()).resolved(reading);
+        let holds = |rows: &Vec<&Row>| condition.truth(rows, self.viewer) == Some(true);
         combinations
             .into_iter()
             .filter(holds)

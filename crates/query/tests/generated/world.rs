@@ -14,6 +14,7 @@ use reprise_types::{
 
 use crate::Dice;
 use crate::condition::{Condition, Terms};
+use crate::subquery::Reading;
 
 pub(crate) const STORED_TABLES: u16 = 3;
 pub(crate) const EVENTS: TableId = TableId(STORED_TABLES);
@@ -40,9 +41,10 @@ impl World {
         let mut tables: Vec<_> = (0..=STORED_TABLES)
             .map(|id| table(dice, TableId(id), &palette))
             .collect();
+        let unruled = tables.clone();
         let rules = tables
             .iter_mut()
-            .map(|table| add_rule(dice, table))
+            .map(|table| add_rule(dice, table, &unruled))
             .collect();
 
         let schema = Arc::new(Schema {
@@ -96,17 +98,37 @@ impl World {
         )
     }
 
-    pub(crate) fn may_see(&self, viewer: Identity, id: TableId, row: &Row) -> bool {
+    pub(crate) fn reading<'a>(&'a self, tables: &'a Tables, viewer: Identity) -> Reading<'a> {
+        Reading {
+            world: self,
+            tables,
+            viewer,
+            is_in_rule: false,
+        }
+    }
+
+    /// Whether a viewer may see each row of a table, while the tables are as given.
+    pub(crate) fn sight(
+        &self,
+        tables: &Tables,
+        viewer: Identity,
+        id: TableId,
+    ) -> impl Fn(&Row) -> bool + use<> {
+        let reading = Reading {
+            is_in_rule: true,
+            ..self.reading(tables, viewer)
+        };
         let rule = self.rules[usize::from(id.0)].as_ref();
-        viewer == Identity::OWNER
-            || rule.is_none_or(|rule| rule.truth(&[row], viewer) == Some(true))
+        let rule = rule.filter(|_| viewer != Identity::OWNER);
+        let rule = rule.map(|rule| rule.resolved(reading));
+        move |row| (rule.as_ref()).is_none_or(|rule| rule.truth(&[row], viewer) == Some(true))
     }
 
     pub(crate) fn visible_rows(&self, tables: &Tables, viewer: Identity, id: TableId) -> Vec<Row> {
         let rows = tables
             .rows(id)
             .map(|row| unpack(self.schema.table(id), row));
-        rows.filter(|row| self.may_see(viewer, id, row)).collect()
+        rows.filter(self.sight(tables, viewer, id)).collect()
     }
 }
 
@@ -171,10 +193,10 @@ fn table(dice: &mut Dice, id: TableId, palette: &[Type]) -> Table {
     }
 }
 
-fn add_rule(dice: &mut Dice, table: &mut Table) -> Option<Condition> {
+fn add_rule(dice: &mut Dice, table: &mut Table, tables: &[Table]) -> Option<Condition> {
     let rule = dice
         .random_bool(0.35)
-        .then(|| Terms::of(0, table).condition(dice, 1))?;
+        .then(|| Terms::new(dice, tables).beside(0, table).condition(dice, 1))?;
     table.visibility = Visibility::Rule(rule.sql(&[&table.name]));
     Some(rule)
 }

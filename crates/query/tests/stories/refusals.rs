@@ -13,13 +13,15 @@ const ONE_OFF: &str = "
     SELECT * FROM avatars                                    => try one of: location, avatar, item, whisper
     SELECT nam FROM avatar                                   => try one of: entity, name
     SELECT avatar.name FROM avatar a                         => goes by that alone
-    SELECT DISTINCT name FROM avatar                         => cannot be grouped
-    SELECT chunk FROM location GROUP BY chunk                => cannot be grouped
-    SELECT chunk, COUNT(*) FROM location                     => beside plain columns
-    SELECT COUNT(DISTINCT chunk) FROM location               => cannot be grouped
+    SELECT DISTINCT name FROM avatar                         => use GROUP BY
+    SELECT x FROM location GROUP BY chunk                    => put it in GROUP BY
+    SELECT x FROM location GROUP BY x HAVING x > 1           => groups cannot be filtered
+    SELECT chunk, COUNT(*) FROM location                     => put it in GROUP BY
+    SELECT COUNT(DISTINCT chunk) FROM location               => use GROUP BY
     SELECT COUNT(*) FILTER (WHERE x = 1) FROM location       => expected FROM
-    SELECT COUNT(*) FROM location ORDER BY x                 => leave out ORDER BY
-    SELECT MAX(x) FROM location                              => the only functions are COUNT and SUM
+    SELECT COUNT(*) FROM location ORDER BY x                 => put it in GROUP BY
+    SELECT AVG(x) FROM location                              => the only functions are COUNT, SUM
+    SELECT x + 1 FROM location                               => no arithmetic
     SELECT SUM(name) FROM avatar                             => SUM needs a number
     SELECT x, y AS x FROM location                           => rename one with AS
     SELECT * FROM avatar, location                           => write JOIN
@@ -32,11 +34,17 @@ const ONE_OFF: &str = "
     SELECT * FROM avatar UNION SELECT * FROM avatar          => cannot be combined
     SELECT * FROM avatar; SELECT * FROM avatar               => expected the end of the query
     SELECT * FROM avatar FOR UPDATE                          => expected the end of the query
-    SELECT * FROM avatar WHERE entity IN (SELECT 1)          => no subqueries
+    SELECT * FROM avatar WHERE entity IN (SELECT 1)          => expected a column
+    SELECT * FROM avatar WHERE EXISTS (SELECT * FROM item)   => column IN (SELECT
+    SELECT * FROM item WHERE id IN (SELECT * FROM avatar)    => selects one column
+    SELECT * FROM item WHERE id IN (SELECT x FROM location)  => same simple type
+    SELECT * FROM item WHERE id IN (SELECT item.id FROM avatar) => sees only its own tables
+    SELECT * FROM item WHERE owner = (SELECT owner FROM whisper) => subscribe to it
     SELECT * FROM avatar WHERE entity + 1 = 2                => no arithmetic
     SELECT * FROM avatar WHERE entity = 1.5                  => write a whole number
     SELECT * FROM avatar WHERE entity = $1                   => the only parameter is
-    SELECT * FROM avatar WHERE name LIKE 'a%'                => no patterns
+    SELECT * FROM avatar WHERE name ILIKE 'a%'               => case matters
+    SELECT * FROM avatar WHERE entity LIKE '1%'              => LIKE needs text
     SELECT * FROM avatar WHERE name = NULL                   => write IS NULL
     SELECT * FROM avatar WHERE name = 'open                  => Unterminated
     SELECT * FROM avatar WHERE                               => the query ends
@@ -47,9 +55,19 @@ const ONE_OFF: &str = "
     SELECT * FROM whisper                                    => subscribe to it";
 
 const LIVE: &str = "
-    SELECT name FROM avatar                                                         => whole rows
-    SELECT * FROM avatar a JOIN location l ON a.entity = l.entity                   => whole rows
-    SELECT * FROM avatar LIMIT 5                                                    => no ORDER BY, LIMIT
+    SELECT name FROM avatar                                                         => select `entity` too
+    SELECT * FROM avatar a JOIN location l ON a.entity = l.entity                   => rows of one table
+    SELECT a.entity, l.x FROM avatar a JOIN location l ON a.entity = l.entity       => rows of one table
+    SELECT * FROM avatar ORDER BY name                                              => only with LIMIT
+    SELECT * FROM avatar LIMIT 5 OFFSET 5                                           => or OFFSET
+    SELECT * FROM avatar LIMIT 5000                                                 => at most 1024
+    SELECT a.* FROM avatar a JOIN location l ON a.entity = l.entity LIMIT 5         => single table
+    SELECT * FROM whisper LIMIT 5                                                   => no first rows
+    SELECT text FROM whisper                                                        => given whole
+    SELECT COUNT(*) FROM location GROUP BY chunk                                    => GROUP BY or
+    SELECT MAX(x) FROM location                                                     => LIMIT 1
+    SELECT entity, COUNT(*) FROM location                                           => beside plain columns
+    EXPLAIN SELECT * FROM avatar                                                    => no EXPLAIN
     SELECT a.* FROM location a JOIN location b ON a.x = b.x                         => add an index
     SELECT a.* FROM location a JOIN location b ON a.chunk = b.chunk AND a.x < b.x   => exactly one equality
     SELECT w.* FROM whisper w JOIN item i ON w.owner = i.owner                      => cannot be joined";
@@ -93,6 +111,10 @@ fn hostile_text_is_refused() {
     for (condition, reason) in [
         ("(".repeat(16_000), "nest at most"),
         ("NOT ".repeat(4_000), "nest at most"),
+        (
+            "x IN (SELECT x FROM location WHERE ".repeat(400),
+            "subqueries",
+        ),
         ("x=1 OR ".repeat(2_000), "comparisons"),
         (format!("x = {}1", "1+".repeat(8_000)), "no arithmetic"),
         (format!("x IN ({}1)", "1,".repeat(8_000)), "split it up"),

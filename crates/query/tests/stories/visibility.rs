@@ -1,6 +1,6 @@
 //! Ann tries to learn about rows that are not hers.
 
-use reprise_query::{Budget, History};
+use reprise_query::{Budget, Event, History};
 use reprise_types::{ErrorCode, Identity, Position};
 use serde_json::json;
 
@@ -98,7 +98,11 @@ fn hidden_events_and_removals_reach_neither_a_feed_nor_a_resume() {
     let changes = game.commit();
     let whispers = [(BOB, "psst"), (ANN, "hi")]
         .map(|(to, text)| game.pack("whisper", json!([to.to_string(), text])));
-    let events = whispers.iter().map(|(table, event)| (*table, &event[..]));
+    let events = whispers.iter().map(|&(table, ref row)| Event {
+        table,
+        row,
+        changes_before: 1,
+    });
 
     let live = game
         .feeds

@@ -83,7 +83,11 @@ impl Host {
             )));
         }
         let row = Bytes::copy_from_slice(row);
-        self.events.push(Event { table: id, row });
+        self.events.push(Event {
+            table: id,
+            row,
+            changes_before: 0,
+        });
         Ok(())
     }
 

@@ -174,7 +174,14 @@ fn events_are_checked_and_bounded() {
     let mut game = puppet("emit");
     pull(&mut game, &[1, DATA, 1], &[11]);
     let row = vec![11].into();
-    assert_eq!(game.emitted.events, [Event { table: NOISE, row }]);
+    assert_eq!(
+        game.emitted.events,
+        [Event {
+            table: NOISE,
+            row,
+            changes_before: 0
+        }]
+    );
 
     let mut game = Game::new(
         "",

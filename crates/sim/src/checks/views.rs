@@ -96,18 +96,19 @@ impl ViewCheck {
             let table = state.schema().table_id(&watch.table);
             let table =
                 table.ok_or_else(|| TrueViews.broken(format!("`{sql}` outlives its table")))?;
-            let wanted = (state.rows(table).iter()).filter(|row| (watch.wants)(state, row));
-            let mut expected: Vec<_> = wanted.clone().map(|row| state.pack(table, row)).collect();
+            let expected = watch.rows(state, table);
             let mut found: Vec<&[u8]> = core.cache().rows_of(query).collect();
-            expected.sort_unstable();
+            let result = core.cache().result(sql);
+            let columns =
+                result.map_or(&state.schema().table(table).columns[..], |it| it.columns());
             found.sort_unstable();
             require!(
                 TrueViews,
                 found == expected,
                 "at position {position} of {}, `{sql}` holds {:?}, and the model has {:?}",
                 history.name,
-                unpack_rows(&state.schema().table(table).columns, found),
-                wanted.collect::<Vec<_>>()
+                unpack_rows(columns, found),
+                unpack_rows(columns, expected.iter().map(Vec::as_slice))
             );
         }
         Ok(())
@@ -129,13 +130,14 @@ impl ViewCheck {
             most: usize,
         }
 
-        let state = history.state_at(position, TrueViews)?;
+        history.state_at(position, TrueViews)?;
         let added = queries.iter().filter(|sql| !self.queries.contains(sql));
         let either: Vec<&String> = self.queries.iter().chain(added).collect();
         let mut tallies: BTreeMap<(&str, &[u8]), Tally> = BTreeMap::new();
 
         let runs = history.runs_in(self.position, position);
-        for (table, packed, row) in runs.flat_map(|run| &run.events) {
+        let happened = runs.flat_map(|run| run.events.iter().map(|event| (event, &run.state)));
+        for ((table, packed, row), state) in happened {
             let wanting = either.iter().filter(|sql| {
                 let watch = &self.meanings[**sql];
                 watch.table == *table && (watch.wants)(state, row)

@@ -72,6 +72,8 @@ pub(crate) struct Run {
     pub(crate) result: Result<Bytes, FailureKind>,
     /// Each packed, and then unpacked, after its table's name.
     pub(crate) events: Vec<(String, Vec<u8>, super::Row)>,
+    /// If it had events, the tables as it left them, which decide who may see those.
+    pub(crate) state: State,
 }
 
 /// What made a transaction run.
@@ -392,6 +394,10 @@ impl Model {
             caller,
             invocation,
             result: result.clone(),
+            state: match transaction.events.is_empty() {
+                true => State::default(),
+                false => self.state.clone(),
+            },
             events: transaction.events.into_iter().map(event).collect(),
         });
         result

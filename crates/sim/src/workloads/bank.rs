@@ -86,6 +86,7 @@ impl Game for BankGame {
     fn choose_watch(&self, _: &State, _: Identity, dice: &mut Dice) -> Option<Watch> {
         let (condition, test) = self.condition(dice);
         Some(Watch {
+            finish: None,
             sql: format!("SELECT * FROM account WHERE {condition}"),
             table: "account".into(),
             wants: Rc::new(move |_, row| test(row)),

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::bail;
 use reprise_builder::bundled_module;
 use reprise_sandbox::Runtime;
-use reprise_types::{Bytes, FailureKind, Identity, Reducer, Schema, Value};
+use reprise_types::{Bytes, FailureKind, Identity, Reducer, Schema, TableId, Value};
 
 use crate::checks::Checked;
 use crate::dice::Dice;
@@ -152,7 +152,12 @@ pub struct Watch {
     pub table: String,
     /// Whether the viewer should have this row or event, visibility rules included.
     pub wants: Rc<Filter>,
+    /// Set if it has a limit, or names columns or totals.
+    pub finish: Option<Rc<Finish>>,
 }
+
+/// Makes a query's packed rows from all those that it wants.
+pub type Finish = dyn Fn(Vec<&[Value]>) -> Vec<Vec<u8>>;
 
 /// A test of one row, which may look at other tables.
 pub type Filter = dyn Fn(&State, &[Value]) -> bool;
@@ -179,9 +184,26 @@ impl Move {
     }
 }
 
+impl Watch {
+    /// The packed rows that the viewer should have, sorted.
+    pub fn rows(&self, state: &State, table: TableId) -> Vec<Vec<u8>> {
+        let wanted = (state.rows(table).iter()).filter(|row| (self.wants)(state, row));
+        let mut rows = match &self.finish {
+            Some(finish) => finish(wanted.map(|row| &**row).collect()),
+            None => wanted.map(|row| state.pack(table, row)).collect(),
+        };
+        rows.sort_unstable();
+        rows
+    }
+}
+
 impl From<Watch> for Question {
     /// The same query, run once.
-    fn from(Watch { sql, table, wants }: Watch) -> Self {
+    fn from(watch: Watch) -> Self {
+        assert!(watch.finish.is_none(), "it gives whole rows");
+        let Watch {
+            sql, table, wants, ..
+        } = watch;
         let answer = move |state: &State| {
             let rows = state.rows(state.table(&table)).iter();
             rows.filter(|row| wants(state, row)).cloned().collect()

@@ -122,7 +122,12 @@ fn convert(old: &State, tree: &[Value], column: &Field, schema: &Schema) -> Valu
 
 fn watch(sql: String, table: &str, wants: impl Fn(&State, &[Value]) -> bool + 'static) -> Watch {
     let (table, wants): (_, Rc<Filter>) = (table.into(), Rc::new(wants));
-    Watch { sql, table, wants }
+    Watch {
+        sql,
+        table,
+        wants,
+        finish: None,
+    }
 }
 
 fn is_in_open_plot(state: &State, tree: &[Value]) -> bool {

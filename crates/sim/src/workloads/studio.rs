@@ -242,6 +242,7 @@ fn choose_table(
         .collect();
     let table = dice.pick_any(&tables)?.name.clone();
     Some(Watch {
+        finish: None,
         sql: format!("SELECT * FROM \"{table}\""),
         table,
         wants: Rc::new(|_, _| true),

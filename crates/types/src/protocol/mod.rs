@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::data::pack_bytes;
 use crate::input::{Claim, Invocation};
+use crate::limits::MAX_COLUMNS;
 use crate::schema::check::check_type;
 use crate::upgrade::Source;
 use crate::{
@@ -195,13 +196,43 @@ pub struct Upgraded {
 pub struct Swap {
     /// Where the whole view stands afterwards.
     pub position: Position,
-    /// The table that each added query reads, in the order they were asked for.
+    /// The table that each added query reads, in the order they were asked for, or
+    /// [`ResultShape::TABLE`].
     pub tables: Vec<TableId>,
     /// Whether the added queries carry on from `resume_from`, events included. If not they start
     /// empty, and events since then have been missed.
     pub resumed: bool,
     /// The added queries' rows, and any changes to the others. See [`delta`].
     pub delta: Bytes,
+}
+
+/// What the rows of a live query hold, if it names columns or totals and so has a result of its own.
+///
+/// In the [`Swap`] that adds such a query, its first operation is an event that holds this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultShape {
+    /// What each row holds.
+    pub columns: Vec<Field>,
+    /// Which of them make up a row's key. Totals have one row, whose key is empty.
+    pub key: Vec<u16>,
+}
+
+impl ResultShape {
+    /// Stands in a [`Swap`] for the table of such a query. No schema has so many.
+    pub const TABLE: TableId = TableId(u16::MAX);
+
+    /// Checks that rows of this shape can be read, and their keys worked out.
+    pub fn check(&self) -> Result<(), Malformed> {
+        let is_key = |&place: &u16| {
+            (self.columns.get(usize::from(place))).is_some_and(|it| it.ty.is_indexable())
+        };
+        let is_valid = self.columns.len() <= MAX_COLUMNS
+            && self.columns.iter().all(|it| check_type(&it.ty).is_ok())
+            && self.key.iter().all(is_key);
+        is_valid
+            .then_some(())
+            .ok_or(Malformed("a result's columns are not valid"))
+    }
 }
 
 /// What a query found.

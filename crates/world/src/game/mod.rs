@@ -255,7 +255,6 @@ impl Game {
             Rules::Unpublished | Rules::Restoring(_) => unreachable!("a closed world runs nothing"),
         };
 
-        out.events.append(&mut self.emitted.events);
         out.logs.append(&mut self.emitted.logs);
         match &finished.result {
             Ok(_) => {
@@ -267,6 +266,10 @@ impl Game {
                 self.store.rollback();
                 out.logs.extend(self.obituary(reducer, failure, clock));
             }
+        }
+        for mut event in self.emitted.events.drain(..) {
+            event.changes_before = out.changes.len();
+            out.events.push(event);
         }
         out.runs.push(Run {
             reducer,

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use reprise_types::protocol::ResultShape;
 use reprise_types::protocol::delta::{self, Operation};
 use reprise_types::{IndexId, Malformed, QueryId, Schema, Table, TableId, row};
 
 use super::{Cache, CachedTable, Changes, Key, Row};
 
-const NO_SUCH_ROW: Malformed = Malformed("a patch names a row that its query does not have");
+pub(super) const NO_SUCH_ROW: Malformed =
+    Malformed("a patch names a row that its query does not have");
 
 impl Cache {
     /// Drops the rows of the `dropped` queries, starts the `added` ones and applies `delta`, as one
@@ -15,10 +17,10 @@ impl Cache {
     pub(crate) fn update(
         &mut self,
         dropped: &[QueryId],
-        added: &[(QueryId, TableId)],
+        added: &[(QueryId, TableId, &str)],
         delta: &[u8],
     ) -> Result<(), Malformed> {
-        self.changes.clear();
+        self.forget_changes();
         if !dropped.is_empty() {
             self.drop_queries(dropped);
         }
@@ -40,7 +42,12 @@ impl Cache {
         let tables = schema.tables.iter().map(carry_over);
         self.tables = tables.map(Option::unwrap_or_default).collect();
         self.schema = schema;
+        self.forget_changes();
+    }
+
+    pub(super) fn forget_changes(&mut self) {
         self.changes.clear();
+        (self.results.values_mut()).for_each(|result| result.has_changed = false);
     }
 
     fn drop_queries(&mut self, dropped: &[QueryId]) {
@@ -53,12 +60,18 @@ impl Cache {
             }
         }
         for query in dropped {
-            self.sources[query.0 as usize] = None;
+            if self.results.remove(query).is_none() {
+                self.sources[query.0 as usize] = None;
+            }
         }
     }
 
-    fn add_queries(&mut self, added: &[(QueryId, TableId)]) -> Result<(), Malformed> {
-        for &(query, table) in added {
+    fn add_queries(&mut self, added: &[(QueryId, TableId, &str)]) -> Result<(), Malformed> {
+        for &(query, table, sql) in added {
+            if table == ResultShape::TABLE {
+                sql.clone_into(&mut self.results.entry(query).or_default().sql);
+                continue;
+            }
             self.table_by_id(table)
                 .ok_or(Malformed("a query reads a table that the schema lacks"))?;
             let place = query.0 as usize;
@@ -71,6 +84,10 @@ impl Cache {
     fn apply(&mut self, delta: &[u8]) -> Result<(), Malformed> {
         for section in delta::sections(delta) {
             let (query, operations) = section?;
+            if let Some(result) = self.results.get_mut(&query) {
+                delta::operations(operations).try_for_each(|it| result.apply(it?))?;
+                continue;
+            }
             let id = self.source(query);
             let id = id.ok_or(Malformed("a delta names a query that is not in the view"))?;
             let mut section = Section {

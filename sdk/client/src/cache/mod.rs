@@ -7,7 +7,9 @@
 mod apply;
 mod changes;
 mod reshape;
+mod result;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reprise_types::{Data, KeyPart, Malformed, QueryId, Schema, TableId};
@@ -16,6 +18,7 @@ use smallvec::SmallVec;
 
 use changes::Changes;
 pub use changes::RowChange;
+pub use result::LiveResult;
 
 /// Typical keys and rows are held inline, so that patching a row reads one place in memory.
 type Key = SmallVec<[u8; 16]>;
@@ -29,6 +32,7 @@ pub struct Cache {
     tables: Vec<CachedTable>,
     /// The table that each query reads, by [`QueryId`]. Ids are handed out lowest first.
     sources: Vec<Option<TableId>>,
+    results: BTreeMap<QueryId, LiveResult>,
     changes: Changes,
     scratch: Vec<u8>,
 }
@@ -73,7 +77,17 @@ impl Cache {
         self.tables.get(usize::from(table.0))
     }
 
-    /// The table that a query of the view reads.
+    /// The rows of a query that names columns or totals, by its text, if it is in the view.
+    pub fn result(&self, sql: &str) -> Option<&LiveResult> {
+        self.results().find(|result| result.sql == sql)
+    }
+
+    /// The rows of each such query.
+    pub fn results(&self) -> impl Iterator<Item = &LiveResult> {
+        self.results.values()
+    }
+
+    /// The table whose whole rows a query of the view gives.
     pub fn source(&self, query: QueryId) -> Option<TableId> {
         *self.sources.get(query.0 as usize)?
     }
@@ -82,7 +96,13 @@ impl Cache {
     pub fn rows_of(&self, query: QueryId) -> impl Iterator<Item = &[u8]> {
         let table = self.source(query).and_then(|id| self.table_by_id(id));
         let entries = table.into_iter().flat_map(|table| table.rows.values());
-        entries.filter_map(move |entry| Some(&entry.copies[entry.place_of(query)?].1[..]))
+        let whole = entries.filter_map(move |it| Some(&it.copies[it.place_of(query)?].1[..]));
+        whole.chain(
+            self.results
+                .get(&query)
+                .into_iter()
+                .flat_map(LiveResult::packed),
+        )
     }
 
     /// What the latest update did: each row's net change once, and every event in order.

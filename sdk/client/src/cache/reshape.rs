@@ -33,7 +33,7 @@ impl Cache {
             }
         }
         (self.schema, self.tables, self.sources) = (schema, tables, sources);
-        self.changes.clear();
+        self.forget_changes();
         Ok(())
     }
 }

@@ -315,8 +315,8 @@ impl View {
         if swap.tables.len() != added.len() {
             return Err(Malformed("a swap does not name a table for each query"));
         }
-        let ids = added.iter().map(|(id, _)| *id);
-        let sources: Vec<_> = ids.zip(swap.tables.iter().copied()).collect();
+        let sources = added.iter().zip(&swap.tables);
+        let sources: Vec<_> = (sources.map(|((id, sql), table)| (*id, *table, &sql[..]))).collect();
         self.cache.update(dropped, &sources, &swap.delta)?;
 
         self.queries.retain(|id, _| !dropped.contains(id));

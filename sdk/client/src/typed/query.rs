@@ -189,7 +189,7 @@ impl<R: Row> Query<R> {
         self
     }
 
-    /// Sorts, after any earlier order. Only for a query that is run once.
+    /// Sorts, after any earlier order. In a view, it only says which rows a limit keeps.
     pub fn order_by<T>(mut self, column: Column<R, T>) -> Self {
         self.order.push(format!("a.\"{}\" ASC", column.name));
         self
@@ -201,7 +201,7 @@ impl<R: Row> Query<R> {
         self
     }
 
-    /// Only for a query that is run once.
+    /// Keeps only the first rows. In a view, they are kept up to date.
     pub fn limit(mut self, rows: u64) -> Self {
         self.limit = Some(rows);
         self

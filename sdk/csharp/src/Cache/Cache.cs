@@ -18,25 +18,49 @@ namespace Reprise
         /// <summary>Null if the bindings lack the table, so that the game could not read its rows.</summary>
         public Mirror Mirror;
         public Layout Layout;
+        /// <summary>Set if it names columns or totals. Its rows then belong to no table.</summary>
+        public LiveResult Result;
     }
 
     internal sealed class Cache
     {
         private enum Operation { Put, Patch, Remove, Event }
 
+        /// <summary>Stands for the table of a query that has a result of its own.</summary>
+        private const int OwnResult = 65535;
+
         /// <summary>The schema that the rows follow.</summary>
         public Schema Schema = new Schema();
 
         private readonly Dictionary<string, Mirror> mirrors = new Dictionary<string, Mirror>();
+        /// <summary>The results that the game has asked for, by their queries.</summary>
+        private readonly Dictionary<string, LiveResult> results = new Dictionary<string, LiveResult>();
         private readonly Dictionary<int, Source> sources = new Dictionary<int, Source>();
         /// <summary>A step for each row that the update in progress has touched, and for each event.</summary>
         private readonly List<Action> showings = new List<Action>();
 
         public void Bind(string table, Mirror mirror) => mirrors.Add(table, mirror);
 
-        public void Add(int query, int table)
+        public LiveResult Result(string sql)
+        {
+            if (results.TryGetValue(sql, out var result)) return result;
+            var held = sources.Values.FirstOrDefault(source => source.Result?.Sql == sql);
+            return results[sql] = held?.Result ?? new LiveResult(sql);
+        }
+
+        public void Add(int query, int table, string sql)
         {
             if (!sources.TryGetValue(query, out var source)) sources[query] = source = new Source();
+            if (table != OwnResult) Point(source, table);
+            else if (source.Result == null)
+            {
+                source.Result = results.TryGetValue(sql, out var result) ? result : new LiveResult(sql);
+                source.Mirror = source.Result.Mirror;
+            }
+        }
+
+        private void Point(Source source, int table)
+        {
             source.Table = Schema.Tables[table];
             mirrors.TryGetValue(source.Table.Name, out source.Mirror);
             source.Layout = source.Mirror?.Shape.Within(source.Table.Columns);
@@ -71,11 +95,10 @@ namespace Reprise
         {
             Schema = upgrade.Schema;
             var names = Schema.Tables.Select(table => table.Name).ToList();
-            foreach (var query in sources.Keys.ToList())
+            foreach (var source in sources.Values.Where(source => source.Result == null))
             {
-                var source = sources[query];
                 var table = names.IndexOf(source.Table.Name);
-                Add(query, table);
+                Point(source, table);
                 var columns = upgrade.Kept[table];
                 if (columns.Count == 0) continue;
                 foreach (var row in source.Rows.ToList())
@@ -101,11 +124,24 @@ namespace Reprise
                 case Operation.Remove:
                     Write(source, bytes, null);
                     break;
+                case Operation.Event when source.Result != null:
+                    Describe(source, new Reader(bytes));
+                    break;
                 default:
                     var happened = source.Layout.Project(Layout.Split(source.Table.Columns, bytes));
                     showings.Add(() => source.Mirror.Happen(happened));
                     break;
             }
+        }
+
+        /// <summary>Takes the columns and the key of a query that has a result of its own.</summary>
+        private static void Describe(Source source, Reader reader)
+        {
+            var columns = Field.ReadAll(reader);
+            source.Table = new TableSchema { Columns = columns, Key = reader.List(it => it.Int()) };
+            source.Layout = new Layout(Enumerable.Range(0, columns.Count).ToArray());
+            var type = DataType.StructOf(columns);
+            source.Result.Mirror.Read = row => (IReadOnlyDictionary<string, object>)type.Unpack(row);
         }
 
         private static Slice KeyOf(TableSchema table, Slice[] row)

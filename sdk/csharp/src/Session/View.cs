@@ -214,7 +214,7 @@ namespace Reprise
             dropped.ForEach(Drop);
             for (var place = 0; place < asked.Add.Count; place++)
             {
-                cache.Add(asked.Add[place].Key, swap.Tables[place]);
+                cache.Add(asked.Add[place].Key, swap.Tables[place], asked.Add[place].Value);
                 queries[asked.Add[place].Key] = asked.Add[place].Value;
             }
             cache.Apply(swap.Delta);

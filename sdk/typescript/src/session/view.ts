@@ -4,7 +4,7 @@
 // whenever a link breaks, the cache holds exactly `queries` at exactly `position`, which is what
 // the next node is asked to carry on from.
 
-import type { Cache } from "../cache.js";
+import type { Added, Cache } from "../cache.js";
 import { malformed, pauseAfter, RepriseError, type Verdict } from "../errors.js";
 import { MAX_FRAME_BYTES, MAX_QUEUED_REQUESTS } from "../limits.js";
 import { Signal } from "../signal.js";
@@ -213,7 +213,7 @@ export class View {
 
   #swap(dropped: number[], added: Subscribe["add"], { position, tables, delta }: Swap): void {
     this.#checkRising(position);
-    const sources = added.map(([query], place): [number, number] => [query, tables[place] ?? -1]);
+    const sources = added.map(([query, sql], place): Added => [query, tables[place] ?? -1, sql]);
     this.#cache.update(dropped, sources, delta);
     for (const query of dropped) this.#queries.delete(query);
     for (const [query, sql] of added) this.#queries.set(query, sql);

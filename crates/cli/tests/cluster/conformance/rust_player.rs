@@ -5,13 +5,16 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use reprise_client::typed::CallError;
-use reprise_client::{Config, Event, Patience, RowChange, ViewChange};
+use reprise_client::{Cache, Config, Event, Patience, RowChange, ViewChange};
 use reprise_types::{Blob, Data, Error, Identity, Timestamp};
 
 use super::world::{
     Label, Piece, Sample, SampleFigure, SampleFigurePath, SampleMood, SamplePair, Tally, Tick,
     World,
 };
+
+const TOTALS: &str = "SELECT COUNT(*) AS pieces, SUM(worth) AS worth FROM piece WHERE zone = 1";
+const WORTHS: &str = "SELECT worth, slot, name FROM piece WHERE zone = 1";
 
 /// What follows `error` in an answer.
 struct Trouble(String);
@@ -154,6 +157,7 @@ impl Player {
                 let richest = Piece::all().order_by_descending(Piece::WORTH).limit(2);
                 return Ok(world.fetch(richest).await?.iter().map(show).collect());
             }
+            "results" => return Ok(world.read(|core| results(core.cache())).await?),
             "count" => {
                 let found = world.query("SELECT COUNT(*) AS pieces FROM piece").await?;
                 return Ok(vec![u64::from_packed(&found.rows[0]).unwrap().to_string()]);
@@ -221,8 +225,31 @@ fn query(word: &str) -> String {
         "tally" => Tally::all().filter(Tally::OWNER.is_caller()).into(),
         "ticks" => Tick::all().into(),
         "samples" => Sample::all().into(),
+        "top" => (Piece::all()
+            .order_by_descending(Piece::WORTH)
+            .limit(number.into()))
+        .into(),
+        "totals" => TOTALS.to_owned(),
+        "worths" => WORTHS.to_owned(),
         _ => "SELECT * FROM secret".to_owned(),
     }
+}
+
+fn results(cache: &Cache) -> Vec<String> {
+    fn rows<T: Data>(cache: &Cache, sql: &str) -> Vec<T> {
+        (cache.result(sql)).map_or(Vec::new(), |result| result.rows().unwrap())
+    }
+    let totals = rows(cache, TOTALS)
+        .into_iter()
+        .map(|it: (u64, Option<i64>)| match it {
+            (pieces, Some(worth)) => format!("{pieces}/{worth}"),
+            (pieces, None) => format!("{pieces}/-"),
+        });
+    let mut worths: Vec<(i64, Option<i16>, String)> = rows(cache, WORTHS);
+    worths.sort();
+    totals
+        .chain(worths.iter().map(|it| it.0.to_string()))
+        .collect()
 }
 
 fn report(event: &Event) -> Option<String> {

@@ -1,5 +1,6 @@
 //! The cache, its indexes and its callbacks, as views and rows change.
 
+use reprise_builder::bundled_module;
 use serde_json::json;
 
 use super::player::Player;
@@ -75,5 +76,37 @@ fn a_callers_own_write_is_in_its_cache_and_in_everyones_queries_once_it_is_answe
         wait_until("the others' pieces", || {
             player.ask("pieces").split(' ').count() == last
         });
+    }
+}
+
+#[test]
+fn a_leaderboard_totals_and_named_columns_follow_the_world_across_an_upgrade_and_a_lost_node() {
+    let mut stage = Stage::with("gamut");
+    let mut players = Player::all_at(&stage, 0, "top:2 totals worths");
+    let mut all_come_to = |pieces: &str, results: &str| {
+        for player in &mut players {
+            wait_until(results, || player.ask("results") == results);
+            player.comes_to_hold(pieces);
+        }
+    };
+    all_come_to("", "0/-");
+
+    for (tag, zone, worth) in [(1, 1, 10), (2, 1, 20), (3, 2, 30)] {
+        place(&stage, tag, zone, worth);
+    }
+    all_come_to("2/1/20 3/2/30", "2/30 10 20");
+
+    let wider = bundled_module("gamut-wider").unwrap();
+    stage.publish(stage.world(), &wider).unwrap();
+    place(&stage, 2, 1, -5);
+    all_come_to("1/1/10 3/2/30", "2/5 -5 10");
+
+    stage.kill(0).unwrap();
+    stage.run("take_away", json!({"tag": 1}));
+    all_come_to("2/1/-5 3/2/30", "1/-5 -5");
+
+    for player in &mut players {
+        player.ask("view zone:1");
+        player.expect("results", "ok");
     }
 }

@@ -177,7 +177,12 @@ impl Game for LanternfallGame {
             }
         };
         let table = table.into();
-        Some(Watch { sql, table, wants })
+        Some(Watch {
+            sql,
+            table,
+            wants,
+            finish: None,
+        })
     }
 
     fn choose_question(
@@ -188,7 +193,15 @@ impl Game for LanternfallGame {
     ) -> Option<Question> {
         let (sql, table, wants) = choose_rows(state, viewer, dice);
         let table = table.into();
-        Some(Watch { sql, table, wants }.into())
+        Some(
+            Watch {
+                sql,
+                table,
+                wants,
+                finish: None,
+            }
+            .into(),
+        )
     }
 
     fn run(

@@ -3,10 +3,11 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use reprise_types::{Field, Identity, Table, Type, Value};
+use reprise_types::{Field, Identity, Table, TableId, Type, Value};
 
 use super::values::{any_value, without_option};
 use crate::dice::Dice;
+use crate::model::State;
 
 /// SQL's three truth values, in the order that makes `AND` a minimum and `OR` a maximum.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,7 +20,22 @@ enum Truth {
 /// A row of each of a query's tables.
 pub(super) type Rows<'a> = &'a [&'a [Value]];
 
-type Meaning = dyn Fn(Rows<'_>, Identity) -> Truth + Send + Sync;
+/// Who asks, and the tables that subqueries read.
+#[derive(Clone, Copy)]
+pub(super) struct Viewer<'a> {
+    pub(super) identity: Identity,
+    pub(super) state: &'a State,
+}
+
+/// `SELECT column FROM table WHERE condition`, of the rows that pass a rule.
+pub(super) struct Subquery {
+    pub(super) table: (TableId, String),
+    pub(super) column: Column,
+    pub(super) condition: Condition,
+    pub(super) rule: Option<Condition>,
+}
+
+type Meaning = dyn Fn(Rows<'_>, Viewer<'_>) -> Truth + Send + Sync;
 type Accepts = fn(Ordering) -> bool;
 
 const EQUAL: (&str, Accepts) = ("=", Ordering::is_eq);
@@ -70,12 +86,12 @@ impl Column {
         self.ty.is_indexable() || matches!(without_option(&self.ty), Type::F32 | Type::F64)
     }
 
-    pub(super) fn read<'a>(&self, rows: Rows<'a>) -> &'a Value {
+    pub(super) fn read<'a>(&self, rows: &[&'a [Value]]) -> &'a Value {
         &rows[self.side][self.place]
     }
 
     /// The value, unless it is null.
-    pub(super) fn present<'a>(&self, rows: Rows<'a>) -> Option<&'a Value> {
+    pub(super) fn present<'a>(&self, rows: &[&'a [Value]]) -> Option<&'a Value> {
         match self.read(rows) {
             Value::Option(value) => value.as_deref(),
             value => Some(value),
@@ -92,17 +108,32 @@ impl Operand {
         }
     }
 
-    fn value(&self, rows: Rows<'_>, viewer: Identity) -> Option<Value> {
+    fn value(&self, rows: Rows<'_>, viewer: Viewer<'_>) -> Option<Value> {
         match self {
             Self::Column(column) => column.present(rows).cloned(),
             Self::Constant(_, value) => Some(value.clone()),
-            Self::Caller => Some(Value::Identity(viewer)),
+            Self::Caller => Some(Value::Identity(viewer.identity)),
         }
     }
 }
 
+impl Subquery {
+    fn sql(&self, addition: &str) -> String {
+        let (column, table, condition) = (&self.column.sql, &self.table.1, &self.condition.sql);
+        format!("(SELECT {column}{addition} FROM {table} WHERE {condition})")
+    }
+
+    /// In the order of the primary key.
+    fn values<'a>(&'a self, viewer: Viewer<'a>) -> impl Iterator<Item = Option<&'a Value>> {
+        let rows = viewer.state.rows(self.table.0).iter();
+        let conditions = || [&self.condition].into_iter().chain(&self.rule);
+        rows.filter(move |row| conditions().all(|it| it.holds(&[row], viewer)))
+            .map(|row| self.column.present(&[row]))
+    }
+}
+
 impl Condition {
-    pub(super) fn holds(&self, rows: Rows<'_>, viewer: Identity) -> bool {
+    pub(super) fn holds(&self, rows: Rows<'_>, viewer: Viewer<'_>) -> bool {
         (self.meaning)(rows, viewer) == Truth::True
     }
 
@@ -146,6 +177,7 @@ impl Condition {
                 let peer = Operand::Column((*dice.pick(&peers)).clone());
                 Self::compare(subject, *dice.pick(&COMPARISONS), peer)
             }
+            8 if *ty == Type::String => Self::like(column.clone(), dice),
             7 if column.ty != *ty => Self::is_null(column.clone()),
             _ => Self::among(
                 subject,
@@ -183,6 +215,49 @@ impl Condition {
         Self { sql, meaning }
     }
 
+    pub(super) fn among_found(subject: Column, subquery: Subquery) -> Self {
+        let sql = format!("{} IN {}", subject.sql, subquery.sql(""));
+        Self::new(sql, move |rows, viewer| {
+            let is_equal = |value| match subject.present(rows).zip(value) {
+                Some((subject, value)) => Truth::from(subject == value),
+                None => Truth::Unknown,
+            };
+            (subquery.values(viewer).map(is_equal).max()).unwrap_or(Truth::False)
+        })
+    }
+
+    /// Compares a whole number with one more than the first that a subquery finds.
+    pub(super) fn compare_with_found(subject: Column, subquery: Subquery, dice: &mut Dice) -> Self {
+        let (sign, accepts) = *dice.pick(&COMPARISONS);
+        let sql = format!("{} {sign} {}", subject.sql, subquery.sql(" + 1"));
+        Self::new(sql, move |rows, viewer| {
+            match (subject.read(rows), subquery.values(viewer).next().flatten()) {
+                (Value::Integer(own), Some(Value::Integer(found))) => {
+                    accepts(own.cmp(&(found + 1))).into()
+                }
+                _ => Truth::Unknown,
+            }
+        })
+    }
+
+    fn like(column: Column, dice: &mut Dice) -> Self {
+        type Fits = fn(&str) -> bool;
+        const PATTERNS: [(&str, Fits); 4] = [
+            ("a%", |text| text.starts_with('a')),
+            ("%b", |text| text.ends_with('b')),
+            ("%e%", |text| text.contains('e')),
+            ("a_", |text| {
+                text.starts_with('a') && text.chars().count() == 2
+            }),
+        ];
+        let (pattern, fits) = *dice.pick(&PATTERNS);
+        let sql = format!("{} LIKE '{pattern}'", column.sql);
+        Self::new(sql, move |rows, _| match column.present(rows) {
+            Some(Value::String(text)) => fits(text).into(),
+            _ => Truth::Unknown,
+        })
+    }
+
     fn is_null(column: Column) -> Self {
         let sql = format!("{} IS NULL", column.sql);
         Self::new(sql, move |rows, _| column.present(rows).is_none().into())
@@ -203,7 +278,7 @@ impl Condition {
         })
     }
 
-    fn not(self) -> Self {
+    pub(super) fn not(self) -> Self {
         let sql = format!("NOT {}", self.sql);
         Self::new(sql, move |rows, viewer| {
             match (self.meaning)(rows, viewer) {
@@ -215,7 +290,7 @@ impl Condition {
 
     fn new(
         sql: String,
-        meaning: impl Fn(Rows<'_>, Identity) -> Truth + Send + Sync + 'static,
+        meaning: impl Fn(Rows<'_>, Viewer<'_>) -> Truth + Send + Sync + 'static,
     ) -> Self {
         let meaning = Arc::new(meaning);
         Self { sql, meaning }

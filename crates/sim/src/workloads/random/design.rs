@@ -8,7 +8,7 @@ use reprise_types::{
     TableId, TableKind, Timestamp, Trigger, Type, Value, Visibility,
 };
 
-use super::condition::{Column, Condition, Operand};
+use super::condition::{Column, Condition, Operand, Subquery};
 use super::program::{Operation, Step, Visit};
 use super::values::{any_type, indexable_type, without_option};
 use super::{module, moves};
@@ -43,7 +43,10 @@ impl Design {
         for number in 0..dice.within(3..=5) {
             tables.push(random_table(&format!("t{number}"), &link, dice));
         }
-        let rules = (tables.iter_mut().map(|table| restrict(table, dice))).collect();
+        // The last table is not in the first module.
+        let roster = dice.within(usize::from(FIRST_RANDOM_TABLE)..tables.len() - 1);
+        let roster = (TableId(roster as u16), tables[roster].clone());
+        let rules = (tables.iter_mut().map(|it| restrict(it, &roster, dice))).collect();
 
         let mut last = Schema {
             reducers: reducers(&tables[usize::from(ALARMS.0)]),
@@ -248,21 +251,49 @@ fn add_index(table: &mut Table, columns: Vec<u16>, unique: bool) {
 }
 
 /// Sometimes hides a table, or puts it under a rule, which it returns.
-fn restrict(table: &mut Table, dice: &mut Dice) -> Option<Condition> {
+fn restrict(table: &mut Table, roster: &(TableId, Table), dice: &mut Dice) -> Option<Condition> {
     if dice.one_in(8) {
         table.visibility = Visibility::Private;
         return None;
     }
-    let owner = table.column_place("owner").filter(|_| dice.one_in(3))?;
+    let owner = table.column_place("owner").filter(|_| dice.one_in(2))?;
     let columns = Column::all(table, 0, "");
     let owner = Operand::Column(columns[usize::from(owner)].clone());
 
     let is_owner = Condition::equal(owner, Operand::Caller);
-    let rule = match dice.within(0..4) {
+    let rule = match dice.within(0..7) {
+        4 => membership(table, roster, dice),
+        5 => is_owner.or(membership(table, roster, dice)),
+        6 => membership(table, roster, dice).not(),
         0 => is_owner.or(Condition::any(&columns, 1, &[], dice)),
         1 => Condition::any(&columns, 2, &[], dice),
         _ => is_owner,
     };
     table.visibility = Visibility::Rule(rule.sql.clone());
     Some(rule)
+}
+
+/// Reads each row of `roster` as saying that its owner is in the party that its link names. It holds
+/// for the rows of the viewer's parties, or for those that are owned by one of their members.
+fn membership(table: &Table, (id, roster): &(TableId, Table), dice: &mut Dice) -> Condition {
+    let column = |table: &Table, name| {
+        let place = usize::from(table.column_place(name)?);
+        Some(Column::all(table, 0, "").swap_remove(place))
+    };
+    let listed = |name| column(roster, name).expect("every random table has it");
+    let select = |name, condition| Subquery {
+        table: (*id, roster.name.clone()),
+        column: listed(name),
+        condition,
+        rule: None,
+    };
+    let is_own = Condition::equal(Operand::Column(listed("owner")), Operand::Caller);
+    let parties = select("link", is_own);
+    match column(table, "link").filter(|_| !dice.one_in(3)) {
+        Some(link) => Condition::among_found(link, parties),
+        None => {
+            let members = select("owner", Condition::among_found(listed("link"), parties));
+            Condition::among_found(column(table, "owner").expect("it has a rule"), members)
+        }
+    }
 }

@@ -5,13 +5,13 @@ use std::rc::Rc;
 
 use reprise_types::{Identity, Table, TableId, Type, Value, Visibility};
 
-use super::condition::{Column, Condition, Operand, Rows};
+use super::condition::{Column, Condition, Operand, Rows, Subquery, Viewer};
 use super::design::{ALARMS, Design, FIRST_RANDOM_TABLE, SIGNALS};
 use super::moves::people;
 use super::values::without_option;
 use crate::dice::Dice;
-use crate::model::{Row, State};
-use crate::workloads::{Question, Watch};
+use crate::model::{Row, State, pack_all};
+use crate::workloads::{Finish, Question, Watch};
 
 const ALIASES: [&str; 3] = ["x", "y", "z"];
 
@@ -54,8 +54,16 @@ impl Asker<'_> {
             let columns = selection.sources[side].columns.clone();
             self.narrow(&mut selection, &columns, 2);
         }
+        let is_alone = selection.sources.len() == 1;
+        let (sql, finish) = match self.dice.within(0..6) {
+            0 if first != SIGNALS => self.named_columns(&selection),
+            1 if first != SIGNALS && is_alone => self.first_rows(&selection),
+            2 if first != SIGNALS && is_alone => live_totals(&selection),
+            _ => (format!("SELECT x.* {}", selection.sql()), None),
+        };
         Some(Watch {
-            sql: format!("SELECT x.* {}", selection.sql()),
+            sql,
+            finish,
             table: self.state.schema().table(first).name.clone(),
             wants: Rc::new(move |state, row| !selection.matches(state, [row]).is_empty()),
         })
@@ -67,10 +75,101 @@ impl Asker<'_> {
         let columns = selection.columns();
         self.narrow(&mut selection, &columns, 4);
 
-        Some(match self.dice.one_in(4) {
-            true => self.totals(selection, &columns),
-            false => self.listing(selection, &columns),
+        Some(match self.dice.within(0..8) {
+            0 | 1 => self.totals(selection, &columns),
+            2 => self.groups(selection, columns),
+            _ => self.listing(selection, &columns),
         })
+    }
+
+    /// The key, and some other columns.
+    fn named_columns(&mut self, selection: &Selection) -> (String, Option<Rc<Finish>>) {
+        let source = &selection.sources[0];
+        let key = &self.state.schema().table(source.id).indexes[0].columns;
+        let columns = (0..).zip(&source.columns);
+        let shown = columns.filter(|(place, _)| key.contains(place) || self.dice.one_in(2));
+        let mut shown: Vec<_> = shown.map(|(_, column)| column.clone()).collect();
+        shown.reverse();
+
+        let list = named(shown.iter().map(|it| &it.sql));
+        let finish = move |rows: Vec<&[Value]>| rows.iter().map(|row| pack(&shown, row)).collect();
+        (
+            format!("SELECT {list} {}", selection.sql()),
+            Some(Rc::new(finish)),
+        )
+    }
+
+    fn first_rows(&mut self, selection: &Selection) -> (String, Option<Rc<Finish>>) {
+        let columns = selection.columns();
+        let (order, limit) = (self.order(selection, &columns), self.dice.within(1..5));
+        let sql = format!(
+            "SELECT x.* {}{} LIMIT {limit}",
+            selection.sql(),
+            order_by(&order)
+        );
+        let finish = move |mut rows: Vec<&[Value]>| {
+            rows.sort_by(|a, b| compare(&order, &[a], &[b]));
+            rows.iter()
+                .take(limit)
+                .map(|row| pack(&columns, row))
+                .collect()
+        };
+        (sql, Some(Rc::new(finish)))
+    }
+
+    /// A test of some of one table's columns against what the viewer may see of another.
+    fn subquery(&mut self, columns: &[Column]) -> Option<Condition> {
+        let id = self.table(|id| id.0 >= FIRST_RANDOM_TABLE)?;
+        let table = self.state.schema().table(id);
+        let theirs = Column::all(table, 0, "");
+        let name = *self.dice.pick(&["link", "owner", "tally"]);
+        let find = |columns: &[Column]| columns.iter().find(|it| it.sql.ends_with(name)).cloned();
+        let rule = self.design.rules[usize::from(id.0)].clone();
+        let subquery = Subquery {
+            table: (id, table.name.clone()),
+            column: find(&theirs)?,
+            condition: Condition::any(&theirs, 1, &people(self.state, self.viewer), self.dice),
+            rule: rule.filter(|_| self.viewer != Identity::OWNER),
+        };
+        Some(match name {
+            "tally" => Condition::compare_with_found(find(columns)?, subquery, self.dice),
+            _ => Condition::among_found(find(columns)?, subquery),
+        })
+    }
+
+    /// For each value of one column, how many rows have it, and the extremes of another.
+    fn groups(&mut self, selection: Selection, mut columns: Vec<Column>) -> Question {
+        columns.retain(Column::is_comparable);
+        let [key, other] = [(); 2].map(|()| self.dice.pick(&columns).clone());
+        let sql = format!(
+            "SELECT {0} AS r0, COUNT(*), MIN({1}), MAX({1}) {2} GROUP BY {0} ORDER BY r0",
+            key.sql,
+            other.sql,
+            selection.sql()
+        );
+        let answer = Rc::new(move |state: &State| {
+            let order = [(key.clone(), false), (other.clone(), false)];
+            let mut matches = selection.all_matches(state);
+            matches.sort_by(|a, b| compare(&order, a, b));
+            let summary = |group: &[Vec<&[Value]>]| {
+                let known = || group.iter().filter_map(|rows| other.present(rows));
+                let extremes = [known().next(), known().next_back()];
+                let extremes = extremes.map(|it| Value::Option(it.cloned().map(Box::new)));
+                let count = Value::Integer(group.len() as i128);
+                ([key.read(&group[0]).clone(), count]
+                    .into_iter()
+                    .chain(extremes))
+                .collect()
+            };
+            let groups = matches.chunk_by(|a, b| key.read(a) == key.read(b));
+            groups.map(summary).collect()
+        });
+        let is_ordered = true;
+        Question {
+            sql,
+            is_ordered,
+            answer,
+        }
     }
 
     /// A table that the viewer may read.
@@ -132,6 +231,14 @@ impl Asker<'_> {
             let both = selection.filter.take().into_iter().chain([added]);
             selection.filter = both.reduce(Condition::and);
         }
+        if self.dice.one_in(6) {
+            let both = selection
+                .filter
+                .take()
+                .into_iter()
+                .chain(self.subquery(columns));
+            selection.filter = both.reduce(Condition::and);
+        }
     }
 
     fn listing(&mut self, selection: Selection, columns: &[Column]) -> Question {
@@ -150,14 +257,7 @@ impl Asker<'_> {
         let (mut order, mut offset, mut limit) = (Vec::new(), 0, usize::MAX);
         if is_ordered {
             order = self.order(&selection, columns);
-            let keys = order.iter().map(|(column, is_descending)| {
-                format!(
-                    "{} {}",
-                    column.sql,
-                    if *is_descending { "DESC" } else { "ASC" }
-                )
-            });
-            sql += &format!(" ORDER BY {}", Vec::from_iter(keys).join(", "));
+            sql += &order_by(&order);
         }
         if is_ordered && self.dice.one_in(2) {
             (limit, offset) = (self.dice.within(0..8), self.dice.within(0..3));
@@ -254,7 +354,15 @@ impl Selection {
         firsts: impl IntoIterator<Item = &'a [Value]>,
     ) -> Vec<Vec<&'a [Value]>> {
         let passes = |condition: &Option<Condition>, rows: Rows<'_>| {
-            (condition.iter()).all(|it| it.holds(rows, self.viewer))
+            (condition.iter()).all(|it| {
+                it.holds(
+                    rows,
+                    Viewer {
+                        identity: self.viewer,
+                        state,
+                    },
+                )
+            })
         };
         let visible = (firsts.into_iter()).filter(|row| passes(&self.sources[0].rule, &[row]));
         let mut matches: Vec<_> = visible.map(|row| vec![row]).collect();
@@ -273,6 +381,42 @@ impl Selection {
         matches.retain(|rows| passes(&self.filter, rows));
         matches
     }
+}
+
+fn live_totals(selection: &Selection) -> (String, Option<Rc<Finish>>) {
+    let tally = selection
+        .columns()
+        .pop()
+        .expect("a table ends with its tally");
+    let (sum, add_up) = total(tally);
+    let finish = move |rows: Vec<&[Value]>| {
+        let matches: Vec<_> = rows.into_iter().map(|row| vec![row]).collect();
+        let totals = [Value::Integer(matches.len() as i128), add_up(&matches)];
+        vec![pack_all(
+            &[Type::U64, Type::Option(Box::new(Type::U64))],
+            &totals,
+        )]
+    };
+    (
+        format!("SELECT COUNT(*), {sum} {}", selection.sql()),
+        Some(Rc::new(finish)),
+    )
+}
+
+fn pack(columns: &[Column], row: &[Value]) -> Vec<u8> {
+    let values: Vec<_> = columns.iter().map(|it| it.read(&[row]).clone()).collect();
+    pack_all(columns.iter().map(|it| &it.ty), &values)
+}
+
+fn order_by(order: &[(Column, bool)]) -> String {
+    let keys = order.iter().map(|(column, is_descending)| {
+        format!(
+            "{} {}",
+            column.sql,
+            if *is_descending { "DESC" } else { "ASC" }
+        )
+    });
+    format!(" ORDER BY {}", Vec::from_iter(keys).join(", "))
 }
 
 fn link(columns: &[Column]) -> Operand {

@@ -38,7 +38,8 @@ struct Pair {
     game: RandomGame,
     dice: Dice,
     state: State,
-    events: Vec<(TableId, Row)>,
+    /// Each with the tables as its transaction left them.
+    events: Vec<(TableId, Row, State)>,
     world: World,
     out: Output,
     seen: BTreeSet<String>,
@@ -51,6 +52,8 @@ struct View {
     watch: Watch,
     feed: FeedId,
     table: TableId,
+    /// Set if it names columns or totals.
+    result: Option<Arc<Table>>,
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
 }
 
@@ -147,7 +150,11 @@ impl Pair {
             self.events.clear();
             (0..self.dice.within(1..=3)).for_each(|_| self.make_move());
 
-            let events = self.out.events.iter().map(|it| (it.table, &*it.row));
+            let events = self.out.events.iter().map(|it| reprise_query::Event {
+                table: it.table,
+                row: &it.row,
+                changes_before: it.changes_before,
+            });
             let changes = feeds.advance(self.world.tables(), &self.out.changes, events);
             for view in &mut views {
                 let operations = changes.iter().find(|(feed, _)| *feed == view.feed);
@@ -204,7 +211,8 @@ impl Pair {
         };
         let value = self.game.run(&mut transaction, reducer, arguments)?;
         self.state = transaction.state;
-        self.events.append(&mut transaction.events);
+        let events = transaction.events.into_iter();
+        (self.events).extend(events.map(|(table, row)| (table, row, self.state.clone())));
         Ok(pack_all([&Type::Bytes], &[value]).into())
     }
 
@@ -287,6 +295,7 @@ impl Pair {
         let mut view = View {
             watch,
             table: query.table(),
+            result: query.result().cloned(),
             feed: feeds.open(query).unwrap(),
             rows: BTreeMap::new(),
         };
@@ -297,7 +306,8 @@ impl Pair {
 
     /// Applies operations to a view, and checks it against the model.
     fn follow(&mut self, view: &mut View, operations: &[u8]) {
-        let table = self.state.schema().table(view.table);
+        let result = view.result.clone();
+        let table = (result.as_deref()).unwrap_or(self.state.schema().table(view.table));
         let mut events = Vec::new();
         for operation in delta::operations(operations) {
             let kind = view.apply(table, operation.unwrap(), &mut events);
@@ -305,21 +315,18 @@ impl Pair {
             (self.seen).extend(view.watch.sql.contains("JOIN").then(|| "joined".into()));
         }
 
-        let wanted = |row: &Row| {
-            (view.watch.wants)(&self.state, row).then(|| self.state.pack(view.table, row))
+        let wanted = |(table, row, state): &(TableId, Row, State)| {
+            (*table == view.table && (view.watch.wants)(state, row))
+                .then(|| state.pack(*table, row))
         };
-        let sent = self.events.iter().filter(|(table, _)| *table == view.table);
-        let sent: Vec<_> = sent.filter_map(|(_, row)| wanted(row)).collect();
-        let held: Vec<_> = self
-            .state
-            .rows(view.table)
-            .iter()
-            .filter_map(wanted)
-            .collect();
+        let sent: Vec<_> = self.events.iter().filter_map(wanted).collect();
         assert_eq!(events, sent, "{}", view.watch.sql);
+
+        let mut held = Vec::from_iter(view.rows.values().cloned());
+        held.sort_unstable();
         assert_eq!(
-            Vec::from_iter(view.rows.values().cloned()),
             held,
+            view.watch.rows(&self.state, view.table),
             "{}",
             view.watch.sql
         );

@@ -1,10 +1,15 @@
 //! Times live queries on a world shaped like Lanternfall's busy one. The figures in
 //! `journal/live-queries.md` come from here.
 //!
-//!     cargo run --release -p reprise-query --example matching -- [PLAYERS]
+//!     cargo run --release -p reprise-query --example matching -- [PLAYERS] [SHAPE]
+//!
+//! Other shapes of game, for `journal/boxes.md` and `journal/derived-queries.md`, are `boxes`,
+//! `following`, `leaderboard` and `guild`.
 
 // This is a stopwatch, and no part of what the simulator runs.
 #![allow(clippy::disallowed_methods)]
+
+mod shapes;
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -43,6 +48,9 @@ fn main() {
     let players = std::env::args()
         .nth(1)
         .map_or(10_000, |it| it.parse().expect("a number"));
+    if let Some(shape) = std::env::args().nth(2) {
+        return shapes::measure(&shape, players);
+    }
     let mut world = World::new(players);
 
     let texts: Vec<_> = (0..players).map(|player| world.view_of(player)).collect();

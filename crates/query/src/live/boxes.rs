@@ -1,0 +1,63 @@
+//! The feeds that are anchored by two ranges, in an R-tree.
+
+use std::ops::ControlFlow;
+
+use rstar::RTree;
+use rstar::primitives::{GeomWithData, Rectangle};
+
+use super::FeedId;
+use super::anchor::{Anchor, Mark};
+
+type Entry = GeomWithData<Rectangle<[f64; 2]>, FeedId>;
+
+/// Boxes whose anchors have the same hash.
+pub(super) struct Boxes {
+    /// Where distances are measured from. The ranks of small signed numbers are near 2^63, where
+    /// an `f64` could not tell them apart.
+    origin: Mark,
+    tree: RTree<Entry>,
+}
+
+impl Boxes {
+    pub(super) fn around(origin: Mark) -> Self {
+        let tree = RTree::new();
+        Self { origin, tree }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.tree.size() == 0
+    }
+
+    pub(super) fn insert(&mut self, feed: FeedId, anchor: &Anchor) {
+        self.tree.insert(self.entry(feed, anchor));
+    }
+
+    pub(super) fn remove(&mut self, feed: FeedId, anchor: &Anchor) {
+        let removed = self.tree.remove(&self.entry(feed, anchor));
+        assert!(removed.is_some(), "it was inserted");
+    }
+
+    #[inline]
+    pub(super) fn find(&self, mark: Mark, mut visit: impl FnMut(FeedId)) {
+        let _: ControlFlow<()> = self
+            .tree
+            .locate_all_at_point_int(self.point(mark), |entry| {
+                visit(entry.data);
+                ControlFlow::Continue(())
+            });
+    }
+
+    fn entry(&self, feed: FeedId, anchor: &Anchor) -> Entry {
+        let corners = [anchor.first, anchor.last].map(|mark| self.point(mark));
+        Entry::new(Rectangle::from_corners(corners[0], corners[1]), feed)
+    }
+
+    /// Rounding never reverses an order, so a mark that is in an anchor is in its rectangle.
+    fn point(&self, mark: Mark) -> [f64; 2] {
+        let distance = |rank: u64, origin: u64| (i128::from(rank) - i128::from(origin)) as f64;
+        [
+            distance(mark.rank, self.origin.rank),
+            distance(mark.cross, self.origin.cross),
+        ]
+    }
+}

@@ -1,0 +1,332 @@
+//! Following the queries that are not plain.
+//!
+//! At any moment such a query comes to a plain one: a subquery to a list of values, and a limit to
+//! a bound on the columns of the order. Its feed is *bound* to the feed of that plain query, which
+//! others may share, and passes on its operations. When a trigger says that the plain query may be
+//! out of date, the feed is bound afresh, and for that batch gets the difference between the two.
+//!
+//! Opening a feed reads no table, so it is first bound in the next batch, as of that batch's start.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::fast::FixedState;
+use reprise_store::Tables;
+use reprise_types::protocol::delta::{self, Operation};
+use reprise_types::{Error, IndexId, probe};
+use rustc_hash::FxHashMap;
+
+use super::form::{Form, Tallies};
+use super::query::OUTPUT;
+use super::replay::Replay;
+use super::segment::Time;
+use super::step::{NetSteps, Step};
+use super::triggers::{TriggerId, Triggers};
+use super::{FeedChanges, FeedId, Feeds, LiveQuery, Past};
+use crate::Budget;
+use crate::limits::{JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, OWN_BATCH_ROWS};
+use crate::plan::{Dependency, RowRef};
+
+pub(super) struct Derived {
+    bound: BTreeMap<FeedId, Binding>,
+    unbound: BTreeSet<FeedId>,
+    triggers: Triggers,
+    /// The running totals of those that have some, from the first batch that touched their rows.
+    tallies: BTreeMap<FeedId, Tallies>,
+    /// Those whose operations in this batch are not those of their plain feeds.
+    replayed: BTreeSet<FeedId>,
+    /// The rows that they may still read in this batch, beyond what each has to itself.
+    shared_rows: usize,
+}
+
+struct Binding {
+    plain: FeedId,
+    triggers: Vec<TriggerId>,
+}
+
+/// A row's form before a batch, by its key, for one table.
+type Earlier<'a> = FxHashMap<&'a [u8], Option<&'a [u8]>>;
+
+impl Derived {
+    pub(super) fn new(hasher: FixedState) -> Self {
+        Self {
+            bound: BTreeMap::new(),
+            unbound: BTreeSet::new(),
+            triggers: Triggers::new(hasher),
+            tallies: BTreeMap::new(),
+            replayed: BTreeSet::new(),
+            shared_rows: 0,
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.bound.is_empty() && self.unbound.is_empty()
+    }
+
+    pub(super) fn add(&mut self, id: FeedId) {
+        self.unbound.insert(id);
+    }
+}
+
+impl Feeds {
+    pub(super) fn remove_derived(&mut self, id: FeedId) {
+        self.unbind(id);
+        self.derived.unbound.remove(&id);
+    }
+
+    pub(super) fn unbind_all(&mut self) {
+        while let Some((&id, _)) = self.derived.bound.first_key_value() {
+            self.unbind(id);
+        }
+        self.derived.triggers.clear();
+    }
+
+    /// Begins a batch: binds the feeds that are new, and those that it has put out of date.
+    pub(super) fn rebind(&mut self, tables: &Tables, steps: &[Step<'_>]) {
+        self.derived.shared_rows = self.ceiling.rows;
+        let schema = tables.schema();
+        let mut stale = (self.derived.triggers).fire(schema, steps, &mut self.open);
+        if stale.is_empty() && self.derived.unbound.is_empty() {
+            return;
+        }
+
+        let is_needed = |step: &&Step<'_>| self.is_read_by_derived(step.table);
+        let past = Past::of(steps.iter().filter(is_needed).copied());
+        let mut replay = Replay::new(&past, tables);
+        if !self.derived.unbound.is_empty() {
+            for id in self.derived.unbound.clone() {
+                self.bind_as_of(id, past.from, &mut replay, tables);
+            }
+            stale = (self.derived.triggers).fire(schema, steps, &mut self.open);
+        }
+        if !probe::planted("subquery-misses-changes") {
+            self.refresh(stale, &mut replay, tables);
+        }
+    }
+
+    fn refresh(&mut self, stale: BTreeSet<FeedId>, replay: &mut Replay<'_>, tables: &Tables) {
+        // By the plain feeds that they go from and to. The old ones are held until the end, so that
+        // no id is used twice.
+        let mut moves = BTreeMap::<[FeedId; 2], Vec<FeedId>>::new();
+        let mut held = Vec::new();
+        for id in stale {
+            let (query, old) = (self.query(id), self.derived.bound[&id].plain);
+            self.open.get_mut(old).holders += 1;
+            held.push((old, id));
+
+            match self.bind_as_of(id, Time::NOW, replay, tables) {
+                Some(_) if query.is_on_events() => {
+                    self.derived.replayed.insert(id);
+                    self.work_for(&[id], |feeds, budget| {
+                        replay.send_events(&query, id, &mut feeds.outbox, budget)
+                    });
+                }
+                Some(new) if new != old => moves.entry([old, new]).or_default().push(id),
+                _ => {}
+            }
+        }
+        for (ends, ids) in moves {
+            probe::reached("query: a feed comes to another plain query");
+            let [old, new] = ends.map(|id| self.query(id));
+            self.derived.replayed.extend(&ids);
+            self.work_for(&ids, |feeds, budget| {
+                replay.send_rows([&old, &new], &ids, &mut feeds.outbox, budget)
+            });
+        }
+        for (old, id) in held {
+            // A feed cannot shed what it has cost by moving on.
+            if self.open.get(old).holders == 1 {
+                self.open.pass_charge(old, id);
+            }
+            self.close(old);
+        }
+    }
+
+    /// Returns the plain feed, unless finding it costs too much.
+    fn bind_as_of(
+        &mut self,
+        id: FeedId,
+        time: Time,
+        replay: &mut Replay<'_>,
+        tables: &Tables,
+    ) -> Option<FeedId> {
+        let query = self.query(id);
+        let (plain, dependencies) =
+            self.work_for(&[id], |_, budget| replay.resolve(&query, time, budget))?;
+
+        // The new is taken before the old is let go, since they are mostly the same.
+        let plain = self.hold(plain);
+        let add = |it: Dependency| self.derived.triggers.add(id, it, tables.schema());
+        let mut triggers: Vec<_> = dependencies.into_iter().map(add).collect();
+        triggers.sort_unstable();
+        triggers.dedup();
+        if let Some(mut old) = self.derived.bound.remove(&id) {
+            old.triggers.retain(|it| !triggers.contains(it));
+            self.let_go(id, old);
+        }
+        self.open.get_mut(plain).followers.insert(id);
+        self.derived.unbound.remove(&id);
+        self.derived.bound.insert(id, Binding { plain, triggers });
+        Some(plain)
+    }
+
+    fn unbind(&mut self, id: FeedId) {
+        if let Some(binding) = self.derived.bound.remove(&id) {
+            self.let_go(id, binding);
+            self.derived.tallies.remove(&id);
+            self.derived.unbound.insert(id);
+        }
+    }
+
+    fn let_go(&mut self, id: FeedId, Binding { plain, triggers }: Binding) {
+        for trigger in triggers {
+            self.derived.triggers.remove(id, trigger);
+        }
+        self.open.get_mut(plain).followers.remove(&id);
+        self.close(plain);
+    }
+
+    /// Does work for some feeds, charges them for what it reads beyond what it sends, and gives up
+    /// on them if it fails.
+    fn work_for<T>(
+        &mut self,
+        ids: &[FeedId],
+        work: impl FnOnce(&mut Self, &mut Budget) -> Result<T, Error>,
+    ) -> Option<T> {
+        let (rows, sent) = (
+            self.derived.shared_rows.saturating_add(OWN_BATCH_ROWS),
+            self.outbox.sent(),
+        );
+        let mut budget = Budget {
+            rows,
+            ..Budget::UNLIMITED
+        };
+        let result = work(self, &mut budget);
+        self.derived.shared_rows = self.derived.shared_rows.min(budget.rows);
+
+        let earned = JOIN_ROWS_PER_CHANGE + (self.outbox.sent() - sent) * JOIN_ROWS_PER_OPERATION;
+        let share = (rows - budget.rows).saturating_sub(earned) / ids.len();
+        ids.iter().for_each(|&id| self.open.charge(id, share));
+        if result.is_err() {
+            self.outbox.give_up_on(ids.iter().copied());
+        }
+        result.ok()
+    }
+
+    /// Ends a batch: gives derived feeds what came of their plain ones, in their own forms. A plain
+    /// feed that only they hold is not mentioned.
+    pub(super) fn pass_on(
+        &mut self,
+        changes: &mut FeedChanges,
+        tables: &Tables,
+        net: &NetSteps<'_>,
+    ) {
+        let replayed = std::mem::take(&mut self.derived.replayed);
+        for id in std::mem::take(&mut changes.overrun) {
+            changes.overrun.extend(self.audience(id));
+        }
+        let mut overrun = BTreeSet::from_iter(changes.overrun.drain(..));
+
+        let mut earlier = BTreeMap::new();
+        for (source, range) in std::mem::take(&mut changes.feeds) {
+            let is_owed = |id: &FeedId| *id == source || !replayed.contains(id);
+            for id in Vec::from_iter(self.audience(source).filter(is_owed)) {
+                if overrun.contains(&id) {
+                    continue;
+                }
+                if self.open.get(id).query.form().is_none() {
+                    changes.feeds.push((id, range.clone()));
+                    continue;
+                }
+                let table = self.open.get(id).query.table();
+                let rows = || net.of(table).iter().map(|it| (it.key, it.before)).collect();
+                let earlier = earlier.entry(table).or_insert_with(rows);
+                match self.reform(id, &changes.operations[range.clone()], tables, earlier) {
+                    Some(operations) => changes.add(id, &operations),
+                    None => drop(overrun.insert(id)),
+                }
+            }
+        }
+        changes.feeds.sort_unstable_by_key(|(id, _)| *id);
+
+        // One that has missed a batch can keep nothing from before it.
+        overrun.extend(self.outbox.take_overrun());
+        overrun.iter().for_each(|&id| self.unbind(id));
+        changes.overrun.extend(overrun);
+    }
+
+    /// The feeds that are told what becomes of one.
+    fn audience(&self, id: FeedId) -> impl Iterator<Item = FeedId> {
+        let feed = self.open.get(id);
+        let is_watched = feed.holders > feed.followers.len();
+        (feed.followers.iter().copied()).chain(is_watched.then_some(id))
+    }
+
+    /// Turns operations on whole rows into a feed's own, and charges it for those that it drops.
+    fn reform(
+        &mut self,
+        id: FeedId,
+        operations: &[u8],
+        tables: &Tables,
+        earlier: &Earlier<'_>,
+    ) -> Option<Vec<u8>> {
+        let query = self.query(id);
+        let form = query.form().expect("it has a form");
+        let own = match form.is_totals() {
+            true => self.update_totals(id, form, operations, tables, earlier)?,
+            false => form.project(tables.schema().table(query.table()), operations),
+        };
+        let [taken, given] = [operations, &own].map(|it| delta::operations(it).count());
+        self.open
+            .charge(id, (taken - given) * JOIN_ROWS_PER_OPERATION);
+        Some(own)
+    }
+
+    fn update_totals(
+        &mut self,
+        id: FeedId,
+        form: &Form,
+        operations: &[u8],
+        tables: &Tables,
+        earlier: &Earlier<'_>,
+    ) -> Option<Vec<u8>> {
+        let plain = self.query(self.derived.bound[&id].plain);
+        let Some(tallies) = self.derived.tallies.get_mut(&id) else {
+            let add_up =
+                |_: &mut Self, budget: &mut _| form.add_up(plain.side(OUTPUT), tables, budget);
+            let tallies = self.work_for(&[id], add_up)?;
+            return form
+                .put(self.derived.tallies.entry(id).or_insert(tallies))
+                .ok();
+        };
+
+        let (old, table) = (form.put(tallies), tables.schema().table(plain.table()));
+        let mut put_key = Vec::new();
+        for operation in delta::operations(operations) {
+            let (key, was_held, is_held) = match operation.expect("it was just written") {
+                Operation::Put(row) => {
+                    put_key.clear();
+                    table.write_key(&mut put_key, IndexId::PRIMARY, row);
+                    (&put_key[..], false, true)
+                }
+                Operation::Patch { key, .. } => (key, true, true),
+                Operation::Remove(key) => (key, true, false),
+                Operation::Event(_) => unreachable!("events have no totals"),
+            };
+            let after = tables.get(plain.table(), key);
+            let before = earlier.get(key).copied().unwrap_or(after);
+            let [before, after] = [(before, was_held), (after, is_held)]
+                .map(|(row, is_held)| row.filter(|_| is_held).map(|it| RowRef::new(table, it)));
+            form.replace(tallies, before, after);
+        }
+        let new = form.put(tallies).ok()?;
+        Some(if old.as_ref() == Ok(&new) {
+            Vec::new()
+        } else {
+            new
+        })
+    }
+
+    fn query(&self, id: FeedId) -> LiveQuery {
+        self.open.get(id).query.clone()
+    }
+}

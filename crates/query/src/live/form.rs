@@ -1,0 +1,245 @@
+//! Live queries that name columns or totals. Their operations are made from those for whole rows.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use reprise_store::Tables;
+use reprise_types::limits::MAX_COLUMNS;
+use reprise_types::protocol::delta::{self, Operation};
+use reprise_types::{Error, Index, Reader, Table, TableKind, Type, Visibility};
+
+use super::query::OUTPUT;
+use crate::once::{Selected, Tally, Total};
+use crate::plan::{Column, Filter, RowRef, Scope, Selection};
+use crate::sql::{Item, Select};
+use crate::{Budget, bad_query};
+
+const OUR_OWN: &str = "the operations were written by this node";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Form {
+    /// One for each column of the result. Either all are plain, or none is.
+    totals: Vec<Total>,
+    /// Its key is the table's. The one row of totals has a key of no columns.
+    pub(super) result: Arc<Table>,
+}
+
+/// One for each total.
+pub(super) struct Tallies(Vec<Tally<'static>>);
+
+impl Hash for Form {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.totals.hash(hasher);
+        (self.result.columns.iter()).for_each(|field| field.name.hash(hasher));
+    }
+}
+
+impl Form {
+    /// There is none for `*`.
+    pub(super) fn bind(select: &Select, scope: &Scope<'_>) -> Result<Option<Self>, Error> {
+        match &select.items[..] {
+            [Item::Everything { table }] if table.is_some() || scope.sources.len() == 1 => {
+                return Ok(None);
+            }
+            [Item::Everything { .. }] => return Err(of_two_tables()),
+            _ => {}
+        }
+        let table = scope.sources[OUTPUT].table;
+        if table.kind == TableKind::Events {
+            return Err(bad_query("events are given whole; write `SELECT *`"));
+        }
+        let Selected { fields, totals } = Selected::bind(&select.items, scope)?;
+        if fields.len() > MAX_COLUMNS {
+            return Err(bad_query(format!(
+                "a live query gives at most {MAX_COLUMNS} columns"
+            )));
+        }
+        let key = match select.is_grouped() {
+            true => check_totals(&totals, select, scope).map(|()| Vec::new())?,
+            false => find_key(&totals, table)?,
+        };
+        let result = Arc::new(Table {
+            name: table.name.clone(),
+            kind: TableKind::Rows,
+            visibility: Visibility::Public,
+            columns: fields,
+            indexes: vec![Index {
+                name: table.indexes[0].name.clone(),
+                columns: key,
+                unique: true,
+            }],
+            auto_increment: None,
+        });
+        Ok(Some(Self { totals, result }))
+    }
+
+    pub(super) fn is_totals(&self) -> bool {
+        self.totals[0].as_plain().is_none()
+    }
+
+    /// The same, of a table whose columns have moved.
+    pub(super) fn with_columns(&self, moved: impl Fn(Column) -> Option<Column>) -> Option<Self> {
+        let total = |total: &Total| {
+            Some(match *total {
+                Total::Rows => Total::Rows,
+                Total::Plain(column) => Total::Plain(moved(column)?),
+                Total::Count(column) => Total::Count(moved(column)?),
+                Total::Sum(column) => Total::Sum(moved(column)?),
+                Total::Min(_) | Total::Max(_) => unreachable!("they are not kept live"),
+            })
+        };
+        Some(Self {
+            totals: self.totals.iter().map(total).collect::<Option<_>>()?,
+            result: self.result.clone(),
+        })
+    }
+
+    /// Cuts operations down to the named columns. A patch of no such column is left out.
+    pub(super) fn project(&self, table: &Table, operations: &[u8]) -> Vec<u8> {
+        let places = || (self.totals.iter()).filter_map(|it| Some(it.as_plain()?.place));
+        let (mut projected, mut bytes) = (Vec::new(), Vec::new());
+        for operation in delta::operations(operations) {
+            bytes.clear();
+            match operation.expect(OUR_OWN) {
+                Operation::Put(row) => {
+                    let row = RowRef::new(table, row);
+                    places().for_each(|place| bytes.extend_from_slice(row.packed(place)));
+                    Operation::Put(&bytes).write(&mut projected);
+                }
+                Operation::Patch { key, mask, values } => {
+                    let (patched, mut mask) = (split_patch(table, mask, values), 0);
+                    for (bit, place) in places().enumerate() {
+                        if let Some(value) = patched[usize::from(place)] {
+                            mask |= 1 << bit;
+                            bytes.extend_from_slice(value);
+                        }
+                    }
+                    if mask != 0 {
+                        let values = &bytes;
+                        Operation::Patch { key, mask, values }.write(&mut projected);
+                    }
+                }
+                other => other.write(&mut projected),
+            }
+        }
+        projected
+    }
+
+    /// A `Put` of the totals over a resolved selection.
+    pub(super) fn load_totals(
+        &self,
+        selection: &Selection,
+        tables: &Tables,
+        budget: &mut Budget,
+    ) -> Result<Vec<u8>, Error> {
+        self.put(&self.add_up(selection, tables, budget)?)
+    }
+
+    pub(super) fn add_up(
+        &self,
+        selection: &Selection,
+        tables: &Tables,
+        budget: &mut Budget,
+    ) -> Result<Tallies, Error> {
+        if selection.filter == Filter::ALWAYS && self.totals.iter().all(|it| *it == Total::Rows) {
+            let count = Tally::of_rows(tables.len(selection.table));
+            return Ok(Tallies(vec![count; self.totals.len()]));
+        }
+        let mut tallies = Tallies(vec![Tally::default(); self.totals.len()]);
+        for row in selection.read(tables, budget)? {
+            self.replace(&mut tallies, None, Some(row));
+        }
+        Ok(tallies)
+    }
+
+    /// Counts a row as it is now, in place of how it was.
+    pub(super) fn replace(
+        &self,
+        tallies: &mut Tallies,
+        before: Option<RowRef<'_>>,
+        after: Option<RowRef<'_>>,
+    ) {
+        for (tally, &total) in tallies.0.iter_mut().zip(&self.totals) {
+            let share = |row: Option<RowRef<'_>>, change: &mut dyn FnMut(&Tally<'_>)| {
+                let mut share = Tally::default();
+                row.into_iter().for_each(|row| share.add(total, &[row]));
+                change(&share);
+            };
+            share(after, &mut |share| tally.absorb(share));
+            share(before, &mut |share| tally.subtract(share));
+        }
+    }
+
+    /// It fails if a sum does not fit its column.
+    pub(super) fn put(&self, tallies: &Tallies) -> Result<Vec<u8>, Error> {
+        let (mut row, mut operation) = (Vec::new(), Vec::new());
+        let totals = self.totals.iter().zip(&self.result.columns);
+        for (tally, (&total, field)) in tallies.0.iter().zip(totals) {
+            tally.pack(total, field, &mut row)?;
+        }
+        Operation::Put(&row).write(&mut operation);
+        Ok(operation)
+    }
+}
+
+/// Only totals from which a row can be taken out again exactly are kept live.
+fn check_totals(totals: &[Total], select: &Select, scope: &Scope<'_>) -> Result<(), Error> {
+    if scope.sources.len() > 1 || select.limit.is_some() {
+        return Err(bad_query(
+            "live totals have no JOIN or LIMIT; write `column IN (SELECT …)`",
+        ));
+    }
+    let is_float = |column| {
+        let ty = crate::plan::without_option(&scope.field(column).ty);
+        matches!(ty, Type::F32 | Type::F64)
+    };
+    let problem = totals.iter().find_map(|total| match *total {
+        Total::Plain(_) => Some("live totals cannot be selected beside plain columns"),
+        Total::Min(_) | Total::Max(_) => {
+            Some("to keep a MIN or MAX live, write ORDER BY … LIMIT 1")
+        }
+        Total::Sum(column) if is_float(column) => {
+            Some("a live SUM needs whole numbers, since a running sum of floats would drift")
+        }
+        _ => None,
+    });
+    problem.map_or(Ok(()), |problem| Err(bad_query(problem)))
+}
+
+/// Where the columns of the table's key are among those that were named.
+fn find_key(totals: &[Total], table: &Table) -> Result<Vec<u16>, Error> {
+    if (totals.iter().filter_map(|it| it.as_plain())).any(|column| column.side != OUTPUT) {
+        return Err(of_two_tables());
+    }
+    let find = |&place: &u16| {
+        let wanted = Total::Plain(Column {
+            side: OUTPUT,
+            place,
+        });
+        let found = totals.iter().position(|total| *total == wanted);
+        found.map(|found| found as u16).ok_or_else(|| {
+            bad_query(format!(
+                "a live query's updates name a row by its key, so select `{}` too",
+                table.columns[usize::from(place)].name
+            ))
+        })
+    };
+    table.indexes[0].columns.iter().map(find).collect()
+}
+
+fn of_two_tables() -> Error {
+    bad_query(
+        "a live join gives rows of one table; write `SELECT name.*` or `SELECT name.column, …`",
+    )
+}
+
+/// By column, the new values that a patch has.
+fn split_patch<'a>(table: &Table, mask: u64, values: &'a [u8]) -> Vec<Option<&'a [u8]>> {
+    let mut values = Reader::new(values);
+    let fields = table.columns.iter().enumerate();
+    fields
+        .map(|(place, field)| {
+            (mask >> place & 1 == 1).then(|| field.ty.take(&mut values).expect(OUR_OWN))
+        })
+        .collect()
+}

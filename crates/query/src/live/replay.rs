@@ -1,0 +1,233 @@
+//! What a run of changes did to a derived query, when it may have changed what the query comes to.
+//!
+//! A view shows only how its rows were and how they are, each under the plain query of its moment.
+//! So a player who leaves a party learns nothing of what became of its rows afterwards. An event is
+//! judged by the plain query of its own moment. The same code serves a batch and a resume.
+
+use std::collections::BTreeMap;
+
+use reprise_store::Tables;
+use reprise_types::protocol::delta::Operation;
+use reprise_types::{Error, IndexId, Schema, probe};
+use rustc_hash::FxHashSet;
+
+use super::outbox::Outbox;
+use super::query::{OUTPUT, PARTNER};
+use super::segment::Time;
+use super::step::NetSteps;
+use super::{FeedId, LiveQuery, Past};
+use crate::Budget;
+use crate::plan::{Column, Dependency, Filter, Resolver, RowRef, Selection, Undo, ValueSet};
+
+pub(super) struct Replay<'a> {
+    past: &'a Past,
+    /// At the end of the past.
+    tables: &'a Tables,
+    resolvers: BTreeMap<Time, Resolver<'a>>,
+}
+
+/// The changes after some time.
+struct Since<'a> {
+    past: &'a Past,
+    schema: &'a Schema,
+    time: Time,
+}
+
+impl<'a> Replay<'a> {
+    pub(super) fn new(past: &'a Past, tables: &'a Tables) -> Self {
+        Self {
+            past,
+            tables,
+            resolvers: BTreeMap::new(),
+        }
+    }
+
+    /// The plain query that `query` came to at some time, and what that depended on.
+    pub(super) fn resolve(
+        &mut self,
+        query: &LiveQuery,
+        time: Time,
+        budget: &mut Budget,
+    ) -> Result<(LiveQuery, Vec<Dependency>), Error> {
+        let resolver = self.resolver(time);
+        resolver.dependencies.clear();
+        let plain = query.resolve(resolver, budget)?;
+        Ok((plain, std::mem::take(&mut resolver.dependencies)))
+    }
+
+    /// Takes `feeds` from the rows that one plain query had to those that another has now. Without
+    /// a join, it reads only the rows that changed and those that one has and the other has not.
+    pub(super) fn send_rows(
+        &mut self,
+        [old, new]: [&LiveQuery; 2],
+        feeds: &[FeedId],
+        outbox: &mut Outbox,
+        budget: &mut Budget,
+    ) -> Result<(), Error> {
+        let old = self.without_join(old, self.past.from, budget)?;
+        let new = self.without_join(new, Time::NOW, budget)?;
+        let table = self.tables.schema().table(new.table);
+        let net = (self.since(self.past.from)).net_steps(&[&old, &new], budget)?;
+
+        let holders = |selection: &Selection, row: Option<&[u8]>| {
+            let is_held = row.is_some_and(|it| selection.filter.accepts(RowRef::new(table, it)));
+            if is_held { feeds } else { &[] }
+        };
+        let mut changed = FxHashSet::default();
+        for step in net.of(new.table) {
+            outbox.send_step(
+                table,
+                step,
+                holders(&old, step.before),
+                holders(&new, step.after),
+            );
+            changed.extend(step.after);
+        }
+
+        let mut key = Vec::new();
+        for (one, other, had, have) in [(&old, &new, feeds, &[][..]), (&new, &old, &[], feeds)] {
+            let difference = one.with_filter(one.filter.except(&other.filter, table));
+            let rows = difference.read(self.tables, budget)?;
+            for row in rows.iter().filter(|row| !changed.contains(row.bytes)) {
+                key.clear();
+                table.write_key(&mut key, IndexId::PRIMARY, row.bytes);
+                outbox.send_moves(&key, Some(row.bytes), had, have);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a feed the events that its query wanted when they happened.
+    pub(super) fn send_events(
+        &mut self,
+        query: &LiveQuery,
+        feed: FeedId,
+        outbox: &mut Outbox,
+        budget: &mut Budget,
+    ) -> Result<(), Error> {
+        let table = self.tables.schema().table(query.table());
+        let mut start = self.past.from;
+        while start != Time::NOW && self.past.has_changes(query.table()) {
+            let (plain, dependencies) = self.resolve(query, start, budget)?;
+            let end = match probe::planted("event-ignores-membership") {
+                true => Time::NOW,
+                false => self.since(start).first_change(&dependencies, budget)?,
+            };
+
+            let wanted = plain.side(OUTPUT);
+            let since = self.since(self.past.from);
+            for (time, step) in since
+                .past
+                .find(since.schema, &[wanted], since.time, budget)?
+            {
+                let event = step.as_event().expect("the table holds events");
+                if (start..end).contains(&time) && wanted.filter.accepts(RowRef::new(table, event))
+                {
+                    outbox.send(Operation::Event(event), [feed].iter());
+                }
+            }
+            start = end;
+        }
+        Ok(())
+    }
+
+    /// A selection that had the same rows as a plain query at some time. A join is replaced by a
+    /// list of the values that its partners had.
+    fn without_join(
+        &mut self,
+        query: &LiveQuery,
+        time: Time,
+        budget: &mut Budget,
+    ) -> Result<Selection, Error> {
+        let output = query.side(OUTPUT);
+        let Some(link) = query.link() else {
+            return Ok(output.clone());
+        };
+        let resolver = self.resolver(time);
+        let among = |side: usize, values| {
+            let (selection, place) = (query.side(side), link[side].column);
+            let linked = Filter::among(Column { side: 0, place }, values);
+            selection.with_filter(Filter::all(vec![selection.filter.on_first_side(), linked]))
+        };
+        let mut values = |side: usize, selection: &Selection| {
+            let rows = resolver.rows(selection, budget)?;
+            Ok::<_, Error>(ValueSet::list(
+                rows.iter().map(|row| row.datum(link[side].column)),
+            ))
+        };
+
+        let partner = query.side(PARTNER);
+        let partners = match query.access(PARTNER).merit >= query.access(OUTPUT).merit {
+            true => partner.with_filter(partner.filter.on_first_side()),
+            false => among(PARTNER, values(OUTPUT, output)?),
+        };
+        Ok(among(OUTPUT, values(PARTNER, &partners)?))
+    }
+
+    fn resolver(&mut self, time: Time) -> &mut Resolver<'a> {
+        let (tables, since) = (self.tables, self.since(time));
+        self.resolvers.entry(time).or_insert_with(|| {
+            let undo = (time != Time::NOW).then(|| Box::new(since) as Box<dyn Undo<'a>>);
+            Resolver::new(tables, undo)
+        })
+    }
+
+    fn since(&self, time: Time) -> Since<'a> {
+        Since {
+            past: self.past,
+            schema: self.tables.schema(),
+            time,
+        }
+    }
+}
+
+impl<'a> Since<'a> {
+    /// What has become of the rows that any of some selections of one table had, or has.
+    fn net_steps(
+        &self,
+        selections: &[&Selection],
+        budget: &mut Budget,
+    ) -> Result<NetSteps<'a>, Error> {
+        let steps = (self.past).find(self.schema, selections, self.time, budget)?;
+        Ok(NetSteps::merge(steps.into_iter().map(|(_, step)| step)))
+    }
+
+    /// When one of these first changed, or else now.
+    fn first_change(
+        &self,
+        dependencies: &[Dependency],
+        budget: &mut Budget,
+    ) -> Result<Time, Error> {
+        let mut first = Time::NOW;
+        for Dependency { rows, columns } in dependencies {
+            let table = self.schema.table(rows.table);
+            for (time, step) in self.past.find(self.schema, &[rows], self.time, budget)? {
+                let mut forms = [step.before, step.after].into_iter().flatten();
+                if forms.any(|row| rows.filter.accepts(RowRef::new(table, row)))
+                    && step.touches(table, *columns)
+                {
+                    first = first.min(time);
+                }
+            }
+        }
+        Ok(first)
+    }
+}
+
+impl<'a> Undo<'a> for Since<'a> {
+    fn undo(
+        &self,
+        selection: &Selection,
+        rows: &mut Vec<RowRef<'a>>,
+        budget: &mut Budget,
+    ) -> Result<(), Error> {
+        let net = self.net_steps(&[selection], budget)?;
+        let (table, steps) = (self.schema.table(selection.table), net.of(selection.table));
+        let changed: FxHashSet<_> = steps.iter().filter_map(|step| step.after).collect();
+        rows.retain(|row| !changed.contains(row.bytes));
+
+        let earlier = (steps.iter()).filter_map(|step| Some(RowRef::new(table, step.before?)));
+        rows.extend(earlier.filter(|&row| selection.filter.accepts(row)));
+        Ok(())
+    }
+}

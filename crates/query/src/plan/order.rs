@@ -1,0 +1,126 @@
+//! `ORDER BY`, and the `LIMIT` of a subquery or a live query.
+
+use std::cmp::Ordering;
+
+use reprise_types::{Error, Field, Type};
+
+use super::{Column, Cut, Datum, Filter, RowRef, Scope, ValueSet, is_comparable};
+use crate::bad_query;
+use crate::limits::MAX_FOUND_VALUES;
+use crate::sql::{OrderBy, Term};
+
+/// One column of an `ORDER BY`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct SortKey {
+    pub(crate) column: Column,
+    pub(crate) is_descending: bool,
+}
+
+/// The first rows of one table, in an order that has no ties.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Top {
+    /// It has every column of the primary key.
+    pub(crate) order: Vec<SortKey>,
+    pub(crate) limit: usize,
+}
+
+impl SortKey {
+    pub(crate) fn new(column: Column, field: &Field, is_descending: bool) -> Result<Self, Error> {
+        check_order(field)?;
+        Ok(Self {
+            column,
+            is_descending,
+        })
+    }
+
+    /// Compares two choices of a row from each table.
+    pub(crate) fn compare(keys: &[Self], left: &[RowRef<'_>], right: &[RowRef<'_>]) -> Ordering {
+        let mut orderings = keys.iter().map(|key| {
+            let Column { side, place } = key.column;
+            let ordering = left[side].datum(place).cmp(&right[side].datum(place));
+            match key.is_descending {
+                true => ordering.reverse(),
+                false => ordering,
+            }
+        });
+        orderings.find(|it| it.is_ne()).unwrap_or(Ordering::Equal)
+    }
+}
+
+pub(crate) fn check_order(Field { name, ty }: &Field) -> Result<(), Error> {
+    match is_comparable(ty) {
+        true => Ok(()),
+        false => Err(bad_query(format!(
+            "`{name}` is of type {ty}, which has no order"
+        ))),
+    }
+}
+
+impl Top {
+    /// For a scope of one table. Ties go by the primary key, the same way as the last column, since
+    /// that is the order of an index.
+    pub(crate) fn bind(scope: &Scope<'_>, order: &[OrderBy], limit: usize) -> Result<Self, Error> {
+        if scope.sources.len() > 1 {
+            return Err(bad_query(
+                "only the first rows of a single table can be kept; in place of the join, write \
+                 `column IN (SELECT …)`",
+            ));
+        }
+        if limit > MAX_FOUND_VALUES {
+            return Err(bad_query(format!(
+                "the LIMIT of a live query or a subquery is at most {MAX_FOUND_VALUES}"
+            )));
+        }
+        let key = |order: &OrderBy| {
+            let Term::Column(name) = &order.term else {
+                return Err(bad_query("these rows can be ordered only by their columns"));
+            };
+            let column = scope.column(name)?;
+            SortKey::new(column, scope.field(column), order.is_descending)
+        };
+        let given = order.iter().map(key).collect::<Result<Vec<_>, _>>()?;
+
+        let is_descending = given.last().is_some_and(|key| key.is_descending);
+        let primary_key = scope.sources[0].table.indexes.first();
+        let primary_key = primary_key.ok_or_else(|| bad_query("events have no first rows"))?;
+        let tie_break = primary_key.columns.iter().map(|&place| SortKey {
+            column: Column { side: 0, place },
+            is_descending,
+        });
+
+        let mut order = Vec::<SortKey>::new();
+        for key in given.into_iter().chain(tie_break) {
+            if order.iter().all(|earlier| earlier.column != key.column) {
+                order.push(key);
+            }
+        }
+        Ok(Self { order, limit })
+    }
+
+    pub(crate) fn sort(&self, rows: &mut [RowRef<'_>]) {
+        rows.sort_unstable_by(|&left, &right| SortKey::compare(&self.order, &[left], &[right]));
+    }
+
+    /// Holds for `last`, and for the rows that come before it.
+    pub(crate) fn through(&self, last: RowRef<'_>) -> Filter {
+        let (mut alternatives, mut tied) = (Vec::new(), Vec::new());
+        for (place, key) in self.order.iter().enumerate() {
+            let [before, after] = Cut::around(last.datum(key.column.place).into_owned());
+            let among = |span| Filter::among(key.column, ValueSet::of([span]));
+            let is_final = place + 1 == self.order.len();
+            let first = match last.fields[usize::from(key.column.place)].ty {
+                Type::Option(_) => Cut::before(Datum::Null),
+                _ => Cut::FIRST,
+            };
+            let earlier = match (key.is_descending, is_final) {
+                (true, true) => [before.clone(), Cut::LAST],
+                (true, false) => [after.clone(), Cut::LAST],
+                (false, true) => [first, after.clone()],
+                (false, false) => [first, before.clone()],
+            };
+            alternatives.push(Filter::all([&tied[..], &[among(earlier)]].concat()));
+            tied.push(among([before, after]));
+        }
+        Filter::any(alternatives)
+    }
+}

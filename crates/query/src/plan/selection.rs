@@ -1,0 +1,104 @@
+//! Some rows of one table: what a subquery reads, and each side of a live query.
+
+use reprise_store::Tables;
+use reprise_types::{Error, Schema, TableId};
+
+use super::{Access, ColumnSet, Filter, Halt, RowRef, SortKey, Source, Top};
+use crate::Budget;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Selection {
+    pub(crate) table: TableId,
+    pub(crate) filter: Filter,
+    /// As in a [`Source`].
+    pub(crate) guarded: ColumnSet,
+    /// Set if only the first rows that pass the filter are wanted.
+    pub(crate) top: Option<Top>,
+}
+
+impl Selection {
+    pub(crate) fn new(source: &Source<'_>, filter: Filter) -> Self {
+        Self {
+            table: source.id,
+            filter,
+            guarded: source.guarded,
+            top: None,
+        }
+    }
+
+    /// All the rows of the same table that pass another filter.
+    pub(crate) fn with_filter(&self, filter: Filter) -> Self {
+        Self {
+            table: self.table,
+            filter,
+            guarded: self.guarded,
+            top: None,
+        }
+    }
+
+    /// Whether a row alone decides if it belongs.
+    pub(crate) fn is_resolved(&self) -> bool {
+        self.top.is_none() && self.filter.subqueries().is_empty()
+    }
+
+    /// Appends its table, and those of its subqueries.
+    pub(crate) fn list_tables(&self, tables: &mut Vec<TableId>) {
+        tables.push(self.table);
+        for subquery in self.filter.subqueries() {
+            subquery.rows.list_tables(tables);
+        }
+    }
+
+    pub(crate) fn access(&self, schema: &Schema, side: usize, order: &[SortKey]) -> Access {
+        let source = Source::new(schema, self.table, self.guarded);
+        Access::plan(&source, side, &self.filter, order)
+    }
+
+    /// The rows that pass the filter.
+    pub(crate) fn read<'a>(
+        &self,
+        tables: &'a Tables,
+        budget: &mut Budget,
+    ) -> Result<Vec<RowRef<'a>>, Error> {
+        let access = self.access(tables.schema(), 0, &[]);
+        self.read_up_to(usize::MAX, &access, tables, budget)
+    }
+
+    /// The first `count` of them, in order.
+    pub(crate) fn read_first<'a>(
+        &self,
+        count: usize,
+        top: &Top,
+        tables: &'a Tables,
+        budget: &mut Budget,
+    ) -> Result<Vec<RowRef<'a>>, Error> {
+        let access = self.access(tables.schema(), 0, &top.order);
+        if access.is_ordered() {
+            return self.read_up_to(count, &access, tables, budget);
+        }
+        let mut rows = self.read_up_to(usize::MAX, &access, tables, budget)?;
+        top.sort(&mut rows);
+        rows.truncate(count);
+        Ok(rows)
+    }
+
+    fn read_up_to<'a>(
+        &self,
+        count: usize,
+        access: &Access,
+        tables: &'a Tables,
+        budget: &mut Budget,
+    ) -> Result<Vec<RowRef<'a>>, Error> {
+        let mut rows = Vec::new();
+        Halt::settle(access.read(tables, budget, |row, _| {
+            if self.filter.accepts(row) {
+                rows.push(row);
+            }
+            match rows.len() == count {
+                true => Err(Halt::Enough),
+                false => Ok(()),
+            }
+        }))?;
+        Ok(rows)
+    }
+}

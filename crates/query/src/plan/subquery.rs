@@ -1,0 +1,209 @@
+//! A test against what another query finds.
+//!
+//! A subquery cannot name the row that it is tested for. So for one viewer at one moment it stands
+//! for a few constants, and the test is an ordinary one.
+
+use std::sync::Arc;
+
+use reprise_types::{Error, Field, Type};
+
+use super::literal::{integer_range, locate_integer};
+use super::{
+    Column, Cut, Datum, Filter, Scope, Selection, Top, ValueSet, is_comparable, without_option,
+};
+use crate::bad_query;
+use crate::sql::{Comparison, Item, Literal, Operand, Select, Term};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Subquery {
+    pub(crate) subject: Subject,
+    test: Test,
+    pub(crate) rows: Selection,
+    /// The column that it selects.
+    pub(crate) column: u16,
+    /// What it adds to that column.
+    shift: i128,
+}
+
+/// What is tested.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Subject {
+    Column(Column),
+    Caller(Datum<'static>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Test {
+    In,
+    NotIn,
+    /// With the value in the first row.
+    Compare(Comparison),
+}
+
+/// What a subquery has found.
+#[derive(Clone, Debug)]
+pub(super) struct Found {
+    pub(super) values: ValueSet,
+    pub(super) has_null: bool,
+}
+
+impl Subject {
+    pub(crate) fn column(&self) -> Option<Column> {
+        match self {
+            Self::Column(column) => Some(*column),
+            Self::Caller(_) => None,
+        }
+    }
+}
+
+impl Subquery {
+    pub(super) fn bind(
+        outer: &Scope<'_>,
+        subject: &Operand,
+        test: Test,
+        select: &Select,
+    ) -> Result<Filter, Error> {
+        let (name, shift) = match (&select.items[..], test) {
+            _ if select.is_grouped() || select.offset.is_some() => return Err(too_elaborate()),
+            ([Item::One { term, .. }], _) => match (term, test) {
+                (Term::Column(name), _) => (name, 0),
+                (Term::Shifted(name, shift), Test::Compare(_)) => (name, *shift),
+                _ => return Err(too_elaborate()),
+            },
+            _ => return Err(too_elaborate()),
+        };
+        let (scope, filter) = outer.bind_subquery(select)?;
+        let column = scope.column(name)?;
+        let field = scope.field(column);
+        if shift != 0 && integer_range(without_option(&field.ty)).is_none() {
+            return Err(bad_query(format!(
+                "a number cannot be added to `{}`, which is of type {}",
+                field.name, field.ty
+            )));
+        }
+        let subject = bind_subject(outer, subject, field)?;
+
+        let limit = match test {
+            Test::Compare(_) => Some(select.limit.unwrap_or(1).min(1)),
+            Test::In | Test::NotIn => select.limit,
+        };
+        let top = limit.map(|limit| Top::bind(&scope, &select.order, limit));
+        let mut rows = select_one_table(&scope, filter, column.side)?;
+        rows.top = top.transpose()?;
+        if rows.top.is_none() && !select.order.is_empty() {
+            return Err(bad_query("a subquery's ORDER BY needs a LIMIT"));
+        }
+
+        // No other value can change the answer, so a list of moderators may be of any length.
+        if let (Subject::Caller(caller), None) = (&subject, &rows.top) {
+            let is_null_telling = test == Test::NotIn && matches!(field.ty, Type::Option(_));
+            let null = is_null_telling.then_some(Datum::Null);
+            let values = ValueSet::of([caller.clone()].into_iter().chain(null).map(Cut::around));
+            let selected = Filter::In(Column { side: 0, ..column }, values);
+            rows.filter = Filter::all(vec![rows.filter, selected]);
+        }
+        Ok(Filter::Subquery(Arc::new(Self {
+            subject,
+            test,
+            rows,
+            column: column.place,
+            shift,
+        })))
+    }
+
+    /// The test that it comes to. `ty` is that of the column that it selects.
+    pub(super) fn given(&self, found: &Found, ty: &Type) -> Filter {
+        let passing = match (self.test, found.values.listed().next()) {
+            (Test::In, _) => found.values.clone(),
+            (Test::NotIn, _) if found.has_null => return Filter::NEVER,
+            (Test::NotIn, None) => return Filter::ALWAYS,
+            (Test::NotIn, Some(_)) => found.values.complement(),
+            (Test::Compare(_), None) => return Filter::NEVER,
+            (Test::Compare(comparison), Some(value)) => {
+                ValueSet::that_compare(comparison, self.shifted(value, ty))
+            }
+        };
+        match &self.subject {
+            Subject::Column(column) => Filter::among(*column, passing),
+            Subject::Caller(caller) => Filter::constant(passing.contains(caller)),
+        }
+    }
+
+    /// A test of the kind that it will come to, for judging a query before any row is read.
+    pub(crate) fn example(&self, does_caller_pass: bool) -> Filter {
+        let found = Found {
+            values: ValueSet::list([Datum::Number(1)]),
+            has_null: false,
+        };
+        match self.subject {
+            Subject::Column(_) => self.given(&found, &Type::Bool),
+            Subject::Caller(_) => Filter::constant(does_caller_pass),
+        }
+    }
+
+    fn shifted(&self, value: &Datum<'static>, ty: &Type) -> [Cut; 2] {
+        match (value, integer_range(without_option(ty))) {
+            (Datum::Number(from_least), Some(range)) => {
+                locate_integer(range.0 + *from_least as i128 + self.shift, range)
+            }
+            _ => Cut::around(value.clone()),
+        }
+    }
+}
+
+fn bind_subject(outer: &Scope<'_>, subject: &Operand, selected: &Field) -> Result<Subject, Error> {
+    let caller = Field::new(":caller", Type::Identity);
+    let (subject, field) = match subject {
+        Operand::Column(name) => {
+            let column = outer.column(name)?;
+            (Subject::Column(column), outer.field(column))
+        }
+        Operand::Literal(Literal::Caller) => {
+            (Subject::Caller(Datum::Number(outer.viewer.0)), &caller)
+        }
+        _ => return Err(bad_query("a subquery is compared with a column or :caller")),
+    };
+    check_comparable(field, selected)?;
+    Ok(subject)
+}
+
+pub(super) fn check_comparable(one: &Field, other: &Field) -> Result<(), Error> {
+    if without_option(&one.ty) != without_option(&other.ty) || !is_comparable(&one.ty) {
+        return Err(bad_query(format!(
+            "`{}` ({}) cannot be compared with `{}` ({}); they must be of the same simple type",
+            one.name, one.ty, other.name, other.ty
+        )));
+    }
+    Ok(())
+}
+
+/// The rows of the table on one side. A join with another becomes a subquery of that one.
+fn select_one_table(scope: &Scope<'_>, filter: Filter, side: usize) -> Result<Selection, Error> {
+    if scope.sources.len() == 1 || filter == Filter::NEVER {
+        return Ok(Selection::new(&scope.sources[side], filter));
+    }
+    let split = filter.split_join().filter(|_| scope.sources.len() == 2);
+    let (link, filters) = split.ok_or_else(|| {
+        bad_query(
+            "a subquery joins two tables at most, by exactly one equality, and every other \
+             condition must be about one of them alone",
+        )
+    })?;
+    let other = 1 - side;
+    let joined = Filter::Subquery(Arc::new(Subquery {
+        subject: Subject::Column(link[side]),
+        test: Test::In,
+        rows: Selection::new(&scope.sources[other], filters[other].on_first_side()),
+        column: link[other].place,
+        shift: 0,
+    }));
+    let filter = Filter::all(vec![filters[side].clone(), joined]);
+    Ok(Selection::new(&scope.sources[side], filter.on_first_side()))
+}
+
+fn too_elaborate() -> Error {
+    bad_query(
+        "a subquery selects one column, with no totals, GROUP BY or OFFSET; in a comparison it may \
+         add a whole number to that column",
+    )
+}

@@ -1,0 +1,77 @@
+//! The rows of a live query that names columns or totals. They belong to no table.
+
+use std::collections::BTreeMap;
+
+use reprise_types::protocol::ResultShape;
+use reprise_types::protocol::delta::{self, Operation};
+use reprise_types::{Data, Field, Malformed, row, wire};
+
+use super::apply::NO_SUCH_ROW;
+
+/// What one such query has, as of the view's position.
+#[derive(Debug, Default)]
+pub struct LiveResult {
+    pub(super) sql: String,
+    /// The node says what it is before it sends any row.
+    shape: Option<ResultShape>,
+    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub(super) has_changed: bool,
+}
+
+impl LiveResult {
+    /// The query.
+    pub fn sql(&self) -> &str {
+        &self.sql
+    }
+
+    /// What each row holds.
+    pub fn columns(&self) -> &[Field] {
+        self.shape.as_ref().map_or(&[], |shape| &shape.columns)
+    }
+
+    /// Every row, packed, in the order of their keys. Totals are one row.
+    pub fn packed(&self) -> impl Iterator<Item = &[u8]> {
+        self.rows.values().map(Vec::as_slice)
+    }
+
+    /// Every row. It is an error if `T` is not laid out as the columns are.
+    pub fn rows<T: Data>(&self) -> Result<Vec<T>, Malformed> {
+        self.packed().map(T::from_packed).collect()
+    }
+
+    /// Whether the latest update said anything of it.
+    pub fn has_changed(&self) -> bool {
+        self.has_changed
+    }
+
+    pub(super) fn apply(&mut self, operation: Operation<'_>) -> Result<(), Malformed> {
+        self.has_changed = true;
+        let mut bytes = Vec::new();
+        match (operation, &self.shape) {
+            (Operation::Event(described), _) => self.describe(wire::decode(described)?)?,
+            (_, None) => return Err(Malformed("a result has rows before it has columns")),
+            (Operation::Put(row), Some(ResultShape { columns, key })) => {
+                row::check(columns, row)?;
+                row::write_key(&mut bytes, columns, key, row);
+                self.rows.insert(bytes, row.to_vec());
+            }
+            (Operation::Patch { key, mask, values }, Some(shape)) => {
+                let row = self.rows.get_mut(key).ok_or(NO_SUCH_ROW)?;
+                delta::patch(&mut bytes, &shape.columns, row, mask, values)?;
+                *row = bytes;
+            }
+            (Operation::Remove(key), _) => drop(self.rows.remove(key)),
+        }
+        Ok(())
+    }
+
+    /// A result that is resumed is described again.
+    fn describe(&mut self, shape: ResultShape) -> Result<(), Malformed> {
+        shape.check()?;
+        if self.shape.as_ref().is_some_and(|old| *old != shape) {
+            return Err(Malformed("a result's columns have changed under its rows"));
+        }
+        self.shape = Some(shape);
+        Ok(())
+    }
+}
