@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use reprise_types::{Error, ErrorCode, Field, Identity, Schema, Table, TableId, Type, Visibility};
+use reprise_types::{
+    Error, ErrorCode, Field, Identity, Revision, Schema, Table, TableId, Type, Visibility,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_SHARED_PLAN_TEXT, MAX_SHARED_PLANS};
@@ -54,6 +56,19 @@ impl Catalog {
             }
         }
         Ok(catalog)
+    }
+
+    /// The first revision whose binaries can read all its rules.
+    pub fn revision(&self) -> Revision {
+        match self
+            .rules
+            .iter()
+            .flatten()
+            .all(Condition::is_of_first_revision)
+        {
+            true => Revision::FIRST,
+            false => Revision::BOXES_AND_SUBQUERIES,
+        }
     }
 
     /// The schema that its queries can be run on.

@@ -23,6 +23,8 @@ pub(crate) const MAX_REGION_SPANS: usize = 2 * MAX_LISTED_VALUES;
 pub(crate) const MAX_INDEX_RANGES: usize = 1024;
 /// A row counts against a budget once more for each this many bytes.
 pub(crate) const BYTES_PER_ROW_CHARGE: usize = 1024;
+/// This many index entries, whose rows are not read, count as one row.
+pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
 
 /// Comparisons, in all, in one table's live queries that have to be tried on every change.
 pub const MAX_UNINDEXED_COMPARISONS: usize = 128;

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use reprise_types::upgrade::Heritage;
-use reprise_types::{Bytes, Schema, abi, probe, wire};
+use reprise_types::{Bytes, Revision, Schema, abi, probe, wire};
 use wasmtime::{InstancePre, Linker, Trap};
 
 use crate::host::Host;
@@ -59,6 +59,15 @@ impl Module {
     /// What it says of its tables' earlier forms.
     pub fn heritage(&self) -> &[Heritage] {
         &self.heritage
+    }
+
+    /// The first revision that has all its imports.
+    pub fn revision(&self) -> Revision {
+        let mut imports = self.linked.module().imports();
+        match imports.any(|it| matches!(it.name(), "scan_box" | "count_range")) {
+            true => Revision::BOXES_AND_SUBQUERIES,
+            false => Revision::FIRST,
+        }
     }
 
     /// Roughly the memory that keeping it takes: its code, its image, and its spare machines.

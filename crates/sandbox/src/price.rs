@@ -32,6 +32,8 @@ pub(crate) const SEEK: i64 = 200 * NANOSECOND;
 pub(crate) const SCAN: i64 = 300 * NANOSECOND;
 /// Moving on to a scan's next row.
 pub(crate) const STEP: i64 = 10 * NANOSECOND;
+/// Looking at an index's next entry, in a box scan or a count.
+pub(crate) const ENTRY: i64 = 15 * NANOSECOND;
 /// Writing a row, for each index of its table.
 pub(crate) const INDEX_WRITE: i64 = 400 * NANOSECOND;
 /// An event or a log line.

@@ -8,6 +8,7 @@
 mod audit;
 mod checkpoint;
 mod draft;
+mod entries;
 mod limits;
 mod migrate;
 mod plan;
@@ -24,6 +25,7 @@ mod tree;
 
 pub use audit::Audit;
 pub use checkpoint::Checkpoint;
+pub use entries::{Entries, IndexEntry};
 pub use migrate::{Frontier, Functions, Migration};
 pub use range::{Direction, KeyRange};
 pub use recount::{Corruption, Recount, Tally};

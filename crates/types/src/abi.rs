@@ -55,6 +55,9 @@ pub const SCAN_EXCLUDE_UPPER: u32 = 4;
 /// Each row that `scan` writes follows its length, a little-endian `u32`.
 pub const SCAN_LENGTH_BYTES: usize = 4;
 
+/// For `scan_box` and `count_range`: the most that the two bounds may take together.
+pub const MAX_CROSS_BYTES: u32 = 32;
+
 /// What `seed` writes.
 pub const SEED_BYTES: usize = 32;
 
@@ -172,6 +175,46 @@ pub mod host {
             out: *mut u8,
             room: u32,
             max_rows: u32,
+        ) -> u64;
+
+        /// As `scan`, but only the rows whose keys are within two more bounds, both included.
+        ///
+        /// `bounds` is the least value and then the greatest, which are equally long, in the form
+        /// that sorts. They are compared with the bytes at `offset` in each key.
+        pub fn scan_box(
+            table: u32,
+            index: u32,
+            flags: u32,
+            lower: *const u8,
+            lower_length: u32,
+            upper: *const u8,
+            upper_length: u32,
+            after: *const u8,
+            after_length: u32,
+            out: *mut u8,
+            room: u32,
+            max_rows: u32,
+            offset: u32,
+            bounds: *const u8,
+            bounds_length: u32,
+        ) -> u64;
+
+        /// How many rows `scan_box` would give, up to `max_rows`. It reads none of them. With no
+        /// `bounds` and an `offset` of 0, it counts the whole range.
+        pub fn count_range(
+            table: u32,
+            index: u32,
+            flags: u32,
+            lower: *const u8,
+            lower_length: u32,
+            upper: *const u8,
+            upper_length: u32,
+            after: *const u8,
+            after_length: u32,
+            max_rows: u32,
+            offset: u32,
+            bounds: *const u8,
+            bounds_length: u32,
         ) -> u64;
 
         /// How many rows a table has.

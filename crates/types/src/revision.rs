@@ -28,8 +28,10 @@ impl Revision {
     pub const CHEAP_UPDATES: Self = Self(2);
     /// From here on, each caller has only a share of the room for keyed receipts.
     pub const SHARED_RECEIPTS: Self = Self(3);
+    /// From here on, a module may have subqueries in its rules, scan boxes and count ranges.
+    pub const BOXES_AND_SUBQUERIES: Self = Self(4);
     /// The last that this binary knows.
-    pub const NEWEST: Self = Self::SHARED_RECEIPTS;
+    pub const NEWEST: Self = Self::BOXES_AND_SUBQUERIES;
 
     /// The newest that all of these nodes can run.
     pub fn common_to(pledges: &[Pledge]) -> Self {

@@ -27,6 +27,31 @@ pub(crate) struct Range {
     pub(crate) is_backward: bool,
 }
 
+/// A box's bounds on its second column, as `scan_box` takes them.
+#[derive(Clone, Default)]
+pub(crate) struct Cross {
+    pub(crate) offset: u32,
+    pub(crate) bounds: Vec<u8>,
+}
+
+impl Range {
+    /// Its two keys and its flags.
+    #[inline]
+    fn parts(&self) -> (&[u8], &[u8], u32) {
+        fn split(bound: &Bound<Vec<u8>>, excluded: u32) -> (&[u8], u32) {
+            match bound {
+                Bound::Included(key) => (key, 0),
+                Bound::Excluded(key) => (key, excluded),
+                Bound::Unbounded => (&[], 0),
+            }
+        }
+        let (lower, lower_flag) = split(&self.lower, abi::SCAN_EXCLUDE_LOWER);
+        let (upper, upper_flag) = split(&self.upper, abi::SCAN_EXCLUDE_UPPER);
+        let direction = u32::from(self.is_backward) * abi::SCAN_BACKWARD;
+        (lower, upper, lower_flag | upper_flag | direction)
+    }
+}
+
 #[inline]
 pub(crate) fn buffer() -> Vec<u8> {
     Vec::with_capacity(USUAL_BYTES)
@@ -107,23 +132,14 @@ fn get_into(
 
 /// Fills the spare room of `out`, which is empty, with the rows that follow `after`.
 pub(crate) fn scan(range: &Range, after: &[u8], out: &mut Vec<u8>, max_rows: u32) -> Scanned {
-    fn parts(bound: &Bound<Vec<u8>>, excluded: u32) -> (&[u8], u32) {
-        match bound {
-            Bound::Included(key) => (key, 0),
-            Bound::Excluded(key) => (key, excluded),
-            Bound::Unbounded => (&[], 0),
-        }
-    }
-    let (lower, lower_flag) = parts(&range.lower, abi::SCAN_EXCLUDE_LOWER);
-    let (upper, upper_flag) = parts(&range.upper, abi::SCAN_EXCLUDE_UPPER);
-    let direction = u32::from(range.is_backward) * abi::SCAN_BACKWARD;
+    let (lower, upper, flags) = range.parts();
 
     // SAFETY: each pointer is good for its length.
     let scanned = Scanned::from_bits(unsafe {
         imports::scan(
             range.table.id(),
             range.index,
-            lower_flag | upper_flag | direction,
+            flags,
             lower.as_ptr(),
             lower.len() as u32,
             upper.as_ptr(),
@@ -138,6 +154,64 @@ pub(crate) fn scan(range: &Range, after: &[u8], out: &mut Vec<u8>, max_rows: u32
     // SAFETY: the host wrote that many bytes.
     unsafe { out.set_len(scanned.written as usize) };
     scanned
+}
+
+/// The same for a box.
+pub(crate) fn scan_box(
+    range: &Range,
+    cross: &Cross,
+    after: &[u8],
+    out: &mut Vec<u8>,
+    max_rows: u32,
+) -> Scanned {
+    let (lower, upper, flags) = range.parts();
+    // SAFETY: each pointer is good for its length.
+    let scanned = Scanned::from_bits(unsafe {
+        imports::scan_box(
+            range.table.id(),
+            range.index,
+            flags,
+            lower.as_ptr(),
+            lower.len() as u32,
+            upper.as_ptr(),
+            upper.len() as u32,
+            after.as_ptr(),
+            after.len() as u32,
+            out.as_mut_ptr(),
+            out.capacity() as u32,
+            max_rows,
+            cross.offset,
+            cross.bounds.as_ptr(),
+            cross.bounds.len() as u32,
+        )
+    });
+    // SAFETY: the host wrote that many bytes.
+    unsafe { out.set_len(scanned.written as usize) };
+    scanned
+}
+
+/// How many rows follow `after`, up to `max_rows`.
+pub(crate) fn count_range(range: &Range, cross: &Cross, after: &[u8], max_rows: u32) -> u32 {
+    let (lower, upper, flags) = range.parts();
+    // SAFETY: each pointer is good for its length.
+    let count = unsafe {
+        imports::count_range(
+            range.table.id(),
+            range.index,
+            flags,
+            lower.as_ptr(),
+            lower.len() as u32,
+            upper.as_ptr(),
+            upper.len() as u32,
+            after.as_ptr(),
+            after.len() as u32,
+            max_rows,
+            cross.offset,
+            cross.bounds.as_ptr(),
+            cross.bounds.len() as u32,
+        )
+    };
+    count as u32
 }
 
 pub(crate) fn count(table: &TableDeclaration) -> u64 {
@@ -209,6 +283,8 @@ mod imports {
         end_sessions(In, In, u32) -> ();
         get(u32, u32, In, u32, Out, u32) -> i32;
         scan(u32, u32, u32, In, u32, In, u32, In, u32, Out, u32, u32) -> u64;
+        scan_box(u32, u32, u32, In, u32, In, u32, In, u32, Out, u32, u32, u32, In, u32) -> u64;
+        count_range(u32, u32, u32, In, u32, In, u32, In, u32, u32, u32, In, u32) -> u64;
         count(u32) -> u64;
         insert(u32, In, u32, *mut u64) -> i32;
         update(u32, In, u32) -> i32;

@@ -2,10 +2,10 @@
 
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, RangeBounds, RangeInclusive};
 
-use crate::host::{self, Range};
-use crate::{Key, Matches, Row, Rows};
+use crate::host::{self, Cross, Range};
+use crate::{Coordinate, Key, Matches, Row, Rows};
 
 /// The rows of an index whose leading columns have been fixed. `Columns` are those that have not.
 ///
@@ -92,6 +92,33 @@ impl<R: Row, Next, Rest> Index<R, (Next, Rest)> {
             }),
         };
         self.between(key(range.start_bound()), key(range.end_bound()))
+    }
+}
+
+impl<R: Row, X: Coordinate, Y: Coordinate, Rest> Index<R, (X, (Y, Rest))> {
+    /// The rows whose next two columns each lie in a range, in the index's order. Only those rows
+    /// are read.
+    ///
+    /// ```
+    /// # use reprise_module::prelude::*;
+    /// #[table(index(place(x, y)))]
+    /// struct Monster {
+    ///     #[key]
+    ///     id: u64,
+    ///     x: i32,
+    ///     y: i32,
+    /// }
+    ///
+    /// fn near(tx: &Tx, x: i32, y: i32) -> Vec<Monster> {
+    ///     tx.monster().by_place().within(x - 10..=x + 10, y - 10..=y + 10).collect()
+    /// }
+    /// ```
+    pub fn within(&self, x: RangeInclusive<X>, y: RangeInclusive<Y>) -> Rows<R> {
+        let mut bounds = Vec::new();
+        y.start().pack_key(&mut bounds);
+        y.end().pack_key(&mut bounds);
+        let offset = (self.prefix.len() + size_of::<X>()) as u32;
+        self.range(x).crossed(Cross { offset, bounds })
     }
 }
 

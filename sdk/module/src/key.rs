@@ -17,6 +17,23 @@ impl<T: KeyPart> Matches<T> for &T {}
 
 impl Matches<String> for &str {}
 
+/// A whole number, which can be one side of a box.
+pub trait Coordinate: KeyPart + sealed::Sealed {}
+
+mod sealed {
+    /// A coordinate's key must be as long as the value is.
+    pub trait Sealed {}
+}
+
+macro_rules! coordinates {
+    ($($number:ty)*) => {$(
+        impl sealed::Sealed for $number {}
+        impl Coordinate for $number {}
+    )*};
+}
+
+coordinates!(u8 u16 u32 u64 i8 i16 i32 i64);
+
 /// A value for each of `Columns`: a tuple, or the value alone if there is only one.
 #[diagnostic::on_unimplemented(
     message = "`{Self}` is not a key of this table or index",

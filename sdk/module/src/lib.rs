@@ -37,7 +37,7 @@ mod tx;
 pub use declarations::{Event, Row, Timer};
 pub use error::{Error, Result, WriteError};
 pub use index::Index;
-pub use key::{Key, Matches};
+pub use key::{Coordinate, Key, Matches};
 pub use log;
 pub use rand;
 pub use reprise_macros::{ModuleData as Data, event, migration, reducer, table};

@@ -5,10 +5,10 @@
 
 use std::marker::PhantomData;
 
-use reprise_types::abi::SCAN_LENGTH_BYTES;
+use reprise_types::abi::{SCAN_LENGTH_BYTES, Scanned};
 
 use crate::Row;
-use crate::host::{self, Range};
+use crate::host::{self, Cross, Range};
 
 /// Resuming a scan costs about as much as this many rows.
 const FIRST_BATCH_ROWS: u32 = 8;
@@ -26,8 +26,12 @@ pub struct Rows<R> {
     row: PhantomData<R>,
 }
 
+/// Called through a pointer, so that a module that scans no box does not import the call.
+type ScanBox = fn(&Range, &Cross, &[u8], &mut Vec<u8>, u32) -> Scanned;
+
 struct Scan {
     range: Range,
+    cross: Option<(Cross, ScanBox)>,
     batch: Vec<u8>,
     /// Where in `batch` the row that was last handed out lies. The next one follows it.
     last: std::ops::Range<usize>,
@@ -40,6 +44,7 @@ impl<R: Row> Rows<R> {
     pub(crate) fn new(range: Range) -> Self {
         let scan = Scan {
             range,
+            cross: None,
             batch: Vec::new(),
             last: 0..0,
             batch_rows: FIRST_BATCH_ROWS,
@@ -47,6 +52,29 @@ impl<R: Row> Rows<R> {
         };
         let row = PhantomData;
         Self { scan, row }
+    }
+
+    pub(crate) fn crossed(mut self, cross: Cross) -> Self {
+        self.scan.cross = Some((cross, host::scan_box));
+        self
+    }
+
+    /// How many rows are left. It reads none of them, and pays a little for each index entry.
+    pub fn count_rows(self) -> usize {
+        self.count_up_to(u32::MAX) as usize
+    }
+
+    /// The same, but it stops at `most`: enough to tell whether a bag is full.
+    pub fn count_up_to(self, most: u32) -> u32 {
+        let Scan {
+            range,
+            cross,
+            batch,
+            last,
+            ..
+        } = self.scan;
+        let cross = cross.map(|(cross, _)| cross).unwrap_or_default();
+        host::count_range(&range, &cross, &batch[last], most)
     }
 
     /// The next row, paying for no other.
@@ -59,7 +87,9 @@ impl<R: Row> Rows<R> {
     pub fn rev(self) -> Self {
         let mut range = self.scan.range;
         range.is_backward = !range.is_backward;
-        Self::new(range)
+        let mut rows = Self::new(range);
+        rows.scan.cross = self.scan.cross;
+        rows
     }
 }
 
@@ -88,7 +118,10 @@ impl Scan {
     fn fetch(&mut self) {
         let mut batch = Vec::with_capacity(self.room_needed.max(BATCH_BYTES));
         let after = &self.batch[self.last.clone()];
-        let scanned = host::scan(&self.range, after, &mut batch, self.batch_rows);
+        let scanned = match &self.cross {
+            Some((cross, scan)) => scan(&self.range, cross, after, &mut batch, self.batch_rows),
+            None => host::scan(&self.range, after, &mut batch, self.batch_rows),
+        };
         self.room_needed = scanned.next as usize;
 
         // If not even one row fitted, the old batch still holds the row to carry on from.

@@ -1,5 +1,6 @@
 //! Upgrading Reprise itself. A node that is held to revision 1 stands for the older binary.
 
+use reprise_builder::bundled_module;
 use reprise_types::Revision;
 use serde_json::{Value as Json, json};
 use tempfile::TempDir;
@@ -105,4 +106,25 @@ fn a_fleet_takes_its_worlds_off_a_node_that_is_too_old_and_gives_it_no_more() {
         .publish("cinder", &module))
     .unwrap();
     assert_eq!(stage.nodes()[old]["copies"], 0);
+}
+
+#[test]
+fn a_module_that_an_older_binary_could_not_run_waits_for_the_revision() {
+    let variables = [("REPRISE_MAX_REVISION", "3".to_owned())];
+    let (_operator, mut stage) = Operator::with_cluster("mischief", &variables, &[]);
+    let module = bundled_module("parties").unwrap();
+    let publish = |stage: &Stage| {
+        let answer = stage.http(0, "POST", "worlds/parties/publish", &stage.token, &module);
+        answer.unwrap().success()
+    };
+    wait_until("the refusal", || {
+        let refusal = publish(&stage).unwrap_err().to_string();
+        refusal.contains("needs revision 4, and the cluster is at 3")
+    });
+
+    for node in NODES {
+        install(&mut stage, node, NEWEST);
+        stage.wait_to_serve(node);
+    }
+    wait_until("the publish", || publish(&stage).is_ok());
 }

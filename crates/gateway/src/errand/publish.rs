@@ -8,7 +8,7 @@ use reprise_sandbox::{LoadError, METERING_VERSION, Module};
 use reprise_types::input::Action;
 use reprise_types::limits::MAX_MODULE_BYTES;
 use reprise_types::upgrade::{Plan, Stage, Standing};
-use reprise_types::{Bytes, Error, ErrorCode, Position, Schema, Type, WorldId};
+use reprise_types::{Bytes, Error, ErrorCode, Position, Revision, Schema, Type, WorldId};
 use serde_json::json;
 
 use super::steps::Stepped;
@@ -27,6 +27,27 @@ impl Gateway {
                 Some(ticket.done(WorldId::DIRECTORY, Done::Compiled(checked)))
             }));
         Step::Wait(Wait::Result)
+    }
+
+    /// Fails if the module is over its ceiling, or has something that would stop an older binary.
+    pub(super) fn check_compiled(
+        &self,
+        errand: &Errand,
+        ceiling_us: Option<u32>,
+    ) -> Result<(), Error> {
+        self.check_ceiling(errand, ceiling_us)?;
+        let live = self.listing.revision();
+        let Some(module) = errand.compiled.as_ref().filter(|_| live < Revision::NEWEST) else {
+            return Ok(());
+        };
+        let needed = (module.revision()).max(Catalog::new(module.schema().clone())?.revision());
+        if needed > live {
+            return Err(ErrorCode::Unavailable.because(format!(
+                "the module needs revision {needed}, and the cluster is at {live}; it rises once \
+                 every node runs a new enough binary, without --max-revision"
+            )));
+        }
+        Ok(())
     }
 
     pub(super) fn publish(

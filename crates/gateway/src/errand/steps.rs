@@ -42,7 +42,7 @@ impl Gateway {
                 (&Wait::Upgrade(began), Some(world)) => {
                     return self.follow_upgrade(world, began, publication.until);
                 }
-                _ => self.check_ceiling(errand, publication.ceiling_us)?,
+                _ => self.check_compiled(errand, publication.ceiling_us)?,
             },
             RequestKind::Restore {
                 step:
@@ -52,7 +52,7 @@ impl Gateway {
                 ..
             } => match errand.compiled {
                 None => return Ok(self.compile(ticket, errand, module.clone())),
-                Some(_) => self.check_ceiling(errand, Some(*ceiling_us))?,
+                Some(_) => self.check_compiled(errand, Some(*ceiling_us))?,
             },
             RequestKind::Fleet(request) => return self.manage(ticket, errand, request),
             RequestKind::Recover(request) => return self.report_loss(ticket, errand, request),

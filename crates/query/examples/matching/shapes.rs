@@ -17,7 +17,7 @@ const REACH: u32 = 200;
 const STEP: u32 = 4;
 const BATCH: usize = 150;
 
-/// One table, `player(id, owner, x, y)`, with an index on each column.
+/// One table, `player(id, owner, x, y)`, with indexes on `owner`, on `x` and `y`, and on `y`.
 struct Game {
     catalog: Catalog,
     store: Store,
@@ -77,7 +77,7 @@ fn following(game: &mut Game) {
 
 /// The score is `x`. Half of all changes are to players near the top.
 fn leaderboard(game: &mut Game) {
-    game.watch(0, "SELECT * FROM player ORDER BY x DESC LIMIT 100");
+    game.watch(0, "SELECT * FROM player ORDER BY x DESC, y DESC LIMIT 100");
     game.play("advance a change under a top 100", 400, |game| {
         let among = if game.dice.random() {
             200
@@ -197,7 +197,7 @@ fn table() -> Table {
     let number = |name| Field::new(name, Type::U32);
     let index = |place: u16| Index {
         name: format!("by_{place}"),
-        columns: vec![place],
+        columns: if place == 2 { vec![2, 3] } else { vec![place] },
         unique: place < 2,
     };
     let owner = Field::new("owner", Type::Identity);

@@ -6,6 +6,7 @@ use std::ops::Bound;
 use reprise_store::{Direction, KeyRange, Tables};
 use reprise_types::{Error, Index, IndexId, Table, TableId, Type};
 
+use super::cross::Cross;
 use super::{Cut, Datum, Filter, Region, RowRef, SortKey, Source, ValueSet, without_option};
 use crate::Budget;
 use crate::limits::MAX_INDEX_RANGES;
@@ -44,6 +45,7 @@ struct Scan {
     index: IndexId,
     /// In order, and apart.
     ranges: Vec<KeyRange>,
+    cross: Option<Cross>,
 }
 
 /// What one index can make of one region.
@@ -51,6 +53,7 @@ struct Fit<'a> {
     index: IndexId,
     /// The sets on its leading columns. All but the last are lists.
     sets: Vec<(&'a Type, &'a ValueSet)>,
+    cross: Option<Cross>,
     order: Option<Direction>,
     merit: Merit,
 }
@@ -104,6 +107,7 @@ impl Access {
             region: region.clone(),
             index: fit.index,
             ranges: fit.ranges(),
+            cross: fit.cross.clone(),
         };
         let nothing_to_read = Merit {
             is_unique: true,
@@ -129,10 +133,14 @@ impl Access {
     pub(crate) fn describe(&self, table: &Table) -> String {
         let way = |scan: &Scan| {
             let name = &table.indexes[usize::from(scan.index.0)].name;
-            match scan.ranges.len() {
+            let ranges = match scan.ranges.len() {
                 1 if scan.ranges[0] == KeyRange::all() => format!("all of index {name}"),
                 1 => format!("1 range of index {name}"),
                 count => format!("{count} ranges of index {name}"),
+            };
+            match scan.cross {
+                Some(_) => ranges + ", testing its next column too",
+                None => ranges,
             }
         };
         match self.scans.is_empty() {
@@ -160,19 +168,22 @@ impl Access {
                     Direction::Forward => &scan.ranges[step],
                     Direction::Backward => &scan.ranges[scan.ranges.len() - 1 - step],
                 };
-                let rows = tables.scan(self.table, scan.index, range, direction);
-                pay_for(
-                    rows,
-                    tables.schema().table(self.table),
-                    budget,
-                    |row, budget| {
-                        if is_ours(row) {
-                            visit(row, budget)
-                        } else {
-                            Ok(())
-                        }
-                    },
-                )?;
+                let visit = |row, budget: &mut Budget| match is_ours(row) {
+                    true => visit(row, budget),
+                    false => Ok(()),
+                };
+                let (id, table) = (self.table, tables.schema().table(self.table));
+                if let Some(cross) = &scan.cross {
+                    let entries = tables.entries(id, scan.index, range, direction);
+                    cross.read(entries, table, budget, visit)?;
+                } else {
+                    pay_for(
+                        tables.scan(id, scan.index, range, direction),
+                        table,
+                        budget,
+                        visit,
+                    )?;
+                }
             }
         }
         Ok(())
@@ -253,11 +264,17 @@ impl<'a> Fit<'a> {
             merit.is_unique = index.unique && sets.len() == index.columns.len();
         }
 
+        let is_ranged = sets.last().is_some_and(|(_, values)| !values.is_list());
+        let cross = is_ranged.then(|| Cross::new(table, index, sets.len(), region));
+        let cross = cross.flatten();
+        merit.narrowness += cross.as_ref().map_or(0, |it| it.values.closed_ends());
+
         let order = order.and_then(|order| direction_for(table, index, region, order));
         merit.is_ordered = order.is_some();
         Self {
             index: id,
             sets,
+            cross,
             order,
             merit,
         }

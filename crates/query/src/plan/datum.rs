@@ -55,8 +55,13 @@ impl<'a> Datum<'a> {
             }
             Type::List(_) | Type::Struct(_) => Self::Bytes(packed.into()),
             Type::Enum(_) => Self::Number(packed[0].into()),
-            _ => Self::Number((packed.iter()).fold(0, |bits, &byte| bits << 8 | u128::from(byte))),
+            _ => Self::number(packed),
         }
+    }
+
+    #[inline]
+    pub(super) fn number(packed: &[u8]) -> Self {
+        Self::Number((packed.iter()).fold(0, |bits, &byte| bits << 8 | u128::from(byte)))
     }
 
     pub(crate) fn into_owned(self) -> Datum<'static> {

@@ -9,6 +9,7 @@
 
 mod access;
 mod columns;
+mod cross;
 mod datum;
 mod filter;
 mod literal;

@@ -170,6 +170,21 @@ impl Comparison {
     }
 }
 
+impl Condition {
+    /// Whether it has no subquery and no pattern, which the first binaries could not read.
+    pub(crate) fn is_of_first_revision(&self) -> bool {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().all(Self::is_of_first_revision),
+            Self::Not(inner) => inner.is_of_first_revision(),
+            Self::Compare(Operand::Subquery(_), ..) | Self::Compare(.., Operand::Subquery(_)) => {
+                false
+            }
+            Self::InSubquery(..) | Self::Like(..) => false,
+            Self::Compare(..) | Self::In(..) | Self::IsNull(_) => true,
+        }
+    }
+}
+
 impl Select {
     /// Whether its rows stand for groups of rows.
     pub(crate) fn is_grouped(&self) -> bool {

@@ -27,6 +27,9 @@ pub(crate) fn schema() -> Schema {
             .into(),
     );
     let own = || Visibility::Rule("owner = :caller".to_owned());
+    let of_party = || {
+        Visibility::Rule("party IN (SELECT party FROM member WHERE player = :caller)".to_owned())
+    };
     let location = [("entity", U64), ("chunk", U32), ("x", I32), ("y", I32)];
     let item = [
         ("id", U64),
@@ -54,6 +57,24 @@ pub(crate) fn schema() -> Schema {
             own(),
             &[("owner", Type::Identity), ("text", Type::String)],
             &[],
+        ),
+        table(
+            "member",
+            Visibility::Private,
+            &[("player", Type::Identity), ("party", U32)],
+            &[&[0], &[1]],
+        ),
+        table(
+            "loot",
+            of_party(),
+            &[("id", U64), ("party", U32), ("worth", U64)],
+            &[&[0], &[2], &[1]],
+        ),
+        table(
+            "monster",
+            Visibility::Public,
+            &[("id", U64), ("x", I32), ("y", I32)],
+            &[&[0], &[1], &[1, 2]],
         ),
     ];
     Schema {

@@ -75,3 +75,41 @@ fn a_feed_ends_if_its_rows_or_who_may_see_them_might_differ() {
         assert_eq!(game.feeds.len(), 1);
     }
 }
+
+#[test]
+fn a_rule_with_a_subquery_a_limit_and_named_columns_carry_on_though_everything_moves() {
+    let mut game = Game::new();
+    game.put("member", json!([ANN.to_string(), 1]));
+    for (id, party, worth) in [(1, 1, 10), (2, 2, 30), (3, 2, 20)] {
+        game.put("loot", json!([id, party, worth]));
+    }
+    game.commit();
+    let sql = "SELECT id, worth FROM loot ORDER BY worth LIMIT 1";
+    let feed = game.watch(ANN, sql);
+    game.advance();
+
+    let mut new = schema();
+    new.tables.reverse();
+    let loot = table(&mut new, "loot");
+    loot.columns.insert(0, Field::new("floor", Type::U32));
+    (loot.indexes.iter_mut().flat_map(|it| &mut it.columns)).for_each(|place| *place += 1);
+    assert_eq!(carry_over(&mut game, new.clone()), []);
+    game.store.migrate(Arc::new(new.clone())).unwrap();
+    game.catalog = Catalog::new(Arc::new(new)).unwrap();
+
+    game.put("member", json!([ANN.to_string(), 2]));
+    assert_eq!(told(&game.advance(), feed), ["remove 1", "put 3"]);
+    assert_eq!(game.watch(ANN, sql), feed);
+}
+
+#[test]
+fn a_feed_ends_if_a_table_that_its_rule_reads_might_differ() {
+    let (mut game, mut new) = (Game::new(), schema());
+    let feed = game.watch(ANN, "SELECT * FROM loot");
+    game.advance();
+    table(&mut new, "member").indexes[0].columns = vec![0, 1];
+
+    assert_eq!(carry_over(&mut game, new), [feed]);
+    game.feeds.close(feed);
+    assert!(game.feeds.is_empty());
+}

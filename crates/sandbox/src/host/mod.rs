@@ -3,6 +3,7 @@
 //! Each pays from the same budget as the module's own instructions, trusts none of its arguments,
 //! and marks the cards that it writes to.
 
+mod boxes;
 mod guest;
 mod messages;
 mod tables;
@@ -118,6 +119,30 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
         out: (out, room),
         max_rows,
     });
+    import!(scan_box(
+        table, index, flags, lower, lower_length, upper, upper_length, after, after_length,
+        out, room, max_rows, offset, bounds, bounds_length
+    ) as tables::Scan {
+        index: (table, index),
+        flags,
+        lower: (lower, lower_length),
+        upper: (upper, upper_length),
+        after: (after, after_length),
+        out: (out, room),
+        max_rows,
+    }, (offset, (bounds, bounds_length)));
+    import!(count_range(
+        table, index, flags, lower, lower_length, upper, upper_length, after, after_length,
+        max_rows, offset, bounds, bounds_length
+    ) as tables::Scan {
+        index: (table, index),
+        flags,
+        lower: (lower, lower_length),
+        upper: (upper, upper_length),
+        after: (after, after_length),
+        out: (0, 0),
+        max_rows,
+    }, (offset, (bounds, bounds_length)));
     Ok(linker)
 }
 

@@ -52,24 +52,27 @@ impl Host {
     }
 
     pub(super) fn scan(&self, guest: &mut Guest<'_>, scan: Scan) -> Result<u64, Failure> {
+        let ((id, index), range) = self.begin_scan(guest, &scan)?;
+        let rows = self.store.scan(id, index, &range, scan.direction());
+        Ok(scan.fill(guest, index, rows)?.to_bits())
+    }
+
+    /// Pays for a scan, and returns its index and what is left of its range.
+    pub(super) fn begin_scan(
+        &self,
+        guest: &mut Guest<'_>,
+        scan: &Scan,
+    ) -> Result<((TableId, IndexId), KeyRange), Failure> {
         let (id, index, table) = self.index(scan.index)?;
         guest.pay(price::SCAN)?;
-        let direction = match scan.flags & abi::SCAN_BACKWARD {
-            0 => Direction::Forward,
-            _ => Direction::Backward,
-        };
 
         let mut range = scan.range(guest)?;
         if scan.after.1 > 0 {
             let after = guest.read(scan.after)?;
             check_resumable(table, index, after)?;
-            range = self
-                .store
-                .tables()
-                .range_after(id, index, &range, direction, after);
+            range = (self.store.tables()).range_after(id, index, &range, scan.direction(), after);
         }
-        let scanned = scan.fill(guest, index, self.store.scan(id, index, &range, direction))?;
-        Ok(scanned.to_bits())
+        Ok(((id, index), range))
     }
 
     pub(super) fn count(&self, _: &mut Guest<'_>, table: u32) -> Result<u64, Failure> {
@@ -209,26 +212,49 @@ impl Scan {
         index: IndexId,
         rows: impl Iterator<Item = &'a [u8]>,
     ) -> Result<Scanned, Failure> {
-        let (out, room) = self.out;
         let mut written = 0;
         for (count, row) in (0..).zip(rows) {
             guest.pay(price::STEP + row_lookup_price(index))?;
-            let next = (abi::SCAN_LENGTH_BYTES + row.len()) as u32;
-            if count == self.max_rows || next > room - written {
-                return Ok(Scanned { written, next });
+            if let Some(full) = self.put(guest, row, count, &mut written)? {
+                return Ok(full);
             }
-
-            let address = out as usize + written as usize;
-            guest.write(address, &(row.len() as u32).to_le_bytes())?;
-            guest.write(address + abi::SCAN_LENGTH_BYTES, row)?;
-            written += next;
         }
         Ok(Scanned { written, next: 0 })
+    }
+
+    /// Writes a row after `count` others. If it may not, the scan is over, and this is its result.
+    #[inline]
+    pub(super) fn put(
+        &self,
+        guest: &mut Guest<'_>,
+        row: &[u8],
+        count: u32,
+        written: &mut u32,
+    ) -> Result<Option<Scanned>, Failure> {
+        let (out, room) = self.out;
+        let next = (abi::SCAN_LENGTH_BYTES + row.len()) as u32;
+        if count == self.max_rows || next > room - *written {
+            let written = *written;
+            return Ok(Some(Scanned { written, next }));
+        }
+
+        let address = out as usize + *written as usize;
+        guest.write(address, &(row.len() as u32).to_le_bytes())?;
+        guest.write(address + abi::SCAN_LENGTH_BYTES, row)?;
+        *written += next;
+        Ok(None)
+    }
+
+    pub(super) fn direction(&self) -> Direction {
+        match self.flags & abi::SCAN_BACKWARD {
+            0 => Direction::Forward,
+            _ => Direction::Backward,
+        }
     }
 }
 
 /// Every index but the primary key holds only a way to find the row.
-fn row_lookup_price(index: IndexId) -> i64 {
+pub(super) fn row_lookup_price(index: IndexId) -> i64 {
     match index {
         IndexId::PRIMARY => 0,
         _ => price::SEEK,

@@ -15,13 +15,15 @@ use crate::error::require;
 use crate::limits::{MAX_FUNCTIONS, MAX_GLOBALS, MAX_IMPORTS, MAX_MEMORY_PAGES, PAGE_BYTES};
 
 /// The imports of [`abi`]: how many `i32`s each takes, and what it returns.
-const IMPORTS: [(&str, usize, &str); 15] = [
+const IMPORTS: [(&str, usize, &str); 17] = [
     ("input", 1, ""),
     ("seed", 1, ""),
     ("session", 0, "i64"),
     ("end_sessions", 3, ""),
     ("get", 6, "i32"),
     ("scan", 12, "i64"),
+    ("scan_box", 15, "i64"),
+    ("count_range", 13, "i64"),
     ("count", 1, "i64"),
     ("insert", 4, "i32"),
     ("update", 3, "i32"),

@@ -112,7 +112,13 @@ namespace Reprise
         {
             var head = operations.Uint();
             var bytes = new Slice(operations.Take(head >> 2).ToArray());
-            switch ((Operation)(head & 3))
+            var operation = (Operation)(head & 3);
+            if (operation == Operation.Event && source.Result != null)
+            {
+                Describe(source, new Reader(bytes));
+                return;
+            }
+            switch (operation)
             {
                 case Operation.Put:
                     var row = Layout.Split(source.Table.Columns, bytes);
@@ -123,9 +129,6 @@ namespace Reprise
                     break;
                 case Operation.Remove:
                     Write(source, bytes, null);
-                    break;
-                case Operation.Event when source.Result != null:
-                    Describe(source, new Reader(bytes));
                     break;
                 default:
                     var happened = source.Layout.Project(Layout.Split(source.Table.Columns, bytes));

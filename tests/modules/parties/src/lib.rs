@@ -1,6 +1,8 @@
-//! Parties, whose members see what no one else does.
+//! Parties, whose members see what no one else does, and a map that is searched by boxes.
 
 #![allow(missing_docs)]
+
+pub mod map;
 
 use reprise_module::prelude::*;
 
@@ -66,4 +68,10 @@ pub fn earn(tx: &mut Tx, coins: u32) -> Result {
 #[reducer]
 pub fn say(tx: &mut Tx, party: u32, text: String) {
     tx.emit(&Chat { party, text });
+}
+
+/// Its reply comes after all that has happened to the caller's view.
+#[reducer]
+pub fn count_calls(_: &mut Tx) -> Result<u32> {
+    Ok(0)
 }

@@ -1,0 +1,102 @@
+//! Walking an index without reading the rows that it names.
+
+use std::ops::Bound;
+
+use reprise_types::{IndexId, TableId};
+
+use crate::tree::{Cursor, Layout};
+use crate::{Direction, KeyRange, Tables};
+
+/// An entry of an index.
+#[derive(Clone, Copy, Debug)]
+pub struct IndexEntry<'a> {
+    /// If the index is not unique, the row's primary key follows it.
+    pub key: &'a [u8],
+    /// The row itself in the primary key's index, and its primary key in any other.
+    value: &'a [u8],
+}
+
+/// The entries of [`Tables::entries`].
+pub struct Entries<'a, 'r> {
+    tables: &'a Tables,
+    index: (TableId, IndexId),
+    range: &'r KeyRange,
+    direction: Direction,
+    cursor: Option<(Cursor<'a>, Layout)>,
+}
+
+impl Tables {
+    /// The entries of an index whose keys are in `range`.
+    pub fn entries<'a, 'r>(
+        &'a self,
+        table: TableId,
+        index: IndexId,
+        range: &'r KeyRange,
+        direction: Direction,
+    ) -> Entries<'a, 'r> {
+        let mut entries = Entries {
+            tables: self,
+            index: (table, index),
+            range,
+            direction,
+            cursor: None,
+        };
+        entries.start(range);
+        entries
+    }
+}
+
+impl<'a> Entries<'a, '_> {
+    /// Leaps to the keys that start with a prefix, or past them if it is excluded. They must lie
+    /// ahead of the last entry that was given.
+    pub fn skip_to(&mut self, prefix: Bound<&[u8]>) {
+        let rest = match self.direction {
+            Direction::Forward => KeyRange::new(prefix, Bound::Unbounded),
+            Direction::Backward => KeyRange::new(Bound::Unbounded, prefix),
+        };
+        match rest.upper() {
+            // No key can be in it.
+            Some([]) => self.cursor = None,
+            _ => self.start(&rest),
+        }
+    }
+
+    /// The row that one of its entries names.
+    pub fn row(&self, entry: IndexEntry<'a>) -> &'a [u8] {
+        match self.index {
+            (_, IndexId::PRIMARY) => entry.value,
+            (table, _) => {
+                (self.tables.get(table, entry.value)).expect("an index names only rows that exist")
+            }
+        }
+    }
+
+    fn start(&mut self, range: &KeyRange) {
+        let start = match self.direction {
+            Direction::Forward => Some(range.lower()),
+            Direction::Backward => range.upper(),
+        };
+        let (table, index) = self.index;
+        let tree = self.tables.table(table).trees.get(usize::from(index.0));
+        self.cursor = tree.map(|tree| (tree.seek(start), tree.layout));
+    }
+}
+
+impl<'a> Iterator for Entries<'a, '_> {
+    type Item = IndexEntry<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<IndexEntry<'a>> {
+        let (cursor, layout) = self.cursor.as_mut()?;
+        let entry = match self.direction {
+            Direction::Forward => cursor.forward()?,
+            Direction::Backward => cursor.backward()?,
+        };
+        let (key, value) = (layout.key(entry), layout.value(entry));
+        let is_within = match self.direction {
+            Direction::Forward => self.range.upper().is_none_or(|upper| key < upper),
+            Direction::Backward => key >= self.range.lower(),
+        };
+        is_within.then_some(IndexEntry { key, value })
+    }
+}
