@@ -248,3 +248,30 @@ fn whoever_connect_turns_away_cannot_sign_in_or_go_on_reading() {
     let again = psql(&settings(&stage, stage.world(), &player.token), "SELECT 1");
     assert_says(again.unwrap_err(), "you are banned");
 }
+
+#[test]
+fn groups_patterns_subqueries_and_plans_are_there_for_psql_and_for_a_driver() {
+    let stage = Stage::with("mischief");
+    put_samples(&stage);
+    let settings = settings(&stage, stage.world(), &stage.token);
+    let groups =
+        "SELECT flag, COUNT(*), MIN(id), MAX(text) FROM sample GROUP BY flag ORDER BY flag";
+    assert_eq!(
+        psql(&settings, groups).unwrap().trim(),
+        "f,4,2,\nt,1,1,it's"
+    );
+    assert_says(
+        psql(&settings, &format!("EXPLAIN {groups}")).unwrap(),
+        "read sample: all of index",
+    );
+
+    let mut client = connect(&stage, &stage.token);
+    let sql = "SELECT text FROM sample WHERE id IN (SELECT id FROM sample WHERE text LIKE $1)";
+    let found = insist(|| client.query_one(sql, &[&"i_'%"])).unwrap();
+    assert_eq!(found.get::<_, &str>("text"), "it's");
+    let plan = insist(|| client.query(&format!("EXPLAIN {sql}"), &[&"i%"])).unwrap();
+    assert_says(
+        plan[0].get::<_, &str>("plan"),
+        "for a subquery, read sample",
+    );
+}
