@@ -4,6 +4,8 @@
 pub const MAX_NESTING: usize = 32;
 /// Comparisons in a query. An `IN` list counts as one.
 pub const MAX_COMPARISONS: usize = 256;
+/// What a `LIKE` counts as, since it may read the whole of a text.
+pub const COMPARISONS_PER_PATTERN: usize = 16;
 /// Values in all of a query's `IN` lists.
 pub const MAX_LISTED_VALUES: usize = 1024;
 /// Tables in a one-off query.
@@ -47,6 +49,14 @@ pub const MAX_JOIN_BATCH_ROWS: usize = 250_000;
 /// The rows that a live query's subqueries and limit may read for one batch, whatever others do.
 /// Beyond that, all such queries share [`MAX_JOIN_BATCH_ROWS`].
 pub const OWN_BATCH_ROWS: usize = 4 * MAX_FOUND_VALUES;
+/// The same, once live queries have used up their allowance of work that leads to no output.
+pub const OWN_BATCH_ROWS_WHEN_OVERDRAWN: usize = 256;
+/// This many values that a subquery finds count as a row, even if another query has read them.
+pub(crate) const VALUES_PER_ROW_CHARGE: usize = 4;
+/// What finding a derived query's plain one again counts as, in comparisons...
+pub(crate) const REBINDING_CHARGE: usize = 32;
+/// ...and each anchor of that plain one, if no one had it yet.
+pub(crate) const ANCHOR_CHARGE: usize = 8;
 /// What one batch may yield for all live queries together.
 pub const MAX_ADVANCE_BYTES: usize = 512 << 20;
 

@@ -23,7 +23,10 @@ use super::step::{NetSteps, Step};
 use super::triggers::{TriggerId, Triggers};
 use super::{FeedChanges, FeedId, Feeds, LiveQuery, Past};
 use crate::Budget;
-use crate::limits::{JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, OWN_BATCH_ROWS};
+use crate::limits::{
+    ANCHOR_CHARGE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, OWN_BATCH_ROWS,
+    OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE,
+};
 use crate::plan::{Dependency, RowRef};
 
 pub(super) struct Derived {
@@ -155,6 +158,11 @@ impl Feeds {
 
         // The new is taken before the old is let go, since they are mostly the same.
         let plain = self.hold(plain);
+        let feed = self.open.get(plain);
+        let anchors = feed.anchors.as_ref().filter(|_| feed.holders == 1);
+        let anchors = anchors.map_or(0, |anchors| anchors.list.len());
+        (self.open).charge(id, REBINDING_CHARGE + anchors * ANCHOR_CHARGE);
+
         let add = |it: Dependency| self.derived.triggers.add(id, it, tables.schema());
         let mut triggers: Vec<_> = dependencies.into_iter().map(add).collect();
         triggers.sort_unstable();
@@ -192,10 +200,13 @@ impl Feeds {
         ids: &[FeedId],
         work: impl FnOnce(&mut Self, &mut Budget) -> Result<T, Error>,
     ) -> Option<T> {
-        let (rows, sent) = (
-            self.derived.shared_rows.saturating_add(OWN_BATCH_ROWS),
-            self.outbox.sent(),
-        );
+        // Culprits are found between batches. Within one, this is what stops a thousand of them.
+        let own_rows = match self.open.is_overdrawn() {
+            true => OWN_BATCH_ROWS_WHEN_OVERDRAWN,
+            false => OWN_BATCH_ROWS,
+        };
+        let rows = self.derived.shared_rows.saturating_add(own_rows);
+        let sent = self.outbox.sent();
         let mut budget = Budget {
             rows,
             ..Budget::UNLIMITED

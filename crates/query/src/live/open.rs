@@ -201,11 +201,15 @@ impl OpenFeeds {
         (self.total_idle, self.window_changes) = (0, 0);
     }
 
+    /// Whether more has been done for nothing than the changes of this window allow.
+    pub(super) fn is_overdrawn(&self) -> bool {
+        self.total_idle > self.window_changes.max(IDLE_WINDOW_CHANGES) * IDLE_COMPARISONS_PER_CHANGE
+    }
+
     /// Ends a batch, and names any feeds that are to be given up on.
     pub(super) fn settle(&mut self, changes: usize) -> Vec<FeedId> {
         self.window_changes += changes;
-        let allowed = self.window_changes.max(IDLE_WINDOW_CHANGES) * IDLE_COMPARISONS_PER_CHANGE;
-        let is_over = self.total_idle > allowed;
+        let is_over = self.is_overdrawn();
         let culprits = if is_over {
             self.most_idle()
         } else {

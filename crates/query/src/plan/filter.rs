@@ -10,6 +10,7 @@ use std::sync::Arc;
 use reprise_types::{Table, Type};
 
 use super::{Column, ColumnSet, Cut, Datum, Pattern, RowRef, Subquery, ValueSet};
+use crate::limits::COMPARISONS_PER_PATTERN;
 use crate::sql::Comparison;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -261,7 +262,8 @@ impl Filter {
 
     pub(crate) fn comparisons(&self) -> usize {
         match self {
-            Self::In(..) | Self::Compare(..) | Self::Like(..) | Self::Subquery(_) => 1,
+            Self::In(..) | Self::Compare(..) | Self::Subquery(_) => 1,
+            Self::Like(..) => COMPARISONS_PER_PATTERN,
             Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::comparisons).sum(),
         }
     }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use super::subquery::Found;
 use super::{ColumnSet, Datum, Filter, RowRef, Selection, Subquery, Top, ValueSet};
 use crate::Budget;
-use crate::limits::MAX_FOUND_VALUES;
+use crate::limits::{MAX_FOUND_VALUES, VALUES_PER_ROW_CHARGE};
 
 /// The changes that have been made since some moment.
 pub(crate) trait Undo<'a> {
@@ -116,6 +116,7 @@ impl<'a> Resolver<'a> {
                  {MAX_FOUND_VALUES} values"
             )));
         }
+        budget.spend_rows(found.values.spans().len() / VALUES_PER_ROW_CHARGE)?;
         Ok(subquery.given(found, ty))
     }
 

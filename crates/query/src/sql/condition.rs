@@ -8,7 +8,7 @@ use sqlparser::tokenizer::Token;
 use super::cursor::no_parameter;
 use super::{Comparison, Condition, Cursor, Literal, Operand};
 use crate::bad_query;
-use crate::limits::{MAX_COMPARISONS, MAX_LISTED_VALUES, MAX_NESTING};
+use crate::limits::{COMPARISONS_PER_PATTERN, MAX_COMPARISONS, MAX_LISTED_VALUES, MAX_NESTING};
 
 impl Cursor<'_> {
     pub(super) fn condition(&mut self) -> Result<Condition, Error> {
@@ -56,13 +56,19 @@ impl Cursor<'_> {
             return Ok(inner);
         }
 
-        self.comparisons += 1;
+        self.count_comparisons(1)?;
+        self.test()
+    }
+
+    fn count_comparisons(&mut self, comparisons: usize) -> Result<(), Error> {
+        self.comparisons += comparisons;
         if self.comparisons > MAX_COMPARISONS {
             return Err(bad_query(format!(
-                "a query has at most {MAX_COMPARISONS} comparisons; an IN list counts as one"
+                "a query has at most {MAX_COMPARISONS} comparisons; an IN list counts as one, and a \
+                 LIKE as {COMPARISONS_PER_PATTERN}"
             )));
         }
-        self.test()
+        Ok(())
     }
 
     fn test(&mut self) -> Result<Condition, Error> {
@@ -83,6 +89,7 @@ impl Cursor<'_> {
                 false => Condition::In(subject, self.values()?),
             }
         } else if self.take_keyword(Keyword::LIKE) {
+            self.count_comparisons(COMPARISONS_PER_PATTERN - 1)?;
             let pattern = self.take_literal()?;
             Condition::Like(subject, pattern.ok_or_else(|| self.expected("a pattern"))?)
         } else if self.take_keyword(Keyword::BETWEEN) {

@@ -264,3 +264,20 @@ fn a_plan_says_which_indexes_are_read() {
         ]
     );
 }
+
+#[test]
+fn queries_that_keep_finding_long_lists_for_nothing_are_given_up_on() {
+    let mut game = Game::with_crowd(1000);
+    let listed =
+        |n| format!("SELECT * FROM item WHERE worth > {n} AND id IN (SELECT entity FROM location)");
+    let wasteful = Vec::from_iter((0..20).map(|n| game.watch(Identity::OWNER, &listed(n))));
+    let honest = game.watch(BOB, "SELECT * FROM location ORDER BY entity DESC LIMIT 1");
+
+    let overrun = (0..20).find_map(|round| {
+        game.put("location", json!([1000 + round, 0, 0, 0]));
+        let changes = game.advance();
+        assert!(changes.get(honest).is_some());
+        Some(changes.overrun().to_vec()).filter(|feeds| !feeds.is_empty())
+    });
+    assert_eq!(overrun, Some(wasteful));
+}

@@ -102,7 +102,7 @@ fn a_leaderboard_totals_and_named_columns_follow_the_world_across_an_upgrade_and
     all_come_to("1/1/10 3/2/30", "2/5 -5 10");
 
     stage.kill(0).unwrap();
-    stage.run("take_away", json!({"tag": 1}));
+    place(&stage, 1, 2, -9);
     all_come_to("2/1/-5 3/2/30", "1/-5 -5");
 
     for player in &mut players {
