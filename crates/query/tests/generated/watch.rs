@@ -30,6 +30,8 @@ enum Form {
     Columns(Vec<usize>),
     /// The count of rows, and the count and the sum of a column.
     Totals(usize),
+    /// Of a whole table, it reads no row.
+    Count,
 }
 
 impl Watch {
@@ -55,7 +57,8 @@ impl Watch {
         let top = (is_alone && dice.random_bool(0.4)).then(|| Top::generate(dice, tables[0]));
         let form = match dice.random_range(0..4) {
             0 if id != EVENTS => Form::columns(dice, tables[0]),
-            1 | 2 if is_alone && top.is_none() => Form::Totals(0),
+            1 if is_alone && top.is_none() => Form::Totals(0),
+            2 if is_alone && top.is_none() => Form::Count,
             _ => Form::Whole,
         };
 
@@ -140,6 +143,7 @@ impl Form {
             Self::Columns(columns) => {
                 Vec::from_iter(columns.iter().map(|it| format!("x.c{it}"))).join(", ")
             }
+            Self::Count => "COUNT(*)".to_owned(),
             Self::Totals(column) => format!("COUNT(*), COUNT(c{column}) known, SUM(c{column})"),
         }
     }
@@ -147,6 +151,7 @@ impl Form {
     fn apply(&self, rows: Vec<Row>) -> Vec<Row> {
         match self {
             Self::Whole => rows,
+            Self::Count => vec![vec![Value::Integer(rows.len() as i128)]],
             Self::Columns(columns) => {
                 let project = |row: &Row| columns.iter().map(|&it| row[it].clone()).collect();
                 rows.iter().map(project).collect()

@@ -211,11 +211,11 @@ fn a_change_is_tried_only_on_the_boxes_that_hold_it() {
     let feeds = Vec::from_iter((0..5000).map(|n| game.watch(ANN, &strip(2 * n))));
 
     // Were they found by `x` alone, they would be given up on for what they cost.
-    for n in 0..1000 {
+    for (n, &feed) in feeds[..1000].iter().enumerate() {
         game.put("monster", json!([n, 5, 2 * n]));
         let changes = game.advance();
         assert_eq!(changes.overrun(), []);
-        assert_eq!(told(&changes, feeds[n]), [format!("put {n}")]);
+        assert_eq!(told(&changes, feed), [format!("put {n}")]);
     }
 }
 
