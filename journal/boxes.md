@@ -30,8 +30,8 @@ So each tree measures from the corner of its first box. That needs no knowledge 
 | µs for each move of a box | Node's time | Bytes for the mover |
 |---|---|---|
 | A new query, read by an index on `x` | 29 to 55 | 819 |
-| A new query, read by an index on `(x, y)` whose entries are tested before any row is read | NEWBOX | 819 |
-| A box that [follows a row](derived-queries.md), including the 5 to 11 for the move itself | FOLLOW | 9 |
+| A new query, read by an index on `(x, y)` whose entries are tested before any row is read | 19 to 24 | 819 |
+| A box that [follows a row](derived-queries.md), including the 5 to 11 for the move itself | 58 to 60 | About 9 |
 
 **Our wrong guess** was that following would also be the quickest, since it reads only the strips that differ. At 28 rows a box the
 rows are not what costs: it is resolving four subqueries, planning two differences, and replacing the box in the tree. A profile is

@@ -55,8 +55,8 @@ that others were loading.
 
 | Shape | µs |
 |---|---|
-| `leaderboard`: a change, under a top 100 of 10,000 rows, in batches of 150 | 1.2 |
-| The same of 1,000,000 rows | 1.2 to 1.3 |
+| `leaderboard`: a change, under a top 100 of 10,000 rows, in batches of 150 | 1.3 to 1.8 |
+| The same of 1,000,000 rows | 1.2 to 2.0 |
 | `guild`: one joining, when each of 100 members watches a list of the others | 760 to 790 |
 | The same with 1,000 members | 25,000 to 28,000 |
 | A change on the busy world's plain queries, before this work | 0.64 to 0.86 |
