@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use reprise_types::{Field, Identity, Table, TableId, Type, Value};
+use reprise_types::{Field, Identity, Table, Type, Value};
 
 use super::values::{any_value, without_option};
 use crate::dice::Dice;
@@ -29,7 +29,7 @@ pub(super) struct Viewer<'a> {
 
 /// `SELECT column FROM table WHERE condition`, of the rows that pass a rule.
 pub(super) struct Subquery {
-    pub(super) table: (TableId, String),
+    pub(super) table: String,
     pub(super) column: Column,
     pub(super) condition: Condition,
     pub(super) rule: Option<Condition>,
@@ -119,13 +119,15 @@ impl Operand {
 
 impl Subquery {
     fn sql(&self, addition: &str) -> String {
-        let (column, table, condition) = (&self.column.sql, &self.table.1, &self.condition.sql);
+        let (column, table, condition) = (&self.column.sql, &self.table, &self.condition.sql);
         format!("(SELECT {column}{addition} FROM {table} WHERE {condition})")
     }
 
     /// In the order of the primary key.
     fn values<'a>(&'a self, viewer: Viewer<'a>) -> impl Iterator<Item = Option<&'a Value>> {
-        let rows = viewer.state.rows(self.table.0).iter();
+        // An event may be from before the upgrade that added the table.
+        let exists = viewer.state.schema().table_id(&self.table);
+        let rows = (exists.into_iter()).flat_map(|id| viewer.state.rows(id).iter());
         let conditions = || [&self.condition].into_iter().chain(&self.rule);
         rows.filter(move |row| conditions().all(|it| it.holds(&[row], viewer)))
             .map(|row| self.column.present(&[row]))

@@ -45,7 +45,7 @@ impl Design {
         }
         // The last table is not in the first module.
         let roster = dice.within(usize::from(FIRST_RANDOM_TABLE)..tables.len() - 1);
-        let roster = (TableId(roster as u16), tables[roster].clone());
+        let roster = tables[roster].clone();
         let rules = (tables.iter_mut().map(|it| restrict(it, &roster, dice))).collect();
 
         let mut last = Schema {
@@ -251,7 +251,7 @@ fn add_index(table: &mut Table, columns: Vec<u16>, unique: bool) {
 }
 
 /// Sometimes hides a table, or puts it under a rule, which it returns.
-fn restrict(table: &mut Table, roster: &(TableId, Table), dice: &mut Dice) -> Option<Condition> {
+fn restrict(table: &mut Table, roster: &Table, dice: &mut Dice) -> Option<Condition> {
     if dice.one_in(8) {
         table.visibility = Visibility::Private;
         return None;
@@ -275,14 +275,14 @@ fn restrict(table: &mut Table, roster: &(TableId, Table), dice: &mut Dice) -> Op
 
 /// Reads each row of `roster` as saying that its owner is in the party that its link names. It holds
 /// for the rows of the viewer's parties, or for those that are owned by one of their members.
-fn membership(table: &Table, (id, roster): &(TableId, Table), dice: &mut Dice) -> Condition {
+fn membership(table: &Table, roster: &Table, dice: &mut Dice) -> Condition {
     let column = |table: &Table, name| {
         let place = usize::from(table.column_place(name)?);
         Some(Column::all(table, 0, "").swap_remove(place))
     };
     let listed = |name| column(roster, name).expect("every random table has it");
     let select = |name, condition| Subquery {
-        table: (*id, roster.name.clone()),
+        table: roster.name.clone(),
         column: listed(name),
         condition,
         rule: None,

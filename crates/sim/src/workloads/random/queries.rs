@@ -126,7 +126,7 @@ impl Asker<'_> {
         let find = |columns: &[Column]| columns.iter().find(|it| it.sql.ends_with(name)).cloned();
         let rule = self.design.rules[usize::from(id.0)].clone();
         let subquery = Subquery {
-            table: (id, table.name.clone()),
+            table: table.name.clone(),
             column: find(&theirs)?,
             condition: Condition::any(&theirs, 1, &people(self.state, self.viewer), self.dice),
             rule: rule.filter(|_| self.viewer != Identity::OWNER),
