@@ -311,7 +311,7 @@ impl Gateway {
         {
             outbox.merge(at_least_bytes, |delta| {
                 reached("node: a slow reader's updates are merged");
-                merge_delta(catalog.schema(), |query| player.view.table_of(query), delta)
+                merge_delta(|query| player.view.table_of(query, catalog.schema()), delta)
             });
         }
     }

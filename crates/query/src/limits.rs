@@ -4,10 +4,18 @@
 pub const MAX_NESTING: usize = 32;
 /// Comparisons in a query. An `IN` list counts as one.
 pub const MAX_COMPARISONS: usize = 256;
+/// What a `LIKE` counts as, since it may read the whole of a text.
+pub const COMPARISONS_PER_PATTERN: usize = 16;
 /// Values in all of a query's `IN` lists.
 pub const MAX_LISTED_VALUES: usize = 1024;
 /// Tables in a one-off query.
 pub const MAX_JOINED_TABLES: usize = 4;
+/// Subqueries in a query, and in a rule.
+pub const MAX_SUBQUERIES: usize = 8;
+/// Different values that a subquery may find, and the highest `LIMIT` of a subquery or a live query.
+pub const MAX_FOUND_VALUES: usize = 1024;
+/// Bytes in a pattern for `LIKE`. Matching needs a bit for each, and one more.
+pub const MAX_PATTERN_BYTES: usize = u128::BITS as usize - 1;
 
 /// Alternatives that the planner keeps apart. Past this it blurs them, and reads more rows.
 pub(crate) const MAX_REGIONS: usize = 32;
@@ -17,6 +25,8 @@ pub(crate) const MAX_REGION_SPANS: usize = 2 * MAX_LISTED_VALUES;
 pub(crate) const MAX_INDEX_RANGES: usize = 1024;
 /// A row counts against a budget once more for each this many bytes.
 pub(crate) const BYTES_PER_ROW_CHARGE: usize = 1024;
+/// This many index entries, whose rows are not read, count as one row.
+pub(crate) const ENTRIES_PER_ROW_CHARGE: usize = 8;
 
 /// Comparisons, in all, in one table's live queries that have to be tried on every change.
 pub const MAX_UNINDEXED_COMPARISONS: usize = 128;
@@ -36,6 +46,17 @@ pub const JOIN_ROWS_PER_CHANGE: usize = 64;
 pub const JOIN_ROWS_PER_OPERATION: usize = 8;
 /// The most that a live join reads for one batch, beyond those rows for each change.
 pub const MAX_JOIN_BATCH_ROWS: usize = 250_000;
+/// The rows that a live query's subqueries and limit may read for one batch, whatever others do.
+/// Beyond that, all such queries share [`MAX_JOIN_BATCH_ROWS`].
+pub const OWN_BATCH_ROWS: usize = 4 * MAX_FOUND_VALUES;
+/// The same, once live queries have used up their allowance of work that leads to no output.
+pub const OWN_BATCH_ROWS_WHEN_OVERDRAWN: usize = 256;
+/// This many values that a subquery finds count as a row, even if another query has read them.
+pub(crate) const VALUES_PER_ROW_CHARGE: usize = 4;
+/// What finding a derived query's plain one again counts as, in comparisons...
+pub(crate) const REBINDING_CHARGE: usize = 32;
+/// ...and each anchor of that plain one, if no one had it yet.
+pub(crate) const ANCHOR_CHARGE: usize = 8;
 /// What one batch may yield for all live queries together.
 pub const MAX_ADVANCE_BYTES: usize = 512 << 20;
 

@@ -17,6 +17,7 @@ use reprise_actor::{
 };
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
+use reprise_query::Event;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
 use reprise_types::{BatchDecoder, LogIndex, LogLine, Moment, WorldId, whereabouts};
@@ -206,8 +207,11 @@ impl Running {
                 .filter(|_| is_step_of_upgrade(&batch));
             self.replan(plan, effects)?;
         } else {
-            let events = self.output.events[events..].iter();
-            let events = events.map(|event| (event.table, &event.row[..]));
+            let events = self.output.events[events..].iter().map(|event| Event {
+                table: event.table,
+                row: &event.row,
+                changes_before: event.changes_before - changes,
+            });
             (self.handover.changes).push(from, to, &self.output.changes[changes..], events);
         }
 

@@ -8,7 +8,7 @@ use std::slice::SliceIndex;
 use reprise_store::{Change, Mirror, Tables};
 use reprise_types::{Position, TableId};
 
-use super::step::Step;
+use super::step::{Event, Step};
 use super::{FeedChanges, Feeds, History};
 use crate::limits::MAX_KEPT_LOG_BYTES;
 
@@ -45,10 +45,9 @@ impl ChangeLog {
         from: Position,
         to: Position,
         changes: &[Change],
-        events: impl IntoIterator<Item = (TableId, &'a [u8])>,
+        events: impl IntoIterator<Item = Event<'a>>,
     ) {
-        changes.iter().for_each(|change| self.write(&change.into()));
-        (events.into_iter()).for_each(|(table, event)| self.write(&Step::event(table, event)));
+        Step::interleave(changes, events).for_each(|step| self.write(&step));
         let end = self.steps.len();
         self.entries.push(Entry { from, to, end });
     }
@@ -105,10 +104,7 @@ impl ChangeLog {
 impl Feeds {
     /// As [`Feeds::advance`], for the entries of a change log.
     pub fn advance_by(&mut self, tables: &Tables, log: &ChangeLog) -> FeedChanges {
-        let changes = log.read(..).filter(|step| !step.key.is_empty());
-        let events = log.read(..).filter(|step| step.key.is_empty());
-        let events = events.filter_map(|step| Some((step.table, step.after?)));
-        self.follow(tables, changes, events)
+        self.follow(tables, log.read(..))
     }
 }
 

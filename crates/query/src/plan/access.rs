@@ -6,15 +6,15 @@ use std::ops::Bound;
 use reprise_store::{Direction, KeyRange, Tables};
 use reprise_types::{Error, Index, IndexId, Table, TableId, Type};
 
-use super::{Column, Cut, Datum, Filter, Region, RowRef, Source, ValueSet, without_option};
+use super::cross::Cross;
+use super::{Cut, Datum, Filter, Region, RowRef, SortKey, Source, ValueSet, without_option};
 use crate::Budget;
 use crate::limits::MAX_INDEX_RANGES;
 
-/// One column of an `ORDER BY`.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SortKey {
-    pub(crate) column: Column,
-    pub(crate) is_descending: bool,
+/// Why a search ends early.
+pub(crate) enum Halt {
+    Enough,
+    Failed(Error),
 }
 
 /// How good a way of reading looks, the weightiest reason first. There are no statistics, so a
@@ -45,6 +45,7 @@ struct Scan {
     index: IndexId,
     /// In order, and apart.
     ranges: Vec<KeyRange>,
+    cross: Option<Cross>,
 }
 
 /// What one index can make of one region.
@@ -52,8 +53,25 @@ struct Fit<'a> {
     index: IndexId,
     /// The sets on its leading columns. All but the last are lists.
     sets: Vec<(&'a Type, &'a ValueSet)>,
+    cross: Option<Cross>,
     order: Option<Direction>,
     merit: Merit,
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl Halt {
+    /// A search that has found enough has not failed.
+    pub(crate) fn settle(ended: Result<(), Self>) -> Result<(), Error> {
+        match ended {
+            Ok(()) | Err(Self::Enough) => Ok(()),
+            Err(Self::Failed(error)) => Err(error),
+        }
+    }
 }
 
 impl Access {
@@ -80,7 +98,7 @@ impl Access {
         let best_fit = |region| {
             let indexes = (0..source.table.indexes.len() as u16).map(IndexId);
             let fits = indexes.map(|index| Fit::new(source, index, region, order, max_ranges));
-            let best = fits.min_by_key(|fit| Reverse(fit.merit));
+            let best = fits.min_by_key(|fit| (Reverse(fit.merit), fit.width()));
             best.expect("a stored table has a primary key")
         };
         let fits: Vec<_> = regions.iter().map(best_fit).collect();
@@ -89,6 +107,7 @@ impl Access {
             region: region.clone(),
             index: fit.index,
             ranges: fit.ranges(),
+            cross: fit.cross.clone(),
         };
         let nothing_to_read = Merit {
             is_unique: true,
@@ -110,6 +129,26 @@ impl Access {
         self.order.is_some()
     }
 
+    /// How it reads, in words.
+    pub(crate) fn describe(&self, table: &Table) -> String {
+        let way = |scan: &Scan| {
+            let name = &table.indexes[usize::from(scan.index.0)].name;
+            let ranges = match scan.ranges.len() {
+                1 if scan.ranges[0] == KeyRange::all() => format!("all of index {name}"),
+                1 => format!("1 range of index {name}"),
+                count => format!("{count} ranges of index {name}"),
+            };
+            match scan.cross {
+                Some(_) => ranges + ", testing its next column too",
+                None => ranges,
+            }
+        };
+        match self.scans.is_empty() {
+            true => "nothing, since no row can match".to_owned(),
+            false => Vec::from_iter(self.scans.iter().map(way)).join(", then "),
+        }
+    }
+
     /// Shows `visit` every row that could pass the filter, and perhaps others.
     pub(crate) fn read<'a, E: From<Error>>(
         &self,
@@ -129,19 +168,22 @@ impl Access {
                     Direction::Forward => &scan.ranges[step],
                     Direction::Backward => &scan.ranges[scan.ranges.len() - 1 - step],
                 };
-                let rows = tables.scan(self.table, scan.index, range, direction);
-                pay_for(
-                    rows,
-                    tables.schema().table(self.table),
-                    budget,
-                    |row, budget| {
-                        if is_ours(row) {
-                            visit(row, budget)
-                        } else {
-                            Ok(())
-                        }
-                    },
-                )?;
+                let visit = |row, budget: &mut Budget| match is_ours(row) {
+                    true => visit(row, budget),
+                    false => Ok(()),
+                };
+                let (id, table) = (self.table, tables.schema().table(self.table));
+                if let Some(cross) = &scan.cross {
+                    let entries = tables.entries(id, scan.index, range, direction);
+                    cross.read(entries, table, budget, visit)?;
+                } else {
+                    pay_for(
+                        tables.scan(id, scan.index, range, direction),
+                        table,
+                        budget,
+                        visit,
+                    )?;
+                }
             }
         }
         Ok(())
@@ -199,7 +241,10 @@ impl<'a> Fit<'a> {
         let (table, index) = (source.table, &source.table.indexes[usize::from(id.0)]);
         let (mut sets, mut merit, mut ranges) = (Vec::new(), Merit::default(), 1);
 
-        for &place in &index.columns {
+        // An entry that need not be unique ends with the primary key, so a range can start among ties.
+        let tie_break = table.indexes[0].columns.iter();
+        let tie_break = tie_break.take_while(|it| !index.unique && !index.columns.contains(it));
+        for &place in index.columns.iter().chain(tie_break) {
             let Some(values) = region.values(place) else {
                 break;
             };
@@ -209,7 +254,9 @@ impl<'a> Fit<'a> {
             }
             let ty = &table.columns[usize::from(place)].ty;
             sets.push((ty, values));
-            merit.narrowness += narrowness(ty, values);
+            if sets.len() <= index.columns.len() {
+                merit.narrowness += narrowness(ty, values);
+            }
             if !values.is_list() {
                 break;
             }
@@ -217,14 +264,25 @@ impl<'a> Fit<'a> {
             merit.is_unique = index.unique && sets.len() == index.columns.len();
         }
 
+        let is_ranged = sets.last().is_some_and(|(_, values)| !values.is_list());
+        let cross = is_ranged.then(|| Cross::new(table, index, sets.len(), region));
+        let cross = cross.flatten();
+        merit.narrowness += cross.as_ref().map_or(0, |it| it.values.closed_ends());
+
         let order = order.and_then(|order| direction_for(table, index, region, order));
         merit.is_ordered = order.is_some();
         Self {
             index: id,
             sets,
+            cross,
             order,
             merit,
         }
+    }
+
+    /// Of two ranges that look alike, such as the sides of a thin box, the shorter is read.
+    fn width(&self) -> u64 {
+        self.sets.first().map_or(0, |(_, values)| values.width())
     }
 
     fn ranges(&self) -> Vec<KeyRange> {

@@ -1,5 +1,5 @@
-//! The grammar of a condition. A chain of `AND`s or `OR`s is one flat node, so only brackets and
-//! `NOT` make a tree deeper, and they are counted.
+//! The grammar of a condition. A chain of `AND`s or `OR`s is one flat node, so only brackets,
+//! subqueries and `NOT` make a tree deeper, and they are counted.
 
 use reprise_types::Error;
 use sqlparser::keywords::Keyword;
@@ -8,16 +8,12 @@ use sqlparser::tokenizer::Token;
 use super::cursor::no_parameter;
 use super::{Comparison, Condition, Cursor, Literal, Operand};
 use crate::bad_query;
-use crate::limits::{MAX_COMPARISONS, MAX_LISTED_VALUES, MAX_NESTING};
+use crate::limits::{COMPARISONS_PER_PATTERN, MAX_COMPARISONS, MAX_LISTED_VALUES, MAX_NESTING};
 
 impl Cursor<'_> {
     pub(super) fn condition(&mut self) -> Result<Condition, Error> {
-        self.alternatives(0)
-    }
-
-    fn alternatives(&mut self, depth: usize) -> Result<Condition, Error> {
         let conjunction =
-            |cursor: &mut Self| cursor.chain(Keyword::AND, Condition::And, |it| it.factor(depth));
+            |cursor: &mut Self| cursor.chain(Keyword::AND, Condition::And, Self::factor);
         self.chain(Keyword::OR, Condition::Or, conjunction)
     }
 
@@ -38,28 +34,41 @@ impl Cursor<'_> {
         Ok(node(parts))
     }
 
-    fn factor(&mut self, depth: usize) -> Result<Condition, Error> {
-        if depth > MAX_NESTING {
+    fn factor(&mut self) -> Result<Condition, Error> {
+        if self.depth > MAX_NESTING {
             return Err(bad_query(format!(
                 "conditions nest at most {MAX_NESTING} deep"
             )));
         }
+        self.depth += 1;
+        let factor = self.negation_or_brackets_or_test();
+        self.depth -= 1;
+        factor
+    }
+
+    fn negation_or_brackets_or_test(&mut self) -> Result<Condition, Error> {
         if self.take_keyword(Keyword::NOT) {
-            return Ok(negate_if(true, self.factor(depth + 1)?));
+            return Ok(negate_if(true, self.factor()?));
         }
-        if self.take(&Token::LParen) {
-            let inner = self.alternatives(depth + 1)?;
+        if !self.is_at_subquery() && self.take(&Token::LParen) {
+            let inner = self.condition()?;
             self.require(&Token::RParen)?;
             return Ok(inner);
         }
 
-        self.comparisons += 1;
+        self.count_comparisons(1)?;
+        self.test()
+    }
+
+    fn count_comparisons(&mut self, comparisons: usize) -> Result<(), Error> {
+        self.comparisons += comparisons;
         if self.comparisons > MAX_COMPARISONS {
             return Err(bad_query(format!(
-                "a query has at most {MAX_COMPARISONS} comparisons; an IN list counts as one"
+                "a query has at most {MAX_COMPARISONS} comparisons; an IN list counts as one, and a \
+                 LIKE as {COMPARISONS_PER_PATTERN}"
             )));
         }
-        self.test()
+        Ok(())
     }
 
     fn test(&mut self) -> Result<Condition, Error> {
@@ -75,11 +84,18 @@ impl Cursor<'_> {
 
         let is_negated = self.take_keyword(Keyword::NOT);
         let test = if self.take_keyword(Keyword::IN) {
-            Condition::In(subject, self.values()?)
+            match self.is_at_subquery() {
+                true => Condition::InSubquery(subject, self.subquery()?),
+                false => Condition::In(subject, self.values()?),
+            }
+        } else if self.take_keyword(Keyword::LIKE) {
+            self.count_comparisons(COMPARISONS_PER_PATTERN - 1)?;
+            let pattern = self.take_literal()?;
+            Condition::Like(subject, pattern.ok_or_else(|| self.expected("a pattern"))?)
         } else if self.take_keyword(Keyword::BETWEEN) {
             self.between(subject)?
         } else if is_negated {
-            return Err(self.expected("IN or BETWEEN"));
+            return Err(self.expected("IN, BETWEEN or LIKE"));
         } else {
             Condition::Compare(
                 subject,
@@ -128,6 +144,7 @@ impl Cursor<'_> {
     fn operand(&mut self) -> Result<Operand, Error> {
         match self.take_literal()? {
             Some(literal) => Ok(Operand::Literal(literal)),
+            None if self.is_at_subquery() => self.subquery().map(Operand::Subquery),
             None if matches!(self.peek(), Token::Word(_)) => {
                 self.column_name().map(Operand::Column)
             }

@@ -263,8 +263,7 @@ impl Game {
         };
 
         let written = self.store.pending().len() + self.emitted.events.len();
-        if !(self.emitted.events.is_empty() && self.emitted.logs.is_empty()) {
-            out.events.append(&mut self.emitted.events);
+        if !self.emitted.logs.is_empty() {
             out.logs.append(&mut self.emitted.logs);
         }
         match &finished.result {
@@ -277,6 +276,10 @@ impl Game {
                 self.store.rollback();
                 out.logs.extend(self.obituary(reducer, failure, clock));
             }
+        }
+        for mut event in self.emitted.events.drain(..) {
+            event.changes_before = out.changes.len();
+            out.events.push(event);
         }
         out.runs.push(Run {
             reducer,
