@@ -8,6 +8,38 @@ pub const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
 /// The bytes of arguments in a call for which a nearly full queue may still have room.
 pub const SMALL_CALL_BYTES: usize = 2 << 10;
 
+/// The rows that one query, or one change of view, may read.
+pub(crate) const MAX_QUERY_ROWS: usize = 2_000_000;
+/// The memory that a change of view may take.
+pub(crate) const MAX_QUERY_BYTES: usize = 64 << 20;
+/// The same for a player's query.
+pub const MAX_PLAYER_QUERY_BYTES: usize = 8 << 20;
+/// The same for an administrator.
+pub(crate) const MAX_OWNER_QUERY_BYTES: usize = 128 << 20;
+/// What the owner's queries may read, since checking a whole world is the owner's job.
+pub(crate) const MAX_OWNER_QUERY_ROWS: usize = 1 << 32;
+/// The bytes that a query may return on an actor's own thread.
+pub(crate) const MAX_INLINE_BYTES: usize = 1 << 20;
+/// A world's queries that run on other threads at once. Each pins a frozen view.
+pub(crate) const MAX_QUERY_JOBS: usize = 256;
+/// How many of them one player may have.
+pub(crate) const MAX_READER_JOBS: usize = 4;
+/// How far ahead of their allowance a player may read.
+pub(crate) const READER_BURST: Duration = Duration::from_secs(5);
+/// How often a player who is further ahead may still load a first view. The largest there can be,
+/// loaded this often, is the usual allowance.
+pub(crate) const FIRST_VIEW_GAP: Duration = Duration::from_secs(5);
+/// What a query costs before it reads anything, in rows.
+pub const ROWS_PER_QUERY: usize = 20;
+/// What it returns counts as a row for each this many bytes.
+pub(crate) const BYTES_PER_ROW: usize = 128;
+/// How long the watchers of a feed that could not be followed may read nothing.
+pub(crate) const OVERRUN_PENALTY: Duration = Duration::from_secs(5);
+/// The least time between two reports about the same offender.
+pub(crate) const REPORT_GAP: Duration = Duration::from_secs(10);
+/// The offenders that a world reports in that time.
+pub(crate) const MAX_REPORTED_OFFENDERS: usize = 16;
+
 /// Once may be the machine's fault. Twice at one place is the input's.
 pub(crate) const ABORTS_BEFORE_QUARANTINE: usize = 2;
 

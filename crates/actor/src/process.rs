@@ -24,14 +24,6 @@ pub struct Process {
     pub breadcrumbs: Arc<dyn Breadcrumbs>,
 }
 
-/// What the shell needs to make a world's executor.
-pub struct Setup {
-    /// The process that it is part of.
-    pub process: Arc<Process>,
-    /// Secret, and new each time.
-    pub seed: u64,
-}
-
 /// A world as it is before its first entry.
 pub fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
     match id {

@@ -56,7 +56,7 @@ pub enum GatewayEvent {
     Local(WorldId, ToGateway),
 }
 
-/// From the replicator, an executor or a job.
+/// From the replicator, a view actor or a job. An executor speaks through a view actor.
 pub enum ToGateway {
     /// The directory has changed.
     Listed(Listing),
@@ -112,7 +112,7 @@ pub struct Switch {
     pub edition: Edition,
     pub position: Position,
     pub catalog: Arc<Catalog>,
-    pub passage: Passage,
+    pub passage: Arc<Passage>,
     /// The feeds that could not be carried over, in order. They are silent until they are released.
     pub ended: Vec<FeedId>,
 }

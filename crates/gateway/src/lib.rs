@@ -25,7 +25,8 @@ use std::sync::Arc;
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, ConnectionId, Done, Effect, ExecutorEvent, GatewayEvent, GatewayId, Listing, Now,
-    Process, ReplicatorEvent, Status, Ticket, ToExecutor, ToGateway, ToReplicator,
+    Process, ReplicatorEvent, Status, Ticket, ToExecutor, ToGateway, ToReplicator, ToViews,
+    ViewEvent,
 };
 use reprise_types::input::Origin;
 use reprise_types::{Error, ErrorCode, Moment, Timestamp, WorldId};
@@ -267,6 +268,11 @@ impl Gateway {
     fn tell_replicator(&mut self, world: WorldId, message: ToReplicator) {
         self.effects
             .push(Effect::Replicator(ReplicatorEvent::Local(world, message)));
+    }
+
+    fn tell_view_actor(&mut self, world: WorldId, message: ToViews) {
+        let actor = self.process.config.view_actor_of(self.id);
+        (self.effects).push(Effect::Views(world, actor, ViewEvent::Local(message)));
     }
 
     fn tell_executor(&mut self, world: WorldId, message: ToExecutor) {

@@ -33,7 +33,7 @@ impl Gateway {
                 if !outbox.is_scheduled() {
                     self.schedule.soon(slot, outbox, self.now, delay);
                 }
-                // The executor has dropped whatever was planned under the old schema.
+                // The view actor has dropped whatever was planned under the old schema.
                 self.begin_view_change(slot);
             } else {
                 reached("node: a view is dropped by an upgrade");

@@ -11,6 +11,7 @@
 mod anchor;
 mod boxes;
 mod carry;
+mod change_log;
 mod derived;
 mod feeds;
 mod form;
@@ -28,6 +29,7 @@ mod step;
 mod triggers;
 
 pub use carry::Passage;
+pub use change_log::ChangeLog;
 pub use feeds::Feeds;
 pub use history::History;
 pub use merge::merge_delta;

@@ -33,8 +33,11 @@ impl Simulation {
                 let generation = self.process(node).generation(world);
                 self.pass(node, sender, Mail::Executor(world, generation, event));
             }
-            Effect::StartExecutor(world, setup) => {
-                self.start_executor(node, world, Executor::new(world, setup))
+            Effect::Views(world, actor, event) => {
+                self.pass(node, sender, Mail::Views(world, actor, event))
+            }
+            Effect::StartExecutor(world, process) => {
+                self.start_executor(node, world, Executor::new(world, process))
             }
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);
