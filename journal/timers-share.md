@@ -21,6 +21,11 @@ and the runs would still earn the least share.
 A tick that finds nothing due is harmless, so several may be in the log. The window grows only while ticks leave timers undone, and so the busy world still
 has one at a time.
 
+**Timings alone overstate what is left over.** They omit the passing on of changes and the time for which the thread had no core, and say nothing of slower
+replicas. So endless background work could keep 32 ticks waiting, and a thread that is behind holds heavy callers back. Those callers were not refused either,
+since only calls counted as work that they had waited for. Now a world that is behind gives timers only their least shares, and ticks count as work. The
+figures below are from before this.
+
 The new input and trigger took no revision. No binary that lacks them can be in a cluster with this release, and no earlier log has either.
 
 ## Measured

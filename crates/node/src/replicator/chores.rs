@@ -67,6 +67,13 @@ impl Chores {
         }
     }
 
+    /// Whether the thread, or most of the voters, are behind with what has been logged.
+    pub(super) fn set_behind(&mut self, is_behind: bool, now: Moment) {
+        if let Some(ticks) = &mut self.ticks {
+            ticks.set_behind(is_behind, now);
+        }
+    }
+
     /// The primary starts a round whenever the world has moved. So does a copy that has only just
     /// got its state, since it cannot take part in a round that began before.
     fn is_round_due(&mut self, group: &Group, progress: &Progress, turn: &mut Turn<'_>) -> bool {

@@ -43,8 +43,7 @@ impl Scheduling {
         turn: &mut Turn<'_>,
     ) {
         let now = turn.now();
-        let is_behind = (delivery.behind_since()).is_some_and(|it| now >= it + MAX_SCHEDULED_LAG);
-        if let Some(alarm) = self.scheduler.poll(is_behind, now) {
+        if let Some(alarm) = self.scheduler.poll(is_thread_behind(delivery, now), now) {
             turn.wake_after(alarm.since(now));
         }
         ready.extend(self.scheduler.decisions().map(|decision| match decision {
@@ -72,14 +71,22 @@ impl Scheduling {
     pub(super) fn on_executed(&mut self, progress: &Progress, now: Moment) {
         let mut timings = progress.timings.iter().peekable();
         while let Some((at, grant)) = self.logged.pop_front_if(|(at, _)| at.0 <= progress.index) {
-            while timings.next_if(|it| it.0 < at).is_some() {}
+            while let Some(other) = timings.next_if(|it| it.0 < at) {
+                self.scheduler.note_work(other.1);
+            }
             let timing = timings.next_if(|it| it.0 == at).map(|it| it.1);
             self.scheduler.settle(grant, timing, now);
         }
+        timings.for_each(|other| self.scheduler.note_work(other.1));
         if std::mem::replace(&mut self.edition, progress.edition) != progress.edition {
             self.scheduler.forgive();
         }
     }
+}
+
+/// Whether the executor is so far behind that whatever can wait should.
+pub(super) fn is_thread_behind(delivery: &Delivery, now: Moment) -> bool {
+    (delivery.behind_since()).is_some_and(|it| now >= it + MAX_SCHEDULED_LAG)
 }
 
 /// What to log in place of an input that is refused. A withdrawal or a detach never is.

@@ -55,6 +55,11 @@ impl Ticks {
         }
     }
 
+    pub(super) fn set_behind(&mut self, is_behind: bool, now: Moment) {
+        self.ordinary.share.hold_to_least(is_behind, now);
+        self.background.share.hold_to_least(is_behind, now);
+    }
+
     /// Calls come before ordinary timers, and both come before background work.
     pub(super) fn on_executed(&mut self, progress: &Progress, now: Moment) {
         let all: Duration = progress.timings.iter().map(|it| time_taken(it.1)).sum();

@@ -48,7 +48,7 @@ pub(crate) struct Scheduler<T> {
     /// The queues in which someone may be waiting.
     busy: BTreeSet<Reducer>,
     waiting_bytes: usize,
-    /// The time on the thread of the calls that were settled since the last poll.
+    /// How long the thread is known to have run for since the last poll.
     settled_time: Duration,
     /// What heavy users may put in the log while the thread is behind: a little less than they have
     /// had out of it. To stop them altogether would leave the thread idle for a whole commit.
@@ -133,7 +133,7 @@ impl<T: PartialEq> Scheduler<T> {
         let cost = cost::of_time(timing.unwrap_or_default(), &payer);
         let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
         self.queue(payer.reducer, now).on_settled(id, sample);
-        self.settled_time += cost.time;
+        self.note_work(timing.unwrap_or_default());
         if is_heavy {
             let earned = cost.time - cost.time / BACK_OFF_ONE_IN;
             self.heavy_allowance = MAX_SCHEDULED_LAG.min(self.heavy_allowance + earned);
@@ -144,6 +144,11 @@ impl<T: PartialEq> Scheduler<T> {
         if account.place().is_none() {
             self.enqueue(id, now);
         }
+    }
+
+    /// The thread has run an input. Those who stand aside have waited for it, whoever paid.
+    pub(crate) fn note_work(&mut self, timing: Timing) {
+        self.settled_time += time_taken(timing);
     }
 
     /// The world has a new module, which numbers its reducers afresh and may be the cure.

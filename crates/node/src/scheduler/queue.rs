@@ -67,7 +67,7 @@ impl Queue {
         self.work
     }
 
-    /// The thread has run other calls for so long, while this queue was held back. What it saves
+    /// The thread has run other inputs for so long, while this queue was held back. What it saves
     /// meanwhile must not go into the log at once.
     pub(super) fn stand_aside(&mut self, time: Duration, now: Moment) {
         (self.work, self.busy_since) = (self.work + time, now);

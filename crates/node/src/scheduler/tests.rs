@@ -415,6 +415,27 @@ fn a_heavy_user_is_throttled_by_a_busy_thread_and_not_by_a_stalled_one() {
 }
 
 #[test]
+fn a_heavy_user_does_not_wait_for_ever_on_a_thread_that_timers_keep_behind() {
+    let mut model = Model::new();
+    (0..400).for_each(|_| model.send(payer(2, 0), Call::honest(STEP)));
+    model.wait(1);
+
+    model.send(payer(2, 0), Call::honest(CHEAP));
+    let tick = Timing {
+        elapsed: 100 * MILLISECOND,
+        metered: 100 * MILLISECOND,
+        ..Timing::default()
+    };
+    for _ in 0..30 {
+        model.now = model.now + tick.elapsed;
+        model.scheduler.note_work(tick);
+        model.scheduler.poll(true, model.now);
+    }
+    model.wait(1);
+    assert_eq!((model.honest.waits.len(), model.honest.refused), (400, 1));
+}
+
+#[test]
 fn deep_pipelines_keep_the_thread_busy_and_its_backlog_short() {
     for takes in [CHEAP / 4, CHEAP, CHEAP * 4] {
         let mut model = Model::new();

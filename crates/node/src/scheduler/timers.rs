@@ -18,6 +18,8 @@ pub(crate) struct TimerShare {
     least_share: f64,
     /// What it earns each second, from what was left over in the last period.
     share: f64,
+    /// Whether it earns only its least share for now.
+    is_held: bool,
     period_began_at: Moment,
     /// The time that the work which comes first has taken in this period.
     taken: Duration,
@@ -37,6 +39,7 @@ impl TimerShare {
         Self {
             least_share,
             share: least_share,
+            is_held: false,
             period_began_at: now,
             credit: 0.0,
             credited_at: now,
@@ -50,7 +53,7 @@ impl TimerShare {
     /// How long the next tick must wait before asking again. `None` if it is for an earlier one to run.
     pub(crate) fn wait(&mut self, now: Moment) -> Option<Duration> {
         self.earn(now);
-        let wait_us = (-self.credit / self.share * 1e6).ceil() as u64;
+        let wait_us = (-self.credit / self.rate() * 1e6).ceil() as u64;
         let wait = Duration::from_micros(wait_us).min(TIMER_SHARE_PERIOD);
         (self.in_flight.len() < self.window).then_some(wait)
     }
@@ -78,9 +81,23 @@ impl TimerShare {
         self.earn(now);
     }
 
+    /// A world that is behind has no time left over, whatever the timings say. They leave out the
+    /// passing on of changes, the time for which the thread had no core, and slower replicas.
+    pub(crate) fn hold_to_least(&mut self, is_held: bool, now: Moment) {
+        self.earn(now);
+        self.is_held = is_held;
+    }
+
+    fn rate(&self) -> f64 {
+        match self.is_held {
+            true => self.least_share,
+            false => self.share,
+        }
+    }
+
     fn earn(&mut self, now: Moment) {
         let elapsed = now.since(std::mem::replace(&mut self.credited_at, now));
-        self.charge(-self.share * elapsed.as_secs_f64());
+        self.charge(-self.rate() * elapsed.as_secs_f64());
 
         let period = now.since(self.period_began_at);
         if period >= TIMER_SHARE_PERIOD {
@@ -99,7 +116,7 @@ impl TimerShare {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::limits::{LEAST_BACKGROUND_SHARE, LEAST_TIMER_SHARE};
+    use crate::limits::{LEAST_BACKGROUND_SHARE, LEAST_TIMER_SHARE, MAX_SCHEDULED_LAG};
 
     const STEP: Duration = Duration::from_micros(100);
 
@@ -142,6 +159,29 @@ mod tests {
         for least in [LEAST_BACKGROUND_SHARE, LEAST_TIMER_SHARE] {
             assert_near(share_got(least, 1, 55, 1.0), least);
         }
+    }
+
+    #[test]
+    fn ticks_that_hold_the_thread_for_longer_than_their_timings_do_not_keep_it_behind() {
+        let (timed, holds) = (Duration::from_millis(1), Duration::from_millis(2));
+        let (mut now, mut free_at) = (Moment(0), Moment(0));
+        let mut share = TimerShare::new(LEAST_BACKGROUND_SHARE, now);
+        let (mut log, mut longest_wait) = (VecDeque::new(), Duration::ZERO);
+        for _ in 0..100_000 {
+            now = now + STEP;
+            while log.pop_front_if(|(_, end)| *end <= now).is_some() {
+                share.settle(timed, true);
+            }
+            let is_behind = (log.front()).is_some_and(|&(at, _)| now >= at + MAX_SCHEDULED_LAG);
+            share.hold_to_least(is_behind, now);
+            while share.wait(now) == Some(Duration::ZERO) {
+                share.admit();
+                free_at = free_at.max(now) + holds;
+                log.push_back((now, free_at));
+            }
+            longest_wait = longest_wait.max(free_at.since(now));
+        }
+        assert!(longest_wait < 3 * MAX_SCHEDULED_LAG, "{longest_wait:?}");
     }
 
     #[test]

@@ -22,6 +22,7 @@ use super::moves::Moves;
 use super::pace::Pace;
 use super::poison::Poison;
 use super::reads::Reads;
+use super::scheduling::is_thread_behind;
 use super::service::{Parts, Service};
 use super::steward::Scale;
 use super::turn::Turn;
@@ -246,6 +247,8 @@ impl WorldCopy {
         let group = &mut self.group;
         group.keep_a_primary(is_willing && !is_in_the_way, turn);
 
+        let is_behind = is_thread_behind(&self.delivery, turn.now()) || self.pace.is_outrun(turn);
+        self.chores.set_behind(is_behind, turn.now());
         self.chores
             .propose(group, &self.delivery, &mut self.intake, turn);
         self.intake.submit(group, &self.delivery, turn);
