@@ -45,8 +45,11 @@ is that a steady trickle makes more and smaller entries than stopping and starti
 ## What is left
 
 **The larger machine still refuses some calls,** and its one run did not record why. On the smaller one, the refusals of the first version all came from one gateway,
-which was limiting calls. Our guess is that a replica which is a little slower than a saturated primary falls behind, and its gateway holds its own
-sessions under 16 calls for over a second while the other nodes' go on. The cure would be for the scheduler to slow heavy users for a replica's lag too.
+which was limiting calls. The code allows only one refusal of a pipeline's small calls, "the world has more work than time", and only after a second
+with fewer than 16 in flight. A replica that is a little slower than a saturated primary gets there. Its gateway keeps as many calls in flight as are answered in 50 ms,
+but its lag is made by the other nodes' calls, so it stays over 50 ms however few its own are. The window therefore shrinks at each measurement, down to 16 for
+all its sessions together. Letting a session stay deep for as long as it has calls waiting would end the refusals, but a player in an open loop would then queue without
+end. The cure would be for the scheduler to slow heavy users for a replica's lag too.
 
 Execution takes about 1.6 µs a transfer, so 800,000 a second needs that cut by a quarter. The primary's replicator takes about 1.2 µs, and is the next limit. A third of that is the scheduler, an eighth
 is decoding forwarded calls and another is encoding entries. Most of the last two is cache misses on each call's two allocations, its reducer's
