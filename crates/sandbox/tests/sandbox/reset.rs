@@ -136,6 +136,52 @@ fn imports_reach_the_pages_that_a_call_has_added_and_no_others() {
     }
 }
 
+/// The host keeps the address and size of memory between imports, so it must hear of every growth.
+#[test]
+fn imports_follow_each_growth_of_a_call_however_it_comes_about() {
+    let items = "(table funcref (elem $grow))
+        (func $grow (param $pages i32) (drop (memory.grow (local.get $pages))))";
+    let body = "(loop
+            (call_indirect (param i32) (i32.and (local.get $i) (i32.const 1)) (i32.const 0))
+            (call $seed (i32.sub (i32.shl (memory.size) (i32.const 16)) (i32.const 32)))
+            (br_if 0 (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const 6))))
+        (if (i32.eq (local.get $length) (i32.const 32)) (then
+            (call $seed (i32.shl (memory.size) (i32.const 16)))))
+        (i32.store8 (i32.const 300000) (memory.size))
+        (call $give (i32.const 300000) (i32.const 1))";
+    let mut game = Game::new(items, body);
+    for _ in 0..2 {
+        assert_eq!(game.value(&[0]), [5]);
+        assert!(game.failure().message.contains("outside its memory"));
+    }
+}
+
+#[test]
+fn globals_are_put_back_however_a_call_ends() {
+    let endings = [
+        "return",
+        "unreachable",
+        "(call $finish (i32.const 1) (i32.const 0) (i32.const 0))",
+        "(call $panic (i32.const 0) (i32.const 0))",
+        "(drop (memory.grow (i32.const 0)))",
+        "(drop (memory.grow (i32.const 1000)))",
+        "(loop br 0)",
+        "(call $recurse)",
+    ];
+    let items = "(global $tally (mut i64) (i64.const 7)) (func $recurse (call $recurse))";
+    for ending in endings {
+        let body = format!(
+            "(i64.store8 (i32.const 1000) (global.get $tally))
+            (call $give (i32.const 1000) (i32.const 1))
+            (global.set $tally (i64.const 8))
+            (if (i32.eq (local.get $length) (i32.const 32)) (then {ending}))"
+        );
+        let mut game = Game::new(items, &body);
+        game.call(CONTEXT);
+        assert_eq!(game.value(&[0]), [7], "{ending}");
+    }
+}
+
 #[test]
 fn growth_is_forgotten_and_paid_for_every_time() {
     let body = "(i32.store8 (i32.const 1000) (memory.grow (i32.const 3)))
