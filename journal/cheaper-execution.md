@@ -38,7 +38,8 @@ the fifth 3 to 8%. The parts of a step were not timed one by one.
   straight into the list of changes. One that changes nothing, or is refused, no longer copies a leaf that a frozen view
   shares, or puts its row in the next snapshot.
 - **Scans side by side.** A scan of a secondary index looks up to 16 rows up together, a level at a time, so that their
-  cache misses overlap. A timer table's next 16 rows are fetched in the same way.
+  cache misses overlap. A timer table's next 16 rows are fetched in the same way. A scan that stops early, for
+  want of room or of budget, may thus have made up to 15 lookups that it does not pay for.
 - **Branches.** A search read up to seven cache lines of a branch. Three copied heads beside the reference count make it three.
 - **The sandbox.** The store and the instance were moved by value around each call, and are now boxed. The runtime took 180
   instructions to put one global back, so the rewriting pass adds an entry function that does it. Each import found its two
@@ -71,6 +72,7 @@ keeps room for up to 1,024 calls.
 
 **Outcomes.** The simulator's trace follows metered costs as well as outcomes. Over 200 seeds it differed from the old code's,
 and was the same once updates that change nothing or are refused marked their rows again, in a build made to check this.
+`reprise verify` also replayed 217,000 positions of Lanternfall that the old code had logged, and agreed with its hashes.
 
 ## What did not help
 

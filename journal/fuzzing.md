@@ -18,7 +18,8 @@ it checks besides not panicking.
 None of our crates that are fuzzed has `unsafe` code outside the guest's imports, so we use the leak
 sanitizer, which instruments nothing, only to let libFuzzer see allocations. We first added
 `-detect_leaks=0`. A 3 MB allocation then passed a limit of 2 MB: **that flag turns the limit off too.**
-The runs made that way are not counted below.
+The runs made that way are not counted below. The sandbox has since [gained a little](cheaper-execution.md)
+`unsafe` code, which keeps the addresses of an instance's memories, and no sanitizer checks that.
 
 ## Runs
 

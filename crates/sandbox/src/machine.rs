@@ -128,7 +128,9 @@ impl Machine {
         self.memory().len() != image.memory.len()
     }
 
-    /// Goes back to the image after a call, and returns how many cards the call had marked.
+    /// Goes back to the image after a reducer, and returns how many cards it had marked.
+    ///
+    /// It is not enough after [`run_at_load`](Self::run_at_load), which leaves the globals changed.
     #[inline]
     pub(crate) fn reset(&mut self, image: &Image, has_failed: bool) -> Result<usize, HostFault> {
         if probe::planted("skip-memory-reset") {
