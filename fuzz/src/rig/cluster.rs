@@ -206,7 +206,8 @@ impl Process {
         let life = Life {
             node,
             disk: DiskId(node.0),
-            nonce: node.0,
+            // Not the node's id, which would give it the id in Raft of `Life::unknown`.
+            nonce: node.0 << 32,
             incarnation: 0,
         };
         let recovered = Recovered {
