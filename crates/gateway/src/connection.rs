@@ -251,28 +251,40 @@ impl Gateway {
     }
 
     pub(super) fn write(&mut self, slot: usize) {
-        let Some(Connection {
-            outbox, flow, id, ..
-        }) = self.connections.get_mut(slot)
-        else {
+        let Some(Connection { outbox, flow, .. }) = self.connections.get_mut(slot) else {
             return;
         };
         if !outbox.claim(self.now) {
             return;
         }
-        if outbox.backlogged_since.is_some() {
-            self.hold(slot);
-        } else if let Some(since) = flow.behind_since(self.now) {
-            reached("node: a write waits for a slow reader's pong");
-            match self.now.since(since) > MAX_BACKLOG_TIME {
-                true => self.close(slot, too_slow()),
-                false => self.hold(slot),
+        match (outbox.backlogged_since, flow.behind_since(self.now)) {
+            (Some(_), _) => self.hold(slot),
+            (None, Some(since)) if self.now.since(since) > MAX_BACKLOG_TIME => {
+                self.close(slot, too_slow());
             }
-        } else if let Some(frame) = outbox.take_frame(self.now) {
+            (None, Some(_)) => self.await_pong(slot),
+            (None, None) => self.send(slot),
+        }
+    }
+
+    fn send(&mut self, slot: usize) {
+        let Connection {
+            outbox, flow, id, ..
+        } = &mut self.connections[slot];
+        if let Some(frame) = outbox.take_frame(self.now) {
             let needs_ping = flow.on_write(frame.len(), &self.process.config.tuning, self.now);
             self.effects.push(Effect::SendClient(*id, frame));
             self.effects
                 .extend(needs_ping.then_some(Effect::PingClient(*id)));
+        }
+    }
+
+    /// What is too large to keep is sent anyway. It may be one large view, which the socket can take.
+    fn await_pong(&mut self, slot: usize) {
+        reached("node: a write waits for a slow reader's pong");
+        self.merge_changes(slot, self.process.config.tuning.merge_bytes);
+        if self.connections[slot].outbox.len() > self.process.config.tuning.client_backlog_bytes {
+            self.send(slot);
         }
     }
 
