@@ -8,7 +8,7 @@ the thing measured: it took 11.5 cores for 12,500 players, in one process that m
 | It did | Now |
 |---|---|
 | `capacity` checked four latencies, and not misses, the rate or the fan-out | It checks them all, and wrong answers |
-| The longest stall merged the nodes, so a run with 42,920 misses reported 2.2 ms | It is taken for each node. A refusal does not end one |
+| The longest stall merged the nodes, so a run with 42,920 misses reported 2.2 ms | It is taken for each node. A refusal does not end one. Around a fault, a node that nobody is waiting for has not stalled |
 | A watcher with no covering update was left out | That is a miss |
 | Rows read and written were constants, read off the game's source | The nodes count them |
 | The best depth of `transfer` could have refusals | It cannot |

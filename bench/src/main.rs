@@ -187,7 +187,8 @@ fn measure(
     seed: u64,
 ) -> Result<ExitCode> {
     reprise_heap::tend()?;
-    let runs = (0..options.runs).map(|run| scenario(options, seed.wrapping_add(run.into())));
+    let runs = (0..options.runs)
+        .map(|run| meter::with_stolen_time(|| scenario(options, seed.wrapping_add(run.into()))));
     let reports: Vec<Report> = runs.collect::<Result<_>>()?;
 
     println!("{}", report::table(&reports));

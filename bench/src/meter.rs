@@ -187,15 +187,23 @@ impl Costs {
         );
         report.add("generator_cores", self.generator_cores, "");
         report.add("generator_processes", self.generator_processes, "");
-        report.add(
-            "stolen_percent",
-            self.stolen_percent,
-            "by the host; at most 0.5",
-        );
-        report.add(
-            "counts",
-            self.stolen_percent <= MOST_STOLEN_PERCENT,
-            "or too much was stolen",
-        );
+        report_stolen(self.stolen_percent, report);
     }
+}
+
+/// Runs a scenario. If it has no one stretch whose stolen time it reports, the whole run's is added.
+pub(crate) fn with_stolen_time(scenario: impl FnOnce() -> Result<Report>) -> Result<Report> {
+    let start = MachineTime::now()?;
+    let mut report = scenario()?;
+    if report.get("stolen_percent").is_none() {
+        report.heading("The machine, over the whole run");
+        report_stolen(100.0 * MachineTime::now()?.stolen_since(start), &mut report);
+    }
+    Ok(report)
+}
+
+fn report_stolen(percent: f64, report: &mut Report) {
+    report.add("stolen_percent", percent, "by the host; at most 0.5");
+    let counts = percent <= MOST_STOLEN_PERCENT;
+    report.add("counts", counts, "or too much was stolen");
 }

@@ -83,7 +83,9 @@ enum SentVerdict {
 }
 
 /// Tells nodes apart, in the same way in every process.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(super) struct Node(u32);
 
 impl Node {

@@ -16,7 +16,7 @@ use crate::latency::Latencies;
 pub(crate) struct Outage {
     /// To the actions that were waiting at any time in it.
     pub(crate) replies: Replies,
-    /// With no reply from any node, since one may be down on purpose.
+    /// The worst node's, leaving out the time for which no call was waiting there.
     pub(crate) longest_stall: Duration,
     /// For each timed watcher, from the fault until their view was current.
     pub(crate) views: Latencies,
@@ -37,7 +37,7 @@ impl History {
             .filter(|it| it.settled >= window.start && it.due < window.end);
         Outage {
             replies: Replies::of(waiting),
-            longest_stall: stalls::of_all_nodes(&self.notes.deeds, window),
+            longest_stall: stalls::around_a_fault(&self.notes.deeds, window),
             views: self.waits_for_views(window, struck_by),
             resumed: resumed.len(),
             reloaded: reloaded.len(),

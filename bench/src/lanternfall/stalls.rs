@@ -18,9 +18,25 @@ pub(super) fn of_any_node(deeds: &[Deed], window: &Window) -> Duration {
     gaps.max().unwrap_or(window.end.since(window.start))
 }
 
-/// The longest time in which none of them replied.
-pub(super) fn of_all_nodes(deeds: &[Deed], window: &Window) -> Duration {
-    longest_gap(deeds.iter(), window)
+/// The worst when a node may be down on purpose, or back with hardly a player. So one node's gap
+/// counts only while a call was waiting for it, and a gap in which none replied always does.
+pub(super) fn around_a_fault(deeds: &[Deed], window: &Window) -> Duration {
+    let overlaps = |deed: &&Deed| deed.settled >= window.start && deed.due < window.end;
+    let mut waiting: Vec<_> = deeds.iter().filter(overlaps).collect();
+    waiting.sort_unstable_by_key(|deed| (deed.node, deed.settled));
+    (waiting.chunk_by(|left, right| left.node == right.node))
+        .map(|from_one| longest_gap_with_a_call_waiting(from_one, window))
+        .fold(longest_gap(deeds.iter(), window), Duration::max)
+}
+
+/// The deeds are in the order in which they were settled.
+fn longest_gap_with_a_call_waiting(deeds: &[&Deed], window: &Window) -> Duration {
+    let (mut end, mut oldest, mut longest) = (window.end, window.end, Duration::ZERO);
+    for deed in deeds.iter().rev().filter(|deed| deed.is_answered()) {
+        longest = longest.max(end.since(oldest.max(deed.settled)));
+        (end, oldest) = (end.min(deed.settled), oldest.min(deed.due));
+    }
+    longest.max(end.since(oldest.max(window.start)))
 }
 
 fn longest_gap<'a>(deeds: impl Iterator<Item = &'a Deed>, window: &Window) -> Duration {
@@ -41,29 +57,42 @@ mod tests {
     use crate::lanternfall::action::Action;
     use crate::lanternfall::notes::{Node, Visit};
 
-    #[test]
-    fn a_node_that_only_refuses_has_stalled_however_prompt_the_others_are() {
-        let deed = |url, at| Deed {
+    fn answered(url: &str, due: i64, settled: i64) -> Deed {
+        Deed {
             visit: Visit(0),
             action: Action::Say,
-            due: Moment(at),
-            sent: Moment(at),
-            settled: Moment(at),
-            verdict: match url == "b" && (20..70).contains(&at) {
-                true => Verdict::Refused(ErrorCode::Overloaded.because("busy")),
-                false => Verdict::Committed {
-                    position: Position(1),
-                    value: Default::default(),
-                },
+            due: Moment(due),
+            sent: Moment(due),
+            settled: Moment(settled),
+            verdict: Verdict::Committed {
+                position: Position(1),
+                value: Default::default(),
             },
             node: Node::at(url),
-        };
-        let deeds: Vec<_> = (0..100)
-            .flat_map(|at| [deed("a", at), deed("b", at)])
-            .collect();
+        }
+    }
 
-        let window = Moment(0)..Moment(100);
-        assert_eq!(of_all_nodes(&deeds, &window), Duration::from_micros(1));
-        assert_eq!(of_any_node(&deeds, &window), Duration::from_micros(51));
+    /// Node `a` answers in every microsecond of the window, beside these.
+    fn stall_us(measure: fn(&[Deed], &Window) -> Duration, mut deeds: Vec<Deed>) -> u128 {
+        deeds.extend((0..100).map(|at| answered("a", at, at)));
+        measure(&deeds, &(Moment(0)..Moment(100))).as_micros()
+    }
+
+    #[test]
+    fn a_node_that_only_refuses_has_stalled_however_prompt_the_others_are() {
+        let mut deeds: Vec<_> = (0..100).map(|at| answered("b", at, at)).collect();
+        for deed in &mut deeds[20..70] {
+            deed.verdict = Verdict::Refused(ErrorCode::Overloaded.because("busy"));
+        }
+        assert_eq!(stall_us(of_any_node, deeds), 51);
+    }
+
+    #[test]
+    fn around_a_fault_a_node_stalls_only_while_a_call_waits_for_it() {
+        let deserted = vec![answered("b", 5, 6), answered("b", 90, 92)];
+        assert_eq!(stall_us(around_a_fault, deserted), 2);
+        let stuck = vec![answered("b", 5, 30), answered("b", 20, 75)];
+        assert_eq!(stall_us(around_a_fault, stuck), 45);
+        assert_eq!(stall_us(around_a_fault, vec![answered("b", -9, 200)]), 100);
     }
 }

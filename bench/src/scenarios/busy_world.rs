@@ -15,7 +15,7 @@ use crate::venue::Venue;
 
 const PLAYERS: u32 = 5000;
 const SMALL_WORLD_PLAYERS: u32 = 500;
-/// Few enough to spare the generator, and surely more than the one in twenty that the rules ask for.
+/// Few enough to spare the generator, and more than the one in twenty that the rules ask for.
 const CHECK_ONE_IN: u32 = 16;
 const GIGABYTES: f64 = 1.0;
 const SECONDS: u64 = 60;
@@ -89,7 +89,7 @@ fn report_upgrade(history: &History, window: &Window, report: &mut Report) {
     report.add(
         "upgrade_stall_ms",
         stall_ms,
-        "between two replies to anyone",
+        "between two replies from one node",
     );
     report.add(
         "upgrade_views_broken",

@@ -24,6 +24,8 @@ const LIMITS: [(&str, f64); 6] = [
 /// The share of the actions on the timetable that must be answered. Chance accounts for the rest.
 const LEAST_RATE: f64 = 0.98;
 const LEAST_WATCHERS: f64 = 50.0;
+/// In the busiest place, from this many players on. A smaller world has a smaller town.
+const LEAST_IN_TOWN: (f64, u32) = (300.0, 5000);
 /// What is shown of every size.
 const COLUMNS: [&str; 13] = [
     "actions_per_s",
@@ -166,10 +168,12 @@ impl Trial {
             ("actions_per_s", (LEAST_RATE * offered).floor()),
             ("watchers_mean", LEAST_WATCHERS),
         ];
+        let town =
+            (self.players >= LEAST_IN_TOWN.1).then_some(("watchers_busiest", LEAST_IN_TOWN.0));
         let is_over = |(key, most): &(&str, f64)| self.figure(key).is_none_or(|it| it > *most);
         let is_under = |(key, least): &(&str, f64)| self.figure(key).is_none_or(|it| it < *least);
         let over = LIMITS.into_iter().filter(is_over);
-        let under = floors.into_iter().filter(is_under);
+        let under = floors.into_iter().chain(town).filter(is_under);
         (over.map(|(key, most)| format!("{key} > {most}")))
             .chain(under.map(|(key, least)| format!("{key} < {least}")))
             .collect()
@@ -208,11 +212,12 @@ mod tests {
     fn verdict(key: &str, value: impl Into<serde_json::Value>) -> String {
         let mut report = Report::new(String::new(), 0, Findings::default(), 0.0);
         (LIMITS[1..].iter()).for_each(|(key, most)| report.add(*key, *most, ""));
-        report.add("actions_per_s", 6000, "");
+        report.add("actions_per_s", 30_000, "");
+        report.add("watchers_busiest", 300, "");
         report.add("watchers_mean", 50, "");
         report.add("counts", true, "");
         report.set(key, value);
-        let (players, outcome) = (1000, Ok(report));
+        let (players, outcome) = (5000, Ok(report));
         Trial { players, outcome }.verdict()
     }
 
@@ -220,7 +225,8 @@ mod tests {
     fn a_prompt_size_holds_only_if_it_did_all_the_work_on_an_undisturbed_machine() {
         assert_eq!(verdict("misses", 0), "holds");
         assert_eq!(verdict("misses", 1), "misses > 0");
-        assert_eq!(verdict("actions_per_s", 5800), "actions_per_s < 5880");
+        assert_eq!(verdict("actions_per_s", 29_000), "actions_per_s < 29400");
+        assert_eq!(verdict("watchers_busiest", 299), "watchers_busiest < 300");
         assert_eq!(verdict("watchers_mean", 49.9), "watchers_mean < 50");
         assert!(verdict("counts", false).starts_with("does not count"));
     }

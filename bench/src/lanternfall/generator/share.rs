@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use anyhow::Result;
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use reprise_client::Config;
 
@@ -58,9 +59,21 @@ impl Share {
         });
         let mut random = SmallRng::seed_from_u64(assignment.seed);
         let seats = (0..assignment.size.players).map(|seat| (seat, random.random()));
-        let players: Vec<_> = (seats.filter(|(seat, _)| seat % shares == number))
-            .map(|(seat, seed)| Player::new(commons.clone(), seat, assignment.arrival(seat), seed))
-            .collect();
+        let seats: Vec<_> = seats.filter(|(seat, _)| seat % shares == number).collect();
+        // Shuffled, since drawing for each seat would often check too few of a small world.
+        let is_checked = |place: u32| place.is_multiple_of(assignment.check_one_in);
+        let mut checks: Vec<_> = (0..seats.len() as u32).map(is_checked).collect();
+        checks.shuffle(&mut random);
+        let player = |((seat, seed), is_checked)| {
+            Player::new(
+                commons.clone(),
+                seat,
+                is_checked,
+                assignment.arrival(seat),
+                seed,
+            )
+        };
+        let players: Vec<_> = seats.into_iter().zip(checks).map(player).collect();
 
         let needed = players.len().div_ceil(PLAYERS_PER_THREAD);
         let threads = (assignment.threads).unwrap_or(needed.clamp(1, venue::cores()));

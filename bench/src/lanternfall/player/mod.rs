@@ -76,7 +76,13 @@ struct Guest {
 }
 
 impl Guest {
-    fn new(commons: &Commons, home: Chunk, arrival: Moment, random: &mut SmallRng) -> Self {
+    fn new(
+        commons: &Commons,
+        home: Chunk,
+        is_checked: bool,
+        arrival: Moment,
+        random: &mut SmallRng,
+    ) -> Self {
         Self {
             visit: commons.new_visit(),
             habits: Habits::new(home, arrival, random),
@@ -86,8 +92,7 @@ impl Guest {
             centre: None,
             next_centres: VecDeque::new(),
             chats_heard: Some(0),
-            sample_at: (random.random_ratio(1, commons.check_one_in))
-                .then(|| arrival + draw_sample_gap(commons, random)),
+            sample_at: is_checked.then(|| arrival + draw_sample_gap(commons, random)),
             node: Node::default(),
             is_adrift: false,
         }
@@ -121,11 +126,18 @@ impl Guest {
 }
 
 impl Player {
-    pub(super) fn new(commons: Arc<Commons>, seat: u32, arrival: Moment, seed: u64) -> Self {
+    /// Every guest in a seat that `is_checked` keeps their whole view.
+    pub(super) fn new(
+        commons: Arc<Commons>,
+        seat: u32,
+        is_checked: bool,
+        arrival: Moment,
+        seed: u64,
+    ) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let home = commons.map.home(seat, &mut random);
         Self {
-            guest: Guest::new(&commons, home, arrival, &mut random),
+            guest: Guest::new(&commons, home, is_checked, arrival, &mut random),
             commons,
             random,
             home,
@@ -242,7 +254,14 @@ impl Player {
 
         let arrival = now + error.as_ref().map_or(Duration::ZERO, |_| RETRY_GAP);
         (notes.faults).extend(error.map(|error| format!("a client stopped: {error}")));
-        self.guest = Guest::new(&self.commons, self.home, arrival, &mut self.random);
+        let is_checked = self.guest.sample_at.is_some();
+        self.guest = Guest::new(
+            &self.commons,
+            self.home,
+            is_checked,
+            arrival,
+            &mut self.random,
+        );
         self.stage = Stage::Arriving;
         self.due = Some(arrival);
     }

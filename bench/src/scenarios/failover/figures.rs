@@ -56,7 +56,7 @@ fn report_planned(judged: &[Judged], report: &mut Report) {
     let stall = planned.iter().map(|it| it.longest_stall).max();
 
     report.heading("Planned hand-overs: `reprise failover`, and SIGTERM");
-    let meaning = "the longest that the world answered no one";
+    let meaning = "the longest that a node answered no one";
     report.add("hand_over_ms", stall.map(millis), meaning);
     report.add("hand_over_failed_calls", misses(&planned), "");
 }

@@ -135,7 +135,11 @@ fn report(
     );
     report.add("others_reply_p99_ms", worst, "in the worst stretch");
     let stall = stall.unwrap_or_default().as_secs_f64() * 1000.0;
-    report.add("longest_stall_ms", stall, "between two replies to anyone");
+    report.add(
+        "longest_stall_ms",
+        stall,
+        "between two replies from one node",
+    );
     report.add(
         "others_misses",
         replies.iter().map(|it| it.misses).sum::<u64>(),
