@@ -4,7 +4,6 @@
 //! must be answered from beyond it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
 use reprise_client::Verdict;
 use reprise_types::input::Invocation;
@@ -15,10 +14,10 @@ use serde_json::Value as Json;
 use super::Promise::{OnlyForward, RunOnce, SerialOrder};
 use super::{Checked, History, require, unpack_rows};
 use crate::model::{Fate, Row, Run, pack_all};
-use crate::workloads::{Count, Question};
+use crate::workloads::Question;
 
-/// A player's query has 8 MiB, which this many matches use up at about 400 bytes each.
-const COSTLY_MATCHES: usize = 20_000;
+/// A player's query has 8 MiB, which this many rows use up at about 400 bytes each.
+const COSTLY_ROWS: usize = 20_000;
 
 /// Every call that one client has made. It is checked again at the end of the run, since "refused"
 /// is a promise about the future.
@@ -220,11 +219,11 @@ impl Asked {
         }
     }
 
-    /// Whether the model bears out a refusal for cost: three small tables can join into millions of rows.
+    /// Whether the model bears out a player's refusal for cost: three small tables can join into millions of
+    /// rows. Only the result counts, since a query with a `LIMIT` must hold few rows however many match.
     pub(crate) fn is_too_costly(&self, error: &Error, history: &History) -> bool {
-        let is_huge = |count: &Rc<Count>| count(&history.model().state) >= COSTLY_MATCHES;
         error.code == ErrorCode::QueryTooCostly
-            && self.question.matches.as_ref().is_some_and(is_huge)
+            && (self.question.answer)(&history.model().state).len() >= COSTLY_ROWS
     }
 
     /// Promises 3 and 5, for an answer over a WebSocket.

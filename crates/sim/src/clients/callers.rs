@@ -90,9 +90,9 @@ impl Caller {
         }
     }
 
-    /// It begins nothing more.
-    pub(crate) fn leave(&mut self) {
-        self.has_got_through = true;
+    /// While it is idle, it begins nothing and is owed nothing new.
+    pub(crate) fn set_idle(&mut self, is_idle: bool) {
+        self.has_got_through = is_idle;
     }
 
     /// What the caller is still waiting for, now that the storm is over.
@@ -199,8 +199,9 @@ impl Caller {
             code => code.is_transient(),
         };
         task.is_in_doubt |= error.code == ErrorCode::Unknown;
+        let is_owner = matches!(self.credentials, Some((Identity::OWNER, _)));
         match &mut task.errand {
-            Errand::Query(asked) if asked.is_too_costly(error, history) => Ok(true),
+            Errand::Query(asked) if !is_owner && asked.is_too_costly(error, history) => Ok(true),
             Errand::Query(_) if !may_lag => excuse(error, history).map(|()| true),
             // After a mishap it is tried afresh. A world that is out of room stays as it is.
             Errand::Publish(module, key, _)

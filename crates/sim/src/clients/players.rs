@@ -192,11 +192,15 @@ impl Simulation {
             }
             Output::Event(news) => {
                 self.trace.detail(now, || format!("player {id}: {news:?}"));
+                let history = &mut self.checker.histories[player.realm];
                 // Under a cut-down limit, a game's timers alone can keep an ordinary view beyond it.
-                if is_calm && self.settings.tuning.advance_bytes < Tuning::default().advance_bytes {
+                if is_calm
+                    && self.settings.tuning.advance_bytes < Tuning::default().advance_bytes
+                    && history.model().has_timers()
+                {
                     client.watch_less(&news);
                 }
-                client.hear(news, &mut self.checker.histories[player.realm])?;
+                client.hear(news, history)?;
             }
         }
         Ok(())

@@ -43,6 +43,14 @@ impl Model {
         }
     }
 
+    /// Whether the world will go on changing with no one calling it.
+    pub(crate) fn has_timers(&self) -> bool {
+        let mut tables = (0..).map(TableId).zip(&self.state.schema().tables);
+        tables.any(|(table, declared)| {
+            matches!(declared.kind, TableKind::Timers { .. }) && !self.state.rows(table).is_empty()
+        })
+    }
+
     /// The earliest that is not paused, and of those the first by table and then by key.
     fn first_timer(&self) -> Option<Timer> {
         let mut timers = Vec::new();

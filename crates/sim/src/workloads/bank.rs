@@ -103,7 +103,6 @@ impl Game for BankGame {
                 sql: format!("SELECT * FROM account WHERE {condition} ORDER BY id"),
                 is_ordered: true,
                 answer: Rc::new(rows),
-                matches: None,
             });
         }
         let total = move |state: &State| {
@@ -119,7 +118,6 @@ impl Game for BankGame {
             sql: format!("SELECT SUM(balance) FROM account WHERE {condition}"),
             is_ordered: true,
             answer: Rc::new(total),
-            matches: None,
         })
     }
 

@@ -166,12 +166,7 @@ pub struct Question {
     pub is_ordered: bool,
     /// The rows that the viewer should get.
     pub answer: Rc<Evaluation>,
-    /// How many rows it joins, if that may be more than a player can afford.
-    pub matches: Option<Rc<Count>>,
 }
-
-/// Counts the rows that a query finds, before any limit.
-pub type Count = dyn Fn(&State) -> usize;
 
 /// Works out a query's rows.
 pub type Evaluation = dyn Fn(&State) -> Vec<Row>;
@@ -195,7 +190,6 @@ impl From<Watch> for Question {
             sql,
             is_ordered: false,
             answer: Rc::new(answer),
-            matches: None,
         }
     }
 }

@@ -79,7 +79,7 @@ impl Simulation {
         (tuning.snapshot_log_bytes, self.settings.thought) = (20_000, ms(10));
         let world = self.play()?;
         // The owner would order failovers, and each puts the copies in step by chance.
-        self.callers.iter_mut().for_each(|it| it.leave());
+        self.callers.iter_mut().for_each(|it| it.set_idle(true));
         let [primary, replica, gone] = self.cast(world);
         self.inflict(Fault::Stop(Ending::Crash), replica, self.now() + ms(75));
         self.doom(Fault::Stop(Ending::Crash), gone);
@@ -93,6 +93,7 @@ impl Simulation {
             newest.is_some_and(|it| it.label().index > before),
             "no snapshot has been proven since entry {before}"
         );
+        self.callers.iter_mut().for_each(|it| it.set_idle(false));
         self.finish()
     }
 

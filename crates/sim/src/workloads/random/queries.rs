@@ -164,8 +164,6 @@ impl Asker<'_> {
             sql += &format!(" LIMIT {limit} OFFSET {offset}");
         }
 
-        let selection = Rc::new(selection);
-        let counted = selection.clone();
         let answer = Rc::new(move |state: &State| {
             let mut matches = selection.all_matches(state);
             matches.sort_by(|a, b| compare(&order, a, b));
@@ -181,7 +179,6 @@ impl Asker<'_> {
             sql,
             is_ordered,
             answer,
-            matches: Some(Rc::new(move |state| counted.all_matches(state).len())),
         }
     }
 
@@ -226,7 +223,6 @@ impl Asker<'_> {
                     totals.iter().map(|(_, total)| total(&matches)),
                 )]
             }),
-            matches: None,
         }
     }
 }
