@@ -20,8 +20,20 @@ outlives the rebuild.
 | Audit only what has changed since the last listing | It would satisfy the simulator, whose flips are copy-on-write, and miss a real flip in a page that the two listings share |
 | **Audit the whole directory at each change** | Chosen. It is the audit that exists already. The type that is read can only be made by it, so no reader needs a check, and the two filters are gone |
 
-The cost grows with the directory, and a busy executor lists once for each run of entries. We have not measured it at 4,000 worlds, where
-`sim --fleet` pays it for every node on one thread. A bit can still flip between the audit and the use, as it can anywhere in memory.
+## What it costs
+
+| Worlds | 100 | 400 | 1,000 | 4,000 |
+|---|---|---|---|---|
+| One audit, the best of 50 in the `dev` profile, ms | 0.06 | 0.2 | 0.5 | 2.1 |
+
+Every node pays that for each change, so **making all of a fleet's worlds now costs the square of their number**: for 4,000, at least 4 s of each node's
+processor if they are made one at a time. An idle directory costs nothing, and a busy one is audited once for each run of entries. The audit takes a thread of
+the executors' pool, and never the replicator's. It is not sliced, so on a node with one such thread every other world waits for it. At 40,000 worlds
+that would be 20 ms, and it should then become a job. `sim --fleet` pays for every node on one thread.
+
+## What it does not catch
+
+A bit can still flip between the audit and the use, as it can anywhere in memory.
 
 An audit cannot show that a call was *run* wrongly, since the rows then do match their hash. That is what the majority is for. One act had
 been left out of that rule: a node exited by a listing that no one had attested (seed 5605886).

@@ -4,7 +4,7 @@
 
 4,000 worlds on 100 machines, with nothing that grows as the square of either. Three things would have:
 every node pinging every other, every node's reports being replayed by every other, and each new world
-being placed by reading all the others.
+being placed by reading all the others. We later accepted a small one: [each change to the directory is audited](auditing-the-directory.md#what-it-costs).
 
 ## Who pings whom
 

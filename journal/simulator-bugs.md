@@ -478,12 +478,14 @@ that is named fails without its fix, under every seed that we tried unless a sha
 | Seeds | In the simulator | Now |
 |---|---|---|
 | 1028771, 1142309 and 9 more | Once the operator had switched off one end of a cut link, the other end still counted as ailing, and was expected to lose its seats | It counts as sound, and so owes all that any node does |
-| 1063991, 14784 and 4 more | One seed in twenty cuts the limit on a view's changes from 512 MiB to at most 2,000 bytes, and a game's timers then keep a view beyond it | In those seeds only, a player who is told so in the calm watches less, and is still owed a live view. With that limit forced on 800 seeds of `mischief`, 21 failures became 8: see below |
+| 1063991, 14784 and 4 more | One seed in twenty cuts the limit on a view's changes from 512 MiB to at most 2,000 bytes, and a game's timers then keep a view beyond it | In those seeds only, and only while the world has a timer, a player who is told so in the calm watches less, and is still owed a live view. With that limit forced on 800 seeds of `mischief`, 21 failures became 8: see below |
 | 1152328, 1163188 | The directory's last entries created a world, which no node could be sure of | A world that is created after the directory was felled owes nothing |
-| 1175833 and 1 more | By our reading, three tables of a few hundred rows joined into more than a player's query may hold | The refusal stands only if the model finds 20,000 matches |
+| 1175833 and 1 more | By our reading, three tables of a few hundred rows joined into more than a player's query may hold | The refusal stands only for a player, and only if the model's result has 20,000 rows. Our first rule counted matches, and so excused a `LIMIT` |
 | 1087208 | By our reading, an attempt that was in doubt ran after the refusal of its retry had expired. Only the other order was allowed for | The key is left out of the count, still only if the model holds that refusal |
 | 1471024 and 1 more | A wrong directory refused an order, and was given up before the answer left | As many answers are excused as the node then owed |
 | 2046627 | A power cut brought back a manifest that had been made to vanish | It stays gone |
+
+A scenario that has lost a voter for good no longer leads another copy astray, since it takes two copies to outvote one.
 
 One check is stricter: a disk may not withdraw a vote within its epoch. Every seed plays differently now, so the corrections for 1175833, 1087208 and 1471024
 have not been tried on the failures that prompted them.
