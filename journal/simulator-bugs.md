@@ -504,3 +504,7 @@ These are diagnosed and not mended. The check still fails each of them.
 The other 11 came after `--accept-loss`.
 
 After the last of these fixes we ran 64,000 fresh seeds, and not two million. One failed: 12011883, which is like the first row above.
+
+With the narrower excuses we ran 20,000 more, and two left someone waiting. 21004973 is the fault of the client in the last row. In 21006884, by our reading, a request
+to join that had been held up listed a retired node again, under an id that no machine has. Two worlds were founded on it, and after a power cut they rightly
+asked for `node lost`, which the simulator's operator does not know to give for such an id.
