@@ -31,7 +31,7 @@ pub use breadcrumbs::{Breadcrumbs, Reach, quarantine_reason, quarantines};
 pub use config::{Archiving, Config, Member, OtherSecrets, Tuning};
 pub use divergence::Divergence;
 pub use effect::{Actor, ConnectionId, Effect, GatewayId, Job, Now};
-pub use listing::{Listing, unknown_world};
+pub use listing::{Listing, UnauditedListing, unknown_world};
 pub use pending::{Pending, Promise};
 pub use process::{Process, Setup, empty_world};
 pub use proposal::{Payer, Proposal};

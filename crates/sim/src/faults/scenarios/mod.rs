@@ -3,6 +3,7 @@
 //! A scenario waits for conditions and not for times, and fails if one does not come about, so it does
 //! what it says under any seed. It has the tuning that ships, no storm, and every check.
 
+mod copies;
 mod damage;
 mod moves;
 mod operators;
@@ -47,9 +48,17 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     only_learners_have_the_directory on 6,
     fixed_binary_during_a_rewind on 3,
     a_hole_in_every_log on 3,
+    holes_in_a_moved_directory on 6,
     rot_under_each_node on 3,
     flipped_directory on 3,
+    flipped_founders on 6,
+    flipped_floor on 6,
+    wrong_node_retired on 5,
+    wiped_voter_cut_off_from_the_directory on 6,
+    voter_returns_in_its_epoch on 6,
     blackout_and_a_lost_machine on 5,
+    frozen_in_a_snapshot on 3,
+    two_voters_out_of_step on 3,
     hung_executor on 3,
     failover_without_the_directory on 6,
 ];

@@ -1,12 +1,13 @@
 //! Scenarios in which every disk is sound, and the world must not stay down.
 
+use reprise_disk::Folder;
 use reprise_node::FleetRequest;
 use reprise_types::{NodeId, WorldId};
 use reprise_world::directory;
 
 use super::script::ms;
-use crate::checks::Checked;
-use crate::cluster::Ending;
+use crate::checks::{Checked, Promise, require};
+use crate::cluster::{Ending, proven_snapshots};
 use crate::faults::Fault;
 use crate::simulation::Simulation;
 
@@ -44,6 +45,54 @@ impl Simulation {
         self.run_for(ms(3000))?;
         self.declare_lost(lost);
         self.until_served(world)?;
+        self.finish()
+    }
+
+    /// Every machine is frozen for ten minutes, just as one has written the first part of a snapshot.
+    pub(super) fn frozen_in_a_snapshot(&mut self) -> Checked {
+        self.settings.tuning.snapshot_log_bytes = 20_000;
+        self.settings.tuning.snapshots.step_bytes = 4096;
+        let world = self.play()?;
+        let [node, ..] = self.cast(world);
+        let disk = self.machine(node).disk.clone();
+        let has_file = |ending: &str| {
+            let is_it = |name: &String| {
+                name.starts_with(&format!("snapshot-{world}-")) && name.ends_with(ending)
+            };
+            disk.list().is_ok_and(|names| names.iter().any(is_it))
+        };
+        self.until("a snapshot to begin", |_| has_file(".pack"))?;
+        require!(Promise::Progress, !has_file(".manifest"), "it has ended");
+
+        let until = self.now() + ms(100);
+        let blow = self.leap(ms(600_000), true, until);
+        self.record(Fault::LongOutage, blow, until);
+        self.until("the snapshot to end", |_| has_file(".manifest"))?;
+        self.finish()
+    }
+
+    /// A busy world is asked to compare hashes far oftener than its copies attest, and one voter is gone. The
+    /// other two must still come to agree on a round, or they could never prove a snapshot.
+    pub(super) fn two_voters_out_of_step(&mut self) -> Checked {
+        let tuning = &mut self.settings.tuning;
+        (tuning.check_interval, tuning.peer_retry) = (ms(1), ms(150));
+        (tuning.snapshot_log_bytes, self.settings.thought) = (20_000, ms(10));
+        let world = self.play()?;
+        // The owner would order failovers, and each puts the copies in step by chance.
+        self.callers.iter_mut().for_each(|it| it.leave());
+        let [primary, replica, gone] = self.cast(world);
+        self.inflict(Fault::Stop(Ending::Crash), replica, self.now() + ms(75));
+        self.doom(Fault::Stop(Ending::Crash), gone);
+        self.run_for(ms(1000))?;
+
+        let before = self.checker.ledger.last_entry(primary, world);
+        self.run_for(ms(2000))?;
+        let newest = proven_snapshots(&self.machine(primary).disk, world).last();
+        require!(
+            Promise::Progress,
+            newest.is_some_and(|it| it.label().index > before),
+            "no snapshot has been proven since entry {before}"
+        );
         self.finish()
     }
 
