@@ -114,7 +114,9 @@ is a flag, `--cancel`, for a rewind that was cut short between the fence and the
 
 The simulated operator used to leave the binaries alone during a rewind, and those seeds got round that only by a rolling
 upgrade. It now changes them on purpose. The fence also makes it ask the copies at least twice, so the planted bugs of a rewind
-are harder to catch: ignoring a silent copy took 2,342 seeds, where it had taken 91.
+are harder to catch: ignoring a silent copy took 2,342 seeds, where it had taken 91, and the two bugs in
+a node's record of how far it has run were not caught in 1,708. All three are now hunted in the scenario
+`one_copy_has_shown_the_poison`, whose first seed catches each.
 
 ## What went wrong with the first design
 

@@ -17,6 +17,13 @@ use tempfile::TempDir;
 /// A hunt begins and ends on one core, so several go on at once to keep the others busy.
 const HUNTS_AT_ONCE: usize = 4;
 
+/// The bugs that storms seldom bring out, and the scenario that each is hunted in instead.
+const DIRECTED: [(&str, &str); 3] = [
+    ("forget-reach", "one_copy_has_shown_the_poison"),
+    ("rewind-past-silent-copy", "one_copy_has_shown_the_poison"),
+    ("trust-reach-after-reboot", "one_copy_has_shown_the_poison"),
+];
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -111,11 +118,15 @@ impl Hunter {
 
     /// Prints how the hunt went, and returns whether the bug was caught.
     fn catch(&self, bug: &str) -> Result<bool> {
-        let Some((seed, promise)) = self.first_failure(bug, &self.options)? else {
+        let directed = DIRECTED.iter().filter(|it| it.0 == bug);
+        let scenario = Vec::from_iter(directed.map(|it| format!("--scenario={}", it.1)));
+        let options = [&self.options[..], &scenario].concat();
+        let Some((seed, promise)) = self.first_failure(bug, &options)? else {
             println!("{bug:<32} ESCAPED");
             return Ok(false);
         };
-        let without_it = self.first_failure("", &[format!("--seed={seed}")])?;
+        let options = [vec![format!("--seed={seed}")], scenario].concat();
+        let without_it = self.first_failure("", &options)?;
         ensure!(
             without_it.is_none(),
             "seed {seed} fails even with no bug planted"

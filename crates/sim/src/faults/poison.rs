@@ -51,7 +51,8 @@ pub(crate) struct Poison {
     /// The nodes that have served a state from beyond the input.
     pub(super) shown_by: BTreeSet<NodeId>,
     pub(super) rewinder: Rewinder,
-    /// While a scenario is in charge, no voter loses its snapshots, and the world is not deleted.
+    /// While a scenario is in charge, no voter loses its snapshots, and the world is not deleted. Nor does
+    /// chance strike a fixed binary before the operator has decided.
     pub(super) is_scripted: bool,
 }
 
@@ -104,7 +105,9 @@ impl Simulation {
         match (poison.fixed.contains(&node), poison.aborts) {
             (true, _) => {
                 probe::reached("sim: a fixed binary runs a poison input");
-                self.hush_now_and_then(node, 3);
+                if !poison.is_scripted || poison.rewinder.has_decided() {
+                    self.hush_now_and_then(node, 3);
+                }
             }
             (false, true) => self.abort(node, world, place)?,
             (false, false) => self.fail_executor(node, world, "poison".into(), Some(place)),

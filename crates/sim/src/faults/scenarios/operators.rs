@@ -1,6 +1,6 @@
 //! Scenarios in which an operator gives something up, and must lose no more than that.
 
-use reprise_types::WorldId;
+use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
 use crate::checks::Checked;
@@ -11,11 +11,7 @@ impl Simulation {
     /// The copies have said that none ran the input. Before the world is deleted, each gets a fixed binary.
     pub(super) fn fixed_binary_during_a_rewind(&mut self) -> Checked {
         let world = self.play()?;
-        self.brew_poison();
-        let poison = self.poison.as_mut().expect("the game is set up");
-        poison.has_a_fix = false;
-        poison.fixed.clear();
-        poison.is_scripted = true;
+        self.poison_all_but(&[]);
         self.until("the operator to decide", |it| {
             it.poison.iter().any(|it| it.rewinder.has_decided())
         })?;
@@ -26,6 +22,44 @@ impl Simulation {
         }
         self.run_for(ms(3000))?;
         self.review_rewind()?;
+        self.finish_by_rewinding()
+    }
+
+    /// One copy serves the input with a fixed binary, and then gets the old one. The operator must be warned
+    /// while it remembers that, while it is switched off, and when a reboot has made it forget.
+    pub(super) fn one_copy_has_shown_the_poison(&mut self) -> Checked {
+        let world = self.play()?;
+        let [primary, ..] = self.cast(world);
+        self.poison_all_but(&[primary]);
+        self.until("the input to be shown", |it| {
+            it.poison.iter().any(|it| it.shown_by.contains(&primary))
+        })?;
+
+        self.swap_binary(primary);
+        self.let_the_operator_try()?;
+        self.switch_off(primary);
+        self.let_the_operator_try()?;
+        self.switch_on(primary)?;
+        self.let_the_operator_try()?;
+        self.finish_by_rewinding()
+    }
+
+    /// Makes the game's next input poison. The operator will have no remedy but a rewind.
+    fn poison_all_but(&mut self, fixed: &[NodeId]) {
+        self.brew_poison();
+        let poison = self.poison.as_mut().expect("the game is set up");
+        poison.has_a_fix = false;
+        poison.fixed = fixed.iter().copied().collect();
+        poison.is_scripted = true;
+    }
+
+    /// Long enough for an election, for the copies to stop, and for a fence.
+    fn let_the_operator_try(&mut self) -> Checked {
+        self.run_for(ms(8000))?;
+        self.review_rewind()
+    }
+
+    fn finish_by_rewinding(&mut self) -> Checked {
         (self.poison.iter_mut()).for_each(|it| it.is_scripted = false);
         self.finish()
     }
