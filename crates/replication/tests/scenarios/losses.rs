@@ -201,6 +201,7 @@ fn an_accepted_loss_waits_for_the_best_log_though_it_goes_out_of_reach() {
     assert!(accept_loss(&mut cluster, 'a'));
     cluster.connect("ad e");
     assert_eq!(cluster.primary(), None);
+    assert_eq!(cluster.obstacle('a'), Some(Obstacle::Unreachable));
     assert!(!accept_loss(&mut cluster, 'a'));
 
     cluster.connect("ade");

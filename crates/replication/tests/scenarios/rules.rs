@@ -1,6 +1,6 @@
 //! The counting itself, one case to a line.
 
-use reprise_replication::rules::{commit_index, forced, is_quorum, may_vote_for};
+use reprise_replication::rules::{commit_index, forced, is_quorum, is_unanimous, may_vote_for};
 use reprise_types::membership::{Configuration, EntryId, Life};
 use reprise_types::{DiskId, Epoch, LogIndex};
 
@@ -107,6 +107,24 @@ fn a_forced_configuration_seats_listed_voters_first_and_learners_only_to_make_tw
             found,
             (!seats.is_empty()).then(|| configuration(seats)),
             "`{answering}`"
+        );
+    }
+}
+
+#[test]
+fn a_forced_election_needs_the_very_life_of_every_seat() {
+    for (seats, agreeing, is_enough) in [
+        ("a b! c!", "a b! c!", true),
+        ("a b! c!", "a b!", false),
+        ("a b c", "a b'", false),
+        ("a b c", "a b c'", false),
+        ("a b", "a d", false),
+    ] {
+        let agrees = |node| lives(agreeing).find(|it| it.node == node);
+        assert_eq!(
+            is_unanimous(&configuration(seats), agrees),
+            is_enough,
+            "`{agreeing}` of `{seats}`"
         );
     }
 }
