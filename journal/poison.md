@@ -112,6 +112,11 @@ Two more rules were needed. A copy that has stopped takes no snapshot while it i
 before. And only a primary that has stopped logs a fence, so a late request cannot halt a world that has been cured. The price
 is a flag, `--cancel`, for a rewind that was cut short between the fence and the deletion.
 
+The first version searched only the entries after a log's base, and took a base beyond the fence to mean that it had been lifted.
+But a damaged log begins after its hole. Given a fixed binary, such a copy put the earlier entries back, ran past the fence and served:
+20 of the first 24 seeds of `fence_behind_a_hole` lost writes. Entries that are put back are now searched too, and only a snapshot
+from beyond a fence shows that it has been lifted.
+
 The simulated operator used to leave the binaries alone during a rewind, and those seeds got round that only by a rolling
 upgrade. It now changes them on purpose. The fence also makes it ask the copies at least twice, so the planted bugs of a rewind
 are harder to catch: ignoring a silent copy took 2,342 seeds, where it had taken 91, and the two bugs in

@@ -16,30 +16,60 @@ use reprise_types::probe::reached;
 pub(super) struct Fence {
     /// The first committed fence that has not been lifted.
     at: Option<LogIndex>,
-    /// The log has been searched up to here.
-    searched: LogIndex,
+    /// The log has been searched after the first of these, and up to the second.
+    searched: (LogIndex, LogIndex),
+    /// Whether an entry there lifts a fence, so that no earlier entry matters.
+    has_been_lifted: bool,
+    /// Where a primary's log began when this copy was too far behind it.
+    primarys_base: LogIndex,
 }
 
 impl Fence {
-    /// Looks through what has been committed since the last time.
+    /// Looks through what has been committed since the last time, and what has been put back before a hole.
     pub(super) fn review(&mut self, group: &Group) {
-        let after = self.searched.max(group.log().base().index);
-        for (index, check) in checks(group, after, group.commit()) {
+        let (base, commit) = (group.log().base().index, group.commit());
+        if base > self.searched.1 {
+            *self = Self::default();
+            self.searched = (base, base);
+        }
+        let (after, through) = self.searched;
+        if base < after && !self.has_been_lifted {
+            let mut earlier = Self::default();
+            earlier.search(group, base, after);
+            self.at = earlier.at.or(self.at);
+            self.has_been_lifted = earlier.has_been_lifted;
+        }
+        self.search(group, through, commit);
+        self.searched = (base.min(after), commit);
+    }
+
+    fn search(&mut self, group: &Group, after: LogIndex, through: LogIndex) {
+        for (index, check) in checks(group, after, through) {
             match check {
                 Check::Fence if self.at.is_none() => {
                     reached("node: a world is fenced");
                     self.at = Some(index);
                 }
-                Check::Unfence => self.at = None,
+                Check::Unfence => (self.at, self.has_been_lifted) = (None, true),
                 _ => {}
             }
         }
-        self.searched = group.commit();
     }
 
-    /// The primary has trimmed its log up to here. It has run that far, so any fence there has been lifted.
-    pub(super) fn on_trimmed(&mut self, through: LogIndex) {
-        self.at.take_if(|at| *at <= through);
+    /// The primary has no entries up to here, and this copy needs some of them.
+    pub(super) fn on_behind(&mut self, base: LogIndex) {
+        self.primarys_base = base;
+    }
+
+    /// Some copy has run the log up to here, so any fence there has been lifted.
+    pub(super) fn on_snapshot(&mut self, index: LogIndex) {
+        self.at.take_if(|at| *at <= index);
+    }
+
+    /// Whether a copy that has stopped must take no new state. One that is too far behind may: either the
+    /// primary has run past the fence, or its log has a hole, and then the fence stays up.
+    pub(super) fn bars_snapshots(&self) -> bool {
+        self.is_up() && self.searched.1 >= self.primarys_base
     }
 
     pub(super) fn is_up(&self) -> bool {
@@ -48,7 +78,7 @@ impl Fence {
 
     /// Whether it is up, and no entry that may yet be committed lifts it.
     pub(super) fn holds(&self, group: &Group) -> bool {
-        self.at.is_some()
+        self.bars_snapshots()
             && checks(group, group.commit(), group.log().last().index)
                 .all(|it| it.1 != Check::Unfence)
     }

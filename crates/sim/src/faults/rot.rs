@@ -54,6 +54,34 @@ impl Simulation {
         Some(blow)
     }
 
+    /// What a node's disk holds now.
+    pub(super) fn entries_of(&mut self, node: NodeId) -> Entries {
+        let copy = Disk::new(self.machine(node).disk.durable(), Dice::new(0));
+        let found = Log::inspect(&copy).ok().flatten();
+        found.map(|(_, it)| entries(&it)).unwrap_or_default()
+    }
+
+    /// Makes a hole in one world's log, on a node that is off. It takes none of the `spared` entries.
+    pub(super) fn make_hole_in(
+        &mut self,
+        node: NodeId,
+        world: WorldId,
+        mut spared: Entries,
+    ) -> bool {
+        spared.extend(self.entries_of(node).iter().filter(|it| it.0 != world));
+        let Some(harm) = (0..10_000).find_map(|_| self.make_hole(node, &mut spared)) else {
+            return false;
+        };
+        (self.trace).note(
+            self.agenda.now(),
+            &[node],
+            format!("on node {node}, {harm}"),
+        );
+        self.storm.holed.insert(node);
+        self.may_have_lost_entries(node, world);
+        true
+    }
+
     /// Tries some damage on a copy of the disk, and keeps it if it takes only committed entries that are
     /// not `lost` elsewhere.
     fn make_hole(&mut self, node: NodeId, lost: &mut Entries) -> Option<String> {

@@ -57,7 +57,7 @@ impl WorldCopy {
         }
         match self.group.on_message(message, turn) {
             Some(Need::Snapshot(first)) => {
-                self.fence.on_trimmed(first);
+                self.fence.on_behind(first);
                 self.keeper.on_behind(first, &mut self.delivery, turn);
             }
             Some(Need::FreshStart) => {

@@ -151,9 +151,9 @@ impl WorldCopy {
 
     fn take_part(&mut self, turn: &mut Turn<'_>) {
         self.replicate(turn);
-        self.fence.review(&self.group);
         self.keep_pace(turn);
         self.put_back_entries(turn);
+        self.fence.review(&self.group);
         if self.group.has_trimmed_past_a_copy(turn) {
             self.keeper.recall_for_peers(self.group.log().base(), turn);
         }
@@ -163,11 +163,11 @@ impl WorldCopy {
             commit: self.group.commit(),
             primary: self.last_primary,
         };
-        let stays_stopped = self.fence.is_up() && self.keeper.stopped_at().is_some();
+        let stays_stopped = self.fence.bars_snapshots() && self.keeper.stopped_at().is_some();
         if !stays_stopped
             && let Some(snapshot) = self.keeper.advance(sources, &mut self.delivery, turn)
         {
-            self.fence.on_trimmed(snapshot.index);
+            self.fence.on_snapshot(snapshot.index);
             let old = (self.group).install_snapshot(snapshot.into(), snapshot.configuration, turn);
             if let Some(old) = old {
                 turn.discard(old);

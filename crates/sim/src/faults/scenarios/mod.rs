@@ -47,6 +47,7 @@ pub const SCENARIOS: &[Scenario] = scenarios![
     two_wiped_disks on 3,
     only_learners_have_the_directory on 6,
     fixed_binary_during_a_rewind on 3,
+    fence_behind_a_hole on 3,
     one_copy_has_shown_the_poison on 3,
     a_hole_in_every_log on 3,
     holes_in_a_moved_directory on 6,

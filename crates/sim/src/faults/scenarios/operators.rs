@@ -3,24 +3,45 @@
 use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
-use crate::checks::Checked;
+use crate::checks::{Checked, Promise, require};
+use crate::cluster::Ending;
 use crate::faults::Fault;
 use crate::simulation::Simulation;
 
 impl Simulation {
     /// The copies have said that none ran the input. Before the world is deleted, each gets a fixed binary.
     pub(super) fn fixed_binary_during_a_rewind(&mut self) -> Checked {
-        let world = self.play()?;
-        self.poison_all_but(&[]);
-        self.until("the operator to decide", |it| {
-            it.poison.iter().any(|it| it.rewinder.has_decided())
-        })?;
-
+        let world = self.play_until_fenced()?;
         for node in self.cast(world) {
             self.swap_binary(node);
             self.run_for(ms(2000))?;
         }
         self.run_for(ms(3000))?;
+        self.review_rewind()?;
+        self.finish_by_rewinding()
+    }
+
+    /// The same on one node, whose log has a hole after the fence, and so at first begins beyond it.
+    pub(super) fn fence_behind_a_hole(&mut self) -> Checked {
+        let world = self.play_until_fenced()?;
+        self.run_for(ms(1000))?;
+        let [node, ..] = self.cast(world);
+        let through_the_fence = self.entries_of(node);
+        // Each election adds an entry.
+        for _ in 0..8 {
+            self.stop(self.cast(world)[0], Ending::Crash);
+            self.run_for(ms(1000))?;
+        }
+
+        self.switch_off(node);
+        require!(
+            Promise::Progress,
+            self.make_hole_in(node, world, through_the_fence),
+            "no hole can be made after the fence"
+        );
+        self.swap_binary(node);
+        self.switch_on(node)?;
+        self.run_for(ms(5000))?;
         self.review_rewind()?;
         self.finish_by_rewinding()
     }
@@ -42,6 +63,15 @@ impl Simulation {
         self.switch_on(primary)?;
         self.let_the_operator_try()?;
         self.finish_by_rewinding()
+    }
+
+    fn play_until_fenced(&mut self) -> Checked<WorldId> {
+        let world = self.play()?;
+        self.poison_all_but(&[]);
+        self.until("the operator to decide", |it| {
+            it.poison.iter().any(|it| it.rewinder.has_decided())
+        })?;
+        Ok(world)
     }
 
     /// Makes the game's next input poison. The operator will have no remedy but a rewind.
