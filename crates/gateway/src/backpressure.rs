@@ -13,6 +13,7 @@ use reprise_types::probe::reached;
 use reprise_types::protocol::ServerMessage;
 
 use super::Gateway;
+use super::flow_control::FlowControl;
 
 /// What is left to read of a client's frames. Its socket is paused unless there are none.
 pub(super) type Unread = VecDeque<Bytes>;
@@ -26,6 +27,8 @@ impl Gateway {
             reached("node: a deep pipeline waits in its socket");
             let connection = &mut self.connections[slot];
             connection.unread.push_back(rest);
+            // Its pongs will go unread, which says nothing of how fast it reads.
+            connection.flow = FlowControl::default();
             (self.effects).push(Effect::PauseClient(connection.id, true));
         }
     }

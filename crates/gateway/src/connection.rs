@@ -23,7 +23,7 @@ use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
 
 pub(super) struct Connection {
     pub outbox: Outbox,
-    flow: FlowControl,
+    pub flow: FlowControl,
     pub id: ConnectionId,
     pub ticket: Ticket,
     pub stage: Stage,

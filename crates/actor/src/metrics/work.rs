@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use reprise_types::{Identity, Moment, Reducer, ReducerId, Schema, Trigger};
+use reprise_types::{Identity, Moment, Reducer, ReducerId, Schema};
 use reprise_world::{Output, Refusal};
 use serde_json::{Value as Json, json};
 
@@ -146,7 +146,7 @@ impl Work {
         page.add_micros(WORK, &[world], total(|it| it.work_us));
         for (by, is_timer) in [("calls", false), ("timers", true)] {
             let all = self.schema.reducers.iter().zip(&self.reducers);
-            let chosen = all.filter(|(it, _)| (it.trigger == Trigger::Timer) == is_timer);
+            let chosen = all.filter(|(it, _)| it.trigger.is_timer() == is_timer);
             let total = |part: fn(&Usage) -> u64| chosen.clone().map(|it| part(it.1)).sum::<u64>();
             page.add(ROWS_READ, &[world, ("by", by)], total(|it| it.rows_read));
             // A timer's own row is moved on or deleted before its reducer runs.
@@ -193,6 +193,8 @@ impl Caller {
 
 #[cfg(test)]
 mod tests {
+    use reprise_types::Trigger;
+
     use reprise_types::Type;
     use reprise_world::Cost;
 

@@ -25,7 +25,7 @@ impl Gateway {
             return Ok(Step::Respond(self.list_nodes()));
         }
         if !self.knows_the_fleet(errand) {
-            return Ok(self.sync(WorldId::DIRECTORY, ticket));
+            return Ok(self.await_fleet(ticket, errand));
         }
         let is_logged = matches!(errand.wait, Wait::Answer { .. });
         if !is_logged && let Some(change) = self.change_for(request, errand)? {
@@ -59,6 +59,14 @@ impl Gateway {
     /// A new cluster's steward lists the founders a moment after it is elected.
     pub(super) fn knows_the_fleet(&self, errand: &Errand) -> bool {
         errand.synced.is_some() && directory::is_founded(self.listing.tables())
+    }
+
+    /// Another sync straight after the last would only spin.
+    pub(super) fn await_fleet(&mut self, ticket: Ticket, errand: &Errand) -> Step {
+        match errand.wait {
+            Wait::Sync(_) => Step::Wait(Wait::Founding),
+            _ => self.sync(WorldId::DIRECTORY, ticket),
+        }
     }
 
     /// The directory has said no. If the world or the node has gone since the request was checked, the

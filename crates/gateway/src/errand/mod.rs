@@ -79,6 +79,8 @@ enum Wait {
     Upgrade(Position),
     /// For an epoch after this one to have a primary.
     Failover(Epoch),
+    /// For a new cluster's directory to list its founders. It looks again at each sweep.
+    Founding,
 }
 
 enum Step {
@@ -398,7 +400,7 @@ impl Gateway {
                 }
                 Ok(())
             }
-            Wait::Failover(_) => {
+            Wait::Failover(_) | Wait::Founding => {
                 self.proceed_with(ticket);
                 Ok(())
             }

@@ -71,7 +71,7 @@ impl Gateway {
             (None, _) if !self.knows_the_fleet(errand) => {
                 match self.venues.get(WorldId::DIRECTORY).stopped() {
                     Some(refusal) => Err(refusal),
-                    None => Ok(self.sync(WorldId::DIRECTORY, ticket)),
+                    None => Ok(self.await_fleet(ticket, errand)),
                 }
             }
             (None, RequestKind::Publish(it)) if it.until == Until::Planned => {

@@ -169,7 +169,6 @@ impl Asker<'_> {
             sql,
             is_ordered,
             answer,
-            matches: None,
         }
     }
 
