@@ -164,7 +164,7 @@ impl Cluster {
             }
             Effect::Run(job) => next = job.run(),
             Effect::SendClient(connection, frame) => self.frames.push((connection, Some(frame))),
-            Effect::PingClient(_) => {}
+            Effect::PingClient(_) | Effect::PauseClient(..) => {}
             Effect::CloseClient(connection) => self.frames.push((connection, None)),
             Effect::Respond(id, response) => {
                 let earlier = self.responses.insert(id, response);
