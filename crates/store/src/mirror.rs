@@ -57,11 +57,14 @@ impl Mirror {
         self.own_bytes += rows.unwritten_bytes(key, now);
         let before = stored.swap_row(key, row, |_| true, now, scratch);
         let before = before.as_deref();
+        if let Some(row) = row {
+            let replaced = before.map_or(0, <[u8]>::len);
+            self.own_bytes = (self.own_bytes + row.len()).saturating_sub(replaced);
+        }
         if (before.zip(row)).is_some_and(|(before, row)| stored.keeps_indexes(before, row)) {
             return;
         }
 
-        self.own_bytes += row.filter(|_| before.is_none()).map_or(0, <[u8]>::len);
         for (index, tree) in stored.plan.secondaries().zip(&stored.trees[1..]) {
             for row in [before, row].into_iter().flatten() {
                 let written = stored.plan.tree_key(&mut scratch.key, index, row);
@@ -73,7 +76,7 @@ impl Mirror {
     }
 
     /// About how much memory it does not share with the store: the leaves that have been written,
-    /// and the rows that have been added.
+    /// and what has been added to them.
     pub fn own_bytes(&self) -> usize {
         self.own_bytes
     }

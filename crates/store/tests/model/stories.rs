@@ -176,3 +176,17 @@ fn a_mirror_weighs_only_the_leaves_that_have_been_written() {
     let rows = store.tables().logical_bytes() as usize;
     assert!((rows..2 * rows).contains(&all), "{all} bytes for {rows}");
 }
+
+#[test]
+fn a_mirror_weighs_a_row_that_grows_in_a_leaf_that_it_has_written() {
+    let store = Store::new(checked(vec![notes()]));
+    let mut mirror = Mirror::new(store.freeze(), [FIRST].into());
+    let mut write = |length| {
+        mirror.write(FIRST, &[1], Some(&note(1, length)));
+        mirror.own_bytes()
+    };
+
+    let small = write(1);
+    assert!(write(100_000) >= 100_000);
+    assert_eq!(write(1), small);
+}
