@@ -41,6 +41,9 @@ of the watched tables, if their cold rows are written: many gigabytes in a world
 and starts again from a new frozen view when they pass an allowance. Each new start has the world's thread copy the hot leaves again, so the
 allowance has 2 KiB for each live query, as well as a sixteenth of the world up to 128 MiB.
 
+It does not see the writes of a transaction that is rolled back, though the world's thread copies their leaves too. Calls that write
+cold rows and then fail can therefore take it past the allowance until its next start, at worst to a whole copy of the watched tables.
+
 We did not measure a world of 20 GB. With 45,000 live queries the allowance there is about 220 MB, or 1%. A write to a cold row of a watched
 table costs the world's thread a copy of its leaf, [4 to 5 µs](store.md) when last measured, which it did not cost before. Frozen views would
 hold next to nothing, and pay that only for joined tables.
@@ -79,3 +82,7 @@ have been before, and there is no new remedy. The scenario `hung_view_actors` sh
 
 We planted two more bugs, and removed them because no seed caught them: a view actor that goes on passing replies after a panic (2,000 seeds),
 and answers to queries that go straight to the gateway (about 5,000). Both need a client to act within a very short window.
+
+So `crates/node/tests/views.rs` holds a view actor still, and looks at what its gateway hears. Those tests found two bugs at once. The result of
+a query that had run as a job named no state, so it was passed on after a panic, ahead of changes that had been lost. And each panic
+moved the view actor on to the next state, so after two it ignored the rebuilt copy, whose executor would have waited for it for good.

@@ -12,14 +12,12 @@ use reprise_store::Tables;
 use reprise_types::{Bytes, Error, Identity, Moment, Position};
 use reprise_world::Notice;
 
-use crate::{Done, Edition, GatewayId, Incarnation, Purpose, Quotas, Ticket, ToGateway};
+use crate::{Edition, GatewayId, Incarnation, Purpose, Quotas, Ticket, ToGateway};
 
 /// An event for a view actor.
 pub enum ViewEvent {
-    /// News of one of the copy's states.
+    /// News of one of the copy's states, from the executor or one of its jobs.
     Executor(Incarnation, FromExecutor),
-    /// What one of the executor's jobs has found, for a gateway.
-    Done(Ticket, Done),
     /// A gateway wants something, or one of its own jobs has ended.
     Local(ToViews),
 }

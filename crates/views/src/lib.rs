@@ -35,8 +35,10 @@ pub struct ViewActor {
     place: Place,
     /// Keeps clients from choosing queries that collide in a hash table.
     seed: u64,
-    /// News of any state before this one is ignored.
+    /// The latest state that it has heard of. News of an earlier one is ignored...
     incarnation: Incarnation,
+    /// ...and so is news of this one, once it has been retired or some of its news has been lost.
+    has_ended: bool,
     /// `None` until that state has a module.
     following: Option<Box<Following>>,
 }
@@ -67,6 +69,7 @@ impl ViewActors {
             place: Place { world, id, process },
             seed: self.seed,
             incarnation: Incarnation::default(),
+            has_ended: false,
             following: None,
         }
     }
@@ -80,11 +83,13 @@ impl Actor for ViewActor {
             ViewEvent::Executor(incarnation, _) if incarnation < self.incarnation => {}
             ViewEvent::Executor(incarnation, news) => {
                 if incarnation > self.incarnation {
-                    self.await_state(incarnation, effects);
+                    self.end_state(effects);
+                    (self.incarnation, self.has_ended) = (incarnation, false);
                 }
-                self.on_news(news, now.steady, effects);
+                if !self.has_ended {
+                    self.on_news(news, now.steady, effects);
+                }
             }
-            ViewEvent::Done(ticket, done) => effects.push(ticket.done(self.place.world, done)),
             ViewEvent::Local(request) => {
                 // Otherwise the gateways are told that there is no state, and give up what they asked.
                 if let Some(following) = &mut self.following {
@@ -109,11 +114,11 @@ impl ViewActor {
     /// A shell calls this after a panic, and reports [`Panicked`](reprise_actor::ReplicatorEvent::Panicked).
     /// Changes may have been lost, so nothing more is passed on until the copy has a new state.
     pub fn recover(&mut self, effects: &mut Vec<Effect>) {
-        self.await_state(self.incarnation.next(), effects);
+        self.end_state(effects);
     }
 
-    fn await_state(&mut self, incarnation: Incarnation, effects: &mut Vec<Effect>) {
-        self.incarnation = incarnation;
+    fn end_state(&mut self, effects: &mut Vec<Effect>) {
+        self.has_ended = true;
         effects.extend(self.following.take().map(Effect::discard));
     }
 
@@ -150,7 +155,7 @@ impl ViewActor {
             (FromExecutor::Ping, _) => {
                 effects.push(place.tell_executor(ToExecutor::Pong(self.incarnation)))
             }
-            (FromExecutor::Retired, _) => self.await_state(self.incarnation.next(), effects),
+            (FromExecutor::Retired, _) => self.end_state(effects),
         }
     }
 }

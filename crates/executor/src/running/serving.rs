@@ -2,8 +2,8 @@
 
 use reprise_actor::limits::MAX_PLAYER_QUERY_BYTES;
 use reprise_actor::{
-    Admit, Done, Effect, FromExecutor, Permit, Purpose, Reader, Ticket, ToExecutor, ViewEvent,
-    is_too_costly,
+    Admit, Done, Effect, FromExecutor, Permit, Purpose, Reader, Ticket, ToExecutor, ToGateway,
+    ViewEvent, is_too_costly,
 };
 use reprise_query::{Budget, Query};
 use reprise_store::Tables;
@@ -102,12 +102,14 @@ impl Running {
 
         let (config, tables) = (&self.process.config, self.world.tables());
         let reader = Reader::new(world, tables, position, self.edition, &config.tuning);
-        let actor = config.view_actor_of(ticket.gateway());
+        let (gateway, incarnation) = (ticket.gateway(), self.incarnation());
+        let actor = config.view_actor_of(gateway);
         match run(tables, reader.inline, &permit) {
             Err(error) if is_too_costly(&error) => {
                 let job = reader.elsewhere(permit, move |tables, budget, permit| {
                     let done = Done::Queried(run(tables, budget, permit));
-                    Effect::Views(world, actor, ViewEvent::Done(ticket, done))
+                    let news = FromExecutor::Forward(gateway, ToGateway::Done(ticket, done));
+                    Effect::Views(world, actor, ViewEvent::Executor(incarnation, news))
                 });
                 job.unwrap_or_else(|error| self.answer(ticket, Done::Queried(Err(error))))
             }

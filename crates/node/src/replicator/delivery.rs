@@ -64,7 +64,7 @@ impl Delivery {
         turn: &mut Turn<'_>,
     ) {
         let (index, epoch) = at.map(|at| (at.index, at.epoch)).unwrap_or_default();
-        let incarnation = Incarnation(self.progress.incarnation.0 + 1);
+        let incarnation = self.progress.incarnation.next();
         *self = Self {
             origin: index,
             delivered: index,

@@ -1,0 +1,342 @@
+//! What gateways hear from an executor through its view actor, when that actor is behind or has
+//! panicked. A client would have to act within a very short window to notice, so no seed does.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reprise_actor::{
+    Actor, Breadcrumbs, Config, Done, Edition, Effect, ExecutorEvent, GatewayEvent, GatewayId,
+    Incarnation, Now, Process, Purpose, Reach, State, Ticket, ToExecutor, ToGateway, ToViews,
+    Tuning, ViewActorId, ViewEvent, Watch,
+};
+use reprise_disk::{Entry, File, Folder};
+use reprise_executor::Executor;
+use reprise_query::Catalog;
+use reprise_sandbox::{Compilation, Runtime};
+use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
+use reprise_types::whereabouts::Place;
+use reprise_types::{
+    BootId, ClusterId, Epoch, Identity, LogIndex, Moment, NodeId, Position, Timestamp, WorldId,
+    wire,
+};
+use reprise_views::{ViewActor, ViewActors};
+use reprise_world::World;
+use reprise_world::directory::{Duty, Newcomer, calls};
+
+/// The directory is a world like any other, and needs no module.
+const WORLD: WorldId = WorldId::DIRECTORY;
+const EVERY_WORLD: &str = "SELECT * FROM world";
+/// Limits on the rows of a query that keep it on the executor's thread, and that send it to a job.
+const INLINE_ROWS: [usize; 2] = [1000, 0];
+
+#[test]
+fn the_answer_to_a_query_waits_behind_the_changes_before_it() {
+    for inline_rows in INLINE_ROWS {
+        let mut rig = Rig::watching(inline_rows);
+        let position = rig.create_world();
+        assert_eq!(rig.query(), usize::from(inline_rows == 0), "jobs");
+        rig.ask(ToExecutor::Sync(ticket()));
+        assert_eq!(rig.heard, []);
+
+        let changes = Heard::ChangesAndReply(position);
+        assert_eq!(
+            rig.catch_up(),
+            [changes, Heard::Rows(position), Heard::Synced]
+        );
+    }
+}
+
+#[test]
+fn a_view_actor_that_has_panicked_passes_on_nothing_more_of_that_state() {
+    for inline_rows in INLINE_ROWS {
+        let mut rig = Rig::watching(inline_rows);
+        rig.create_world();
+        rig.inbox.clear();
+        rig.view_actor.recover(&mut Vec::new());
+
+        rig.create_world();
+        rig.query();
+        rig.ask(ToExecutor::Sync(ticket()));
+        assert_eq!(rig.catch_up(), []);
+    }
+}
+
+#[test]
+fn it_follows_the_next_state_however_often_it_has_panicked() {
+    let mut rig = Rig::watching(1000);
+    (0..2).for_each(|_| rig.view_actor.recover(&mut Vec::new()));
+
+    rig.begin_state();
+    let position = rig.create_world();
+    assert_eq!(rig.catch_up(), [Heard::ChangesAndReply(position)]);
+}
+
+#[test]
+fn an_executor_stops_for_a_view_actor_that_is_behind_and_goes_on_in_order() {
+    let mut rig = Rig::watching(1000);
+    let mut positions = Vec::new();
+    for _ in 0..30 {
+        rig.now.steady = rig.now.steady + Duration::from_secs(60);
+        positions.push(rig.create_world());
+    }
+    rig.query();
+    assert_eq!(positions[1], positions[29], "it has run few of them");
+
+    let last = Position(positions[0].0 + 29);
+    let heard = rig.catch_up();
+    assert_eq!(
+        heard[heard.len() - 2..],
+        [Heard::ChangesAndReply(last), Heard::Rows(last)]
+    );
+}
+
+#[derive(Debug, PartialEq)]
+enum Heard {
+    Watching,
+    ChangesAndReply(Position),
+    Reply(Position),
+    Rows(Position),
+    Synced,
+}
+
+/// An executor, whose jobs run at once, and a view actor, which runs only when it is told to.
+struct Rig {
+    process: Arc<Process>,
+    executor: Executor,
+    view_actor: ViewActor,
+    inbox: VecDeque<ViewEvent>,
+    /// By the gateway.
+    heard: Vec<Heard>,
+    catalog: Option<(Edition, Arc<Catalog>)>,
+    incarnation: Incarnation,
+    entries: u64,
+    jobs: usize,
+    now: Now,
+}
+
+impl Rig {
+    fn watching(inline_rows: usize) -> Self {
+        let process = Arc::new(process(inline_rows));
+        let mut rig = Self {
+            executor: Executor::new(WORLD, process.clone()),
+            view_actor: ViewActors::new(process.clone(), 0).make(WORLD, ViewActorId(0)),
+            process,
+            inbox: VecDeque::new(),
+            heard: Vec::new(),
+            catalog: None,
+            incarnation: Incarnation::default(),
+            entries: 0,
+            jobs: 0,
+            now: Now {
+                steady: Moment(0),
+                wall: Timestamp::default(),
+            },
+        };
+        rig.begin_state();
+        rig
+    }
+
+    /// Gives the executor a new directory, founds it, and watches its worlds.
+    fn begin_state(&mut self) {
+        (self.incarnation, self.entries) = (self.incarnation.next(), 0);
+        self.execute(ExecutorEvent::Restore(Box::new(State {
+            incarnation: self.incarnation,
+            world: Box::new(World::directory(self.process.runtime.clone())),
+            index: LogIndex(0),
+            epoch: Epoch(0),
+            configuration: Default::default(),
+            voters: Default::default(),
+            suspicion: None,
+        })));
+        let founder = Newcomer {
+            name: "a".into(),
+            url: "http://a:1".into(),
+            peer: "a:2".into(),
+            duty: Duty::Votes,
+        };
+        self.call(calls::found(vec![(founder, Default::default())]));
+        self.catch_up();
+
+        let (edition, catalog) = self.catalog.clone().unwrap();
+        self.inbox.push_back(ViewEvent::Local(ToViews::Watch(Watch {
+            ticket: ticket(),
+            edition,
+            viewer: Identity::OWNER,
+            queries: [catalog.live(EVERY_WORLD, Identity::OWNER).unwrap()].into(),
+            resume_from: None,
+            purpose: Purpose::FirstView,
+        })));
+        assert_eq!(self.catch_up(), [Heard::Watching]);
+    }
+
+    /// Returns the executor's position afterwards.
+    fn create_world(&mut self) -> Position {
+        let name = format!("w{}", self.entries);
+        self.call(calls::create_world(&name, self.entries, Identity::OWNER));
+        self.executor.world().unwrap().position()
+    }
+
+    fn call(&mut self, invocation: Invocation) {
+        self.entries += 1;
+        let input = Input::Keyed(Box::new(Keyed {
+            origin: Origin {
+                node: self.process.config.node,
+                boot: self.process.boot,
+                ticket: ticket().0,
+            },
+            caller: Identity::OWNER,
+            key: self.entries.into(),
+            action: Action::Invoke(invocation),
+        }));
+        let data = wire::encode(&Batch::new(self.now.wall, [0; 16], vec![input])).into();
+        let epoch = Epoch(1);
+        self.execute(ExecutorEvent::Committed {
+            first: LogIndex(self.entries),
+            entries: vec![Entry { epoch, data }],
+            at: self.now.steady,
+        });
+    }
+
+    /// Returns how many jobs it took.
+    fn query(&mut self) -> usize {
+        let ((edition, catalog), jobs) = (self.catalog.clone().unwrap(), self.jobs);
+        self.ask(ToExecutor::Query {
+            ticket: ticket(),
+            edition,
+            viewer: Identity::OWNER,
+            query: Box::new(catalog.query(EVERY_WORLD, Identity::OWNER).unwrap()),
+        });
+        self.jobs - jobs
+    }
+
+    fn ask(&mut self, request: ToExecutor) {
+        self.execute(ExecutorEvent::Local(request));
+    }
+
+    fn execute(&mut self, event: ExecutorEvent) {
+        let mut effects = Vec::new();
+        self.executor.handle(event, self.now, &mut effects);
+        self.executor.poll(self.now, &mut effects);
+        self.deliver(effects);
+    }
+
+    /// Runs the view actor until it is idle, and returns what the gateway has heard.
+    fn catch_up(&mut self) -> Vec<Heard> {
+        while let Some(event) = self.inbox.pop_front() {
+            let mut effects = Vec::new();
+            self.view_actor.handle(event, self.now, &mut effects);
+            self.view_actor.poll(self.now, &mut effects);
+            self.deliver(effects);
+        }
+        std::mem::take(&mut self.heard)
+    }
+
+    fn deliver(&mut self, mut effects: Vec<Effect>) {
+        // A shell starts a turn's jobs, and the next turn, after it has posted this one's mail.
+        effects.sort_by_key(|it| matches!(it, Effect::Run(_) | Effect::Executor(..)));
+        for effect in effects {
+            match effect {
+                Effect::Views(_, _, event) => self.inbox.push_back(event),
+                Effect::Executor(_, event) => self.execute(event),
+                Effect::Gateway(_, GatewayEvent::Local(_, news)) => self.hear(news),
+                Effect::Run(job) => {
+                    self.jobs += 1;
+                    self.deliver(job.run());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn hear(&mut self, news: ToGateway) {
+        self.heard.push(match news {
+            ToGateway::Catalog(edition, catalog) => return self.catalog = Some((edition, catalog)),
+            ToGateway::Listed(_) => return,
+            ToGateway::Advanced(it) if it.changes.is_empty() => Heard::Reply(it.position),
+            ToGateway::Advanced(it) if !it.notices.is_empty() => {
+                Heard::ChangesAndReply(it.position)
+            }
+            ToGateway::Done(_, Done::Watching(Ok(_))) => Heard::Watching,
+            ToGateway::Done(_, Done::Queried(rows)) => Heard::Rows(rows.unwrap().position),
+            ToGateway::Done(_, Done::Synced) => Heard::Synced,
+            _ => panic!("nothing else was asked for"),
+        });
+    }
+}
+
+fn ticket() -> Ticket {
+    Ticket::new(GatewayId(0), 0, 1)
+}
+
+fn process(inline_rows: usize) -> Process {
+    let machine = Arc::new(Diskless::default());
+    Process {
+        config: Config {
+            cluster: ClusterId(1),
+            node: NodeId(1),
+            name: "a".into(),
+            founders: Vec::new(),
+            machine: Default::default(),
+            secret: [0; 32],
+            admin_token: String::new(),
+            also_accepted: None,
+            sign_in: Default::default(),
+            gateways: 1,
+            view_actors: 1,
+            archiving: None,
+            tuning: Tuning {
+                inline_rows,
+                ..Tuning::default()
+            },
+        },
+        boot: BootId(1),
+        life: Default::default(),
+        refusals: Default::default(),
+        metrics: Arc::default(),
+        runtime: Runtime::new(Compilation::Serial).unwrap(),
+        folder: machine.clone(),
+        breadcrumbs: machine,
+    }
+}
+
+/// Neither actor uses a file.
+#[derive(Default)]
+struct Diskless(Reach);
+
+impl Breadcrumbs for Diskless {
+    fn aborts(&self) -> &[(WorldId, Place)] {
+        &[]
+    }
+
+    fn reach(&self, _: WorldId) -> &Reach {
+        &self.0
+    }
+}
+
+impl Folder for Diskless {
+    fn create(&self, _: &str) -> io::Result<Box<dyn File>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.create(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
+    fn rename(&self, from: &str, _: &str) -> io::Result<()> {
+        self.remove(from)
+    }
+
+    fn remove(&self, _: &str) -> io::Result<()> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
