@@ -13,13 +13,13 @@ use reprise_actor::{
 };
 use reprise_disk::{Entry, File, Folder};
 use reprise_executor::Executor;
+use reprise_node::Node;
 use reprise_query::Catalog;
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
 use reprise_types::whereabouts::Place;
 use reprise_types::{
-    BootId, ClusterId, Epoch, Identity, LogIndex, Moment, NodeId, Position, Timestamp, WorldId,
-    wire,
+    ClusterId, Epoch, Identity, LogIndex, Moment, NodeId, Position, Timestamp, WorldId, wire,
 };
 use reprise_views::{ViewActor, ViewActors};
 use reprise_world::World;
@@ -118,7 +118,11 @@ struct Rig {
 
 impl Rig {
     fn watching(inline_rows: usize) -> Self {
-        let process = Arc::new(process(inline_rows));
+        let now = Now {
+            steady: Moment(0),
+            wall: Timestamp::default(),
+        };
+        let process = process(inline_rows, now);
         let mut rig = Self {
             executor: Executor::new(WORLD, process.clone()),
             view_actor: ViewActors::new(process.clone(), 0).make(WORLD, ViewActorId(0)),
@@ -129,10 +133,7 @@ impl Rig {
             incarnation: Incarnation::default(),
             entries: 0,
             jobs: 0,
-            now: Now {
-                steady: Moment(0),
-                wall: Timestamp::default(),
-            },
+            now,
         };
         rig.begin_state();
         rig
@@ -270,35 +271,37 @@ fn ticket() -> Ticket {
     Ticket::new(GatewayId(0), 0, 1)
 }
 
-fn process(inline_rows: usize) -> Process {
-    let machine = Arc::new(Diskless::default());
-    Process {
-        config: Config {
-            cluster: ClusterId(1),
-            node: NodeId(1),
-            name: "a".into(),
-            founders: Vec::new(),
-            machine: Default::default(),
-            secret: [0; 32],
-            admin_token: String::new(),
-            also_accepted: None,
-            sign_in: Default::default(),
-            gateways: 1,
-            view_actors: 1,
-            archiving: None,
-            tuning: Tuning {
-                inline_rows,
-                ..Tuning::default()
-            },
+/// Starts a node, for what it gives to its first executor.
+fn process(inline_rows: usize, now: Now) -> Arc<Process> {
+    let config = Config {
+        cluster: ClusterId(1),
+        node: NodeId(1),
+        name: "a".into(),
+        founders: Vec::new(),
+        machine: Default::default(),
+        secret: [0; 32],
+        admin_token: String::new(),
+        also_accepted: None,
+        sign_in: Default::default(),
+        gateways: 1,
+        view_actors: 1,
+        archiving: None,
+        tuning: Tuning {
+            inline_rows,
+            ..Tuning::default()
         },
-        boot: BootId(1),
-        life: Default::default(),
-        refusals: Default::default(),
-        metrics: Arc::default(),
-        runtime: Runtime::new(Compilation::Serial).unwrap(),
-        folder: machine.clone(),
-        breadcrumbs: machine,
-    }
+    };
+    let runtime = Runtime::new(Compilation::Serial).unwrap();
+    let (log, disk) = (Default::default(), Arc::new(Diskless::default()));
+    let mut node = Node::start(config, log, runtime, disk.clone(), disk, [0; 32], now);
+
+    let mut effects = Vec::new();
+    node.replicator.poll(now, &mut effects);
+    let process = effects.into_iter().find_map(|effect| match effect {
+        Effect::StartExecutor(_, process) => Some(process),
+        _ => None,
+    });
+    process.unwrap()
 }
 
 /// Neither actor uses a file.
