@@ -92,7 +92,7 @@ impl LiveQuery {
         filter: Filter,
     ) -> Result<Self, Error> {
         let form = Form::bind(select, scope)?;
-        let top = select.limit.map(|it| Top::bind(scope, &select.order, it));
+        let top = select.limit.map(|it| Top::bind(scope, select, it));
         let top = top.transpose()?;
         let (output, join) = if scope.sources.len() == 1 || filter == Filter::NEVER {
             (Selection::new(&scope.sources[OUTPUT], filter), None)

@@ -7,7 +7,7 @@ use reprise_types::{Error, Field, Type};
 use super::{Column, Cut, Datum, Filter, RowRef, Scope, ValueSet, is_comparable};
 use crate::bad_query;
 use crate::limits::MAX_FOUND_VALUES;
-use crate::sql::{OrderBy, Term};
+use crate::sql::{ColumnName, Item, OrderBy, Select, Term};
 
 /// One column of an `ORDER BY`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,7 +59,7 @@ pub(crate) fn check_order(Field { name, ty }: &Field) -> Result<(), Error> {
 impl Top {
     /// For a scope of one table. Ties go by the primary key, the same way as the last column, since
     /// that is the order of an index.
-    pub(crate) fn bind(scope: &Scope<'_>, order: &[OrderBy], limit: usize) -> Result<Self, Error> {
+    pub(crate) fn bind(scope: &Scope<'_>, select: &Select, limit: usize) -> Result<Self, Error> {
         if scope.sources.len() > 1 {
             return Err(bad_query(
                 "only the first rows of a single table can be kept; in place of the join, write \
@@ -75,10 +75,14 @@ impl Top {
             let Term::Column(name) = &order.term else {
                 return Err(bad_query("these rows can be ordered only by their columns"));
             };
-            let column = scope.column(name)?;
+            let column = scope.column(behind_alias(name, select))?;
             SortKey::new(column, scope.field(column), order.is_descending)
         };
-        let given = order.iter().map(key).collect::<Result<Vec<_>, _>>()?;
+        let given = select
+            .order
+            .iter()
+            .map(key)
+            .collect::<Result<Vec<_>, _>>()?;
 
         let is_descending = given.last().is_some_and(|key| key.is_descending);
         let primary_key = scope.sources[0].table.indexes.first();
@@ -123,4 +127,16 @@ impl Top {
         }
         Filter::any(alternatives)
     }
+}
+
+/// As in a one-off query, a bare name means a column of the result before a column of the table.
+fn behind_alias<'a>(name: &'a ColumnName, select: &'a Select) -> &'a ColumnName {
+    let renamed = select.items.iter().find_map(|item| match item {
+        Item::One {
+            term: Term::Column(column) | Term::Shifted(column, _),
+            alias: Some(alias),
+        } if name.table.is_none() && *alias == name.column => Some(column),
+        _ => None,
+    });
+    renamed.unwrap_or(name)
 }

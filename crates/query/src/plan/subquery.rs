@@ -87,7 +87,7 @@ impl Subquery {
             Test::Compare(_) => Some(select.limit.unwrap_or(1).min(1)),
             Test::In | Test::NotIn => select.limit,
         };
-        let top = limit.map(|limit| Top::bind(&scope, &select.order, limit));
+        let top = limit.map(|limit| Top::bind(&scope, select, limit));
         let mut rows = select_one_table(&scope, filter, column.side)?;
         rows.top = top.transpose()?;
         if rows.top.is_none() && !select.order.is_empty() {
