@@ -211,6 +211,10 @@ fn find_key(totals: &[Total], table: &Table) -> Result<Vec<u16>, Error> {
     if (totals.iter().filter_map(|it| it.as_plain())).any(|column| column.side != OUTPUT) {
         return Err(of_two_tables());
     }
+    // Rows are paid for whole, so cutting one down must never make it longer.
+    if (1..totals.len()).any(|place| totals[..place].contains(&totals[place])) {
+        return Err(bad_query("a live query gives each column only once"));
+    }
     let find = |&place: &u16| {
         let wanted = Total::Plain(Column {
             side: OUTPUT,

@@ -58,6 +58,7 @@ const LIVE: &str = "
     SELECT name FROM avatar                                                         => select `entity` too
     SELECT * FROM avatar a JOIN location l ON a.entity = l.entity                   => rows of one table
     SELECT a.entity, l.x FROM avatar a JOIN location l ON a.entity = l.entity       => rows of one table
+    SELECT entity, name, name AS again FROM avatar                                  => only once
     SELECT * FROM avatar ORDER BY name                                              => only with LIMIT
     SELECT * FROM avatar LIMIT 5 OFFSET 5                                           => or OFFSET
     SELECT * FROM avatar LIMIT 5000                                                 => at most 1024
