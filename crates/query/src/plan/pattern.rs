@@ -13,7 +13,8 @@ pub(crate) struct Pattern(Arc<[Piece]>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Piece {
-    Exactly(char),
+    /// One byte of UTF-8.
+    Exactly(u8),
     /// `_`.
     AnyCharacter,
     /// `%`.
@@ -27,15 +28,15 @@ impl Pattern {
                 "a pattern has at most {MAX_PATTERN_BYTES} bytes"
             )));
         }
-        let (mut pieces, mut characters) = (Vec::new(), text.chars());
-        while let Some(character) = characters.next() {
-            pieces.push(match character {
-                '%' => Piece::AnyRun,
-                '_' => Piece::AnyCharacter,
-                '\\' => Piece::Exactly(characters.next().ok_or_else(|| {
+        let (mut pieces, mut bytes) = (Vec::new(), text.bytes());
+        while let Some(byte) = bytes.next() {
+            pieces.push(match byte {
+                b'%' => Piece::AnyRun,
+                b'_' => Piece::AnyCharacter,
+                b'\\' => Piece::Exactly(bytes.next().ok_or_else(|| {
                     bad_query("a pattern cannot end with `\\`; write `\\\\` to match one")
                 })?),
-                _ => Piece::Exactly(character),
+                _ => Piece::Exactly(byte),
             });
         }
         pieces.dedup_by(|one, other| [*one, *other] == [Piece::AnyRun; 2]);
@@ -45,13 +46,13 @@ impl Pattern {
     /// The texts that begin as the pattern does, and whether those are just the ones that match.
     pub(crate) fn range(&self) -> (ValueSet, bool) {
         let exact = |piece: &Piece| match piece {
-            Piece::Exactly(character) => Some(*character),
+            Piece::Exactly(byte) => Some(*byte),
             _ => None,
         };
-        let prefix: String = self.0.iter().map_while(exact).collect();
-        let rest = &self.0[prefix.chars().count()..];
+        let prefix: Vec<u8> = self.0.iter().map_while(exact).collect();
+        let rest = &self.0[prefix.len()..];
         let datum = |bytes: Vec<u8>| Datum::Bytes(bytes.into());
-        let mut past = prefix.clone().into_bytes();
+        let mut past = prefix.clone();
 
         let span = match past.last_mut() {
             _ if rest.is_empty() => Cut::around(datum(past)),
@@ -59,7 +60,7 @@ impl Pattern {
             Some(last) => {
                 // No byte of UTF-8 is 255.
                 *last += 1;
-                [prefix.into_bytes(), past].map(datum).map(Cut::before)
+                [prefix, past].map(datum).map(Cut::before)
             }
         };
         let is_exact = rest.iter().all(|piece| *piece == Piece::AnyRun);
@@ -67,29 +68,32 @@ impl Pattern {
     }
 
     /// Follows every way of matching at once, with a bit for each piece that could come next. So
-    /// it reads the text once, whatever the pattern is.
+    /// it reads the text once, and does the same for each byte, whatever the pattern is.
     pub(crate) fn matches(&self, text: &[u8]) -> bool {
-        let (mut runs, mut wild, mut exact) = (0u128, 0u128, [0u128; 128]);
+        // The pieces that are a given byte are those that have both its halves.
+        let (mut runs, mut wild, mut high, mut low) = (0u128, 0u128, [0u128; 16], [0u128; 16]);
         for (place, piece) in self.0.iter().enumerate() {
             match *piece {
                 Piece::AnyRun => runs |= 1 << place,
                 Piece::AnyCharacter => wild |= 1 << place,
-                Piece::Exactly(it) if it.is_ascii() => exact[it as usize] |= 1 << place,
-                Piece::Exactly(_) => {}
+                Piece::Exactly(byte) => {
+                    high[usize::from(byte >> 4)] |= 1 << place;
+                    low[usize::from(byte & 15)] |= 1 << place;
+                }
             }
         }
-        let matching = |character: char| match exact.get(character as usize) {
-            Some(bits) => *bits,
-            None => (self.0.iter().rev()).fold(0, |bits, piece| {
-                bits << 1 | u128::from(*piece == Piece::Exactly(character))
-            }),
-        };
         // A run may be empty, and no two are adjacent.
         let skip_runs = |next: u128| next | (next & runs) << 1;
 
         let mut next = skip_runs(1);
-        for character in String::from_utf8_lossy(text).chars() {
-            next = skip_runs(next & runs | (next & (wild | matching(character))) << 1);
+        for &byte in text {
+            let exact = high[usize::from(byte >> 4)] & low[usize::from(byte & 15)];
+            // `_` is passed at a character's first byte, and what follows it waits out the others.
+            let (staying, passing) = match byte {
+                0x80..0xc0 => (runs | wild << 1, exact),
+                _ => (runs, exact | wild),
+            };
+            next = skip_runs(next & staying | (next & passing) << 1);
             if next == 0 {
                 return false;
             }
