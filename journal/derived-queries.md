@@ -74,6 +74,16 @@ query had already read was free, though turning its 1,000 values into anchors is
 batches, so a thousand queries could each read 4,096 rows within one. Values and new anchors are now charged, and once the
 allowance is overdrawn each query gets 256 rows.
 
+A second reading found more work that cost far more than it was charged:
+
+- A pattern counted as 16 comparisons however long the text was, and went through all its pieces for each character outside
+  ASCII. It now works on bytes, at the same cost for each, and is charged by the length of the row.
+- Resolving a query again had a fixed charge, though it copies and hashes every listed value. It is now charged by its size.
+- Named columns were copied for each feed after the ceiling on a batch's bytes had been applied, and a column that was named 63
+  times made a view 63 times as large as what was paid for. The copies now count, and a column may be named once.
+- Rows that are sent are not charged, so a thousand queries could each send 4,096 rows whenever one row changed. After a million
+  rows in a batch, each gets 256. That much is still free, and a player who reads all that they are sent can repeat it.
+
 ## Totals and named columns on the wire
 
 Their rows fit no table of the schema. We considered sending whole rows with the other columns blank, which needs no change

@@ -6,6 +6,8 @@ pub const MAX_NESTING: usize = 32;
 pub const MAX_COMPARISONS: usize = 256;
 /// What a `LIKE` counts as, since it may read the whole of a text.
 pub const COMPARISONS_PER_PATTERN: usize = 16;
+/// On a change, it counts as one more for each this many bytes of the row.
+pub(crate) const PATTERN_BYTES_PER_COMPARISON: usize = 4;
 /// Values in all of a query's `IN` lists.
 pub const MAX_LISTED_VALUES: usize = 1024;
 /// Tables in a one-off query.
@@ -49,12 +51,18 @@ pub const MAX_JOIN_BATCH_ROWS: usize = 250_000;
 /// The rows that a live query's subqueries and limit may read for one batch, whatever others do.
 /// Beyond that, all such queries share [`MAX_JOIN_BATCH_ROWS`].
 pub const OWN_BATCH_ROWS: usize = 4 * MAX_FOUND_VALUES;
-/// The same, once live queries have used up their allowance of work that leads to no output.
+/// The same, once live queries have used up their allowance of work that leads to no output...
 pub const OWN_BATCH_ROWS_WHEN_OVERDRAWN: usize = 256;
+/// ...or such queries have read this many rows for one batch, whatever came of them.
+pub const MAX_DERIVED_BATCH_ROWS: usize = 4 * MAX_JOIN_BATCH_ROWS;
+/// What keeping one total up to date with one change counts as, in comparisons.
+pub(crate) const TOTAL_CHARGE: usize = 4;
 /// This many values that a subquery finds count as a row, even if another query has read them.
 pub(crate) const VALUES_PER_ROW_CHARGE: usize = 4;
 /// What finding a derived query's plain one again counts as, in comparisons...
 pub(crate) const REBINDING_CHARGE: usize = 32;
+/// ...each comparison and listed value of the derived one...
+pub(crate) const REBINDING_CHARGE_PER_VALUE: usize = 4;
 /// ...and each anchor of that plain one, if no one had it yet.
 pub(crate) const ANCHOR_CHARGE: usize = 8;
 /// What one batch may yield for all live queries together.

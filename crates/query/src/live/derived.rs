@@ -24,8 +24,9 @@ use super::triggers::{TriggerId, Triggers};
 use super::{FeedChanges, FeedId, Feeds, LiveQuery, Past};
 use crate::Budget;
 use crate::limits::{
-    ANCHOR_CHARGE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, OWN_BATCH_ROWS,
-    OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE,
+    ANCHOR_CHARGE, JOIN_ROWS_PER_CHANGE, JOIN_ROWS_PER_OPERATION, MAX_DERIVED_BATCH_ROWS,
+    OWN_BATCH_ROWS, OWN_BATCH_ROWS_WHEN_OVERDRAWN, REBINDING_CHARGE, REBINDING_CHARGE_PER_VALUE,
+    TOTAL_CHARGE,
 };
 use crate::plan::{Dependency, RowRef};
 
@@ -39,6 +40,8 @@ pub(super) struct Derived {
     replayed: BTreeSet<FeedId>,
     /// The rows that they may still read in this batch, beyond what each has to itself.
     shared_rows: usize,
+    /// The rows that they have read in this batch.
+    rows_read: usize,
 }
 
 struct Binding {
@@ -58,6 +61,7 @@ impl Derived {
             tallies: BTreeMap::new(),
             replayed: BTreeSet::new(),
             shared_rows: 0,
+            rows_read: 0,
         }
     }
 
@@ -86,6 +90,7 @@ impl Feeds {
     /// Begins a batch: binds the feeds that are new, and those that it has put out of date.
     pub(super) fn rebind(&mut self, tables: &Tables, steps: &[Step<'_>]) {
         self.derived.shared_rows = self.ceiling.rows;
+        self.derived.rows_read = 0;
         let schema = tables.schema();
         let mut stale = (self.derived.triggers).fire(schema, steps, &mut self.open);
         if stale.is_empty() && self.derived.unbound.is_empty() {
@@ -161,7 +166,9 @@ impl Feeds {
         let feed = self.open.get(plain);
         let anchors = feed.anchors.as_ref().filter(|_| feed.holders == 1);
         let anchors = anchors.map_or(0, |anchors| anchors.list.len());
-        (self.open).charge(id, REBINDING_CHARGE + anchors * ANCHOR_CHARGE);
+        let size: usize = query.sides().map(|side| side.filter.size()).sum();
+        let charge = REBINDING_CHARGE + size * REBINDING_CHARGE_PER_VALUE + anchors * ANCHOR_CHARGE;
+        self.open.charge(id, charge);
 
         let add = |it: Dependency| self.derived.triggers.add(id, it, tables.schema());
         let mut triggers: Vec<_> = dependencies.into_iter().map(add).collect();
@@ -201,7 +208,8 @@ impl Feeds {
         work: impl FnOnce(&mut Self, &mut Budget) -> Result<T, Error>,
     ) -> Option<T> {
         // Culprits are found between batches. Within one, this is what stops a thousand of them.
-        let own_rows = match self.open.is_overdrawn() {
+        let has_read_too_much = self.derived.rows_read > MAX_DERIVED_BATCH_ROWS;
+        let own_rows = match has_read_too_much || self.open.is_overdrawn() {
             true => OWN_BATCH_ROWS_WHEN_OVERDRAWN,
             false => OWN_BATCH_ROWS,
         };
@@ -213,6 +221,7 @@ impl Feeds {
         };
         let result = work(self, &mut budget);
         self.derived.shared_rows = self.derived.shared_rows.min(budget.rows);
+        self.derived.rows_read += rows - budget.rows;
 
         let earned = JOIN_ROWS_PER_CHANGE + (self.outbox.sent() - sent) * JOIN_ROWS_PER_OPERATION;
         let share = (rows - budget.rows).saturating_sub(earned) / ids.len();
@@ -244,8 +253,14 @@ impl Feeds {
                 if overrun.contains(&id) {
                     continue;
                 }
-                if self.open.get(id).query.form().is_none() {
+                let Some(form) = self.open.get(id).query.form() else {
                     changes.feeds.push((id, range.clone()));
+                    continue;
+                };
+                // Named columns are copied for each feed, so they count towards the ceiling.
+                if !form.is_totals() && changes.operations.len() + range.len() > self.ceiling.bytes
+                {
+                    overrun.insert(id);
                     continue;
                 }
                 let table = self.open.get(id).query.table();
@@ -287,8 +302,8 @@ impl Feeds {
             false => form.project(tables.schema().table(query.table()), operations),
         };
         let [taken, given] = [operations, &own].map(|it| delta::operations(it).count());
-        self.open
-            .charge(id, (taken - given) * JOIN_ROWS_PER_OPERATION);
+        let adding_up = usize::from(form.is_totals()) * form.result.columns.len() * TOTAL_CHARGE;
+        (self.open).charge(id, (taken - given) * adding_up.max(JOIN_ROWS_PER_OPERATION));
         Some(own)
     }
 

@@ -10,7 +10,9 @@ use std::collections::BTreeSet;
 use super::LiveQuery;
 use super::anchor::Anchors;
 use super::query::PARTNER;
-use crate::limits::{IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES};
+use crate::limits::{
+    IDLE_COMPARISONS_PER_CHANGE, IDLE_WINDOW_CHANGES, PATTERN_BYTES_PER_COMPARISON,
+};
 use crate::plan::{Datum, Filter, RowRef};
 
 /// One distinct live query that is open. Ids are small, and are used again once closed.
@@ -26,6 +28,7 @@ pub(super) struct Feed {
     /// Whether an upgrade has left it with nothing to do but wait to be closed.
     pub(super) has_ended: bool,
     comparisons: usize,
+    patterns: usize,
     unindexed_comparisons: usize,
     /// By side. Nearly every filter is one of these, and reaching the filter itself takes three
     /// cache misses.
@@ -88,6 +91,7 @@ impl Feed {
         let comparisons = query.sides().map(|side| side.filter.comparisons()).sum();
         Self {
             unindexed_comparisons,
+            patterns: query.sides().map(|side| side.filter.patterns()).sum(),
             shortcuts: Shortcut::for_sides_of(&query),
             query,
             anchors,
@@ -170,8 +174,8 @@ impl OpenFeeds {
             Shortcut::None => feed.query.side(side).filter.accepts(row),
         };
         if !is_passed || side == PARTNER {
-            self.idle[id.place()] += feed.comparisons;
-            self.total_idle += feed.comparisons;
+            let read = feed.patterns * row.bytes.len() / PATTERN_BYTES_PER_COMPARISON;
+            self.charge(id, feed.comparisons + read);
         }
         is_passed
     }

@@ -14,6 +14,7 @@ use super::anchor::{Anchors, Detail};
 use super::matcher::Matcher;
 use super::open::OpenFeeds;
 use super::step::Step;
+use crate::limits::PATTERN_BYTES_PER_COMPARISON;
 use crate::plan::{ColumnCounts, Dependency, RowRef};
 
 /// Triggers are numbered as feeds are, apart from them, so that a [`Matcher`] can hold them.
@@ -117,7 +118,9 @@ impl Triggers {
                     let trigger = self.triggers[id.place()].as_ref().expect("it is set");
                     let Dependency { rows, columns } = &trigger.dependency;
                     let payer = *trigger.feeds.first().expect("a trigger has a feed");
-                    open.charge(payer, rows.filter.comparisons().max(1));
+                    let read =
+                        rows.filter.patterns() * row.bytes.len() / PATTERN_BYTES_PER_COMPARISON;
+                    open.charge(payer, rows.filter.comparisons().max(1) + read);
                     if rows.filter.accepts(row) && step.touches(table, *columns) && fired.insert(id)
                     {
                         feeds.extend(&trigger.feeds);

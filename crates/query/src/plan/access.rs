@@ -9,7 +9,7 @@ use reprise_types::{Error, Index, IndexId, Table, TableId, Type};
 use super::cross::Cross;
 use super::{Cut, Datum, Filter, Region, RowRef, SortKey, Source, ValueSet, without_option};
 use crate::Budget;
-use crate::limits::MAX_INDEX_RANGES;
+use crate::limits::{BYTES_PER_ROW_CHARGE, MAX_INDEX_RANGES};
 
 /// Why a search ends early.
 pub(crate) enum Halt {
@@ -32,6 +32,8 @@ pub(crate) struct Merit {
 /// A way to read each row that could pass a filter, once.
 #[derive(Debug)]
 pub(crate) struct Access {
+    /// How many patterns each row may be matched against.
+    patterns: usize,
     table: TableId,
     scans: Vec<Scan>,
     /// Set if reading this way round gives the order that was asked for.
@@ -87,10 +89,13 @@ impl Access {
 
         let plan = Self::over(source, &regions, order.filter(|_| regions.len() == 1));
         // If one alternative needs the whole table, a single pass does for them all.
-        match regions.len() > 1 && plan.merit.narrowness == 0 {
+        let plan = match regions.len() > 1 && plan.merit.narrowness == 0 {
             true => Self::over(source, &[Region::default()], order),
             false => plan,
-        }
+        };
+        // Looking up a unique key must cost the same whether or not a hidden row is there.
+        let patterns = usize::from(!plan.merit.is_unique) * filter.patterns();
+        Self { patterns, ..plan }
     }
 
     fn over(source: &Source<'_>, regions: &[Region], order: Option<&[SortKey]>) -> Self {
@@ -114,6 +119,7 @@ impl Access {
             ..Merit::default()
         };
         Self {
+            patterns: 0,
             table: source.id,
             scans: fits.iter().zip(regions).map(scan).collect(),
             order: fits.first().and_then(|fit| fit.order),
@@ -168,9 +174,12 @@ impl Access {
                     Direction::Forward => &scan.ranges[step],
                     Direction::Backward => &scan.ranges[scan.ranges.len() - 1 - step],
                 };
-                let visit = |row, budget: &mut Budget| match is_ours(row) {
-                    true => visit(row, budget),
-                    false => Ok(()),
+                let visit = |row: RowRef<'a>, budget: &mut Budget| {
+                    if !is_ours(row) {
+                        return Ok(());
+                    }
+                    budget.spend_rows(self.patterns * row.bytes.len() / BYTES_PER_ROW_CHARGE)?;
+                    visit(row, budget)
                 };
                 let (id, table) = (self.table, tables.schema().table(self.table));
                 if let Some(cross) = &scan.cross {

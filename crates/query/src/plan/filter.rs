@@ -279,6 +279,25 @@ impl Filter {
         }
     }
 
+    /// How many patterns it tries. Each may read the whole of a text.
+    pub(crate) fn patterns(&self) -> usize {
+        match self {
+            Self::Like(..) => 1,
+            Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::patterns).sum(),
+            _ => 0,
+        }
+    }
+
+    /// Its comparisons and listed values, with those of its subqueries.
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Self::In(_, values) => values.spans().len(),
+            Self::Subquery(subquery) => 1 + subquery.rows.filter.size(),
+            Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::size).sum(),
+            Self::Compare(..) | Self::Like(..) => self.comparisons(),
+        }
+    }
+
     /// Two columns, each with its least and its greatest number, if that is all that it asks.
     pub(crate) fn as_box(&self) -> Option<([u16; 2], [[u64; 2]; 2])> {
         let side = |test: &Self| {

@@ -1,7 +1,7 @@
 //! Rules with subqueries, boxes, leaderboards and totals: what they say, and what they cost.
 
 use reprise_query::limits::MAX_FOUND_VALUES;
-use reprise_query::{Budget, FeedChanges, History};
+use reprise_query::{Budget, FeedChanges, Feeds, History};
 use reprise_types::{ErrorCode, Identity, Position};
 use serde_json::json;
 
@@ -280,4 +280,77 @@ fn queries_that_keep_finding_long_lists_for_nothing_are_given_up_on() {
         Some(changes.overrun().to_vec()).filter(|feeds| !feeds.is_empty())
     });
     assert_eq!(overrun, Some(wasteful));
+}
+
+#[test]
+fn a_limit_goes_by_a_renamed_column_as_a_one_off_query_does() {
+    let mut game = Game::new();
+    game.put("monster", json!([1, 1, 2]));
+    game.put("monster", json!([2, 2, 1]));
+    let sql = "SELECT id, x AS y FROM monster ORDER BY y LIMIT 1";
+
+    assert_eq!(game.ask(ANN, sql), json!([{"id": 1, "y": 1}]));
+    let rows = (game.live(ANN, sql)).load(game.store.tables(), &mut { Budget::UNLIMITED });
+    assert_eq!(describe(&rows.unwrap()), ["put 1"]);
+}
+
+#[test]
+fn a_pattern_takes_whole_characters() {
+    let mut game = Game::new();
+    game.put("avatar", json!([1, "é€😀x"]));
+    let matches = |pattern: &str| {
+        let sql = format!("SELECT entity FROM avatar WHERE name LIKE '{pattern}'");
+        game.ask(ANN, &sql) != json!([])
+    };
+    assert_eq!(["____", "_€_x", "%€%_", "_%_x"].map(matches), [true; 4]);
+    assert_eq!(["___", "_____", "%___€%", "%😀__"].map(matches), [false; 4]);
+}
+
+#[test]
+fn patterns_are_charged_for_the_length_of_what_they_read() {
+    let mut game = Game::new();
+    let patterns = Vec::from_iter((0..16).map(|n| format!("name LIKE '%{n}%'"))).join(" OR ");
+    let sql = format!("SELECT * FROM avatar WHERE ({patterns})");
+    let short = "SELECT * FROM avatar WHERE entity < 9 AND name LIKE '%0%'";
+    let wasteful = game.watch(ANN, short);
+
+    for round in 0..10 {
+        game.put("avatar", json!([round % 9, "é".repeat(500_000 - round)]));
+    }
+    assert_eq!(game.advance().overrun(), [wasteful]);
+    let refusal = game.ask_within(20_000, ANN, &sql).unwrap_err();
+    assert_eq!(refusal.code, ErrorCode::QueryTooCostly);
+}
+
+#[test]
+fn long_queries_that_are_resolved_again_for_nothing_are_given_up_on() {
+    let mut game = Game::with_crowd(1);
+    let list = Vec::from_iter((0..1000).map(|n| (2 * n).to_string())).join(",");
+    let long = |n| {
+        format!(
+            "SELECT * FROM monster WHERE x IN ({list}) AND y = {n} \
+             AND id IN (SELECT entity FROM location WHERE x >= 0)"
+        )
+    };
+    let wasteful = Vec::from_iter((0..20).map(|n| game.watch(ANN, &long(n))));
+
+    let overrun = (1..50).find_map(|round| {
+        game.put("location", json!([0, 0, round, 0]));
+        Some(game.advance().overrun().to_vec()).filter(|feeds| !feeds.is_empty())
+    });
+    assert_eq!(overrun, Some(wasteful));
+}
+
+#[test]
+fn named_columns_count_towards_what_a_batch_may_yield() {
+    let mut game = Game::new();
+    game.feeds = Feeds::new(0, 10_000);
+    let renamed = |n| format!("SELECT entity, name AS name{n} FROM avatar");
+    (0..100).for_each(|n| _ = game.watch(ANN, &renamed(n)));
+
+    game.put("avatar", json!([1, "a".repeat(1000)]));
+    let changes = game.advance();
+    let bytes: usize = changes.iter().map(|(_, it)| it.len()).sum();
+    assert!((1000..=10_000).contains(&bytes));
+    assert_eq!(changes.iter().count() + changes.overrun().len(), 100);
 }
