@@ -65,6 +65,8 @@ that others were loading.
 **The guild is the weak case.** Its list is read once for all members, but each member's query still hashes and
 compares 1,000 values. A rule on the guild's number has one value for each viewer and none of this cost, so the documents
 say to prefer it, and a subquery may find 1,024 values at most. Sharing the inner subquery as a feed of its own would mend it.
+The allowance for idle work is a poor guard here. With 1,000 members it is used up by the ninth joining or leaving within a
+second, and the feed that is then closed is one innocent member's, which happened to read the list first.
 
 ## What a hostile player can do
 
