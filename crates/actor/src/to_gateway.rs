@@ -7,6 +7,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use reprise_query::{Catalog, FeedChanges, FeedId, Passage};
 use reprise_sandbox::Module;
@@ -69,8 +70,9 @@ pub enum ToGateway {
     Catalog(Edition, Arc<Catalog>),
     /// The world's latest upgrade has moved on.
     Upgrade(Arc<Standing>),
-    /// Another node has room for some of the world's players.
-    Invited(NodeId, Invitation),
+    /// Another node has room for some of the world's players. The gateways count down together how
+    /// many more may be asked.
+    Invited(NodeId, Invitation, Arc<AtomicUsize>),
     /// The world has switched to a new module.
     Switched(Arc<Switch>),
     /// The world has moved on.

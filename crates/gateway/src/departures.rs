@@ -5,6 +5,7 @@
 //! must be rid of all its players closes their connections one by one, and serves each until then.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use rand::Rng;
@@ -40,7 +41,13 @@ impl Gateway {
 
     /// Passes a peer's invitation on to players drawn at random. It closes no connection, since a
     /// client that knows no other node would only come back.
-    pub(super) fn on_invited(&mut self, world: WorldId, to: NodeId, invitation: Invitation) {
+    pub(super) fn on_invited(
+        &mut self,
+        world: WorldId,
+        to: NodeId,
+        invitation: Invitation,
+        left: &AtomicUsize,
+    ) {
         let config = &self.process.config;
         let urls = self.listing.urls(world, config);
         let member = self.listing.member(to, config);
@@ -48,11 +55,13 @@ impl Gateway {
             return;
         };
         let message = ServerMessage::invitation(member.url, urls);
+        // More than were asked for could tip the balance the other way.
+        let take_one = || left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
         let least_stay = config.tuning.peer_timeout * LEAST_STAY_TIMEOUTS;
         for slot in self.players_of(world) {
             let stay = self.now.since(self.connections[slot].player().welcomed_at);
             let draw = self.random.random_range(0..invitation.out_of.max(1));
-            if stay >= least_stay && draw < invitation.players {
+            if stay >= least_stay && draw < invitation.players && take_one().is_ok() {
                 reached("node: a player is invited to another node");
                 self.bring_up_to_date(slot, world);
                 self.say(slot, &message);

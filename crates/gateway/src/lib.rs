@@ -174,7 +174,9 @@ impl Gateway {
             }
             ToGateway::Switched(switch) if switch.edition < self.venues.get(world).edition => {}
             ToGateway::Switched(switch) => self.on_switch(world, &switch),
-            ToGateway::Invited(to, invitation) => self.on_invited(world, to, invitation),
+            ToGateway::Invited(to, invitation, left) => {
+                self.on_invited(world, to, invitation, &left)
+            }
             ToGateway::Upgrade(standing) => self.on_upgrade(world, standing),
             ToGateway::Advanced(advance) => self.on_advance(world, &advance),
             ToGateway::Done(ticket, Done::Watching(result)) => {

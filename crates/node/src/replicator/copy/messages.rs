@@ -1,5 +1,8 @@
 //! Which part of a copy each peer's message is for.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
 use reprise_actor::ToGateway;
 use reprise_replication::Need;
 use reprise_types::probe::reached;
@@ -29,7 +32,8 @@ impl WorldCopy {
             Message::Lagging { is_swamped } => self.pace.on_lagging(from, is_swamped, turn),
             Message::Slow => self.spread.on_slow_peer(from, turn),
             Message::Invite(invitation) => {
-                let news = || ToGateway::Invited(from, invitation);
+                let left = Arc::new(AtomicUsize::new(invitation.players));
+                let news = || ToGateway::Invited(from, invitation, left.clone());
                 (turn.host.process).tell_gateways(turn.world, turn.effects, news);
             }
             Message::Snapshot(message) => self.keeper.on_message(from, message, turn),
