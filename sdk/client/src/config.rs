@@ -42,7 +42,7 @@ impl Config {
     }
 }
 
-/// How long a node may be silent. The client stretches these while its node, or every node, seems slow.
+/// How long a node may be silent. The client stretches these while every node seems slow.
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
     /// While an answer is owed, the silence after which the client pings.

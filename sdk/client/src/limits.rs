@@ -20,7 +20,7 @@ pub(crate) const FIRST_DECLINE: Duration = Duration::from_secs(1);
 /// ...this many times.
 pub(crate) const MAX_DECLINE_DOUBLINGS: u32 = 8;
 
-/// The most that patience is multiplied by when nodes seem slow.
+/// The most that patience is multiplied by when every node seems slow.
 pub(crate) const MAX_STRETCH: u32 = 32;
 /// How often a client with stretched patience measures whether it still needs it.
 pub(crate) const STRETCH_REVIEW: Duration = Duration::from_millis(500);

@@ -89,7 +89,6 @@ impl Core {
                 let message = format!("{} went silent", link.url);
                 self.leave(ErrorCode::Unavailable.because(message), true, now);
                 if self.nodes.have_all_failed(self.watch.stretch(), now) {
-                    probe::reached("client: every node seems slow");
                     self.watch.be_more_patient();
                 }
             }

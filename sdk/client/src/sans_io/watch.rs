@@ -57,13 +57,9 @@ impl Watch {
         };
     }
 
-    /// A node that answers a ping only just in time is busy, and leaving it would add to the load.
     pub(super) fn heard(&mut self, now: Moment) {
-        let is_slow = |sent| now.since(sent) * 2 > self.patience.leave_after * self.stretch;
-        if self.pinged_at.take().is_some_and(is_slow) {
-            self.be_more_patient();
-        }
         self.heard_at = now;
+        self.pinged_at = None;
         self.excuses = 0;
     }
 
@@ -84,6 +80,7 @@ impl Watch {
     }
 
     pub(super) fn be_more_patient(&mut self) {
+        probe::reached("client: every node seems slow");
         self.stretch = (self.stretch * 2).min(MAX_STRETCH);
     }
 

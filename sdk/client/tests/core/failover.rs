@@ -55,17 +55,6 @@ fn a_node_that_answers_pings_or_is_sending_a_large_frame_is_kept() {
 }
 
 #[test]
-fn a_node_that_answers_a_ping_only_just_in_time_is_given_longer() {
-    for (delay, then) in [(60, 200), (61, 400)] {
-        let mut stage = Stage::connected();
-        stage.call();
-        stage.wait(80 + delay);
-        stage.hear(ServerMessage::Pong);
-        assert_eq!(patience(&mut stage), then);
-    }
-}
-
-#[test]
 fn an_idle_client_is_slower_to_leave() {
     assert_eq!(patience(&mut Stage::connected()), 2000);
 }

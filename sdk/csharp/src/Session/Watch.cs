@@ -32,17 +32,13 @@ namespace Reprise
         /// <summary>Starts on a new link.</summary>
         public void Restart(double now)
         {
-            pingedAt = null;
             Heard(now);
             owedSince = double.PositiveInfinity;
             timingSince = null;
         }
 
-        /// <summary>A node that answers a ping only just in time is busy, and leaving it would add to the load.</summary>
         public void Heard(double now)
         {
-            var delay = now - (pingedAt ?? now) - roundTrip;
-            if (delay * 2 > patience.LeaveAfterMs * Stretch && !double.IsInfinity(owedSince)) BeMorePatient();
             heardAt = now;
             pingedAt = null;
             excuses = 0;

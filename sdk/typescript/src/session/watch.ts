@@ -39,17 +39,12 @@ export class Watch {
 
   /** Starts on a new link. */
   restart(now: number): void {
-    this.#pingedAt = undefined;
     this.heard(now);
     this.#owedSince = Infinity;
     this.#timingSince = undefined;
   }
 
-  /** A node that answers a ping only just in time is busy, and leaving it would add to the load. */
   heard(now: number): void {
-    const delay = now - (this.#pingedAt ?? now) - this.#roundTrip;
-    const isSlow = delay * 2 > this.#patience.leaveAfterMs * this.stretch;
-    if (isSlow && this.#owedSince < Infinity) this.beMorePatient();
     this.#heardAt = now;
     this.#pingedAt = undefined;
     this.#excuses = 0;
