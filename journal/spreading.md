@@ -26,8 +26,9 @@ These were weighed on paper, and not built.
 | A new message, `Move` | A client ends on a message that it cannot read, and a node refuses a version that it does not know, so one of the two would have to be upgraded first. An old client takes a list that names one node twice for a plain list |
 | A longer time-out for silence | A paused node and a busy one look alike, so it would add as much to every failover |
 
-So a gateway that is silent for 200 ms without warning still loses its players, though they now come back. Where there is a warning the
-client heeds it: an answer to a ping that takes over half of the time allowed doubles that time, until an answer is quick again.
+So a gateway that is silent for 200 ms still loses its players, though they now come back. We tried doubling a client's patience whenever the
+answer to a ping took over half of the time allowed. In four runs of `failover` on a busy machine, the worst gap for a paused replica was then 564
+to 602 ms, where the old code had 341 to 377. Clients that had lately seen a slow answer waited twice as long for a dead node, we think. It was taken out.
 
 ## What else it took
 
@@ -35,3 +36,28 @@ client heeds it: an answer to a ping that takes over half of the time allowed do
   did not need. The gateway sends an empty update first. It knows the position only as of the last changes that it was given.
 - **A node that clients cannot reach may be healthy in its peers' eyes**, and goes on inviting. The simulator showed it in its seed 119, where it
   keeps clients from a copy that it has corrupted. Clients decline for twice as long after each invitation that came to nothing.
+- **Inviting each player by an independent draw overshoots.** In seed 42182 both of two players moved together, five times running. A node's
+  gateways now count down together, and ask no more than were invited.
+- **A player who has just arrived is not invited.** We guessed that second moves were what had lengthened the gap above. That was wrong: it stayed
+  at 566 and 572 ms. The rule is kept, since such a player may still be waiting for their answers.
+
+## Measured
+
+Three nodes and the players shared one 8-core machine with other work, so the steady reply p99 was 40 to 73 ms. Each row is one run of
+`rush --seconds 20 --pause` over 20 MB of state, made before the last of the changes above. No run had a wrong answer or reloaded a view.
+
+| Players | Nodes and clients | `refused` | `recovery_s` | `fullest_node_share` |
+|---|---|---|---|---|
+| 1,500 | Old | 0 | 0.75 | 0.53 |
+| 1,500 | New, twice | 0 | 0.5 | 0.35 |
+| 1,500 | New nodes, old clients (`--seconds 10`) | 0 | 1.5 | 0.50 |
+| 2,000 | Old | 0 | 0.5 | 0.51 |
+| 2,000 | New | **1,733**, after the stall of the disks | 0.75 | 0.35 |
+
+Only the pause left the old code uneven: at these sizes the bursts and the stall did not. With the machine starved outright, 1,500 players could
+not all get in to the old nodes. They got in to the new ones, which stayed under 0.37, but 27,135 actions were refused and 138 views reloaded.
+
+**Whether `failover`'s worst gap has grown is not settled**, since the other work moved it more than the change did. With 1,500 players, a paused
+primary and then a paused replica gave 245 and 224 ms in the one quiet run, and 340 and 410 in another. The old code, in four busy runs, gave 435
+to 496 and 341 to 377. A run of eight faults in a row gave 886 ms against the old code's 384, with the longer patience still in; its victims had some four
+times as many players to lose, since players now come back to them. It needs a quiet machine.
