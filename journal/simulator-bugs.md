@@ -418,15 +418,16 @@ follower. A copy that has said that it no longer leads now sends no append or he
 Of seeds 1,000,000 to 1,500,000, 98 failed and 33,646 needed an operator. 59 of the failures were liveness or upkeep. After the one fix below,
 18 of seeds 2,000,000 to 2,100,000 failed at `8cf43e3`, 12 of them liveness or upkeep. We did not run two million: they would only have repeated
 these. The table has the 39 others of the first sweep. They are sorted by their errors and their faults, and we read only a few of the traces closely.
+The states are as of then: [the last section](#the-rest-of-those-seeds) has what became of each.
 
 | How many | Seeds | What happens | State |
 |---|---|---|---|
 | 16 | 1127915, 1203732, 1163726, 1217471 | A bit flips in an *index* of one node's directory. The hash covers rows, so a majority attests a listing that this node then reads wrongly. It takes a wrong floor or another world's founders, refuses a world that exists, or exits as if retired | **Open**, and the commonest. It is within the limit on corrupted memory in [GUARANTEES.md](../docs/GUARANTEES.md#their-limits), but a wrong floor, configuration or order (1141264) is written to the log and outlives the rebuild. Placement should read rows in a way that the hash covers |
 | 6 | 1318216 | A wiped node's disk is stalled, so its new life never reaches the disk or the mark. It is then given back the disk that the mark still describes, and resumes that life | By our reading harmless: the life between could flush nothing, so it neither voted nor acknowledged. The check is unchanged |
-| 5 | 1459239, 1426781 | A node is given another binary after a rewind has asked the copies and before it deletes the world, and the world runs on | **Open.** [RECOVERY.md](../docs/RECOVERY.md#a-poison-input) warns against it, but what players did meanwhile is lost. The deletion should name the position, and be refused if the world has passed it |
-| 4 | 1055527, 1286032 | After `--accept-loss`, a primary is elected by fewer votes than the check allows. In 26219, at `e954853`, that was a rolled-back copy of a deleted world | Not diagnosed |
+| 5 | 1459239, 1426781 | A node is given another binary after a rewind has asked the copies and before it deletes the world, and the world runs on | Fixed by [a fence in the log](poison.md#the-fence) |
+| 4 | 1055527, 1286032 | After `--accept-loss`, a primary is elected by fewer votes than the check allows. In 26219, at `e954853`, that was a rolled-back copy of a deleted world | In these two as well, the world had been asked to be deleted. [The command for the directory reaches every world](forced-election.md#the-seeds), and the check did not know |
 | 1 | 1157452 | After `--accept-loss`, two empty founders elected one of themselves, although a voter that the directory did not yet list had told them of the whole log | Fixed: any better log that has been heard from is waited for |
-| 1 | 1061828 | All three voters of the directory were wiped, and `--accept-loss` started it empty although other nodes follow its log | **Open.** Only a voter's log is considered |
+| 1 | 1061828 | All three voters of the directory were wiped, and `--accept-loss` started it empty although other nodes follow its log | Fixed by [the forced election](forced-election.md) |
 | 1 | 1197260 | A copy was dropped and made again in one epoch, and its disk then held no vote | By our reading harmless, since it is a new life. It was meant to inherit the vote |
 | 2 | 1175833 | A query that the check calls good is refused as too costly | Not diagnosed |
 | 2 | 1471024 | An order is refused as malformed. In this one a directory had run a call differently | Not diagnosed |
@@ -435,16 +436,10 @@ these. The table has the 39 others of the first sweep. They are sorted by their 
 In the second sweep 2046627 is new: a proven snapshot's pack is missing, on a node whose snapshots had been made to vanish. It is not diagnosed.
 Nor are the liveness failures, one by one. Of seven that we looked at, five had a node gone or cut off for good, and a world that asked for `node lost`.
 
-With 1157452, accepting a loss has had five patches, and six of these seeds and 19219 are in it. It should now be redesigned, as
-[we said that it would be](lives.md#accepting-a-loss-took-four-tries): one forced configuration of the copies that answer, modelled first.
+With 1157452, accepting a loss has had five patches, and six of these seeds and 19219 are in it. It has since been
+[redesigned](forced-election.md).
 
 ## Still open
-
-**The best log is with a node that knows it has left** (liveness; 19219 at `520c24d`). A move from 1, 2, 3 to 4, 2, 3 had just ended when every node
-lost power, and then 2 and 3 lost their copies. They were made again with the old configuration, and 4 had not yet received the change. After
-`--accept-loss`, 2 and 3 need the vote of 1, which refuses their shorter logs. Neither 1 nor 4 may stand, since neither has a seat in its own
-configuration. The world stays stopped, and 1 keeps its log. Letting such a copy stand should cure it, but that changes who may lead, so it needs the model first.
-The seed passes since the fix for 26078, only because that changed its course.
 
 Three sweeps of seeds 0 to 100,000 followed the fleet, upgrades and the archive: 18 failed at `d5aca7e` (of the 90,000 that were read; it was later rebased as `252b478`), 9 at `edb7fe5`, and 1 at `590de58`.
 Each change reshuffles the seeds, so each sweep was a new sample. The second still found a way to lose data, so a longer one may find more.
@@ -456,3 +451,48 @@ proven by a later comparison, and a resignation that was sent only once.
 
 Seeds 46632 and 9593, the spread of a fault through a snapshot, a read copy on another binary and a repair whose sync failed were
 all listed here, and [proven-snapshots.md](proven-snapshots.md) says how each was closed.
+
+## The rest of those seeds
+
+All 71 liveness and upkeep failures of the two sweeps were then sorted by the last state of every copy, and the others were read again. Each scenario
+that is named fails without its fix, under every seed that we tried unless a share is given.
+
+| Seeds | In the system | Shown by |
+|---|---|---|
+| 1127915, 1203732, 1163726, 1141264 and 17 more | A flipped bit in the directory. [Each listing is now audited](auditing-the-directory.md) | `flipped_founders`, `flipped_floor` |
+| 5605886, later | A node that ran another's retirement wrongly exited at once. It now waits for a majority's hashes | `wrong_node_retired` (5 of 12) |
+| 1197260 | A copy that was made again kept its epoch and forgot its vote, and then wrote that down | `voter_returns_in_its_epoch` (7 of 12) |
+| 1318216 and 5 more | The mark went on naming a life that had ended, until the next was durable. It is now spoiled at once | A test of the log |
+| 120942, 1025332 and 10 more | A node that is cut off from the directory's primary alone could make no copy. When a world asks for one, it now asks a voter that it reaches to take over | `wiped_voter_cut_off_from_the_directory` |
+| 1041115, 1122915 and 5 more | After a power cut, every log of the directory had a hole. Its voters were not founders, so no node knew an address, and **the cluster stayed down for good**. Each voter now keeps the others' addresses in a file | `holes_in_a_moved_directory` |
+| 1352530, 2020742 | A snapshot rests for as long as its last step took, and a step seemed to take the minutes for which the machine was frozen. A rest is now at most 2 s | `frozen_in_a_snapshot` |
+| 1221298, 1391806, 1447430 | A sound voter was moved off while a wiped one was coming back, and the joiner's disk filled. A move now waits for a voter that is within reach to be seated. It still does not wait for one that is down (6603570, later) | A scenario of the protocol |
+| 10311327, later | Rounds of hashes came oftener than copies attest, so two voters picked different ones for ever, and no joiner was seated. The tuning that ships cannot do it | `two_voters_out_of_step` (11 of 12) |
+
+| Seeds | In the simulator | Now |
+|---|---|---|
+| 1028771, 1142309 and 9 more | Once the operator had switched off one end of a cut link, the other end still counted as ailing, and was expected to lose its seats | It counts as sound, and so owes all that any node does |
+| 1063991, 14784 and 4 more | One seed in twenty cuts the limit on a view's changes from 512 MiB to at most 2,000 bytes, and a game's timers then keep a view beyond it | In those seeds only, a player who is told so in the calm watches less, and is still owed a live view. With that limit forced on 800 seeds of `mischief`, 21 failures became 8: see below |
+| 1152328, 1163188 | The directory's last entries created a world, which no node could be sure of | A world that is created after the directory was felled owes nothing |
+| 1175833 and 1 more | By our reading, three tables of a few hundred rows joined into more than a player's query may hold | The refusal stands only if the model finds 20,000 matches |
+| 1087208 | By our reading, an attempt that was in doubt ran after the refusal of its retry had expired. Only the other order was allowed for | The key is left out of the count, still only if the model holds that refusal |
+| 1471024 and 1 more | A wrong directory refused an order, and was given up before the answer left | As many answers are excused as the node then owed |
+| 2046627 | A power cut brought back a manifest that had been made to vanish | It stays gone |
+
+One check is stricter: a disk may not withdraw a vote within its epoch. Every seed plays differently now, so the corrections for 1175833, 1087208 and 1471024
+have not been tried on the failures that prompted them.
+
+These are diagnosed and not mended. The check still fails each of them.
+
+| How many | Seeds | Why the world waits |
+|---|---|---|
+| 8 | 1182381, 2037334, as in 127132 | A machine was lost and replaced, and another was wiped in the instant after the last step was committed and before any disk knew. The simulator takes the first harm to be over. The survivors cannot, so they have two. Going by the uncommitted entry is unsafe, since another copy may not yet know even the joint one to be committed |
+| 2 | 1093747, 1403445 | A world was founded on a node that never made its copy, and whose life had ended, and a second founder was wiped within half a second |
+| 1 | 1189588 | A wiped voter needs the directory, which had two faults of its own |
+| 1 | 1483201 | A link was cut for good while the directory moved on to both its ends, beside a lost machine |
+| 2 | 1236779, 1300560 | A player was throttled for ten seconds, twice running. By our reading it and another were paying off made-up costs from one reducer's credit |
+| 8 of 800 | With the limit on views forced | **A fault of the client.** It restores its old view before it makes any change to it, so a game that is told to watch less cannot. A waiting `Replace` should take the restoration's place |
+
+The other 11 came after `--accept-loss`.
+
+After the last of these fixes we ran 64,000 fresh seeds, and not two million. One failed: 12011883, which is like the first row above.

@@ -1,13 +1,14 @@
 //! The seam between the actors and their shell.
 
+use std::sync::Arc;
+
 use reprise_disk::Record;
 use reprise_types::protocol::Rows;
 use reprise_types::{
     Bytes, Error, Identity, Moment, NodeId, Position, RequestId, Timestamp, Type, WorldId,
 };
 
-use crate::Setup;
-use crate::{ExecutorEvent, GatewayEvent, ReplicatorEvent, Report};
+use crate::{ExecutorEvent, GatewayEvent, Process, ReplicatorEvent, Report, ViewEvent};
 
 /// Both clocks, read at once.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +38,10 @@ pub trait Actor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GatewayId(pub u8);
 
+/// One of a world's view actors on a node, from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ViewActorId(pub u8);
+
 /// The shell's name for a client's socket. It is never used again by the same gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -47,10 +52,12 @@ pub enum Effect {
     Replicator(ReplicatorEvent),
     /// Delivers an event to a world's executor, or drops it if there is none.
     Executor(WorldId, ExecutorEvent),
+    /// Delivers an event to one of a world's view actors.
+    Views(WorldId, ViewActorId, ViewEvent),
     /// Delivers an event to a gateway.
     Gateway(GatewayId, GatewayEvent),
     /// Has the shell make a world an executor, which needs polling once. Only the replicator does this.
-    StartExecutor(WorldId, Setup),
+    StartExecutor(WorldId, Arc<Process>),
     /// Sends a message, which may be lost, to a peer's replicator. Only the replicator does this.
     SendPeer(NodeId, Vec<u8>),
     /// From now on, keeps a connection to each of these peers, at its address. Any other may still
@@ -68,8 +75,10 @@ pub enum Effect {
     Run(Job),
     /// Sends one binary frame on a socket of the gateway that asks.
     SendClient(ConnectionId, Vec<u8>),
-    /// Sends a WebSocket ping on such a socket. The pong is a [`GatewayEvent::Heard`].
+    /// Sends a WebSocket ping on such a socket. The answer is a [`GatewayEvent::Pong`].
     PingClient(ConnectionId),
+    /// Stops reading such a socket, or starts again. What has already been read may still come.
+    PauseClient(ConnectionId, bool),
     /// Closes such a socket, after a brief attempt to send what is queued. No
     /// [`GatewayEvent::Closed`] need follow.
     CloseClient(ConnectionId),

@@ -9,7 +9,9 @@ use reprise_types::{BootId, WorldId};
 use reprise_world::World;
 
 use crate::metrics::Metrics;
-use crate::{Breadcrumbs, Config, Effect, GatewayEvent, Listing, Refusals, ToGateway};
+use crate::{
+    Breadcrumbs, Config, Effect, GatewayEvent, Listing, Refusals, ToGateway, WaitingWrites,
+};
 
 /// What all the actors of one process share. None of it changes but the counters.
 #[allow(missing_docs)]
@@ -18,18 +20,11 @@ pub struct Process {
     pub boot: BootId,
     pub life: Life,
     pub refusals: Refusals,
+    pub waiting_writes: Arc<WaitingWrites>,
     pub metrics: Arc<Metrics>,
     pub runtime: Arc<Runtime>,
     pub folder: Arc<dyn Folder>,
     pub breadcrumbs: Arc<dyn Breadcrumbs>,
-}
-
-/// What the shell needs to make a world's executor.
-pub struct Setup {
-    /// The process that it is part of.
-    pub process: Arc<Process>,
-    /// Secret, and new each time.
-    pub seed: u64,
 }
 
 /// A world as it is before its first entry.
@@ -43,7 +38,8 @@ pub fn empty_world(id: WorldId, runtime: &Arc<Runtime>) -> World {
 impl Process {
     /// What a node knows before it has heard from the directory.
     pub fn empty_listing(&self) -> Listing {
-        Listing::of(&empty_world(WorldId::DIRECTORY, &self.runtime))
+        let empty = empty_world(WorldId::DIRECTORY, &self.runtime);
+        (crate::UnauditedListing::of(&empty).audit()).expect("it has no rows")
     }
 
     /// Sends every gateway the same news of a world.

@@ -35,8 +35,10 @@ pub enum GatewayEvent {
         connection: ConnectionId,
         bytes: Bytes,
     },
-    /// It sent bytes that make no frame for the gateway: a pong, or part of a large message.
+    /// It sent bytes that make no frame for the gateway, such as part of a large message.
     Heard { connection: ConnectionId },
+    /// It answered a WebSocket ping, and so has read all that was sent before that.
+    Pong { connection: ConnectionId },
     /// It broke the WebSocket rules, say with a frame that is too large, and should be told.
     Violation {
         connection: ConnectionId,
@@ -60,7 +62,7 @@ pub enum GatewayEvent {
     Local(WorldId, ToGateway),
 }
 
-/// From the replicator, an executor or a job.
+/// From the replicator, a view actor or a job. An executor speaks through a view actor.
 pub enum ToGateway {
     /// The directory has changed.
     Listed(Listing),
@@ -127,7 +129,7 @@ pub struct Switch {
     pub edition: Edition,
     pub position: Position,
     pub catalog: Arc<Catalog>,
-    pub passage: Passage,
+    pub passage: Arc<Passage>,
     /// The feeds that could not be carried over, in order. They are silent until they are released.
     pub ended: Vec<FeedId>,
 }

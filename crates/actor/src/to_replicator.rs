@@ -75,6 +75,8 @@ pub struct Progress {
     pub revision: Revision,
     pub time: Timestamp,
     pub next_timer: Option<Timestamp>,
+    /// The same for background timers, which that leaves out.
+    pub next_background: Option<Timestamp>,
     pub next_expiry: Option<Timestamp>,
     pub default_quota_bytes: Option<u64>,
     pub edition: Edition,
@@ -88,6 +90,8 @@ pub struct Progress {
     /// The tables' logical size.
     pub bytes: u64,
     pub checks: CheckProgress,
+    /// What the directory said when a majority last had its hashes.
+    pub agreed_listing: Option<Listing>,
 }
 
 /// What it would take to replay all that a state has run since it was loaded.
@@ -117,7 +121,6 @@ pub struct CheckProgress {
     /// Where the latest round was.
     pub checked: Option<Position>,
     pub agreed: Option<Position>,
-    pub agreed_listing: Option<Listing>,
     /// Ours for the latest round, until it is in the log.
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.
@@ -132,4 +135,6 @@ pub enum Loss {
     Node(NodeId),
     /// This world, or every one, is to go on even if it lacks acknowledged entries.
     Accepted(Option<WorldId>),
+    /// Whether this world is to be fenced, so that it can be rewound.
+    Fence(WorldId, bool),
 }

@@ -1,35 +1,7 @@
-//! Telling the operator who is being throttled, without flooding the log about a flood.
+//! Putting into words what a world has throttled, for the operator.
 
-use std::collections::BTreeSet;
-
-use reprise_actor::{Effect, Report};
-use reprise_types::{Moment, Schema, WorldId};
+use reprise_types::Schema;
 use reprise_world::{Output, Pause, Refusal};
-
-use crate::limits::{MAX_REPORTED_OFFENDERS, REPORT_GAP};
-
-#[derive(Default)]
-pub(super) struct Offenders {
-    reported: BTreeSet<String>,
-    forget_at: Moment,
-}
-
-impl Offenders {
-    pub(super) fn report(
-        &mut self,
-        world: WorldId,
-        offence: String,
-        now: Moment,
-    ) -> Option<Effect> {
-        if now >= self.forget_at {
-            self.reported.clear();
-            self.forget_at = now + REPORT_GAP;
-        }
-        let is_news =
-            self.reported.len() < MAX_REPORTED_OFFENDERS && self.reported.insert(offence.clone());
-        is_news.then_some(Effect::Report(Report::Throttled { world, offence }))
-    }
-}
 
 /// Only the first refusal is put into words, since a flood is refused thousands of times.
 pub(super) fn describe(output: &Output, schema: &Schema) -> impl Iterator<Item = String> {

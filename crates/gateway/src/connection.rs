@@ -8,24 +8,35 @@ use reprise_types::input::{Input, Invocation};
 use reprise_types::probe::reached;
 use reprise_types::protocol::{ClientMessage, ServerMessage};
 use reprise_types::{
-    Answer, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
+    Answer, Bytes, Error, ErrorCode, Identity, Moment, Sequence, SessionId, Trigger, WorldId,
 };
 
 use super::Gateway;
+use super::backpressure::Unread;
 use super::calls::Calls;
+use super::flow_control::FlowControl;
 use super::greeting::Greeting;
-use super::outbox::{Outbox, write_delay};
+use super::outbox::Outbox;
 use super::venue::Parting;
 use super::view::View;
 use crate::limits::{MAX_BACKLOG_TIME, MAX_DETACH_TRIES};
 
 pub(super) struct Connection {
     pub outbox: Outbox,
+    flow: FlowControl,
     pub id: ConnectionId,
     pub ticket: Ticket,
     pub stage: Stage,
     /// See [`heartbeat`](super::heartbeat).
     pub checks_since_heard: u8,
+    pub unread: Unread,
+}
+
+/// What became of a client's message.
+enum Reading {
+    Done,
+    /// It is to be read again later.
+    Deferred,
 }
 
 pub(super) enum Stage {
@@ -90,32 +101,39 @@ impl Gateway {
         let stage = Stage::Greeting(Box::new(Greeting::new(world, address, self.now)));
         self.connections.insert(Connection {
             outbox: Outbox::default(),
+            flow: FlowControl::default(),
             id,
             ticket,
             stage,
             checks_since_heard: 0,
+            unread: Unread::new(),
         });
         self.slots.insert(id, slot);
         self.keep_sweeping();
     }
 
-    pub(super) fn on_frame(&mut self, slot: usize, mut frame: &[u8]) {
-        self.on_heard(slot);
-        while !frame.is_empty() && self.connections.contains(slot) {
-            let waiting_bytes = self.connections[slot].outbox.len();
-            let message = ClientMessage::take(&mut frame);
-            if let Err(error) = message.and_then(|message| self.on_message(slot, message)) {
-                self.close(slot, error);
-            } else if let Some(connection) = self.connections.get_mut(slot)
+    /// Returns the rest of the frame, if it begins with a call that must wait.
+    pub(super) fn read_frame(&mut self, slot: usize, frame: &Bytes) -> Option<Bytes> {
+        let mut rest = &frame[..];
+        while !rest.is_empty() && self.connections.contains(slot) {
+            let (before, waiting_bytes) = (rest, self.connections[slot].outbox.len());
+            let message = ClientMessage::take(&mut rest);
+            match message.and_then(|message| self.on_message(slot, message)) {
+                Ok(Reading::Done) => {}
+                Ok(Reading::Deferred) => return Some(frame.slice_ref(before)),
+                Err(error) => self.close(slot, error),
+            }
+            if let Some(connection) = self.connections.get_mut(slot)
                 && !connection.outbox.count_answers(waiting_bytes)
             {
                 self.overflow(slot);
             }
         }
+        None
     }
 
     /// An error ends the connection.
-    fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<(), Error> {
+    fn on_message(&mut self, slot: usize, message: ClientMessage) -> Result<Reading, Error> {
         match (message, self.connections[slot].is_playing()) {
             (ClientMessage::Ping, _) if self.connections[slot].identity().is_some() => {
                 self.say(slot, &ServerMessage::Pong);
@@ -146,10 +164,10 @@ impl Gateway {
                 },
                 true,
             ) => {
-                self.on_call(slot, sequence, acknowledged, Some(invocation));
+                return Ok(self.on_call(slot, sequence, acknowledged, Some(invocation)));
             }
             (ClientMessage::Withdraw { sequence }, true) => {
-                self.on_call(slot, sequence, Sequence(0), None);
+                return Ok(self.on_call(slot, sequence, Sequence(0), None));
             }
             (ClientMessage::Noted, true) => self.connections[slot].player().view.note(),
             (ClientMessage::Subscribe(subscribe), true) => self.on_subscribe(slot, subscribe)?,
@@ -169,7 +187,7 @@ impl Gateway {
                 self.on_query(slot, request, sql, freshness);
             }
         }
-        Ok(())
+        Ok(Reading::Done)
     }
 
     fn on_call(
@@ -178,7 +196,7 @@ impl Gateway {
         sequence: Sequence,
         acknowledged: Sequence,
         invocation: Option<Invocation>,
-    ) {
+    ) -> Reading {
         let Player {
             world,
             calls,
@@ -193,9 +211,12 @@ impl Gateway {
             true => calls.admit(sequence, invocation, venue, tuning, self.now),
             false => Err(only_reads()),
         };
-        if let Err(error) = admitted {
-            self.reply(slot, world, sequence, Answer::Refused(error));
+        match admitted {
+            Ok(()) => {}
+            Err(error) if calls.should_wait(&error, self.now) => return Reading::Deferred,
+            Err(error) => self.reply(slot, world, sequence, Answer::Refused(error)),
         }
+        Reading::Done
     }
 
     /// Writes are most of a gateway's work, so while it is overloaded a reply waits for the next.
@@ -206,7 +227,6 @@ impl Gateway {
         sequence: Sequence,
         answer: Answer,
     ) {
-        let connections = self.connections.len();
         if let Answer::Refused(error) | Answer::NeverRuns(error) = &answer {
             self.count_refusal(Some(world), error);
         }
@@ -216,14 +236,14 @@ impl Gateway {
         if !self.venues.get(world).admission.is_limiting() {
             self.hurry(slot);
         } else if !outbox.is_scheduled() {
-            let delay = write_delay(&self.process.config.tuning, connections);
-            self.schedule.soon(slot, outbox, self.now, delay);
+            self.schedule.soon(slot, outbox, self.now);
         }
     }
 
-    /// Sends a message at the next poll.
+    /// Sends a message at the next poll, even to a slow reader, who may take its lack for silence.
     pub(super) fn say(&mut self, slot: usize, message: &ServerMessage) {
         self.connections[slot].outbox.say(message);
+        self.connections[slot].flow.exempt_next_write();
         self.hurry(slot);
     }
 
@@ -239,37 +259,60 @@ impl Gateway {
         self.keep_sweeping();
     }
 
+    pub(super) fn on_pong(&mut self, slot: usize) {
+        self.on_heard(slot);
+        let flow = &mut self.connections[slot].flow;
+        let was_behind = flow.behind_since(self.now).is_some();
+        flow.on_pong(&self.process.config.tuning, self.now);
+        if was_behind {
+            self.merge_changes(slot, 0);
+            self.hurry(slot);
+        }
+    }
+
     pub(super) fn write(&mut self, slot: usize) {
-        let Some(Connection { outbox, id, .. }) = self.connections.get_mut(slot) else {
+        let Some(Connection {
+            outbox, flow, id, ..
+        }) = self.connections.get_mut(slot)
+        else {
             return;
         };
         if !outbox.claim(self.now) {
             return;
         }
-        match outbox.backlogged_since {
-            None => {
-                let frame = outbox.take_frame(self.now);
-                self.effects
-                    .extend(frame.map(|frame| Effect::SendClient(*id, frame)));
+        if outbox.backlogged_since.is_some() {
+            self.hold(slot);
+        } else if let Some(since) = flow.behind_since(self.now) {
+            reached("node: a write waits for a slow reader's pong");
+            match self.now.since(since) > MAX_BACKLOG_TIME {
+                true => self.close(slot, too_slow()),
+                false => self.hold(slot),
             }
-            Some(_) => self.hold(slot),
+        } else if let Some(frame) = outbox.take_frame(self.now) {
+            let needs_ping = flow.on_write(frame.len(), &self.process.config.tuning, self.now);
+            self.effects.push(Effect::SendClient(*id, frame));
+            self.effects
+                .extend(needs_ping.then_some(Effect::PingClient(*id)));
         }
     }
 
     /// Keeps what a slow reader cannot take yet, in as few bytes as will do.
     fn hold(&mut self, slot: usize) {
-        let tuning = &self.process.config.tuning;
+        self.merge_changes(slot, self.process.config.tuning.merge_bytes);
+        if self.connections[slot].outbox.len() > self.process.config.tuning.client_backlog_bytes {
+            self.overflow(slot);
+        }
+    }
+
+    fn merge_changes(&mut self, slot: usize, at_least_bytes: usize) {
         let Connection { outbox, stage, .. } = &mut self.connections[slot];
         if let Stage::Playing(player) = stage
             && let Some(catalog) = &self.venues.get(player.world).catalog
         {
-            outbox.merge(tuning.merge_bytes, |delta| {
+            outbox.merge(at_least_bytes, |delta| {
                 reached("node: a slow reader's updates are merged");
-                merge_delta(catalog.schema(), |query| player.view.table_of(query), delta)
+                merge_delta(|query| player.view.table_of(query, catalog.schema()), delta)
             });
-        }
-        if outbox.len() > tuning.client_backlog_bytes {
-            self.close(slot, too_slow());
         }
     }
 

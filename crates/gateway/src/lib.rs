@@ -2,30 +2,34 @@
 //! and the changes to their views. A node has several, each with its share of the sockets.
 
 mod admission;
+mod backpressure;
 mod calls;
 mod connection;
 mod departures;
 mod describe;
 mod errand;
 mod fan_out;
+mod flow_control;
 mod greeting;
 mod heartbeat;
 mod limits;
 mod outbox;
 mod retry;
+mod schedule;
 mod shedding;
 mod switch;
 mod venue;
 mod view;
 mod whereabouts;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Actor, ConnectionId, Done, Effect, ExecutorEvent, GatewayEvent, GatewayId, Listing, Now,
-    Process, ReplicatorEvent, Status, Ticket, ToExecutor, ToGateway, ToReplicator,
+    Process, ReplicatorEvent, Status, Ticket, ToExecutor, ToGateway, ToReplicator, ToViews,
+    ViewEvent,
 };
 use reprise_types::input::Origin;
 use reprise_types::{Error, ErrorCode, Moment, Timestamp, WorldId};
@@ -36,7 +40,7 @@ use self::connection::Connection;
 use self::departures::Departures;
 use self::errand::Errand;
 use self::heartbeat::Heartbeats;
-use self::outbox::Schedule;
+use self::schedule::Schedule;
 use self::venue::Venue;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
 
@@ -55,6 +59,8 @@ pub struct Gateway {
 
     connections: Slab<Connection>,
     slots: FxHashMap<ConnectionId, usize>,
+    /// Paused connections whose waiting calls are to be tried again.
+    resumable: BTreeSet<Ticket>,
     errands: BTreeMap<Ticket, Errand>,
     tickets_issued: u64,
     schedule: Schedule,
@@ -83,9 +89,10 @@ impl Actor for Gateway {
                 address,
             } => self.open(connection, world, address),
             GatewayEvent::Frame { connection, bytes } => {
-                self.with_slot(connection, |this, slot| this.on_frame(slot, &bytes));
+                self.with_slot(connection, |this, slot| this.on_frame(slot, bytes));
             }
             GatewayEvent::Heard { connection } => self.with_slot(connection, Self::on_heard),
+            GatewayEvent::Pong { connection } => self.with_slot(connection, Self::on_pong),
             GatewayEvent::Violation { connection, error } => {
                 self.with_slot(connection, |this, slot| this.close(slot, error));
             }
@@ -114,6 +121,7 @@ impl Actor for Gateway {
         self.review_backlogs();
         self.see_players_off();
         self.check_heartbeats();
+        self.resume_reading();
         self.submit_proposals();
         while let Some(slot) = self.schedule.take_urgent() {
             self.write(slot);
@@ -123,6 +131,7 @@ impl Actor for Gateway {
                 self.write(slot);
             }
         }
+        (self.schedule).compare_loads(self.id, &self.process.waiting_writes);
         // Writing can close a connection, which the world has to be told.
         self.submit_proposals();
         effects.append(&mut self.effects);
@@ -144,6 +153,7 @@ impl Gateway {
         Self {
             id,
             listing: process.empty_listing(),
+            schedule: Schedule::new(&process.config.tuning),
             process,
             random,
             now: Moment::default(),
@@ -152,9 +162,9 @@ impl Gateway {
             venues: Venues::default(),
             connections: Slab::new(),
             slots: FxHashMap::default(),
+            resumable: BTreeSet::new(),
             errands: BTreeMap::new(),
             tickets_issued: 0,
-            schedule: Schedule::default(),
             heartbeats: Heartbeats::default(),
             sweep_at: None,
             departures: Departures::default(),
@@ -276,6 +286,11 @@ impl Gateway {
     fn tell_replicator(&mut self, world: WorldId, message: ToReplicator) {
         self.effects
             .push(Effect::Replicator(ReplicatorEvent::Local(world, message)));
+    }
+
+    fn tell_view_actor(&mut self, world: WorldId, message: ToViews) {
+        let actor = self.process.config.view_actor_of(self.id);
+        (self.effects).push(Effect::Views(world, actor, ViewEvent::Local(message)));
     }
 
     fn tell_executor(&mut self, world: WorldId, message: ToExecutor) {

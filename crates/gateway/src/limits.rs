@@ -42,7 +42,11 @@ pub(crate) const MAX_OUTBOX_CHANGE_BYTES: usize = 16 << 20;
 pub(crate) const MAX_OUTBOX_ANSWER_BYTES: usize = 4 << 20;
 /// The rows of one import, once they are packed. It is the largest input that is logged.
 pub(crate) const MAX_IMPORT_BYTES: usize = 20 << 20;
-/// How long a client may leave its socket full.
+/// A client that keeps up is pinged at most this often in each `Tuning::merge_bytes` written to it.
+pub(crate) const PINGS_PER_MERGE_BYTES: usize = 4;
+/// The prompt pongs that it takes to open a slow reader's window fully again.
+pub(crate) const WINDOW_STEPS: u32 = 8;
+/// How long a client may leave its socket full, or a ping that follows a write unanswered.
 pub(crate) const MAX_BACKLOG_TIME: Duration = Duration::from_secs(20);
 
 /// The writes that are merely due which a gateway makes before it looks for calls and replies again.
@@ -50,10 +54,9 @@ pub(crate) const UNHURRIED_WRITES_PER_POLL: usize = 4;
 /// How often a gateway tells a world of a closed connection without hearing that it was heard.
 pub(crate) const MAX_DETACH_TRIES: u8 = 100;
 
-/// A gateway with more connections than this writes to each less often, down to half as often.
-pub(crate) const CONNECTIONS_AT_FULL_PACE: u32 = 900;
-
-/// How late a write may be, if nothing wakes its gateway sooner.
-pub(crate) const WRITE_SLACK: Duration = Duration::from_millis(1);
+/// How late a write may be, if nothing wakes its gateway sooner: one part in this many of its delay...
+pub(crate) const WRITE_SLACK_ONE_IN: u32 = 8;
+/// ...and at most this.
+pub(crate) const MAX_WRITE_SLACK: Duration = Duration::from_millis(1);
 /// A client that has been sent nothing for this many of `Tuning::write_delay` waits for no change.
-pub(crate) const QUIET_DELAYS: u32 = 4;
+pub(crate) const QUIET_DELAYS: u32 = 2;

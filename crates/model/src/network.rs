@@ -4,6 +4,7 @@
 use reprise_replication::rules;
 
 use crate::flaw::Flaw;
+use crate::forced::floor_in;
 use crate::log::Log;
 use crate::names::{Host, LifeId};
 use crate::state::{Peer, Role, State};
@@ -20,6 +21,8 @@ pub(crate) struct Message {
     pub(crate) log: Log,
     pub(crate) commit: u8,
     pub(crate) kind: Kind,
+    /// Whether the sender knows the addressee to have a seat. A forced one counts once it has been won.
+    pub(crate) is_to_seat: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -32,7 +35,8 @@ impl State {
     /// What a candidate or a primary has to say to `to`, keeping back the last `withheld` entries.
     pub(crate) fn request(&mut self, from: Host, to: Host, withheld: u8) -> Option<Message> {
         let addressee = self[to].life;
-        let is_voter = self.configuration(from).names(addressee.name.node());
+        let to_node = addressee.name.node();
+        let is_voter = self.configuration(from).names(to_node);
         let kind = match self.copy(from).role {
             _ if addressee.name == self[from].life.name => return None,
             Role::Candidate if is_voter => Kind::RequestVote,
@@ -62,6 +66,8 @@ impl State {
             log: copy.log.prefix(len),
             commit: copy.commit.min(len),
             kind,
+            is_to_seat: self.configuration(from).voters.of(to_node) == Some(addressee.life())
+                && (kind == Kind::Append || copy.forced.is_none()),
         })
     }
 
@@ -98,12 +104,15 @@ impl State {
 
     pub(crate) fn deliver(&mut self, message: Message) -> Option<()> {
         let heeds_floor = message.kind == Kind::RequestVote && !self.has(Flaw::VoteBelowFloor);
-        let machine = &mut self[message.to];
-        let copy = machine
-            .copy
-            .as_mut()
-            .filter(|_| machine.life == message.addressee)?;
-        if heeds_floor && !rules::may_vote_for(message.log.last(), copy.floor.last()) {
+        let machine = &self[message.to];
+        if machine.copy.is_none() || machine.life != message.addressee {
+            return None;
+        }
+        if self.leave_behind(&message) {
+            return Some(());
+        }
+        let copy = self.copy_mut(message.to);
+        if heeds_floor && !rules::may_vote_for(message.log.last(), floor_in(copy, message.epoch)) {
             return None;
         }
         let epoch = copy.epoch;

@@ -1,9 +1,9 @@
-//! A node, without its I/O: three kinds of actor that take events and return effects.
+//! A node, without its I/O: four kinds of actor that take events and return effects.
 //!
 //! ```text
-//! client ─▶ Gateway ─▶ Replicator ─▶ Executor ─▶ Gateway ─▶ client
-//!           admits     logs on       runs, and   sends
-//!                      three disks   matches views
+//! client ─▶ Gateway ─▶ Replicator ─▶ Executor ─▶ ViewActor ─▶ Gateway ─▶ client
+//!           admits     logs on       runs the    matches      sends
+//!                      three disks   reducers    views
 //! ```
 //!
 //! The real server and the simulator are both shells around these. A shell hands each [`Actor`] its
@@ -29,11 +29,13 @@ pub use reprise_actor::{
     Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Config, ConnectionId, Effect,
     ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Now, OtherSecrets,
     Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
-    Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until, metrics,
+    Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
+    WaitingWrites, metrics,
 };
 pub use reprise_executor::{Executor, Verified, Verifier};
 pub use reprise_gateway::Gateway;
 pub use reprise_query::Outline;
+pub use reprise_views::{ViewActor, ViewActors};
 pub use reprise_world::directory::{Duty, Grant, MAX_FOUNDERS, Machine, Newcomer};
 
 /// The actors that a node starts with. Executors follow as [`Effect::StartExecutor`].
@@ -42,8 +44,12 @@ pub struct Node {
     pub replicator: Replicator,
     /// Numbered by [`GatewayId`].
     pub gateways: Vec<Gateway>,
+    /// Makes the view actors.
+    pub view_actors: ViewActors,
     /// Where they all leave their figures.
     pub metrics: Arc<Metrics>,
+    /// How loaded each gateway is, for choosing which gets a new socket.
+    pub waiting_writes: Arc<WaitingWrites>,
 }
 
 impl Node {
@@ -60,11 +66,13 @@ impl Node {
     ) -> Self {
         let mut random = ChaCha12Rng::from_seed(seed);
         let boot = BootId(random.random_range(1..=u64::MAX));
+        let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
         let process = Arc::new(Process {
             config,
             boot,
             life: recovered.life,
             refusals: Refusals::default(),
+            waiting_writes: waiting_writes.clone(),
             metrics: Arc::default(),
             runtime,
             folder,
@@ -74,11 +82,14 @@ impl Node {
         let gateway = |id| Gateway::new(id, process.clone(), ChaCha12Rng::from_rng(&mut random));
         let gateways = process.config.gateway_ids().map(gateway).collect();
         let metrics = process.metrics.clone();
+        let view_actors = ViewActors::new(process.clone(), random.random());
         let replicator = Replicator::new(process, recovered, random, now);
         Self {
             replicator,
             gateways,
+            view_actors,
             metrics,
+            waiting_writes,
         }
     }
 }

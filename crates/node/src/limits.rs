@@ -41,9 +41,11 @@ pub(crate) const DEBT_RELIEF_ONE_IN: u32 = 50;
 pub(crate) const CREDIT_BURST: Duration = Duration::from_millis(5);
 /// In a queue that is refusing calls, the longest that one may save up while its caller's next waits.
 pub(crate) const MAX_HOLD_UP: Duration = Duration::from_millis(5);
-/// While the executor is further behind than this, only accounts whose use is light are served.
+/// While the executor is further behind than this, accounts whose use is not light are held back...
 pub(crate) const MAX_SCHEDULED_LAG: Duration = Duration::from_millis(5);
 pub(crate) const LIGHT_USE: Duration = Duration::from_millis(30);
+/// ...so that their work in the log shrinks by one part in this many, each time that it goes round.
+pub(crate) const BACK_OFF_ONE_IN: u32 = 8;
 /// The budgets that one account may have in the log and not yet run.
 pub(crate) const MAX_WINDOW_US: u32 = 128_000;
 pub(crate) const MAX_OWNER_WINDOW_US: u32 = 8_000_000;
@@ -53,8 +55,22 @@ pub(crate) const COSTLY_CALL: Duration = Duration::from_millis(2);
 pub(crate) const HALF_LIFE_PATIENCES: u32 = 10;
 /// An account that has made no call for so many half-lives is dropped.
 pub(crate) const IDLE_HALF_LIVES: u32 = 10;
+/// A call is refused for a long wait only if work accounts for one part in this many of that time.
+pub(crate) const LATE_WORK_ONE_IN: u32 = 2;
 /// How often in one `Tuning::call_patience` calls that have waited too long are looked for.
 pub(crate) const SWEEPS_PER_PATIENCE: u32 = 4;
+/// Timers may fill the thread up to this share, with what calls leave over...
+pub(crate) const TIMERS_FILL_TO: f64 = 0.8;
+/// ...as measured over this long...
+pub(crate) const TIMER_SHARE_PERIOD: Duration = Duration::from_millis(50);
+/// ...and always have this much, or this much if they are background work.
+pub(crate) const LEAST_TIMER_SHARE: f64 = 0.5;
+pub(crate) const LEAST_BACKGROUND_SHARE: f64 = 0.1;
+/// The time that one kind of timer may save up, and that it may owe.
+pub(crate) const MAX_TICK_CREDIT: Duration = Duration::from_millis(2);
+pub(crate) const MAX_TICK_DEBT: Duration = Duration::from_millis(200);
+/// Its ticks that may be in the log and not yet run.
+pub(crate) const MAX_TICKS_IN_FLIGHT: usize = 32;
 /// The least that a throttled caller is told to wait.
 pub(crate) const LEAST_RETRY_AFTER: Duration = Duration::from_millis(50);
 /// The calls that wait for their turn, in one account and in all. More are dropped, and repeated.
@@ -93,3 +109,6 @@ pub(crate) const STEADY_ROUNDS: u32 = 10;
 pub(crate) const PLANS_PER_ROUND: u32 = 4;
 /// Over about how many a world's work is averaged.
 pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;
+
+/// The longest pause between two steps of a snapshot or an audit.
+pub(crate) const MAX_REST: Duration = Duration::from_secs(2);

@@ -101,6 +101,11 @@ impl Group {
         Epoch(self.raft.raft.term)
     }
 
+    /// The epoch and vote that its disk has been given. A copy that is made again goes on from them.
+    pub fn written_hard_state(&self) -> HardState {
+        self.hard_state.0
+    }
+
     /// The node whose copy it takes for the primary.
     pub fn primary(&self) -> Option<NodeId> {
         self.find(self.raft.raft.leader_id).map(|life| life.node)
@@ -199,6 +204,7 @@ impl Group {
             return None;
         }
         reached("replication: a log starts again from a snapshot");
+        self.stop_forcing();
         let EntryId { epoch, index } = base;
         let hard_state = at_least(self.present_hard_state(), epoch);
         if configuration.at > self.configuration.at {
@@ -220,7 +226,6 @@ impl Group {
         );
         (self.hard_state, self.commit) = ((hard_state, write), index);
         self.saved_commit = index;
-        self.on_configuration_applied();
         self.unflushed = VecDeque::from([Unflushed {
             write,
             ..Unflushed::default()
@@ -230,10 +235,14 @@ impl Group {
 
     /// Takes a message from the copy on another node.
     pub fn on_message(&mut self, message: Message, host: &mut impl Host) -> Option<Need> {
+        if !self.is_well_formed(&message) {
+            reached("replication: a malformed message is dropped");
+            return None;
+        }
         if self.is_left_behind_by(&message) {
             return Some(Need::FreshStart);
         }
-        let Message { from, body } = message;
+        let Message { from, body, .. } = message;
         self.meet(from);
         match body {
             Body::Raft(message) => self.on_raft_message(from, message.into_raft(from)?, host),
@@ -243,7 +252,8 @@ impl Group {
             }
             Body::Trimmed { epoch, base } => self.step(empty_append(from, epoch, base)),
             Body::Transfer(successor) if self.is_primary() => self.transfer(successor, host),
-            Body::Transfer(_) => {}
+            Body::AcceptLoss(last) if last == self.log().last() => _ = self.accept_loss(host),
+            Body::Transfer(_) | Body::AcceptLoss(_) => {}
         }
         None
     }
@@ -253,7 +263,7 @@ impl Group {
             reached("replication: a message is for another life");
             return self.introduce_to(from.node, host);
         }
-        if !self.heeds(&message) {
+        if !self.heeds(from.node, &message, host) {
             return;
         }
         match message.msg_type {
@@ -261,7 +271,11 @@ impl Group {
             MessageType::MsgAppend | MessageType::MsgHeartbeat => self.election.on_primary_heard(),
             MessageType::MsgAppendResponse => self.hold_back(&mut message),
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => {
-                self.note_vote(from, &message)
+                self.note_vote(from, &message);
+                // Raft would be content with a majority.
+                if self.is_forced() {
+                    return;
+                }
             }
             MessageType::MsgReadIndex => {
                 return self.sparing_learners(None, |group| group.step(message));
@@ -280,6 +294,7 @@ impl Group {
     pub fn advance(&mut self, host: &mut impl Host) {
         loop {
             self.on_flushed(host);
+            self.review_forcing(host);
             self.count_stand_in_votes(host);
             if self.is_primary() {
                 self.lead(host);
@@ -396,6 +411,9 @@ impl Group {
         let Some(to) = present.filter(|it| it.node != self.life.node) else {
             return;
         };
+        if message.msg_type == MessageType::MsgRequestPreVote && self.is_forced() {
+            message.term = self.next_epoch();
+        }
         if !self.is_outdated(&message) && (to.id() == message.to || asks_for_vote(&message)) {
             message.to = to.id();
             self.send(to.node, Body::Raft(RaftMessage::new(message)), host);
@@ -404,7 +422,10 @@ impl Group {
 
     pub(crate) fn send(&self, node: NodeId, body: Body, host: &mut impl Host) {
         let from = self.life;
-        host.send(node, Message { from, body });
+        let is_real = self.is_primary() || !self.is_forced();
+        let seat = self.configuration.voters.of(node).filter(|_| is_real);
+        let seat = seat.map(Life::id);
+        host.send(node, Message { from, seat, body });
     }
 }
 

@@ -122,8 +122,8 @@ impl Group {
     /// is committed, so a node that it left out may drop its copy.
     pub fn settled_configuration(&self) -> Option<&Configuration> {
         let is_announced = self.commit() >= self.leadership.barrier;
-        (self.may_change() && is_announced && !self.configuration.is_joint())
-            .then_some(&self.configuration)
+        let is_changing = self.configuration.is_joint() || self.is_forced();
+        (self.may_change() && is_announced && !is_changing).then_some(&self.configuration)
     }
 
     /// Begins to give the seats to `nodes`, if the configuration is [settled](Self::settled_configuration)
@@ -134,8 +134,19 @@ impl Group {
             // The joint entry is committed by the old seats alone, and nothing after it is.
             self.settled_configuration().is_some()
                 && self.count_present(seats, host) >= seats.majority()
+                && !self.is_premature(seats, host)
         });
         seats.is_some_and(|seats| self.propose_change(seats, self.configuration.voters, order))
+    }
+
+    /// Whether these seats leave out a node that is within reach, while one that stays has yet to be seated
+    /// again. The change could not end if the joiner failed, and waiting costs nothing.
+    fn is_premature(&self, seats: &Seats, host: &impl Host) -> bool {
+        let is_returning = |seat: Life| {
+            seat != self.life && host.is_up(seat.node) && self.peers.get(&seat.node) != Some(&seat)
+        };
+        let mut leavers = (self.configuration.nodes()).filter(|&it| seats.of(it).is_none());
+        leavers.any(|it| host.is_up(it)) && seats.lives().any(is_returning)
     }
 
     /// Takes the primary's next step in a change, or begins one to seat the new life of a seated node.
@@ -146,29 +157,12 @@ impl Group {
         let Configuration { voters, order, .. } = self.configuration;
         if self.configuration.is_joint() {
             self.propose_change(voters, Seats::default(), order);
-        } else if self.accepts_loss() {
-            self.end_accepted_loss(host);
+        } else if self.is_forced() {
+            self.propose_change(voters, voters, order);
         } else if let Some(seats) = self.next_seats(voters.nodes(), host)
             && seats != voters
         {
             reached("replication: a new life is given its node's seat");
-            self.propose_change(seats, voters, order);
-        }
-    }
-
-    /// Seats lives that need no operator's word to make a quorum, in place of any whose nodes have left.
-    fn end_accepted_loss(&mut self, host: &impl Host) {
-        let Configuration { voters, order, .. } = self.configuration;
-        let staying = voters.lives().filter(|&seat| !self.has_left(seat, host));
-        let newcomers = (host.likely_voters().into_iter())
-            .filter(|&it| voters.of(it).is_none() && host.is_up(it));
-        let nodes = staying
-            .map(|seat| seat.node)
-            .chain(newcomers)
-            .take(voters.len());
-        if let Some(seats) = self.next_seats(nodes, host)
-            && self.count_present(&seats, host) >= voters.majority()
-        {
             self.propose_change(seats, voters, order);
         }
     }
@@ -225,16 +219,15 @@ impl Group {
         if next.at <= self.configuration.at {
             return;
         }
-        let is_first_known = self.configuration.voters.is_empty();
-        self.configuration = next;
+        let last = std::mem::replace(&mut self.configuration, next);
+        self.recovery.displaced = None;
         self.save_commit(host);
-        if is_first_known {
-            self.track_copies();
-        } else {
+        if follows(&next, &last) {
             let applied = self.raft.apply_conf_change(&conf_change(&next));
-            applied.expect("each configuration follows from the one before");
+            applied.expect("it follows from the one before");
+        } else {
+            self.track_copies();
         }
-        self.on_configuration_applied();
 
         self.leadership.barrier = LogIndex(self.last_index().0 + 1);
         self.leadership.has_admitted_all = false;
@@ -243,6 +236,15 @@ impl Group {
             self.disbelieve();
             host.wake_at(host.now());
         }
+    }
+}
+
+/// Whether Raft can get from one to the other by a change. It cannot to a forced configuration, nor to the
+/// first that a copy hears of.
+fn follows(next: &Configuration, last: &Configuration) -> bool {
+    match next.is_joint() {
+        true => !last.is_joint() && next.outgoing == last.voters,
+        false => last.is_joint() && next.voters == last.voters,
     }
 }
 

@@ -24,15 +24,11 @@ impl Group {
         if self.primary().is_some() || self.configuration.voters.is_empty() {
             return None;
         }
-        if let Some(node) = self.better_voter(host).filter(|&node| !host.is_up(node)) {
-            return Some(Obstacle::Absent(node));
-        }
-        let present = self.copies().filter(|&node| host.is_up(node));
-        let best = present
-            .filter_map(|node| self.hello_from(node))
-            .max_by_key(|it| it.last);
-        match best.filter(|best| best.last > self.log().last()) {
-            Some(best) => best.obstacle,
+        match self
+            .best_answer(host)
+            .filter(|it| it.1.last > self.log().last())
+        {
+            Some((_, best)) => best.obstacle,
             None => self.judge(host),
         }
     }

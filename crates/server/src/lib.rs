@@ -17,6 +17,7 @@ mod bucket;
 mod clients;
 mod clock;
 mod compiler;
+mod cores;
 mod disk;
 mod executors;
 mod http;
@@ -37,6 +38,7 @@ mod stopwatch;
 mod supervisor;
 mod tls;
 mod verify;
+mod views;
 mod visitors;
 
 pub use bucket::open_bucket;

@@ -138,9 +138,30 @@ pub(crate) const STACK_BYTES: usize = reprise_sandbox::THREAD_STACK_BYTES + (4 <
 /// Executors get a thread for each core, within these bounds. The least leaves room for worlds to
 /// run while others compile a module.
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
+/// The same for view actors.
+pub(crate) const VIEW_THREADS: (usize, usize) = (2, 16);
+/// A world's view actors run on its executor's thread while all of them together take less than
+/// one part in this many of a core...
+pub(crate) const LIGHT_WORLD_ONE_IN: u32 = 4;
+/// ...over periods of this length.
+pub(crate) const WORLD_LOAD_PERIOD: Duration = Duration::from_millis(200);
 /// An executor lets others have its thread after this long, as soon as an entry ends.
 pub(crate) const EXECUTOR_SLICE: Duration = Duration::from_millis(1);
-/// The same bounds for one world's jobs. There is one thread more.
+/// How often it is decided whether a world has a core of its own.
+pub(crate) const CORE_REVIEW: Duration = Duration::from_millis(500);
+/// It wants one if it runs this many transactions a second, or runs for this share of the time...
+pub(crate) const BUSY_TRANSACTIONS_PER_S: f64 = 50_000.0;
+pub(crate) const BUSY_THREAD_SHARE: f64 = 0.6;
+/// ...and this much of either is enough to keep it.
+pub(crate) const STILL_BUSY: f64 = 0.8;
+/// How many cores' worth of time must be idle for a world to take one, and for it to keep it.
+pub(crate) const IDLE_CORES_TO_TAKE: f64 = 3.0;
+pub(crate) const IDLE_CORES_TO_KEEP: f64 = 1.5;
+/// A world gives its core back if it has had it for less than this share of the time.
+pub(crate) const LEAST_CORE_SHARE: f64 = 0.9;
+/// At most one in this many of the executors' threads is given over to one world.
+pub(crate) const PINNED_THREADS_ONE_IN: usize = 2;
+/// The bounds on the threads for one world's jobs. There is one thread more.
 pub(crate) const JOB_THREADS: (usize, usize) = (2, 8);
 /// The threads of the process that compiles a module.
 pub(crate) const COMPILER_THREADS: usize = 4;
@@ -172,5 +193,3 @@ pub(crate) const MAX_ARCHIVE_FILE_BYTES: u64 = 257 << 20;
 
 /// The worlds whose reach is kept apart. Any more share with others, which errs on the safe side.
 pub(crate) const REACH_SLOTS: usize = 1 << 14;
-/// The sockets that a gateway gets before the next is woken at all.
-pub(crate) const SOCKETS_BEFORE_NEXT_GATEWAY: usize = 900;

@@ -12,6 +12,7 @@ use reprise_node::{Config, Node};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::clients::GatewayThread;
+use crate::cores::Cores;
 use crate::disk::{self, CrumbFiles, DataFolder, MarkFile, mark_path};
 use crate::executors::Executors;
 use crate::http::Front;
@@ -23,6 +24,7 @@ use crate::reactor::Reactor;
 use crate::router::{Addresses, Router};
 use crate::settings::{Settings, random};
 use crate::supervisor::Supervisor;
+use crate::views::Views;
 use crate::{clock, compiler, limits, socket};
 
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
@@ -110,10 +112,17 @@ fn start_threads(
     let reactor = Reactor::new()?;
     let reactors = node.gateways.iter().map(|_| Reactor::new());
     let reactors = reactors.collect::<io::Result<Vec<_>>>()?;
+    let executor_threads = threads(limits::EXECUTOR_THREADS);
+    let cores = Cores::new(executor_threads / limits::PINNED_THREADS_ONE_IN);
     let addresses = Arc::new(Addresses {
+        waiting_writes: node.waiting_writes,
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
-        executors: Executors::new(pool("executor", threads(limits::EXECUTOR_THREADS))?),
+        executors: Executors::new(pool("executor", executor_threads)?, cores),
+        views: Views::new(
+            node.view_actors,
+            pool("views", threads(limits::VIEW_THREADS))?,
+        ),
         jobs: jobs("job", threads(limits::JOB_THREADS))?,
         remote_jobs: match settings.config.archiving {
             Some(_) => jobs("archive", threads(limits::ARCHIVE_THREADS))?,

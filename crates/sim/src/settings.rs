@@ -30,6 +30,8 @@ pub(crate) struct Settings {
     pub(crate) worlds: usize,
     pub(crate) players: usize,
     pub(crate) gateways: u8,
+    /// Of each world. There are never more than gateways.
+    pub(crate) view_actors: u8,
     /// Whether the machines have anywhere to keep a mark.
     pub(crate) has_marks: bool,
     pub(crate) drift_ppm: i64,
@@ -71,6 +73,7 @@ impl Settings {
             weather,
             segment_bytes: dice.magnitude(2 << 10..=1 << 20),
             tuning: draw_tuning(weather.delay, dice),
+            view_actors: dice.within(1..=3),
         }
     }
 
@@ -85,6 +88,7 @@ impl Settings {
             worlds: played,
             players: played,
             gateways: 1,
+            view_actors: 1,
             has_marks: true,
             drift_ppm: 100,
             hand_over: Duration::from_micros(20),
@@ -158,6 +162,7 @@ impl Settings {
             admin_token: ADMIN_TOKEN.into(),
             sign_in: Default::default(),
             gateways: self.gateways,
+            view_actors: self.view_actors.min(self.gateways),
             archiving: None,
             tuning: self.tuning.clone(),
         }
@@ -194,9 +199,13 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
             false => usual.receipt_lifetime,
         },
         request_timeout: dice.millis(1000..=5000),
-        // Follows from another setting, since one more draw would change what every seed does.
+        // These follow from other settings, since one more draw would change what every seed does.
         heartbeat_interval: ping_interval * 10 + delay * 2,
+        read_patience: ping_interval + delay,
         write_delay: dice.millis(1..=100),
+        // Likewise. They are long, so that a few players make as much of a queue as a thousand would.
+        write_gap: ping_interval / 4,
+        node_write_gap: ping_interval / 6,
         inline_rows: dice.magnitude(1..=200) as usize,
         advance_bytes: match dice.one_in(20) {
             true => dice.magnitude(100..=2000) as usize,
@@ -223,12 +232,15 @@ fn draw_tuning(delay: Duration, dice: &mut Dice) -> Tuning {
         reader_rows_per_s: dice.magnitude(100..=1 << 20),
         queue_delay: Duration::from_micros(dice.magnitude(10..=50_000)),
         least_window: dice.magnitude(1..=16) as usize,
+        // A simulated player seldom has more than a few calls in flight.
+        deep_pipeline: 2,
         lost_entries: dice.magnitude(1..=256),
         // A run has only a few players.
         spare_players: 1,
         survey_interval: dice.millis(100..=1000),
         repair_grace: dice.millis(500..=5000),
         moves_per_node: dice.within(1..=4),
+        mirror_bytes_per_feed: dice.magnitude(1..=2048) as usize,
         drop_absent_after: usual.drop_absent_after,
     }
 }

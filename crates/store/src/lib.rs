@@ -8,8 +8,10 @@
 mod audit;
 mod checkpoint;
 mod draft;
+mod entries;
 mod limits;
 mod migrate;
+mod mirror;
 mod plan;
 mod range;
 mod recount;
@@ -24,7 +26,9 @@ mod tree;
 
 pub use audit::Audit;
 pub use checkpoint::Checkpoint;
+pub use entries::{Entries, IndexEntry};
 pub use migrate::{Frontier, Functions, Migration};
+pub use mirror::Mirror;
 pub use range::{Direction, KeyRange};
 pub use recount::{Corruption, Recount, Tally};
 pub use restore::{Assembly, Part};

@@ -1,6 +1,7 @@
 //! What comes out of a world.
 
 use std::any::Any;
+use std::iter::once_with;
 use std::sync::Arc;
 
 use reprise_sandbox::{Event, Finished};
@@ -126,6 +127,10 @@ pub struct Run {
     pub has_failed: bool,
     /// In nominal microseconds.
     pub work_us: u32,
+    /// Those that it found, by key or by scanning.
+    pub rows_read: u32,
+    /// Its writes and its events, if it committed.
+    pub rows_written: u32,
 }
 
 /// A transaction that did enough work to be worth reporting.
@@ -195,8 +200,9 @@ impl Output {
         self.pauses.clear();
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn tell(&mut self, to: Origin, body: NoticeBody) {
-        self.notices.push(Notice { to, body });
+        // Unlike `push`, this makes room first, and so can build the notice where it will stay.
+        self.notices.extend(once_with(|| Notice { to, body }));
     }
 }

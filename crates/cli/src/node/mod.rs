@@ -111,6 +111,9 @@ struct Node {
     /// The threads that serve clients [default: one for every eight cores]
     #[arg(long, env = "REPRISE_GATEWAYS", value_parser = clap::value_parser!(u8).range(1..))]
     gateways: Option<u8>,
+    /// The threads that a busy world may use to keep views up to date, at most one for each gateway
+    #[arg(long, env = "REPRISE_VIEW_ACTORS", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    view_actors: u8,
     /// Where to keep the mark that vouches for the log after a restart. It must never be restored
     /// along with the data folder [default: in /dev/shm]
     #[arg(long, value_name = "DIR")]
@@ -137,8 +140,8 @@ struct Node {
     /// node the same [default: 32768]
     #[arg(long, value_name = "MB", env = "REPRISE_WORLD_QUOTA_MB")]
     world_quota_mb: Option<u32>,
-    /// How long an update to a client may wait for others to join it. Replies never wait
-    /// [default: 19]
+    /// The longest that an update to a client waits for others to join it, on a busy node. On a quiet
+    /// one it does not wait, and replies never do [default: 36]
     #[arg(long, value_name = "MS", env = "REPRISE_WRITE_DELAY_MS", value_parser = clap::value_parser!(u64).range(..=1000))]
     write_delay_ms: Option<u64>,
     /// The form of what it prints
@@ -246,6 +249,7 @@ impl Node {
     fn config(&self, node: NodeId, founders: Vec<Member>, secrets: Secrets) -> Result<Config> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let gateways = u8::try_from(cores.div_ceil(CORES_PER_GATEWAY)).unwrap_or(u8::MAX);
+        let gateways = self.gateways.unwrap_or(gateways);
         Ok(Config {
             cluster: secrets.cluster(),
             node,
@@ -256,7 +260,8 @@ impl Node {
             also_accepted: secrets.also_accepted(),
             admin_token: secrets.token,
             sign_in: self.security.sign_in()?,
-            gateways: self.gateways.unwrap_or(gateways),
+            gateways,
+            view_actors: self.view_actors.min(gateways),
             archiving: self.archive.open()?,
             tuning: self.tuning(),
         })

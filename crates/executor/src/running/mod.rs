@@ -2,6 +2,7 @@
 
 mod announcing;
 mod editions;
+mod handover;
 mod revisions;
 mod serving;
 mod snapshots;
@@ -11,23 +12,22 @@ use std::sync::Arc;
 
 use reprise_actor::metrics::CopyMeter;
 use reprise_actor::{
-    Divergence, Edition, Effect, Effort, Fault, Incarnation, Process, Promise, Report, State,
-    Stopwatch, Timings,
+    Divergence, Edition, Effect, Effort, Fault, Incarnation, Listing, Offenders, Process, Promise,
+    Quotas, Report, State, Stopwatch, Timings,
 };
 use reprise_disk::Entry;
 use reprise_disk::snapshot::Label;
+use reprise_query::Event;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
-use reprise_types::{LogIndex, LogLine, Moment, Position, Revision, WorldId, whereabouts, wire};
+use reprise_types::{BatchDecoder, LogIndex, LogLine, Moment, WorldId, whereabouts};
 use reprise_world::{Frozen, Output, World};
 
 use self::editions::is_step_of_upgrade;
+use self::handover::Handover;
 use super::candidates::Candidates;
 use super::checks::{Checks, Jury};
-use super::offenders::Offenders;
-use super::quotas::Quotas;
 use super::timings::apply_timed;
-use super::views::Views;
 use crate::limits::{FIRST_UNANNOUNCED, MAX_UNANNOUNCED, REPLAY_US_PER_POSITION};
 
 pub(super) struct Running {
@@ -35,7 +35,7 @@ pub(super) struct Running {
     /// The world, and the last entry that it has run.
     applied: Label,
     process: Arc<Process>,
-    seed: u64,
+    decoder: BatchDecoder,
     /// What the entries after `announced` did.
     output: Output,
     timings: Timings,
@@ -49,25 +49,24 @@ pub(super) struct Running {
     checks: Checks,
     /// The request for a snapshot, while it waits for a majority's hashes.
     wanted_snapshot: Option<(Candidates, Promise<(Label, Frozen)>)>,
-    /// `None` until the world has a module.
-    views: Option<Views>,
+    handover: Handover,
     edition: Edition,
-    /// The edition in which `views` began. Feeds outlive an upgrade.
-    views_since: Edition,
     /// What the gateways were last told of it.
     upgrade: Option<Arc<Standing>>,
-    /// The position and the revision when the directory last told the other actors.
-    listed: Option<(Position, Revision)>,
+    /// What the directory last told the other actors.
+    listing: Option<Listing>,
+    /// What it said when a majority last had its hashes.
+    agreed_listing: Option<Listing>,
     logs: VecDeque<LogLine>,
     /// When the first of the entries after `announced` was handed over.
     waiting_since: Option<Moment>,
     quotas: Quotas,
     offenders: Offenders,
-    meter: Arc<CopyMeter>,
+    pub(crate) meter: Arc<CopyMeter>,
 }
 
 impl Running {
-    pub(super) fn new(id: WorldId, process: Arc<Process>, seed: u64, state: State) -> Self {
+    pub(super) fn new(id: WorldId, process: Arc<Process>, state: State) -> Self {
         let State {
             incarnation,
             world,
@@ -85,6 +84,7 @@ impl Running {
             },
             suspicion,
         );
+        let meter = process.metrics.meter(id);
         Self {
             world: *world,
             applied: Label {
@@ -93,9 +93,10 @@ impl Running {
                 epoch,
                 configuration,
             },
-            meter: process.metrics.meter(id),
+            quotas: Quotas::new(id, meter.clone()),
+            meter,
             process,
-            seed,
+            decoder: BatchDecoder::default(),
             output: Output::default(),
             timings: Timings::new(),
             announced: None,
@@ -104,17 +105,16 @@ impl Running {
             effort: Effort::default(),
             checks,
             wanted_snapshot: None,
-            views: None,
+            handover: Handover::default(),
             edition: Edition {
                 incarnation,
                 publishes: 0,
             },
-            views_since: Edition::default(),
             upgrade: None,
-            listed: None,
+            listing: None,
+            agreed_listing: None,
             logs: VecDeque::new(),
             waiting_since: None,
-            quotas: Quotas::default(),
             offenders: Offenders::default(),
         }
     }
@@ -124,10 +124,10 @@ impl Running {
     }
 
     pub(super) fn begin(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
-        match self.world.is_published() {
-            true => self.replan(None, effects),
-            false => Ok(()),
+        if self.world.is_published() {
+            self.replan(None, effects)?;
         }
+        self.list(effects)
     }
 
     pub(super) fn apply(
@@ -147,7 +147,7 @@ impl Running {
             self.unannounced_limit = FIRST_UNANNOUNCED;
         }
         for entry in entries {
-            let batch = (!entry.data.is_empty()).then(|| wire::decode(&entry.data));
+            let batch = (!entry.data.is_empty()).then(|| self.decoder.decode(&entry.data));
             if batch.iter().flatten().any(is_step_of_upgrade) {
                 self.announce(effects);
             }
@@ -162,10 +162,11 @@ impl Running {
             }
             if self.output.changes.len() + self.output.notices.len() > self.unannounced_limit {
                 self.unannounced_limit = MAX_UNANNOUNCED.min(self.unannounced_limit * 3);
+                self.list(effects)?;
                 self.announce(effects);
             }
         }
-        Ok(())
+        self.list(effects)
     }
 
     fn run(
@@ -205,16 +206,17 @@ impl Running {
                 .take()
                 .filter(|_| is_step_of_upgrade(&batch));
             self.replan(plan, effects)?;
-        } else if let Some(views) = &mut self.views {
-            views.remember(
-                from,
-                to,
-                &self.output.changes[changes..],
-                &self.output.events[events..],
-            );
+        } else {
+            let events = self.output.events[events..].iter().map(|event| Event {
+                table: event.table,
+                row: &event.row,
+                changes_before: event.changes_before - changes,
+            });
+            (self.handover.changes).push(from, to, &self.output.changes[changes..], events);
         }
 
         self.checks.follow(&mut self.output.footprints);
+        self.decoder.recycle(batch.inputs);
         let has_checks = !batch.checks.is_empty();
         for check in batch.checks {
             let checked = self.checks.apply(check, self.applied.index, &self.world);

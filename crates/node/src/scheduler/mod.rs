@@ -9,12 +9,16 @@
 //! for it. A call's true cost is known only afterwards, so what its price missed is added to that
 //! account's next. Paying first is what keeps one caller's debt from delaying another. Those who
 //! would wait longer than the scheduler's *patience* are refused, from the back of the queue.
+//! Only work that is ahead of a call can have it refused, and never the passing of time alone.
+//!
+//! Timers are not refused, and belong to no caller, so each kind has a [`TimerShare`] instead.
 
 mod account;
 mod cost;
 mod queue;
 #[cfg(test)]
 mod tests;
+mod timers;
 mod usual_cost;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,10 +30,12 @@ use reprise_types::{Moment, ReducerId};
 use rustc_hash::FxHashMap;
 
 use self::account::{Account, AccountId, Waiting};
+pub(crate) use self::cost::time_taken;
 use self::queue::{Place, Queue};
+pub(crate) use self::timers::TimerShare;
 use crate::limits::{
-    COSTLY_CALL, HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES,
-    SWEEPS_PER_PATIENCE,
+    BACK_OFF_ONE_IN, HALF_LIFE_PATIENCES, LEAST_RETRY_AFTER, LIGHT_USE, MAX_SCHEDULED_BYTES,
+    MAX_SCHEDULED_LAG, SWEEPS_PER_PATIENCE,
 };
 
 /// `None` is for inputs that run no reducer, and only have to keep their order.
@@ -42,6 +48,11 @@ pub(crate) struct Scheduler<T> {
     /// The queues in which someone may be waiting.
     busy: BTreeSet<Reducer>,
     waiting_bytes: usize,
+    /// The time on the thread of the calls that were settled since the last poll.
+    settled_time: Duration,
+    /// What heavy users may put in the log while the thread is behind: a little less than they have
+    /// had out of it. To stop them altogether would leave the thread idle for a whole commit.
+    heavy_allowance: Duration,
     decisions: Vec<Decision<T>>,
     sweep_at: Moment,
     forget_at: Moment,
@@ -60,6 +71,7 @@ pub(crate) struct Grant {
     payer: Payer,
     /// The part of its price that was a guess at its cost.
     prepaid: Duration,
+    is_heavy: bool,
 }
 
 impl<T: PartialEq> Scheduler<T> {
@@ -70,6 +82,8 @@ impl<T: PartialEq> Scheduler<T> {
             queues: BTreeMap::new(),
             busy: BTreeSet::new(),
             waiting_bytes: 0,
+            settled_time: Duration::ZERO,
+            heavy_allowance: Duration::ZERO,
             decisions: Vec::new(),
             sweep_at: Moment::default(),
             forget_at: Moment::default(),
@@ -82,12 +96,15 @@ impl<T: PartialEq> Scheduler<T> {
         let id = AccountId::of(&payer);
         let account = self.accounts.entry(id).or_insert_with(|| Account::new(now));
         account.age(self.patience * HALF_LIFE_PATIENCES, now);
+        if let Some((reducer, _)) = account.place() {
+            account.note_work(self.queues[&reducer].work());
+        }
         let waiting = Waiting {
             call,
             payer,
             bytes,
             since: now,
-            queued_before: account.queued_for(now),
+            waited_before: account.waited_for(),
         };
         if !account.has_room_for(&waiting, self.waiting_bytes < MAX_SCHEDULED_BYTES) {
             return Some(waiting.call);
@@ -107,25 +124,26 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Charges an admitted call. It has no timing if it was lost, or its copy skipped past it.
     pub(crate) fn settle(&mut self, grant: Grant, timing: Option<Timing>, now: Moment) {
-        let (Grant { payer, prepaid }, patience) = (grant, self.patience);
-        let (id, cost) = (
-            AccountId::of(&payer),
-            cost::of_time(timing.unwrap_or_default(), &payer),
-        );
+        let Grant {
+            payer,
+            prepaid,
+            is_heavy,
+        } = grant;
+        let id = AccountId::of(&payer);
+        let cost = cost::of_time(timing.unwrap_or_default(), &payer);
         let sample = timing.is_some_and(|it| it.has_run).then_some(cost.total);
         self.queue(payer.reducer, now).on_settled(id, sample);
+        self.settled_time += cost.time;
+        if is_heavy {
+            let earned = cost.time - cost.time / BACK_OFF_ONE_IN;
+            self.heavy_allowance = MAX_SCHEDULED_LAG.min(self.heavy_allowance + earned);
+        }
 
         let account = (self.accounts.get_mut(&id)).expect("an account is kept while it is in use");
         account.on_settled(&payer, cost, prepaid, self.patience * HALF_LIFE_PATIENCES);
-        if account.place().is_some() {
-            return;
+        if account.place().is_none() {
+            self.enqueue(id, now);
         }
-        // Costly calls go one at a time, so those behind may wait too long without ever queueing.
-        let is_late = |it: &Waiting<T>| cost.total >= COSTLY_CALL && now > it.since + patience;
-        while self.account(id).first().is_some_and(is_late) {
-            self.refuse_first(id, LEAST_RETRY_AFTER);
-        }
-        self.enqueue(id, now);
     }
 
     /// The world has a new module, which numbers its reducers afresh and may be the cure.
@@ -135,8 +153,11 @@ impl<T: PartialEq> Scheduler<T> {
     }
 
     /// Decides what can be decided now, and returns when to do so again if nothing happens before.
-    /// While the thread `is_behind`, only light users are let in.
+    /// While the thread `is_behind`, heavy users are slowed down.
     pub(crate) fn poll(&mut self, is_behind: bool, now: Moment) -> Option<Moment> {
+        if !is_behind {
+            self.heavy_allowance = Duration::ZERO;
+        }
         let mut waits = BTreeMap::new();
         while let Some(reducer) = self.busy.pop_first() {
             let wait = self.serve(reducer, is_behind, now);
@@ -144,6 +165,7 @@ impl<T: PartialEq> Scheduler<T> {
             waits.extend(wait.map(|wait| (reducer, wait)));
         }
         self.busy.extend(waits.keys());
+        self.settled_time = Duration::ZERO;
         if now >= self.sweep_at {
             self.sweep(now);
             return self.poll(is_behind, now);
@@ -177,8 +199,15 @@ impl<T: PartialEq> Scheduler<T> {
 
     /// Gives the account's next call a place, unless it must wait for those that are in flight.
     fn enqueue(&mut self, id: AccountId, now: Moment) {
-        if let Some((reducer, place)) = self.account(id).take_place(now) {
-            self.queue(reducer, now).insert(place, now);
+        let patience = self.patience;
+        while self.account(id).is_late(patience, now) {
+            self.refuse_first(id, LEAST_RETRY_AFTER);
+        }
+        if let Some((reducer, place)) = self.account(id).next_place() {
+            let queue = self.queue(reducer, now);
+            queue.insert(place, now);
+            let work = queue.work();
+            self.account(id).take_place((reducer, place), work);
             self.busy.insert(reducer);
         }
     }
@@ -190,18 +219,32 @@ impl<T: PartialEq> Scheduler<T> {
             let place = queue.first()?;
             let account = self.accounts.get_mut(&place.account)?;
             let (prepaid, extra) = (queue.usual_cost(), account.extra_price());
-            if queue.is_full() || (is_behind && place.rank + prepaid > LIGHT_USE) {
+            let (price, is_heavy) = (prepaid + extra, place.rank + prepaid > LIGHT_USE);
+            if is_behind && is_heavy && price >= self.heavy_allowance {
+                queue.stand_aside(self.settled_time, now);
                 return Some(Duration::MAX);
             }
-            if let Err(shortfall) = queue.pay_for_first(prepaid + extra, now) {
+            if queue.is_full() {
+                return Some(Duration::MAX);
+            }
+            if let Err(shortfall) = queue.pay_for_first(price, now) {
                 reached("node: a call waits for its turn");
                 return Some(shortfall);
             }
 
+            if is_heavy {
+                self.heavy_allowance = self.heavy_allowance.saturating_sub(price);
+            }
+            account.leave_place(queue.work());
             let waiting = account.admit();
             self.waiting_bytes -= waiting.size();
             let Waiting { call, payer, .. } = waiting;
-            (self.decisions).push(Decision::Admit(call, Grant { payer, prepaid }));
+            let grant = Grant {
+                payer,
+                prepaid,
+                is_heavy,
+            };
+            self.decisions.push(Decision::Admit(call, grant));
             self.enqueue(place.account, now);
         }
     }
@@ -228,14 +271,14 @@ impl<T: PartialEq> Scheduler<T> {
         let patience = self.patience;
         self.sweep_at = now + patience / SWEEPS_PER_PATIENCE;
         for reducer in self.busy.clone() {
-            for place in self.queue(reducer, now).competing() {
-                let queued_for = self.account(place.account).queued_for(now);
-                let is_late = |it: &Waiting<T>| {
-                    it.payer.reducer == reducer && queued_for > it.queued_before + patience
-                };
-                if self.account(place.account).first().is_some_and(is_late) {
+            let queue = self.queue(reducer, now);
+            let work = queue.work();
+            for place in Vec::from_iter(queue.places()) {
+                let account = self.account(place.account);
+                account.note_work(work);
+                if account.is_late(patience, now) {
                     reached("node: a call has waited too long for its turn");
-                    self.refuse(reducer, place, now, is_late);
+                    self.refuse(reducer, place, now, |_| false);
                 }
             }
         }
@@ -256,7 +299,9 @@ impl<T: PartialEq> Scheduler<T> {
         now: Moment,
         goes_too: impl Fn(&Waiting<T>) -> bool,
     ) {
-        let wait = self.queue(reducer, now).remove(place);
+        let queue = self.queue(reducer, now);
+        let (wait, work) = (queue.remove(place), queue.work());
+        self.account(place.account).leave_place(work);
         let retry_after = wait
             .max(LEAST_RETRY_AFTER)
             .min(self.patience * HALF_LIFE_PATIENCES);

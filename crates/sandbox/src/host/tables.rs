@@ -27,6 +27,7 @@ pub(super) struct Scan {
 }
 
 impl Host {
+    #[inline(always)]
     pub(super) fn get(
         &self,
         guest: &mut Guest<'_>,
@@ -38,7 +39,7 @@ impl Host {
         guest.pay(price::SEEK + row_lookup_price(index))?;
 
         let (store, key) = (&self.store, guest.read(key)?);
-        let row = match table.indexes[usize::from(index.0)].unique {
+        let row = match index == IndexId::PRIMARY || table.indexes[usize::from(index.0)].unique {
             true => store.get_by(id, index, key),
             false => (store.scan(id, index, &KeyRange::prefix(key), Direction::Forward)).next(),
         };
@@ -46,30 +47,37 @@ impl Host {
             return Ok(abi::MISSING);
         };
         if row.len() <= room as usize {
+            self.rows_read.update(|count| count.wrapping_add(1));
             guest.write(out as usize, row)?;
         }
         Ok(row.len() as i32)
     }
 
     pub(super) fn scan(&self, guest: &mut Guest<'_>, scan: Scan) -> Result<u64, Failure> {
+        let ((id, index), range) = self.begin_scan(guest, &scan)?;
+        // One more row is looked at than is given, to say whether there is more.
+        let mut rows = self.store.scan(id, index, &range, scan.direction());
+        let rows = rows.first_rows((scan.max_rows as usize).saturating_add(1));
+        let rows = rows.inspect(|_| self.rows_read.update(|count| count.wrapping_add(1)));
+        Ok(scan.fill(guest, index, rows)?.to_bits())
+    }
+
+    /// Pays for a scan, and returns its index and what is left of its range.
+    pub(super) fn begin_scan(
+        &self,
+        guest: &mut Guest<'_>,
+        scan: &Scan,
+    ) -> Result<((TableId, IndexId), KeyRange), Failure> {
         let (id, index, table) = self.index(scan.index)?;
         guest.pay(price::SCAN)?;
-        let direction = match scan.flags & abi::SCAN_BACKWARD {
-            0 => Direction::Forward,
-            _ => Direction::Backward,
-        };
 
         let mut range = scan.range(guest)?;
         if scan.after.1 > 0 {
             let after = guest.read(scan.after)?;
             check_resumable(table, index, after)?;
-            range = self
-                .store
-                .tables()
-                .range_after(id, index, &range, direction, after);
+            range = (self.store.tables()).range_after(id, index, &range, scan.direction(), after);
         }
-        let scanned = scan.fill(guest, index, self.store.scan(id, index, &range, direction))?;
-        Ok(scanned.to_bits())
+        Ok(((id, index), range))
     }
 
     pub(super) fn count(&self, _: &mut Guest<'_>, table: u32) -> Result<u64, Failure> {
@@ -93,6 +101,7 @@ impl Host {
         Ok(status)
     }
 
+    #[inline(always)]
     pub(super) fn update(
         &mut self,
         guest: &mut Guest<'_>,
@@ -125,6 +134,7 @@ impl Host {
         })
     }
 
+    #[inline(always)]
     fn write(
         &mut self,
         guest: &mut Guest<'_>,
@@ -158,6 +168,7 @@ impl Host {
         }
     }
 
+    #[inline(always)]
     pub(super) fn table(&self, number: u32) -> Result<(TableId, &Table), Failure> {
         match self.store.tables().schema().tables.get(number as usize) {
             Some(table) => Ok((TableId(number as u16), table)),
@@ -165,9 +176,10 @@ impl Host {
         }
     }
 
+    #[inline(always)]
     fn stored_table(&self, number: u32) -> Result<(TableId, &Table), Failure> {
         match self.table(number)? {
-            (_, table) if table.kind == TableKind::Events => Err(misuse(format_args!(
+            (_, table) if matches!(table.kind, TableKind::Events) => Err(misuse(format_args!(
                 "looked for rows in `{}`, whose events are not kept",
                 table.name
             ))),
@@ -175,6 +187,7 @@ impl Host {
         }
     }
 
+    #[inline(always)]
     fn index(&self, (table, index): (u32, u32)) -> Result<(TableId, IndexId, &Table), Failure> {
         let (id, table) = self.stored_table(table)?;
         if index as usize >= table.indexes.len() {
@@ -209,26 +222,49 @@ impl Scan {
         index: IndexId,
         rows: impl Iterator<Item = &'a [u8]>,
     ) -> Result<Scanned, Failure> {
-        let (out, room) = self.out;
         let mut written = 0;
         for (count, row) in (0..).zip(rows) {
             guest.pay(price::STEP + row_lookup_price(index))?;
-            let next = (abi::SCAN_LENGTH_BYTES + row.len()) as u32;
-            if count == self.max_rows || next > room - written {
-                return Ok(Scanned { written, next });
+            if let Some(full) = self.put(guest, row, count, &mut written)? {
+                return Ok(full);
             }
-
-            let address = out as usize + written as usize;
-            guest.write(address, &(row.len() as u32).to_le_bytes())?;
-            guest.write(address + abi::SCAN_LENGTH_BYTES, row)?;
-            written += next;
         }
         Ok(Scanned { written, next: 0 })
+    }
+
+    /// Writes a row after `count` others. If it may not, the scan is over, and this is its result.
+    #[inline]
+    pub(super) fn put(
+        &self,
+        guest: &mut Guest<'_>,
+        row: &[u8],
+        count: u32,
+        written: &mut u32,
+    ) -> Result<Option<Scanned>, Failure> {
+        let (out, room) = self.out;
+        let next = (abi::SCAN_LENGTH_BYTES + row.len()) as u32;
+        if count == self.max_rows || next > room - *written {
+            let written = *written;
+            return Ok(Some(Scanned { written, next }));
+        }
+
+        let address = out as usize + *written as usize;
+        guest.write(address, &(row.len() as u32).to_le_bytes())?;
+        guest.write(address + abi::SCAN_LENGTH_BYTES, row)?;
+        *written += next;
+        Ok(None)
+    }
+
+    pub(super) fn direction(&self) -> Direction {
+        match self.flags & abi::SCAN_BACKWARD {
+            0 => Direction::Forward,
+            _ => Direction::Backward,
+        }
     }
 }
 
 /// Every index but the primary key holds only a way to find the row.
-fn row_lookup_price(index: IndexId) -> i64 {
+pub(super) fn row_lookup_price(index: IndexId) -> i64 {
     match index {
         IndexId::PRIMARY => 0,
         _ => price::SEEK,

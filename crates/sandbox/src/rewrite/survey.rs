@@ -6,7 +6,7 @@ use reprise_types::abi;
 use wasmparser::types::{CoreTypeId, TypesRef};
 use wasmparser::{
     Export, ExternalKind, FuncToValidate, FunctionBody, FunctionSectionReader, Import, Parser,
-    Payload, TypeRef, TypeSectionReader, ValidPayload, Validator, ValidatorResources,
+    Payload, TypeRef, TypeSectionReader, ValType, ValidPayload, Validator, ValidatorResources,
 };
 
 use super::validate::ALLOWED;
@@ -15,13 +15,15 @@ use crate::error::require;
 use crate::limits::{MAX_FUNCTIONS, MAX_GLOBALS, MAX_IMPORTS, MAX_MEMORY_PAGES, PAGE_BYTES};
 
 /// The imports of [`abi`]: how many `i32`s each takes, and what it returns.
-const IMPORTS: [(&str, usize, &str); 15] = [
+const IMPORTS: [(&str, usize, &str); 17] = [
     ("input", 1, ""),
     ("seed", 1, ""),
     ("session", 0, "i64"),
     ("end_sessions", 3, ""),
     ("get", 6, "i32"),
     ("scan", 12, "i64"),
+    ("scan_box", 15, "i64"),
+    ("count_range", 13, "i64"),
     ("count", 1, "i64"),
     ("insert", 4, "i32"),
     ("update", 3, "i32"),
@@ -47,7 +49,7 @@ pub(super) struct Survey<'a> {
     /// The functions that the host calls, by name.
     pub(super) entries: BTreeMap<&'a str, u32>,
     pub(super) function_count: u32,
-    pub(super) mutable_globals: Vec<u32>,
+    pub(super) mutable_globals: Vec<(u32, ValType)>,
     pub(super) initial_pages: u64,
     /// Our limit, or the module's own if that is lower.
     pub(super) max_pages: u64,
@@ -139,7 +141,8 @@ impl<'a> Survey<'a> {
         }
 
         let is_mutable = |&global: &u32| types.global_at(global).mutable;
-        self.mutable_globals = (0..types.global_count()).filter(is_mutable).collect();
+        let mutable = (0..types.global_count()).filter(is_mutable);
+        self.mutable_globals = (mutable.map(|it| (it, types.global_at(it).content_type))).collect();
         Ok(())
     }
 
@@ -184,7 +187,7 @@ fn signature(parameters: usize, result: &str) -> String {
 }
 
 fn describe(types: TypesRef<'_>, id: CoreTypeId) -> String {
-    let list = |types: &[wasmparser::ValType]| {
+    let list = |types: &[ValType]| {
         let names: Vec<_> = types.iter().map(ToString::to_string).collect();
         names.join(", ")
     };

@@ -113,11 +113,15 @@ impl GatewayThread {
     /// The other threads get their work first, since writing to sockets is the slow part.
     fn carry_out(&mut self) {
         let is_for_others = |effect: &mut Effect| {
-            use Effect::{CloseClient, Found, PingClient, Redirect, Respond, Returned, SendClient};
+            use Effect::{
+                CloseClient, Found, PauseClient, PingClient, Redirect, Respond, Returned,
+                SendClient,
+            };
             !matches!(
                 effect,
                 SendClient(..)
                     | PingClient(_)
+                    | PauseClient(..)
                     | CloseClient(_)
                     | Respond(..)
                     | Found(..)
@@ -137,6 +141,8 @@ impl GatewayThread {
             match effect {
                 Effect::SendClient(connection, bytes) => self.connections.send(connection, &bytes),
                 Effect::PingClient(connection) => self.connections.ping(connection),
+                Effect::PauseClient(connection, true) => self.connections.pause(connection),
+                Effect::PauseClient(connection, false) => self.connections.unpause(connection),
                 Effect::CloseClient(connection) => self.connections.close(connection),
                 Effect::Respond(id, result) => answer(id, result.map(Answer::Json)),
                 Effect::Found(id, rows) => answer(id, Ok(Answer::Rows(rows))),

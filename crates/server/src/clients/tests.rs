@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
 
-use reprise_node::{ConnectionId, GatewayEvent};
+use reprise_node::{ConnectionId, GatewayEvent, WaitingWrites};
 use reprise_types::limits::MAX_CLIENT_FRAME_BYTES;
 use reprise_types::{Bytes, ErrorCode};
 use tungstenite::protocol::Role;
@@ -70,7 +70,7 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
         tls: None,
         world: "bank".to_owned(),
         early: Bytes::new(),
-        seat: crate::http::Seats::new(1)
+        seat: crate::http::Seats::new(Arc::new(WaitingWrites::new(1)), &Default::default())
             .take(
                 Arc::new(tokio::sync::RwLock::new(()))
                     .try_read_owned()
@@ -86,6 +86,25 @@ fn connect() -> (Server, WebSocket<TcpStream>) {
 }
 
 #[test]
+fn a_paused_socket_is_not_read_until_it_is_unpaused() {
+    let (mut server, mut client) = connect();
+    server.connections.pause(ID);
+    client.send(Message::binary(vec![7])).unwrap();
+
+    let mut has_arrived = false;
+    while !has_arrived {
+        let mut ready = Vec::new();
+        (server.reactor.wait(None, &mut ready, &mut Vec::new())).unwrap();
+        has_arrived = ready.iter().any(|it| it.can_read);
+        server.connections.serve(ready.into_iter());
+    }
+    assert!(server.connections.deadline().is_none());
+
+    server.connections.unpause(ID);
+    assert_eq!(server.next_frame(), [7][..]);
+}
+
+#[test]
 fn a_fragmented_message_is_joined_and_a_ping_inside_it_is_answered() {
     let (mut server, mut client) = connect();
     let part = |text, kind, last| Message::Frame(Frame::message(text, OpCode::Data(kind), last));
@@ -95,6 +114,15 @@ fn a_fragmented_message_is_joined_and_a_ping_inside_it_is_answered() {
 
     assert_eq!(server.next_frame(), "gather");
     assert_eq!(client.read().unwrap(), Message::Pong("there?".into()));
+}
+
+#[test]
+fn a_client_that_has_read_up_to_a_ping_is_reported() {
+    let (mut server, mut client) = connect();
+    server.connections.ping(ID);
+    assert!(client.read().unwrap().is_ping());
+    client.flush().unwrap();
+    assert!(matches!(server.next(), GatewayEvent::Pong { .. }));
 }
 
 #[test]

@@ -33,8 +33,11 @@ impl Simulation {
                 let generation = self.process(node).generation(world);
                 self.pass(node, sender, Mail::Executor(world, generation, event));
             }
-            Effect::StartExecutor(world, setup) => {
-                self.start_executor(node, world, Executor::new(world, setup))
+            Effect::Views(world, actor, event) => {
+                self.pass(node, sender, Mail::Views(world, actor, event))
+            }
+            Effect::StartExecutor(world, process) => {
+                self.start_executor(node, world, Executor::new(world, process))
             }
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);
@@ -61,6 +64,7 @@ impl Simulation {
                 self.send_to_player(node, connection, frame)?
             }
             Effect::PingClient(connection) => self.ping_player(connection),
+            Effect::PauseClient(connection, is_paused) => self.pause_socket(connection, is_paused),
             Effect::CloseClient(connection) => self.close_from_node(connection),
             Effect::Found(request, rows) => {
                 let rows = json::from_rows(&rows).expect("a query's rows fit its columns");
@@ -97,7 +101,8 @@ impl Simulation {
         id: RequestId,
         answer: Result<Json, Error>,
     ) -> Checked {
-        let has_wrong_directory = self.is_unreliable(node, 0);
+        let has_wrong_directory =
+            id == OPERATOR && self.is_doubtful_answer(node) || self.is_unreliable(node, 0);
         match answer {
             _ if self.administrator.has_sent(id) && has_wrong_directory => Ok(()),
             _ if self.administrator.has_sent(id) => self.administered(id, answer),

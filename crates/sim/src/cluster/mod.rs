@@ -14,7 +14,7 @@ mod writer;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use reprise_node::{Effect, Job, Now, ReplicatorEvent};
+use reprise_node::{Effect, Job, Now, ReplicatorEvent, ViewActorId};
 use reprise_types::{Moment, NodeId, WorldId, probe};
 use reprise_world::World;
 
@@ -52,8 +52,8 @@ pub(crate) struct Machine {
     pub(crate) serving: Vec<WorldId>,
     /// The old ones are kept, since a world may have had other voters altogether then.
     pub(crate) backups: Vec<Image>,
-    /// The world whose executor gets no thread.
-    pub(crate) hung: Option<WorldId>,
+    /// The actors that get no thread.
+    pub(crate) hung: Vec<Address>,
     pub(crate) crumbs: Crumbs,
     pub(crate) binary: Binary,
 }
@@ -100,7 +100,7 @@ impl Machine {
             is_rotting: false,
             serving: Vec::new(),
             backups: Vec::new(),
-            hung: None,
+            hung: Vec::new(),
             crumbs: Crumbs::default(),
             binary: Binary::NEWEST,
         }
@@ -214,7 +214,7 @@ impl Simulation {
     }
 
     fn wake(&mut self, node: NodeId, address: Address) {
-        if self.machine(node).hung.map(Address::Executor) == Some(address) {
+        if self.machine(node).hung.contains(&address) {
             return;
         }
         let now = self.now();
@@ -266,6 +266,11 @@ impl Simulation {
                 self.fail_executor(node, world, reason, None);
                 return Ok(());
             }
+            (Err(reason), Address::Views(world, actor)) => {
+                probe::reached("sim: corrupt memory makes a view actor panic");
+                self.fail_view_actor(node, world, actor, reason);
+                return Ok(());
+            }
             (Err(_), _) => {
                 self.stop(node, Ending::Crash);
                 return Ok(());
@@ -274,6 +279,24 @@ impl Simulation {
         self.review_harm(node);
         self.set_alarm(node, address);
         self.finish_step(node, Some(address), effects)
+    }
+
+    /// Does what the server does when a view actor panics.
+    pub(crate) fn fail_view_actor(
+        &mut self,
+        node: NodeId,
+        world: WorldId,
+        actor: ViewActorId,
+        reason: String,
+    ) {
+        drop(self.process(node).recover(world, actor));
+        self.wake(node, Address::Views(world, actor));
+        let panicked = ReplicatorEvent::Panicked {
+            world,
+            reason,
+            place: None,
+        };
+        self.deliver(node, Mail::Replicator(panicked));
     }
 
     /// The jobs that a world cannot do without are those that use the disk.

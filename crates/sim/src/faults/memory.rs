@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reprise_disk::Entry;
-use reprise_node::ReplicatorEvent;
+use reprise_node::{ReplicatorEvent, ViewActorId};
 use reprise_store::{Audit, Tables};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
@@ -58,6 +58,7 @@ impl Simulation {
         let is_allowed = self.stray.is_none()
             && ledger.harmed().is_empty()
             && self.storm.holed.is_empty()
+            && self.storm.lasting.is_none()
             && !self.is_calm();
         if let ([_], &[lender]) = (&behind[..], &lenders[..])
             && is_allowed
@@ -93,6 +94,13 @@ impl Simulation {
                 "will run its next call differently".into()
             }
             Fault::BitFlip => self.flip_bit(node, world)?,
+            Fault::ViewActorPanic => {
+                self.copy(node, world)?;
+                let actors = self.settings.config(node).view_actors;
+                let actor = ViewActorId(self.dice.within(0..actors));
+                self.fail_view_actor(node, world, actor, "the simulator says so".into());
+                "has a view actor panic".into()
+            }
             _ => {
                 self.copy(node, world)?;
                 self.fail_executor(node, world, "the simulator says so".into(), None);
@@ -124,6 +132,11 @@ impl Simulation {
             what.expect("it was tried")
         );
         self.record(Fault::BitFlip, Blow::sudden([node], text), self.now());
+    }
+
+    pub(super) fn mislead_directory(&mut self, node: NodeId) {
+        self.stray = Some(Stray::new(node, WorldId::DIRECTORY));
+        self.inflict(Fault::Misstep, node, self.now());
     }
 
     fn flip_bit(&mut self, node: NodeId, world: WorldId) -> Option<String> {
@@ -191,7 +204,10 @@ impl Simulation {
         };
 
         match verdict {
-            None => drop(stray.tainted.remove(&node)),
+            None if stray.tainted.remove(&node) && world == WorldId::DIRECTORY => {
+                self.doubt_open_orders(node)
+            }
+            None => {}
             Some(Err(_)) if node == stray.node => self.taint(node),
             Some(verdict) => return verdict,
         }

@@ -72,13 +72,23 @@ impl Simulation {
     pub(super) fn accept_loss(&mut self, world: WorldId) {
         probe::reached("sim: an operator accepts a loss");
         self.storm.has_needed_operator |= !self.storm.has_overstepped;
-        let sound = self.sound_machines();
-        if self.checker.ledger.accept_loss(world, &sound) {
+        // A copy that the directory has taken away may be gone, or out of touch, at any moment.
+        let (tables, voters) = (self.directory(), self.checker.ledger.lasting_voters(world));
+        let is_listed = |node| match world {
+            WorldId::DIRECTORY => !directory::is_retired(tables, node),
+            _ => directory::copy(tables, world, node).is_some(),
+        };
+        let mut kept = self.sound_machines();
+        kept.retain(|&node| voters.contains(&node) || is_listed(node));
+        if self.checker.ledger.accept_loss(world, &kept) {
             probe::reached("sim: a world goes on without committed entries");
             self.cut_off_deleted_games();
         }
         let row = directory::worlds(self.directory()).find(|it| it.id == world);
         let name = row.map(|it| it.name).unwrap_or_default();
+        if name.is_empty() {
+            self.checker.ledger.accept_loss_of_deleted_worlds();
+        }
         let text = format!("an operator accepts the loss in world {world}");
         self.trace.note(self.agenda.now(), &[], text);
         self.tell_every_node(|| RecoveryRequest::AcceptLoss, &name);

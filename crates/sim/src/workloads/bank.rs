@@ -86,6 +86,7 @@ impl Game for BankGame {
     fn choose_watch(&self, _: &State, _: Identity, dice: &mut Dice) -> Option<Watch> {
         let (condition, test) = self.condition(dice);
         Some(Watch {
+            finish: None,
             sql: format!("SELECT * FROM account WHERE {condition}"),
             table: "account".into(),
             wants: Rc::new(move |_, row| test(row)),
@@ -103,6 +104,7 @@ impl Game for BankGame {
                 sql: format!("SELECT * FROM account WHERE {condition} ORDER BY id"),
                 is_ordered: true,
                 answer: Rc::new(rows),
+                matches: None,
             });
         }
         let total = move |state: &State| {
@@ -118,6 +120,7 @@ impl Game for BankGame {
             sql: format!("SELECT SUM(balance) FROM account WHERE {condition}"),
             is_ordered: true,
             answer: Rc::new(total),
+            matches: None,
         })
     }
 

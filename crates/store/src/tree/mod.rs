@@ -7,8 +7,10 @@
 mod branch;
 mod build;
 mod cursor;
+mod hints;
 mod layout;
 mod leaf;
+mod search;
 mod spill;
 mod sweep;
 mod write;
@@ -18,13 +20,12 @@ use triomphe::Arc;
 use self::branch::Branch;
 pub(crate) use self::build::Builder;
 pub(crate) use self::cursor::Cursor;
+pub(crate) use self::hints::{Aids, Hints, Path};
 use self::layout::Probe;
 pub(crate) use self::layout::{Layout, compare};
 use self::leaf::{Age, Leaf};
 pub use self::sweep::{Span, Sweep};
 pub(crate) use self::write::Edit;
-use crate::Trail;
-use crate::limits::WARM_LEVELS;
 
 /// The span between two checkpoints of one store. It means nothing to any other store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,36 +62,22 @@ impl Tree {
         Self { layout, born, root }
     }
 
-    /// The value that goes with `key`.
-    #[inline]
-    pub(crate) fn get(&self, key: &[u8], trail: Option<&Trail>) -> Option<&[u8]> {
-        let probe = Probe::new(key);
-        let (mut node, mut depth, mut parent) = (&self.root, 0, None);
-        let leaf = loop {
-            match node {
-                Node::Leaf(leaf) => break leaf,
-                Node::Branch(branch) => {
-                    let place = branch.route(probe);
-                    (node, depth, parent) =
-                        (&branch.children[place], depth + 1, Some((branch, place)));
-                }
-            }
-        };
-        let (_, entry) = leaf.find(self.layout, probe)?;
-        if let (Some(trail), Some((branch, place))) = (trail, parent) {
-            if depth > WARM_LEVELS {
-                branch.note(place, trail);
-            }
-            leaf.note(entry, trail);
-        }
-        Some(self.layout.value(entry))
-    }
-
     /// The lowest key, if there is any.
     #[inline]
     pub(crate) fn first_key(&self) -> Option<&[u8]> {
         let leaf = self.root.descend(|_| 0);
         (leaf.len() > 0).then(|| self.layout.key(leaf.entry(0)))
+    }
+
+    /// The size of the leaf that `key` belongs in, unless that has been written in this generation.
+    #[inline]
+    pub(crate) fn unwritten_bytes(&self, key: &[u8], now: Generation) -> usize {
+        let probe = Probe::new(key);
+        let leaf = self.root.descend(|branch| branch.route(probe));
+        match leaf.age().marked == now {
+            true => 0,
+            false => leaf::size(leaf.len(), leaf.entry_bytes()),
+        }
     }
 }
 
@@ -103,6 +90,15 @@ impl Node {
                 Self::Leaf(leaf) => return leaf,
                 Self::Branch(branch) => node = &branch.children[choose(branch)],
             }
+        }
+    }
+
+    /// Starts to fetch what a search of it reads first.
+    #[inline]
+    fn prefetch(&self) {
+        match self {
+            Self::Leaf(leaf) => leaf.prefetch(),
+            Self::Branch(branch) => branch.prefetch(),
         }
     }
 

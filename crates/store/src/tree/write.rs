@@ -9,7 +9,7 @@ use triomphe::Arc;
 use super::branch::{Branch, Sibling};
 use super::layout::{Layout, Probe};
 use super::leaf::{self, Age, Item, Leaf};
-use super::{Generation, Node, Tree, spill};
+use super::{Generation, Node, Path, Tree, spill};
 use crate::limits::{BRANCH_CHILDREN, SPILLED_BYTES};
 
 /// What to do about a key.
@@ -38,26 +38,19 @@ struct Write<'a> {
 }
 
 impl Tree {
-    /// The entry with `key`, to be overwritten, if there is one of that size. Most writes are such,
-    /// and need no way back up.
+    /// The value at the end of a path that has just been [found](Self::find), to be overwritten with
+    /// one of the same size and key. Most writes are such, and need no way back up.
     #[inline]
-    pub(crate) fn overwrite(
-        &mut self,
-        key: &[u8],
-        size: usize,
-        now: Generation,
-    ) -> Option<&mut [u8]> {
-        let (probe, mut node) = (Probe::new(key), &mut self.root);
+    pub(crate) fn overwrite(&mut self, mut path: Path, now: Generation) -> &mut [u8] {
+        let mut node = &mut self.root;
         while let Node::Branch(branch) = node {
-            let branch = Arc::make_mut(branch);
+            let branch = unshare(branch);
             branch.written = now;
-            let place = branch.route(probe);
-            node = &mut branch.children[place];
+            node = &mut branch.children[path.take_child()];
         }
         let leaf = node.leaf_mut();
-        let (place, _) = (leaf.find(self.layout, probe)).filter(|(_, it)| it.len() == size)?;
         leaf.open(now);
-        Some(leaf.overwrite(place))
+        self.layout.value_mut(leaf.overwrite(path.entry()))
     }
 
     /// Shows `decide` the value that `key` has, if any, and does as it says.
@@ -104,7 +97,7 @@ impl Write<'_> {
     ) -> Request<'a> {
         let branch = match node {
             Node::Leaf(leaf) => return self.edit(leaf, is_last, decide),
-            Node::Branch(branch) => Arc::make_mut(branch),
+            Node::Branch(branch) => unshare(branch),
         };
         branch.written = self.now;
 
@@ -269,6 +262,20 @@ impl Sibling {
     }
 }
 
+/// The branch to write to, which is a copy if a frozen view shares it.
+#[inline(always)]
+fn unshare(branch: &mut Arc<Branch>) -> &mut Branch {
+    #[cold]
+    #[inline(never)]
+    fn copy(branch: &mut Arc<Branch>) -> &mut Branch {
+        Arc::make_mut(branch)
+    }
+    match branch.is_unique() {
+        true => Arc::get_mut(branch).expect("no one else has it"),
+        false => copy(branch),
+    }
+}
+
 fn remove(leaf: &mut Leaf, place: usize) -> Request<'static> {
     leaf.remove(place);
     leaf.trim();
@@ -301,6 +308,7 @@ fn divide(items: &[Item<'_>], age: Age, leaves: &mut Vec<Leaf>) {
     divide(right, age, leaves);
 }
 
+/// Puts `siblings` after the child at `place`, and splits the branch if they are too many for it.
 fn adopt(
     branch: &mut Branch,
     place: usize,
@@ -310,33 +318,23 @@ fn adopt(
     if siblings.len() > 1 {
         probe::reached("store: a leaf split in three");
     }
-    // A leaf can split in more parts than a full branch has room for, so that is halved first.
-    if branch.children.len() + siblings.len() > branch.children.capacity() {
-        let half = branch.children.len() / 2;
-        let mut right = branch.split_off(half);
-        let (home, place) = match (&mut right.node, place.checked_sub(half)) {
-            (Node::Branch(second), Some(place)) => {
-                let second = Arc::make_mut(second);
-                second.written = branch.written;
-                (second, place)
-            }
-            _ => (branch, place),
-        };
-        for sibling in siblings.into_iter().rev() {
-            home.insert(place + 1, sibling);
-        }
-        return Request::Adopt(vec![right]);
-    }
-    for sibling in siblings.into_iter().rev() {
-        branch.insert(place + 1, sibling);
-    }
-
-    let count = branch.children.len();
+    let count = branch.children.len() + siblings.len();
     if count <= BRANCH_CHILDREN {
+        (siblings.into_iter().rev()).for_each(|sibling| branch.insert(place + 1, sibling));
         return Request::Nothing;
     }
+
+    // The children are lined up outside the branch, so that it never holds more than it may.
+    let mut others: Vec<_> = (1..branch.children.len())
+        .map(|_| branch.remove(1))
+        .collect();
+    others.splice(place..place, siblings);
     let kept = if is_last { count - 2 } else { count / 2 };
-    Request::Adopt(vec![branch.split_off(kept)])
+    let mut others = others.into_iter();
+    for child in others.by_ref().take(kept.min(BRANCH_CHILDREN) - 1) {
+        branch.insert(branch.children.len(), child);
+    }
+    Request::Adopt(vec![Branch::over(others)])
 }
 
 /// Makes one branch of two, or two even ones if there are too many children for one.

@@ -1,6 +1,6 @@
 //! Edges that random steps would seldom reach.
 
-use reprise_store::{Audit, Span, Store, WriteError};
+use reprise_store::{Audit, Mirror, Span, Store, WriteError};
 use reprise_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
 use reprise_types::{IndexId, Table, TableId, TableKind, Type, Value};
 
@@ -106,6 +106,34 @@ fn the_hash_does_not_depend_on_how_the_rows_came() {
 }
 
 #[test]
+fn a_row_that_was_just_read_is_still_found_when_its_tree_changes_shape() {
+    let row = |key: u32, value: u32| [key.to_be_bytes(), value.to_be_bytes()].concat();
+    let (mut store, key) = (store_of_numbers([5000].into_iter()), 5000_u32.to_be_bytes());
+    let check = |store: &mut Store, value| {
+        let (frozen, before) = (store.freeze(), row(5000, value - 1));
+        store.update(FIRST, &row(5000, value)).unwrap();
+        let found = store.get_by(FIRST, IndexId::PRIMARY, &key);
+        assert_eq!(found, Some(&row(5000, value)[..]));
+        assert_eq!(frozen.get(FIRST, &key), Some(&before[..]));
+    };
+    for number in 0..5000 {
+        store.insert(FIRST, &row(number, 0)).unwrap();
+        check(&mut store, 1 + number);
+    }
+    for number in 0..5000_u32 {
+        assert!(store.delete(FIRST, &number.to_be_bytes()));
+        check(&mut store, 5001 + number);
+    }
+
+    // Another row takes its place.
+    store.insert(FIRST, &row(5001, 0)).unwrap();
+    assert!(store.delete(FIRST, &key));
+    assert_eq!(store.get_by(FIRST, IndexId::PRIMARY, &key), None);
+    assert_eq!(store.update(FIRST, &row(5000, 1)), Err(WriteError::Missing));
+    assert!(store.tables().rows(FIRST).eq([&row(5001, 0)]));
+}
+
+#[test]
 fn leaves_are_joined_as_rows_go() {
     let mut store = store_of_numbers(0..100_000);
     for number in (0..100_000u32).filter(|number| number % 100 != 0) {
@@ -157,4 +185,22 @@ fn a_migration_follows_tables_by_name_and_refuses_to_reinterpret_rows() {
     store.migrate(checked(vec![other(), notes()])).unwrap();
     assert_eq!(store.tables().get(TableId(1), &[1]), Some(&note(1, 3)[..]));
     assert_eq!(store.tables().len(FIRST), 0);
+}
+
+#[test]
+fn a_mirror_weighs_only_the_leaves_that_have_been_written() {
+    let store = store_of_numbers(0..100_000);
+    let mut mirror = Mirror::new(store.freeze(), [FIRST].into());
+    let mut write = |number: u32, value: u64| {
+        let row = (u64::from(number) << 32 | value).to_be_bytes();
+        mirror.write(FIRST, &row[..4], Some(&row));
+        mirror.own_bytes()
+    };
+
+    let one_leaf = write(7, 1);
+    assert!((8..=8192).contains(&one_leaf));
+    assert_eq!(write(7, 2), one_leaf);
+    let all = (0..100_000).map(|number| write(number, 3)).last().unwrap();
+    let rows = store.tables().logical_bytes() as usize;
+    assert!((rows..2 * rows).contains(&all), "{all} bytes for {rows}");
 }
