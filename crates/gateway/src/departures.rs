@@ -49,11 +49,14 @@ impl Gateway {
         left: &AtomicUsize,
     ) {
         let config = &self.process.config;
-        let urls = self.listing.urls(world, config);
-        let member = self.listing.member(to, config);
-        let Some(member) = member.filter(|it| urls.contains(&it.url)) else {
+        let Some(member) = self.listing.member(to, config) else {
             return;
         };
+        // Only a copy that serves invites, though the directory may be unable to record that it does.
+        let mut urls = self.listing.urls(world, config);
+        if !urls.contains(&member.url) {
+            urls.push(member.url.clone());
+        }
         let message = ServerMessage::invitation(member.url, urls);
         // More than were asked for could tip the balance the other way.
         let take_one = || left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
@@ -99,7 +102,8 @@ impl Gateway {
     }
 
     /// A view in which nothing has lately changed may stand further back than the next node can
-    /// resume it from.
+    /// resume it from. One view actor sends this gateway all its changes, in order, so every view here
+    /// has had those up to the latest.
     fn bring_up_to_date(&mut self, slot: usize, world: WorldId) {
         let position = self.venues.get(world).position;
         self.connections[slot].outbox.reach(position);

@@ -20,6 +20,8 @@ use crate::limits::LEAST_SWAMPING_ENTRIES;
 const TELL_TIMEOUTS: u32 = 2;
 /// And before its clients are. The difference gives it time to hear that it is not alone.
 const SHED_TIMEOUTS: u32 = 3;
+/// And before those who are left go all at once, since a queue elsewhere would keep them less long.
+const ABANDON_TIMEOUTS: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -83,6 +85,11 @@ impl Pace {
     /// Whether this replica's clients would be better off elsewhere.
     pub(super) fn is_straggling(&self, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
         is_behind(delivery, SHED_TIMEOUTS, turn) && !self.are_most_behind(turn)
+    }
+
+    /// Whether they should not even wait for their turn to leave.
+    pub(super) fn is_far_behind(&self, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
+        is_behind(delivery, ABANDON_TIMEOUTS, turn)
     }
 
     /// Whether this replica will never catch up. One that replays a long log is gaining all along.

@@ -96,6 +96,9 @@ impl Service {
         let (refusal, notice) = match trouble {
             Some(_) => (trouble, Duration::ZERO),
             None if turn.host.is_leaving => unfit("this node is shutting down", LEAVING_NOTICE),
+            None if is_lagging && pace.is_far_behind(delivery, turn) => {
+                unfit("this copy is lagging", Duration::ZERO)
+            }
             None if is_lagging => unfit("this copy is lagging", LAGGING_NOTICE),
             None if reads.is_current(delivery, turn) => (None, Duration::ZERO),
             None => unfit("this copy is catching up", LAGGING_NOTICE),
