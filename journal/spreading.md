@@ -38,6 +38,11 @@ to 602 ms, where the old code had 341 to 377. Clients that had lately seen a slo
   keeps clients from a copy that it has corrupted. Clients decline for twice as long after each invitation that came to nothing.
 - **Inviting each player by an independent draw overshoots.** In seed 42182 both of two players moved together, five times running. A node's
   gateways now count down together, and ask no more than were invited.
+- **The directory's list of a world's copies can be out of date.** At first a gateway dropped an invitation from a copy that was not listed as ready.
+  In one seed the directory lost its majority for good just after a world had moved, and the new voter never got a player. Only a copy that serves
+  invites, so the gateway now takes its word.
+- **Closing gradually is no kindness on a copy that has stopped executing.** It answers pings, so its last players would have waited for over four
+  seconds. A replica that is 960 ms behind now closes every connection. That bound was reasoned, and is not in the measurements below.
 - **A player who has just arrived is not invited.** We guessed that second moves were what had lengthened the gap above. That was wrong: it stayed
   at 566 and 572 ms. The rule is kept, since such a player may still be waiting for their answers.
 
