@@ -36,3 +36,13 @@ same story reports **2** (of 6,031, in a later run). Both are kept: only the fre
 The log already holds each copy's hashes, four times a second. An archive does not say who the voters were, so the
 rule is simpler than a node's: one copy that agrees with the replay bears it out, and two that agree against it refute
 it. That catches a segment with a good checksum from the wrong history, and a binary that no longer runs the past as it ran.
+
+## Reading a running node's folder
+
+`reprise fork --data` once failed on a busy machine, with "the pack is damaged: it is missing". The node had replaced its snapshot between
+our reading the manifest and our opening the packs, which a comment had allowed for and the command had not.
+
+Trying again would never finish on a large world, whose snapshot takes longer to load than to be replaced. Asking the node to keep its files
+would let a reader that hangs fill its disk, and hard links need leave to write in its folder. So the reader opens all of the world's snapshot
+files at once, and lists them again until nothing has changed. A removed file stays readable while it is open. The node frees such files a
+little at a time by cutting them short, so it now leaves alone one that is locked. The log's own segments are not held in this way.
