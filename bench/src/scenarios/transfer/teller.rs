@@ -109,8 +109,30 @@ struct Teller {
     random: SmallRng,
     depth: usize,
     in_flight: BTreeMap<Sequence, (Moment, u32, u32)>,
-    last_position: Position,
+    order: Order,
     is_closed: bool,
+}
+
+/// Checks that calls ran in the order in which they were made. After a change of node they may be
+/// answered in another: a call that was on its way can be answered before an earlier one's repeat.
+#[derive(Default)]
+struct Order {
+    /// The committed calls that have yet to be checked, since an earlier one is unsettled.
+    early: BTreeMap<Sequence, Position>,
+    last_position: Position,
+}
+
+impl Order {
+    fn check(&mut self, first_unsettled: Option<Sequence>, faults: &mut Vec<String>) {
+        while let Some(first) = self.early.first_entry()
+            && first_unsettled.is_none_or(|it| *first.key() < it)
+        {
+            let position = first.remove();
+            if std::mem::replace(&mut self.last_position, position) >= position {
+                faults.push(format!("the transfer at {position} ran out of order"));
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -129,7 +151,7 @@ impl Teller {
             random: SmallRng::seed_from_u64(seed),
             depth,
             in_flight: BTreeMap::new(),
-            last_position: Position(0),
+            order: Order::default(),
             is_closed: false,
         }
     }
@@ -147,9 +169,7 @@ impl Teller {
 
         book.replies.record(now.since(sent));
         book.transfers.push((position, from, to));
-        if std::mem::replace(&mut self.last_position, position) >= position {
-            (book.faults).push(format!("the transfer at {position} ran out of order"));
-        }
+        self.order.early.insert(call, position);
     }
 }
 
@@ -176,7 +196,11 @@ impl Bot for Teller {
 
     fn observe(&mut self, event: Event, _: &mut Core, book: &mut Book, now: Moment) {
         match event {
-            Event::Settled { call, verdict } => self.settled(call, verdict, book, now),
+            Event::Settled { call, verdict } => {
+                self.settled(call, verdict, book, now);
+                let first_unsettled = self.in_flight.keys().next().copied();
+                self.order.check(first_unsettled, &mut book.faults);
+            }
             Event::Closed(error) => {
                 self.is_closed = true;
                 (book.faults).extend(error.map(|error| format!("a client stopped: {error}")));
@@ -187,5 +211,23 @@ impl Bot for Teller {
 
     fn is_settled(&self) -> bool {
         self.in_flight.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_are_judged_by_where_they_ran_and_not_by_when_they_were_answered() {
+        let faults = |[first, second]: [u64; 2]| {
+            let (mut order, mut faults) = (Order::default(), Vec::new());
+            order.early.insert(Sequence(2), Position(second));
+            order.check(Some(Sequence(1)), &mut faults);
+            order.early.insert(Sequence(1), Position(first));
+            order.check(None, &mut faults);
+            faults.len()
+        };
+        assert_eq!([[7, 8], [8, 7], [7, 7]].map(faults), [0, 1, 1]);
     }
 }
