@@ -72,7 +72,8 @@ impl Archivist {
             .as_ref()
             .expect("it was just asked");
         if self.archive.is_none() {
-            let known = turn.host.listing.name_and_life(turn.world);
+            // A directory that has gone astray could name another world's archive.
+            let known = turn.host.agreed_listing.name_and_life(turn.world);
             self.archive =
                 known.map(|(name, life)| Archive::new(settings.bucket.clone(), &name, life));
         }
