@@ -512,7 +512,7 @@ answer. The other four are failures of safety, and are not in this table.
 | How many | Seeds | What happens | What is wrong, and the missing rule |
 |---|---|---|---|
 | 11 | 31100278, 31304726, 31607713, 31703409, 31706754, 31905286, 32303205, 32403551, 32609286, 32807830, 32909505 | A caller publishes a module that needs revision 4. A listed node is gone for good, so the cluster stays at 1, and the caller repeats its `unavailable` for ever. `node lost` does not take a node off the list | **The simulator.** [OPERATIONS.md](../docs/OPERATIONS.md) says to retire such a node, and the check on revisions excuses this very case. The check on callers is older than the refusal. Whatever needs a revision is owed only when the revision is: the operator should retire the node, or the caller make do with a module that the cluster can run. The error could also name the node that holds it back |
-| 7 | 31005413, 31408700, 31508280, 31900072, 32101434, 32906411, 33008149 | A world is fenced for a rewind, and the operator then chooses a fixed binary. One voter is wiped (in 32101434, newly joined) and needs a snapshot. Its peers offer one and read its pieces, but never send them. They have rebooted, so nothing commits without that voter, and so nothing can lift the fence | **The system.** To keep a fenced copy from taking a new state, `take_part` skips all of `Keeper::advance`, which is also what sends the pieces. A fence must stop a copy from taking a state, and not from lending one. Nothing is lost, but `--cancel` cannot succeed |
+| 7 | 31005413, 31408700, 31508280, 31900072, 32101434, 32906411, 33008149 | A world is fenced for a rewind, and the operator then chooses a fixed binary. One voter is wiped (in 32101434, newly joined) and needs a snapshot. Its peers offer one and read its pieces, but never send them. They have rebooted, so nothing commits without that voter, and so nothing can lift the fence | **The system.** To keep a fenced copy from taking a new state, `take_part` skips all of `Keeper::advance`, which is also what sends the pieces. A fence must stop a copy from taking a state, and not from lending one. **Since fixed.** Three of these seeds still told the same story, and pass only with the fix |
 | 3 | 31309223, 31407766, 32206151 | Every node loses power just as a move ends, and the survivors know only the joint configuration to be committed. In its outgoing half one voter is wiped, and the leaver then dies, is cut off or fills its disk for good | **The simulator,** and like 127132. We guess that the move's last step is the later entry that had reached at least three disks. The simulator then no longer counts the leaver as a member, and allows it a second harm. A lasting fault should go by every configuration that a survivor may still hold, as the check on progress does |
 | 1 | 32403176 | Two machines are lost, one from each half of a joint configuration, and the rest have rebooted. The operator declares one lost. The world asks for `node lost 5`, and never gets it | **The simulator.** Its operator looks for one machine whose loss would be enough alone, and leaves out those that it has already declared. It should count them, or do as the error says. We did not try whether the world then serves |
 | 1 | 33006362 | A world is founded on id 5, which no machine has, just after node 4 was retired. After a power cut it asks for `node lost 4`, by that id's name | **The simulator's operator,** as in 21006884. That a delayed request to join listed the name again is a guess. |
@@ -520,3 +520,12 @@ answer. The other four are failures of safety, and are not in this table.
 | 1 | 31008997 | Two voters lose their logs, and the operator accepts the loss ten times to no effect. Two copies have the whole log, and the tie goes to node 4, a former voter. It takes node 2 to be out of reach, although that is up, so it does not stand, and the voter leaves the election to it | **The system,** also beyond those faults. We guess that node 4 does not ping node 2, since it is no longer listed as a copy. A copy should leave the election only to one that says it will stand. The whole log is still on two disks |
 | 1 | 31309195 | The operator gives a fixed binary to one voter, sees it serve and stops. A move takes that voter off 0.2 s later, and the three that are left have all stopped at the poison input | **The simulator's operator,** as in 4843. It should watch until the world's moves are over. Any voter with the fix would have done |
 | 1 | 32406209 | The world serves only 9.7 s after the storm, and in this tuning a copy waits 4.6 s before it invites. Two peers then have three players each. The empty voter asks only the higher-numbered, whose players have all just come and may not move for another 4.6 s. The first moves 0.3 s before the bound | **Mostly the check:** the players were still spreading. Its 20 s do not allow for waits that grow with the tuning, and which are a second each in the one that ships. A copy whose invitation moved no one could also ask another peer. That it asked only the one is read from the code |
+
+The other four:
+
+| How many | Seeds | What happens | Now |
+|---|---|---|---|
+| 1 | 31905236 | One node's directory ran a call wrongly, and gave world 1 the name of world 2. A hash caught that within 60 ms, but the copy had already chosen its archive, and later **wrote its snapshot into the other world's** | Fixed: an archive is named only by a listing that a majority has borne out, as a copy is made and a node retired. The seed guards it, and no directed scenario does yet |
+| 3 | 31006776, 31509171, 31903853 | A random view is refused for having over 32 comparisons that no index serves | Not mended. That is a [documented limit](../docs/LIMITS.md), and we guess that the workload can now draw a view beyond it, since a `LIKE` counts as 16 |
+
+In this sweep 65 seeds in 1,000 needed an operator.

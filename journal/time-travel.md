@@ -45,4 +45,5 @@ our reading the manifest and our opening the packs, which a comment had allowed 
 Trying again would never finish on a large world, whose snapshot takes longer to load than to be replaced. Asking the node to keep its files
 would let a reader that hangs fill its disk, and hard links need leave to write in its folder. So the reader opens all of the world's snapshot
 files at once, and lists them again until nothing has changed. A removed file stays readable while it is open. The node frees such files a
-little at a time by cutting them short, so it now leaves alone one that is locked. The log's own segments are not held in this way.
+little at a time by cutting them short, so it now leaves alone one that is locked. The log's own segments are not held in this way, and the log is read first. So the
+race is much narrower, and not closed: the command can still fail on a node that replaces its snapshot just then, and must be run again.

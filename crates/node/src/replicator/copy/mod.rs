@@ -169,10 +169,10 @@ impl WorldCopy {
             commit: self.group.commit(),
             primary: self.last_primary,
         };
-        let stays_stopped = self.fence.bars_snapshots() && self.keeper.stopped_at().is_some();
-        if !stays_stopped
-            && let Some(snapshot) = self.keeper.advance(sources, &mut self.delivery, turn)
-        {
+        // A fence keeps a stopped copy from taking a state, and not from lending one.
+        if self.fence.bars_snapshots() && self.keeper.stopped_at().is_some() {
+            self.keeper.lend(&self.delivery, turn);
+        } else if let Some(snapshot) = self.keeper.advance(sources, &mut self.delivery, turn) {
             self.fence.on_snapshot(snapshot.index);
             let old = (self.group).install_snapshot(snapshot.into(), snapshot.configuration, turn);
             if let Some(old) = old {

@@ -294,7 +294,7 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
         self.recalled.take_if(|write| turn.is_flushed(*write));
-        self.shelf.advance(delivery.progress(), turn);
+        self.lend(delivery, turn);
         if self.restore.is_none() {
             self.shelf.scrub(turn);
         }
@@ -333,6 +333,11 @@ impl Keeper {
             }
         }
         None
+    }
+
+    /// Only looks after the snapshots that it has, and the peers who are fetching them.
+    pub(super) fn lend(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) {
+        self.shelf.advance(delivery.progress(), turn);
     }
 
     /// The last entry that the log can do without.
