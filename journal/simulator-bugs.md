@@ -529,3 +529,14 @@ The other four:
 | 3 | 31006776, 31509171, 31903853 | A random view is refused for having over 32 comparisons that no index serves | Not mended. That is a [documented limit](../docs/LIMITS.md), and we guess that the workload can now draw a view beyond it, since a `LIKE` counts as 16 |
 
 In this sweep 65 seeds in 1,000 needed an operator.
+
+## 197,500 seeds at `e5aef98`
+
+This has the archive's fix, and not the fence's. Twenty failed, and none lost an acknowledged write.
+
+| How many | Seeds | What happens |
+|---|---|---|
+| 3 | 41402740, 42703824, 42800541 | **The archive's fix caused this.** After a power cut the directory stays down, and a world that serves is not archived. A listing counts as confirmed only once a round of hashes has been replayed, and there is none after the directory's newest snapshot. The rule that is missing, by our reading: a proven snapshot's listing is confirmed. Not mended, and [documented](../docs/BACKUPS.md#when-the-archive-fails) |
+| 1 | 41506438 | A forced election gives a seat in the directory to a node that had been retired two seconds before, and that node then exits. We guess that the winner chose the seats by an old listing. Not mended |
+| 5 | 41406198, 41600488, 41909382, 42007390, 42500874 | A random view has too many comparisons, as above |
+| 11 | 41100894, 41102156, 41503641, 41809699, 41900033, 41904439, 42008299, 42500145, 42609890, 42701005, 42808379 | Someone is left waiting. Not diagnosed |
