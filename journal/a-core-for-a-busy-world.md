@@ -33,3 +33,5 @@ Under `transfer`, three nodes on one machine of 8 cores took cores 0, 1 and 7, a
 
 We did not record whether the run with 10,000 players held its cores. The prototype's gain came with a thread that had time to sleep, so this should be
 measured again once views have left the thread, with `reprise_pinned_cores` beside it. The rule for quotas has a unit test, and has not been tried in a container.
+
+[A later comparison](profile-at-15000.md#pinned-cores-and-a-second-view-actor), with views off the thread, found actions 5 to 11% cheaper and replies no faster.
