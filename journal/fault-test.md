@@ -230,3 +230,23 @@ the third node. When it came, with every entry, both said for a tenth of a secon
 
 The new episodes have not been shown to catch a planted bug. `vote-before-catching-up` passed 50 s of them, presumably because a copy
 here catches up before the next fault can strike. `trust-any-disk` no longer lets a cluster start.
+
+## After view actors and the forced election
+
+Someone who had written none of the code ran four tests of `26e57ad`, each once, for 30 minutes. No check failed.
+
+| Run | Calls | Faults | Longest wait, s |
+|---|---|---|---|
+| Six separate machines, with real power cuts | 7,020,992 | 18 cuts of every machine, 5 rolling reboots, 5 machines under another's name, 4 lost | 9.1 |
+| `--fleet --machines` | 7,913,356 | 251 episodes | 6.2 |
+| `--machines` | 6,948,384 | 522 episodes | 5.6 |
+| `--operator --rate 1000` | 1,940,901 | 606 episodes | 2.2, and see below |
+
+On the separate machines, one of the five passes through the faults was cancelled half-way by our mistake. In about half of the cuts of every machine,
+one died up to 0.6 s after the rest.
+
+**One restore of 997 hung for 60 s, and the test did not notice.** A node restarted just then, and all three copies were serving. The command ended with "the world did
+not answer in time", and its retry was exact. We guess that a gateway's request to catch up was lost, and it is never repeated. The test missed it because a client's
+30 s begin only when that client notices that the faults have stopped. Counted from the mending, this run fails `liveness`. Neither is mended yet.
+
+These runs never rewind a world or accept a loss, and use none of the new kinds of query or timer. They have too few players to provoke an invitation or a paused socket.
