@@ -250,3 +250,6 @@ not answer in time", and its retry was exact. We guess that a gateway's request 
 30 s begin only when that client notices that the faults have stopped. Counted from the mending, this run fails `liveness`. Neither is mended yet.
 
 These runs never rewind a world or accept a loss, and use none of the new kinds of query or timer. They have too few players to provoke an invitation or a paused socket.
+
+After two more fixes, another person repeated the three runs on one machine at `22b419a`, for 30 minutes each. No check failed, in 7,906,391, 6,985,119 and 1,893,528 calls.
+The longest wait was 5.6 s. The run on separate machines was not repeated.
