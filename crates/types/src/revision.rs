@@ -30,8 +30,11 @@ impl Revision {
     pub const SHARED_RECEIPTS: Self = Self(3);
     /// From here on, a module may have subqueries in its rules, scan boxes and count ranges.
     pub const BOXES_AND_SUBQUERIES: Self = Self(4);
+    /// From here on, the outcomes that were found to be wrong or unbounded are corrected.
+    /// `docs/OPERATIONS.md` lists them.
+    pub const CORRECTIONS: Self = Self(5);
     /// The last that this binary knows.
-    pub const NEWEST: Self = Self::BOXES_AND_SUBQUERIES;
+    pub const NEWEST: Self = Self::CORRECTIONS;
 
     /// The newest that all of these nodes can run.
     pub fn common_to(pledges: &[Pledge]) -> Self {

@@ -36,7 +36,7 @@ fn main() {
     report("keyed requests", apply(&mut world, requests));
     let (frozen, freezing) = timed(|| world.freeze());
     println!("freezing 50000 sessions and {CALLS} keyed receipts: {freezing:.2?}");
-    let (header, encoding) = timed(|| wire::encode(&frozen.header));
+    let (header, encoding) = timed(|| frozen.header.encode());
     println!(
         "encoding the header: {encoding:.2?}, {} bytes",
         header.len()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, Runtime};
 use reprise_store::Tables;
-use reprise_types::{Bytes, Position, Revision, Timestamp};
+use reprise_types::{Bytes, Malformed, Position, Reader, Revision, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
@@ -42,6 +42,32 @@ pub struct Header {
     sessions: Vec<triomphe::Arc<Session>>,
     limits: Limits,
     upgrades: FrozenUpgrades,
+    #[serde(skip)]
+    additions: Additions,
+}
+
+/// What a world keeps only from [`Revision::CORRECTIONS`] on. It follows the rest of its header.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Additions {}
+
+impl Header {
+    /// As a snapshot holds it.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = wire::encode(self);
+        if self.revision >= Revision::CORRECTIONS {
+            wire::write(&mut bytes, &self.additions);
+        }
+        bytes
+    }
+
+    /// Reads what [`encode`](Self::encode) wrote, at any revision that this binary knows.
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut header: Self = wire::take(&mut bytes)?;
+        if header.revision >= Revision::CORRECTIONS {
+            header.additions = wire::take(&mut bytes)?;
+        }
+        Reader::new(bytes).finish().map(|()| header)
+    }
 }
 
 /// Why a [`Frozen`] world could not be brought back.
@@ -70,6 +96,7 @@ impl World {
                 sessions: self.sessions.freeze(),
                 limits: self.game.limits.clone(),
                 upgrades: self.game.upgrades.freeze(),
+                additions: Additions {},
             },
             module,
             tables: self.game.checkpoint(),

@@ -83,7 +83,7 @@ fn seal_segment(segment: &mut [u8], checksum: &mut u64) -> u64 {
     };
     let number = u64::from_le_bytes(words(header)[4]);
     words(header)[6] = xxh3_64(&header[..48]).to_le_bytes();
-    let seed = xxh3_64(&header[8..40]);
+    let seed = xxh3_64(&[&4_u64.to_le_bytes(), &header[16..40]].concat());
     rest = rest.get_mut(VERDICT_BYTES..).unwrap_or_default();
 
     while let Some((header, after)) = std::mem::take(&mut rest).split_first_chunk_mut() {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use super::format::VERSION;
+use super::format::{OLDEST_VERSION, VERSION};
 use crate::Owner;
 
 /// Why a folder cannot be used.
@@ -12,11 +12,11 @@ pub enum OpenError {
     #[error("the data folder belongs to node {} of cluster {}", .0.node, .0.cluster)]
     Foreign(Owner),
     /// A later release wrote it.
-    #[error("the log is in format {0}, and this build reads only format {VERSION}")]
+    #[error("the log is in format {0}, and this build reads none beyond format {VERSION}")]
     LaterFormat(u64),
     /// A release from before voters were lives wrote it. Nothing in it has been changed.
     #[error(
-        "the log is in format {0}, and this build reads only format {VERSION}. Keep this folder, \
+        "the log is in format {0}, and this build reads none before format {OLDEST_VERSION}. Keep this folder, \
          start a new cluster with empty ones, and restore each world into it from its archive, by \
          running `reprise restore` from the release that wrote this folder. See \"Data folders from before format 4\" in docs/BACKUPS.md"
     )]

@@ -9,8 +9,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Entry, HardState, Owner, Record};
 
-/// The format that this build writes and reads.
-pub(super) const VERSION: u64 = 4;
+/// The format that this build writes.
+pub(super) const VERSION: u64 = 5;
+/// The first that it reads. Later ones only add kinds of item, so their frames are read and sealed alike.
+pub(super) const OLDEST_VERSION: u64 = 4;
 /// The header proper, and then a word that is 0 or [`CONDEMNED`].
 pub(super) const SEGMENT_HEADER_BYTES: usize = 64;
 pub(super) const VERDICT: Range<usize> = 56..64;
@@ -111,7 +113,7 @@ impl SegmentHeader {
 
 /// Seeds the checksums of a segment's frames, so that they are valid nowhere else.
 pub(super) fn seed(owner: Owner, segment: u64) -> u64 {
-    let words = [VERSION, owner.cluster.0, owner.node.0, segment].map(u64::to_le_bytes);
+    let words = [OLDEST_VERSION, owner.cluster.0, owner.node.0, segment].map(u64::to_le_bytes);
     xxh3_64(words.as_flattened())
 }
 

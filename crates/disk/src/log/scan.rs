@@ -5,7 +5,9 @@
 use std::io;
 
 use super::OpenError;
-use super::format::{self, Frame, Link, SEGMENT_HEADER_BYTES, SegmentHeader, VERSION};
+use super::format::{
+    self, Frame, Link, OLDEST_VERSION, SEGMENT_HEADER_BYTES, SegmentHeader, VERSION,
+};
 use crate::{Folder, Owner};
 
 pub(super) struct Scanned {
@@ -21,7 +23,9 @@ impl Scanned {
     pub(super) fn read(folder: &dyn Folder, owner: Owner, number: u64) -> Result<Self, OpenError> {
         let bytes = read_file(folder, &format::segment_name(number))?;
         let previous = match SegmentHeader::read(&bytes) {
-            Some(it) if it.version < VERSION => return Err(OpenError::EarlierFormat(it.version)),
+            Some(it) if it.version < OLDEST_VERSION => {
+                return Err(OpenError::EarlierFormat(it.version));
+            }
             Some(it) if it.version > VERSION => return Err(OpenError::LaterFormat(it.version)),
             Some(it) if it.owner != owner => return Err(OpenError::Foreign(it.owner)),
             Some(it) if it.number == number && it.previous < number => Some(it.previous),

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use reprise_store::{Assembly, Corruption, Part, Recount, Tables, Tally};
-use reprise_types::{Bytes, IndexId, Malformed, TableId, wire};
+use reprise_types::{Bytes, IndexId, Malformed, TableId};
 use reprise_world::{Frozen, Hashes, Header};
 
 use super::block::BlockReader;
@@ -224,7 +224,7 @@ impl Snapshot {
     /// Reads the world's clock, rules and sessions, and none of its rows.
     pub fn read_header(&self, folder: &dyn Folder) -> Result<Header> {
         let mut reader = BlockReader::new(folder, self.label().world);
-        let header = wire::decode(&reader.raw(&self.manifest.header)?);
+        let header = Header::decode(&reader.raw(&self.manifest.header)?);
         header.map_err(|problem| self.inconsistent(problem))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use reprise_store::{Checkpoint, Tables};
-use reprise_types::{Bytes, Digest, IndexId, Table, TableId, probe, wire};
+use reprise_types::{Bytes, Digest, IndexId, Table, TableId, probe};
 use reprise_world::{Frozen, Header};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -65,7 +65,7 @@ impl Writer {
             manifest: outline(label, &frozen.header, &frozen.module, &stores),
             moments: stores.each_ref().map(Tables::moment),
             indexes: VecDeque::new(),
-            header: wire::encode(&frozen.header).into(),
+            header: frozen.header.encode().into(),
             module: frozen.module,
             unmoved: None,
             moved: BTreeMap::new(),

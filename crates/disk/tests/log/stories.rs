@@ -246,7 +246,8 @@ fn forge(disk: &Disk, name: &str, change: impl FnOnce(&mut [u8])) {
 
     let checksum = xxh3_64(&frame[56..]);
     frame[40..48].copy_from_slice(&checksum.to_le_bytes());
-    let checksum = xxh3_64_with_seed(&frame[..48], xxh3_64(&header[8..40]));
+    let seed = xxh3_64(&[&4_u64.to_le_bytes(), &header[16..40]].concat());
+    let checksum = xxh3_64_with_seed(&frame[..48], seed);
     frame[48..56].copy_from_slice(&checksum.to_le_bytes());
     file.write_at(0, &bytes).unwrap();
 }

@@ -13,7 +13,7 @@ use crate::settings::random;
 
 /// Of the framing, and of the messages that replicators exchange. A revision may add kinds of message
 /// and leaves this alone, so that its binary can talk to the one before.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// No message of a handshake is longer.
 pub(super) const MAX_HANDSHAKE_BYTES: usize = 128;
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use reprise_types::input::{Batch, Call, Input};
-use reprise_types::{BootId, Identity, NodeId, Sequence, SessionId, wire};
-use reprise_world::{Frozen, Output, RestoreError, World};
+use reprise_types::{BootId, Identity, NodeId, Sequence, SessionId};
+use reprise_world::{Frozen, Header, Output, RestoreError, World};
 
 use crate::recorder::{self, UNLUCKY};
 use crate::stage::*;
@@ -109,7 +109,7 @@ proptest! {
             steady.now = steady.now + SECOND * seconds;
             let expected = steady.apply([input.clone()]);
 
-            frozen.header = wire::decode(&wire::encode(&frozen.header)).unwrap();
+            frozen.header = Header::decode(&frozen.header.encode()).unwrap();
             let mut restored = Stage::over(World::restore(runtime(), frozen).unwrap());
             restored.now = steady.now;
 
