@@ -57,6 +57,9 @@ pub const MAX_ADDRESS_BYTES: usize = 256;
 pub(crate) const MAX_TOKENS: usize = 4096;
 pub(crate) const MAX_TOKEN_WORLDS: usize = 256;
 
+/// The rows in which the directory remembers how far deleted worlds had come.
+pub(crate) const PREDECESSOR_ROWS: u64 = 1024;
+
 /// A new world is placed so that no node shares votes with more than this many others...
 pub(crate) const USUAL_PARTNERS: usize = 12;
 /// ...and no move that only evens the load gives a node more than this many.

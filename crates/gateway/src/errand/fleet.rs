@@ -6,7 +6,7 @@
 use rand::Rng;
 use reprise_actor::{FleetRequest, RequestKind, Ticket, unknown_world};
 use reprise_types::input::{Action, Invocation};
-use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId};
+use reprise_types::{Error, ErrorCode, NodeId, Position, Type, WorldId};
 use reprise_world::directory::{self, CopyRow, Newcomer, NodeRow, Placement, WorldRow, calls};
 use serde_json::{Value as Json, json};
 
@@ -92,7 +92,7 @@ impl Gateway {
             FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
             FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
             FleetRequest::CreateWorld => calls::create_world(world, nonce, errand.caller),
-            FleetRequest::DeleteWorld => calls::delete_world(id()?),
+            FleetRequest::DeleteWorld => calls::delete_world(id()?, Position(0)),
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,
         }))

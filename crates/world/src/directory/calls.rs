@@ -2,7 +2,7 @@
 
 use reprise_types::input::Invocation;
 use reprise_types::membership::Configuration;
-use reprise_types::{Identity, NodeId, WorldId};
+use reprise_types::{Identity, NodeId, Position, WorldId};
 
 use super::schema::Rule;
 use super::{Newcomer, NodeLife, Placement, Seating, Sighting, Weight};
@@ -38,9 +38,9 @@ pub fn create_world(name: &str, nonce: u64, creator: Identity) -> Invocation {
     Rule::CreateWorld.call(&(name.to_owned(), nonce, token))
 }
 
-/// Removes a world, and so has every node drop its copy.
-pub fn delete_world(world: WorldId) -> Invocation {
-    Rule::DeleteWorld.call(&world)
+/// Removes a world, and so has every node drop its copy. The next of its name begins beyond `last`.
+pub fn delete_world(world: WorldId, last: Position) -> Invocation {
+    Rule::DeleteWorldAt.call(&(world, last.0))
 }
 
 /// Gives a world the goal that a placement has, unless that order has been given already.

@@ -9,6 +9,7 @@
 
 pub mod calls;
 mod chart;
+mod growth;
 mod plan;
 mod rows;
 mod rules;
@@ -17,16 +18,21 @@ mod tokens;
 
 use reprise_store::{Direction, KeyRange, Tables};
 use reprise_types::membership::MAX_SEATS;
-use reprise_types::{Data, IndexId, KeyPart, NodeId, TableId, WorldId};
+use reprise_types::{Data, IndexId, KeyPart, NodeId, Position, TableId, WorldId};
+use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::growth::{grow, hash};
 pub use self::plan::{Observed, Plan, Survey};
 pub use self::rows::*;
 pub(crate) use self::rules::run;
 pub(crate) use self::schema::schema;
-use self::schema::{BURDENS, BY_NAME, BY_NODE, COPIES, DELETIONS, NODES, PLACEMENTS, WORLDS};
+use self::schema::{
+    BURDENS, BY_NAME, BY_NODE, COPIES, DELETIONS, NODES, PLACEMENTS, PREDECESSORS, WORLDS,
+};
 pub use self::tokens::{
     Grant, covers, grant_to, grantee, grants, issue_token, quota, revoke_token, set_quota,
 };
+use crate::limits::PREDECESSOR_ROWS;
 
 /// The ids up to this one belong to the nodes that found a cluster, which know each other without
 /// the directory and are its first voters.
@@ -62,6 +68,16 @@ pub fn is_deleted(tables: &Tables, id: WorldId) -> bool {
 /// The world with this name.
 pub fn find(tables: &Tables, name: &str) -> Option<WorldRow> {
     tables.get_by(WORLDS, BY_NAME, &key(name)).map(unpack)
+}
+
+/// How far the deleted worlds of this name had come, or further. `None` if there has been none.
+pub fn last_position(tables: &Tables, name: &str) -> Option<Position> {
+    let row: Predecessor = get(tables, PREDECESSORS, row_for_name(name))?;
+    Some(Position(row.position))
+}
+
+fn row_for_name(name: &str) -> u64 {
+    xxh3_64(name.as_bytes()) % PREDECESSOR_ROWS
 }
 
 /// Every node that has not been retired, in order of id.

@@ -47,6 +47,14 @@ records! {
         world: WorldId,
     }
 
+    /// How far the deleted worlds of some names had come. Names share rows, so that there are only so many.
+    Predecessor {
+        /// A few bits of the hash of those names.
+        names: u64,
+        /// The highest position that any of them is known to have reached.
+        position: u64,
+    }
+
     /// The life that all of a node's copies share, but for each one's incarnation.
     #[derive(Copy)]
     NodeLife {

@@ -1,4 +1,6 @@
 //! The directory's tables, and the names and parameters of its reducers.
+//!
+//! Old logs name these, so none may change. New ones go at the end: see [`growth`](super::growth).
 
 use std::sync::{Arc, LazyLock};
 
@@ -9,8 +11,8 @@ use reprise_types::{
 };
 
 use super::{
-    Burden, CopyRow, Deletion, Newcomer, NodeLife, NodeRow, Placement, Seating, Sighting, Weight,
-    WorldRow,
+    Burden, CopyRow, Deletion, Newcomer, NodeLife, NodeRow, Placement, Predecessor, Seating,
+    Sighting, Weight, WorldRow,
 };
 
 pub(super) const WORLDS: TableId = TableId(0);
@@ -21,6 +23,7 @@ pub(super) const BURDENS: TableId = TableId(4);
 pub(super) const TOKENS: TableId = TableId(5);
 pub(super) const QUOTAS: TableId = TableId(6);
 pub(super) const DELETIONS: TableId = TableId(7);
+pub(super) const PREDECESSORS: TableId = TableId(8);
 /// Of worlds, nodes and tokens.
 pub(super) const BY_NAME: IndexId = IndexId(1);
 /// Of copies.
@@ -45,10 +48,11 @@ pub(super) enum Rule {
     IssueToken,
     RevokeToken,
     SetQuota,
+    DeleteWorldAt,
 }
 
 impl Rule {
-    const ALL: [Self; 16] = [
+    const ALL: [Self; 17] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -65,6 +69,7 @@ impl Rule {
         Self::IssueToken,
         Self::RevokeToken,
         Self::SetQuota,
+        Self::DeleteWorldAt,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -110,6 +115,7 @@ impl Rule {
                 let bytes = field::<Option<u64>>("bytes");
                 ("set_quota", vec![field::<String>("world"), bytes])
             }
+            Self::DeleteWorldAt => ("delete_world_at", vec![world, field::<u64>("position")]),
         };
         Reducer {
             name: name.into(),
@@ -140,6 +146,7 @@ pub(crate) fn schema() -> Arc<Schema> {
                 tokens(),
                 quotas(),
                 table::<Deletion>("deletion", vec![unique("world", &[0])]),
+                table::<Predecessor>("predecessor", vec![unique("names", &[0])]),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
         })

@@ -161,7 +161,10 @@ impl Game {
             Rules::Unpublished | Rules::Directory => 0,
             Rules::Module(live) | Rules::Restoring(live) => live.hash,
         };
-        let tables = self.tables().hash().0;
+        let tables = match self.rules {
+            Rules::Directory => directory::hash(self.tables()),
+            _ => self.tables().hash().0,
+        };
         Digest(Fingerprint::new().wide(tables).wide(rules).finish())
     }
 

@@ -137,9 +137,12 @@ impl Game {
             }
             FrozenRules::Restoring(terms) => load_closed(&runtime, wasm, terms)?,
         };
-        if schema != *tables.schema() {
-            return Err(LoadError::Invalid("the tables are not the module's".into()));
-        }
+        let tables = match rules {
+            Rules::Directory => directory::grow(tables),
+            _ => Some(tables).filter(|it| *it.schema() == schema),
+        };
+        let tables =
+            tables.ok_or_else(|| LoadError::Invalid("the tables are not the module's".into()))?;
         Ok(Self::new(runtime, Store::holding(tables), rules))
     }
 }

@@ -52,6 +52,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8]) -> Ruled<Vec<u8>> {
         Rule::IssueToken => tokens::issue(store, arguments)?,
         Rule::RevokeToken => tokens::revoke(store, arguments),
         Rule::SetQuota => tokens::keep_quota(store, unpack(arguments))?,
+        Rule::DeleteWorldAt => worlds::delete_at(store, unpack(arguments))?,
     }
     Ok(Vec::new())
 }

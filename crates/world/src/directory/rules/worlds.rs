@@ -8,10 +8,10 @@ use reprise_types::{Data, NodeId, WorldId};
 
 use super::{Refusal, Ruled, check_name, copies};
 use crate::directory::chart::Chart;
-use crate::directory::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, WORLDS};
+use crate::directory::schema::{BURDENS, COPIES, DELETIONS, PLACEMENTS, PREDECESSORS, WORLDS};
 use crate::directory::{
-    self, Burden, CopyRow, Deletion, Duty, Placement, Seating, Weight, WorldRow, copy_key, key,
-    tokens,
+    self, Burden, CopyRow, Deletion, Duty, Placement, Predecessor, Seating, Weight, WorldRow,
+    copy_key, key, tokens,
 };
 
 /// Every world has as many voters as the cluster had founders.
@@ -66,6 +66,18 @@ pub(super) fn place(store: &mut Store, world: WorldId, voters: Vec<NodeId>) -> R
         ..Placement::default()
     };
     put(store, &placement)
+}
+
+pub(super) fn delete_at(store: &mut Store, (world, last): (WorldId, u64)) -> Ruled {
+    if let Some(row) = directory::world(store.tables(), world) {
+        let before = directory::last_position(store.tables(), &row.name);
+        let predecessor = Predecessor {
+            names: directory::row_for_name(&row.name),
+            position: last.max(before.unwrap_or_default().0),
+        };
+        store.upsert(PREDECESSORS, &predecessor.to_packed())?;
+    }
+    delete(store, world)
 }
 
 pub(super) fn delete(store: &mut Store, world: WorldId) -> Ruled {

@@ -1,0 +1,78 @@
+//! How the directory gains tables and rules, while its old logs and snapshots keep their hashes.
+//!
+//! It always has the whole schema. A later table is written only by later rules, which no old log
+//! names, and it counts towards the hash only once it has been written.
+
+use reprise_store::{Store, Tables};
+use reprise_types::TableId;
+
+use super::schema;
+
+/// How many tables the directory had in format 4.
+const FIRST_TABLES: u16 = 8;
+
+/// The hash of the directory's tables.
+pub(crate) fn hash(tables: &Tables) -> u128 {
+    let counts = |&table: &TableId| {
+        table.0 < FIRST_TABLES || tables.len(table) > 0 || tables.counter(table) > 0
+    };
+    let hashes = ids(tables).filter(counts).map(|it| tables.table_hash(it).0);
+    hashes.fold(0, u128::wrapping_add)
+}
+
+/// Gives a snapshot's tables the whole schema. It fails if theirs is not an earlier one.
+pub(crate) fn grow(tables: Tables) -> Option<Tables> {
+    let (old, whole) = (tables.schema(), schema());
+    if *old == whole {
+        return Some(tables);
+    }
+    if !whole.tables.starts_with(&old.tables) || !whole.reducers.starts_with(&old.reducers) {
+        return None;
+    }
+    let mut store = Store::new(whole);
+    for table in ids(&tables) {
+        (tables
+            .rows(table)
+            .try_for_each(|row| store.put_back(table, row)))
+        .ok()?;
+        store.raise_counter(table, tables.counter(table));
+    }
+    store.commit(&mut Vec::new());
+    Some(store.freeze())
+}
+
+fn ids(tables: &Tables) -> impl Iterator<Item = TableId> + use<> {
+    (0..tables.schema().tables.len() as u16).map(TableId)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use reprise_types::{Data, Schema, WorldId};
+
+    use super::*;
+    use crate::directory::schema::WORLDS;
+    use crate::directory::{self, WorldRow};
+
+    #[test]
+    fn a_directory_of_format_4_keeps_its_rows_its_counters_and_its_hash() {
+        let mut old = Store::new(Arc::new(Schema {
+            tables: schema().tables[..8].to_vec(),
+            reducers: schema().reducers[..16].to_vec(),
+        }));
+        let row = WorldRow {
+            id: WorldId(3),
+            ..WorldRow::default()
+        };
+        old.insert(WORLDS, &row.to_packed()).unwrap();
+        old.raise_counter(WORLDS, 5);
+        old.commit(&mut Vec::new());
+
+        let grown = grow(old.freeze()).unwrap();
+
+        assert_eq!(hash(&grown), old.tables().hash().0);
+        assert_eq!(directory::world(&grown, WorldId(3)), Some(row));
+        assert_eq!(directory::last_position(&grown, "vale"), None);
+    }
+}
