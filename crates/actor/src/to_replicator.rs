@@ -73,6 +73,8 @@ pub struct Progress {
     pub index: LogIndex,
     pub position: Position,
     pub revision: Revision,
+    /// The latest that the world has begun.
+    pub era: u64,
     pub time: Timestamp,
     pub next_timer: Option<Timestamp>,
     /// The same for background timers, which that leaves out.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Configuration;
 use crate::{
-    BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence, SessionId,
-    TableId, Timestamp, wire,
+    BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Revision, Sequence,
+    SessionId, TableId, Timestamp, wire,
 };
 
 /// One log entry: inputs, with the time and the seed that the primary gave them.
@@ -153,6 +153,19 @@ pub enum Input {
     Throttled(Box<Throttled>),
     /// Fires the background timers that are due by the batch's time.
     BackgroundTick,
+    /// The primary's first input in a new world, or in a new era.
+    Begin(Beginning),
+}
+
+/// What a history starts from, so that nothing of an earlier one means anything in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Beginning {
+    /// The era of the primary's epoch. A later one than the world's follows an accepted loss.
+    pub era: u64,
+    /// The cluster's, which a new world starts at.
+    pub revision: Revision,
+    /// How far earlier worlds of its name are known to have come, if there may have been any.
+    pub predecessors: Option<Position>,
 }
 
 /// An attempt that is answered with `throttled`, and runs nothing.
@@ -287,6 +300,19 @@ pub enum Restoration {
         present: Vec<(Identity, SessionId)>,
         /// As in `Open`.
         state: Digest,
+    },
+    /// Carries over what the old world's clients rely on. These come between the rows and the opening.
+    Carry {
+        /// As in `Open`.
+        counters: Vec<u64>,
+        /// As in `Open`. The receipts are true of no other state, so the step is refused in any other.
+        state: Digest,
+        /// The new world goes on well beyond this.
+        position: Position,
+        /// And from no earlier than this.
+        time: Timestamp,
+        /// Some of the receipts of keyed requests, as the world stores them.
+        receipts: Vec<Bytes>,
     },
 }
 

@@ -5,7 +5,7 @@ use reprise_types::input::Batch;
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{Position, Revision, Timestamp, whereabouts};
 
-use crate::limits::{EXPIRY_STEP, MAX_LEAP_POSITION};
+use crate::limits::{EXPIRY_STEP, MAX_LEAP_POSITION, UNKNOWN_POSITIONS};
 
 /// Hands out positions. Every input takes at least one, and no two transactions share one.
 #[derive(Debug, Default)]
@@ -14,6 +14,8 @@ pub(crate) struct Clock {
     pub(crate) time: Timestamp,
     pub(crate) seed: [u8; 16],
     pub(crate) revision: Revision,
+    /// The latest that has begun. Only an accepted loss begins one.
+    pub(crate) era: u64,
     /// Whether no transaction has run at `position` yet.
     is_vacant: bool,
     /// Where a replay is to stop, even in the middle of a tick.
@@ -61,6 +63,16 @@ impl Clock {
     pub(crate) fn leap(&mut self) {
         let landing = self.time.0.clamp(0, MAX_LEAP_POSITION);
         self.position = self.position.max(Position(landing.unsigned_abs()));
+    }
+
+    /// Leaps, and goes on from where an older world stood even if the calendars have gone back since.
+    /// That is the word of whoever restores it, so it is believed only within bounds.
+    pub(crate) fn leap_beyond(&mut self, position: Position, time: Timestamp) {
+        let beyond = position.0.saturating_add(UNKNOWN_POSITIONS);
+        let beyond = Position(beyond.min(MAX_LEAP_POSITION.unsigned_abs()));
+        self.position = self.position.max(beyond);
+        self.time = self.time.max(time.min(Timestamp(MAX_LEAP_POSITION)));
+        self.leap();
     }
 
     /// When receipts whose lifetime starts now may be dropped.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, Runtime};
 use reprise_store::Tables;
-use reprise_types::{Bytes, Malformed, Position, Reader, Revision, Timestamp, wire};
+use reprise_types::{Bytes, Malformed, Position, Revision, Timestamp, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
@@ -46,27 +46,26 @@ pub struct Header {
     additions: Additions,
 }
 
-/// What a world keeps only from [`Revision::CORRECTIONS`] on. It follows the rest of its header.
+/// What follows the rest of a header, unless that was written beside a log of format 4.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Additions {}
+struct Additions {
+    era: u64,
+    is_carrying: bool,
+}
 
 impl Header {
     /// As a snapshot holds it.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = wire::encode(self);
-        if self.revision >= Revision::CORRECTIONS {
-            wire::write(&mut bytes, &self.additions);
-        }
-        bytes
+        wire::encode(&(self, &self.additions))
     }
 
-    /// Reads what [`encode`](Self::encode) wrote, at any revision that this binary knows.
+    /// Reads what [`encode`](Self::encode) wrote, in this release or an earlier one.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, Malformed> {
         let mut header: Self = wire::take(&mut bytes)?;
-        if header.revision >= Revision::CORRECTIONS {
-            header.additions = wire::take(&mut bytes)?;
+        if !bytes.is_empty() {
+            header.additions = wire::decode(bytes)?;
         }
-        Reader::new(bytes).finish().map(|()| header)
+        Ok(header)
     }
 }
 
@@ -96,7 +95,10 @@ impl World {
                 sessions: self.sessions.freeze(),
                 limits: self.game.limits.clone(),
                 upgrades: self.game.upgrades.freeze(),
-                additions: Additions {},
+                additions: Additions {
+                    era: self.era(),
+                    is_carrying: self.is_carrying,
+                },
             },
             module,
             tables: self.game.checkpoint(),
@@ -122,8 +124,10 @@ impl World {
             sessions: Sessions::restore(header.sessions),
             keys: Keys::restore(frozen.receipts)
                 .ok_or_else(|| inconsistent("the receipts have the wrong schema"))?,
+            is_carrying: header.additions.is_carrying,
         };
         world.game.limits = header.limits;
+        world.clock.era = header.additions.era;
         match world.hashes() == header.hashes {
             true => Ok(world),
             false => Err(inconsistent(

@@ -8,8 +8,8 @@ use std::sync::{Arc, LazyLock};
 
 use reprise_store::{Change, Direction, KeyRange, Store, Tables};
 use reprise_types::{
-    Answer, Blob, Data, Field, Identity, Index, IndexId, Reader, Schema, Table, TableId, TableKind,
-    Timestamp, Type, Visibility, probe, wire,
+    Answer, Blob, Bytes, Data, Field, Identity, Index, IndexId, Reader, Schema, Table, TableId,
+    TableKind, Timestamp, Type, Visibility, probe, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -111,9 +111,7 @@ impl Keys {
             held_by(caller),
             self.tables().logical_bytes() - held_by(Identity::OWNER),
         );
-        let room = quota_bytes
-            .unwrap_or(u64::MAX)
-            .clamp(LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES);
+        let room = room(quota_bytes);
         match caller {
             Identity::OWNER => true,
             _ if caller.is_owner() => held < room / 2,
@@ -129,7 +127,7 @@ impl Keys {
         Some(wire::decode(&receipt).expect("only `keep` writes receipts"))
     }
 
-    /// Stores the receipt of a key that has none.
+    /// Stores a key's receipt.
     pub(crate) fn keep(
         &mut self,
         caller: Identity,
@@ -138,9 +136,41 @@ impl Keys {
         receipt: &KeyedReceipt,
     ) {
         let row = (caller, Identity(key), expires, Blob(wire::encode(receipt)));
-        let inserted = self.store.insert(RECEIPTS, &row.to_packed());
-        inserted.expect("the key is new, and answers are smaller than rows");
+        let inserted = self.store.upsert(RECEIPTS, &row.to_packed());
+        inserted.expect("answers are smaller than rows");
         self.commit();
+    }
+
+    /// Every receipt, as [`put_back`](Self::put_back) takes them.
+    pub(crate) fn rows(&self) -> impl Iterator<Item = &[u8]> {
+        self.tables().rows(RECEIPTS)
+    }
+
+    /// Keeps another world's receipts for a whole lifetime from now: all of them, or none.
+    pub(crate) fn put_back(
+        &mut self,
+        rows: &[Bytes],
+        expires: Timestamp,
+        most_bytes: u64,
+    ) -> Result<(), String> {
+        let result = rows.iter().try_for_each(|row| {
+            let malformed = |problem| format!("a receipt is malformed: {problem}");
+            let (key, _, blob) = <(Key, Timestamp, Blob)>::from_packed(row).map_err(malformed)?;
+            wire::decode::<KeyedReceipt>(&blob.0).map_err(malformed)?;
+            if self.tables().get(RECEIPTS, &key.to_packed()).is_none() {
+                let row = (key, expires, blob).to_packed();
+                (self.store.insert(RECEIPTS, &row)).map_err(|it| it.to_string())?;
+            }
+            match self.tables().logical_bytes() <= most_bytes {
+                true => Ok(()),
+                false => Err("its receipts take more room than its quota allows".to_owned()),
+            }
+        });
+        match result {
+            Ok(()) => self.commit(),
+            Err(_) => self.store.rollback(),
+        }
+        result
     }
 
     pub(crate) fn next_expiry(&self) -> Option<Timestamp> {
@@ -180,6 +210,11 @@ impl Keys {
             }
         }
     }
+}
+
+/// The room for receipts in a world with this quota. Those who hold little may take as much again.
+pub(crate) fn room(quota_bytes: Option<u64>) -> u64 {
+    (quota_bytes.unwrap_or(u64::MAX)).clamp(LEAST_KEYED_RECEIPT_BYTES, MAX_KEYED_RECEIPT_BYTES)
 }
 
 /// A row's leading columns.

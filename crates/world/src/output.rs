@@ -39,6 +39,8 @@ pub struct Output {
     /// Whether a module became live. The changes, events, costs and refusals from before that were
     /// dropped, since their ids belonged to the old schema.
     pub published: bool,
+    /// Whether the position leapt into a new history, in which no view of the old one may be resumed.
+    pub has_leapt: bool,
     /// How the old tables became the new ones, if that was an upgrade.
     pub plan: Option<Arc<Plan>>,
     /// What the world has done with, and might take long to free.
@@ -175,6 +177,7 @@ impl Output {
         self.notices.clear();
         self.timers_fired = 0;
         self.published = false;
+        self.has_leapt = false;
         self.plan = None;
         self.spent.clear();
     }

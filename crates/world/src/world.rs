@@ -22,6 +22,8 @@ pub struct World {
     pub(crate) game: Game,
     pub(crate) sessions: Sessions,
     pub(crate) keys: Keys,
+    /// Whether a restore that has yet to open has brought receipts.
+    pub(crate) is_carrying: bool,
 }
 
 /// What copies at the same position must agree on. Neither covers the position or the time.
@@ -30,7 +32,7 @@ pub struct Hashes {
     /// Rows, counters, timers, the schema, the module and the budget ceiling.
     pub state: Digest,
     /// Sessions, the receipts of calls and keyed requests, the quota, paused timers, the latest
-    /// upgrade, the revision, and whether the world is paused.
+    /// upgrade, the revision, the era, and whether the world is paused.
     pub receipts: Digest,
 }
 
@@ -56,6 +58,7 @@ impl World {
             game,
             sessions: Sessions::default(),
             keys: Keys::new(),
+            is_carrying: false,
         }
     }
 
@@ -137,6 +140,8 @@ impl World {
         let receipts = receipts.wrapping_add(self.game.upgrades.hash());
         let receipts = receipts.wrapping_add(self.revision().0.into());
         let receipts = receipts.wrapping_add(u128::from(self.game.is_paused()) << 64);
+        let receipts = receipts.wrapping_add(u128::from(self.is_carrying) << 65);
+        let receipts = receipts.wrapping_add(u128::from(self.era()) << 96);
         Hashes {
             state: self.game.hash(),
             receipts: Digest(receipts),

@@ -182,7 +182,7 @@ pub(super) fn send(
         let (mut in_flight, mut answer) = (VecDeque::new(), Json::Null);
         for (number, step) in (0..).zip(steps) {
             bar.inc(1);
-            // Rows may overtake each other, but not the first step or the last.
+            // Rows may overtake each other, but no other step.
             if matches!(step, Restoration::Rows { .. }) {
                 let excess = in_flight.len().saturating_sub(STEPS_IN_FLIGHT - 1);
                 in_flight

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use crate::rig::files::{files, flip_a_bit};
 use crate::rig::{Crowd, NODES, Operator, Player, S3, Stage, assert_says, wait_until};
 
-fn with_folder(module: &'static str) -> (TempDir, Operator, Stage) {
+pub(crate) fn with_folder(module: &'static str) -> (TempDir, Operator, Stage) {
     let folder = TempDir::new().unwrap();
     let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
     let (operator, stage) = Operator::with_cluster(module, &[place], &[]);

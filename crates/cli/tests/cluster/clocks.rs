@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::{Value as Json, json};
 
+use crate::backups::with_folder;
 use crate::rig::{NODES, Stage, wait_until};
 
 const DAY: i64 = 86_400;
@@ -25,15 +26,19 @@ fn skew(stage: &Stage, node: usize, seconds: i64) {
     }
 }
 
-/// A world with a timer that repeats, on nodes whose calendars can be skewed.
-fn ringing_world() -> Stage {
-    let mut stage = Stage::with("mischief");
+fn allow_skew(stage: &mut Stage) {
     for node in NODES {
         stage.terminate(node).unwrap();
-        let file = skew_file(&stage, node);
+        let file = skew_file(stage, node);
         stage.set_variable(node, "REPRISE_SKEW_FILE", file.to_str().unwrap());
         stage.restart(node).unwrap();
     }
+}
+
+/// A world with a timer that repeats, on nodes whose calendars can be skewed.
+fn ringing_world() -> Stage {
+    let mut stage = Stage::with("mischief");
+    allow_skew(&mut stage);
     let alarm = json!({"after": 0, "every": ALARM_PERIOD_US, "fails": false});
     stage.run("set_alarm", alarm);
     NODES.iter().for_each(|&node| stage.wait_to_serve(node));
@@ -119,4 +124,23 @@ fn a_receipt_does_expire_once_the_world_has_served_for_its_lifetime() {
     wait_until("the key to run again", || {
         call_with_the_same_key(&stage) != first
     });
+}
+
+#[test]
+fn a_restore_takes_neither_the_position_nor_the_time_back_with_the_calendars() {
+    let (_folder, operator, mut stage) = with_folder("mischief");
+    allow_skew(&mut stage);
+    let restore_as = |old: &str, new: &str| {
+        operator.gets(&["fork", "--world", old, "--as", new]);
+        let call = |node| stage.call(node, new, "context", &json!({}), Some(new));
+        let answer = stage.insist(NODES, call).success().unwrap();
+        [&answer["position"], &answer["value"]["1"]].map(|it| it.as_u64().unwrap())
+    };
+    NODES.iter().for_each(|&node| skew(&stage, node, DAY));
+    let [position, time] = restore_as("mischief", "tomorrow");
+
+    NODES.iter().for_each(|&node| skew(&stage, node, 0));
+    let [later_position, later_time] = restore_as("tomorrow", "today");
+
+    assert!(later_position > position && later_time >= time);
 }

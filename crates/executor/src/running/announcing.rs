@@ -50,6 +50,7 @@ impl Running {
             index,
             position: self.world.position(),
             revision: self.world.revision(),
+            era: self.world.era(),
             time: self.world.time(),
             next_timer: self.world.next_ordinary_timer(),
             next_background: self.world.next_background_timer(),

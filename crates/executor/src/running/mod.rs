@@ -20,7 +20,7 @@ use reprise_disk::snapshot::Label;
 use reprise_query::Event;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
-use reprise_types::{BatchDecoder, LogIndex, LogLine, Moment, WorldId, whereabouts};
+use reprise_types::{BatchDecoder, LogIndex, LogLine, Moment, Position, WorldId, whereabouts};
 use reprise_world::{Frozen, Output, World};
 
 use self::editions::is_step_of_upgrade;
@@ -191,7 +191,9 @@ impl Running {
         }
         applied.map_err(|fault| self.fault(fault))?;
         let to = self.world.position();
-        // A restored world opens with a leap of positions, which is no work.
+        // A leap of positions is no work, and no view is resumed across it.
+        let has_leapt = std::mem::take(&mut self.output.has_leapt);
+        let from = if has_leapt { Position(to.0 - 1) } else { from };
         let positions = if self.output.published {
             1
         } else {

@@ -175,7 +175,9 @@ fn payload_bytes(input: &Input) -> usize {
             Action::Restore(
                 Restoration::Open { present, .. } | Restoration::OpenPaused { present, .. },
             ) => size_of_val(&present[..]),
-            Action::Restore(Restoration::Rows { rows, .. })
+            Action::Restore(
+                Restoration::Rows { rows, .. } | Restoration::Carry { receipts: rows, .. },
+            )
             | Action::Import(Import { rows, .. }) => rows.iter().map(|row| row.len()).sum(),
         },
         _ => 0,

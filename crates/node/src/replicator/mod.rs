@@ -6,6 +6,7 @@
 
 mod address_file;
 mod archivist;
+mod beginning;
 mod chores;
 mod copy;
 mod delivery;

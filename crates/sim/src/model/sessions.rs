@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use reprise_types::input::{Attach, Call, Claim, Origin};
+use reprise_types::input::{Attach, Beginning, Call, Claim, Origin};
 use reprise_types::limits::PRESENCE_GRACE;
 use reprise_types::{BootId, ErrorCode, Identity, NodeId, Position, Sequence, SessionId};
 use reprise_types::{Timestamp, Trigger};
+use reprise_world::limits::UNKNOWN_POSITIONS;
 
 use super::{Fate, Model, Source, Told};
 
@@ -37,6 +38,28 @@ impl Model {
     pub(crate) fn attached(&self) -> impl Iterator<Item = SessionId> {
         let sessions = self.sessions.iter();
         sessions.filter_map(|(id, it)| it.connection.map(|_| *id))
+    }
+
+    /// A later world of a name, and a later era, use no position and no session of an earlier one.
+    pub(super) fn begin_history(&mut self, beginning: Beginning) {
+        let now = self.time.0.cast_unsigned();
+        if self.position == Position(1) {
+            self.revision = beginning.revision;
+            if let Some(last) = beginning.predecessors {
+                self.position = Position(now.max(last.0 + 1));
+            }
+        }
+        if beginning.era <= self.era {
+            return;
+        }
+        let eras = beginning.era - std::mem::replace(&mut self.era, beginning.era);
+        self.position = Position(now.max(self.position.0) + eras * UNKNOWN_POSITIONS);
+        self.sessions.retain(|_, it| it.is_present);
+        for session in self.sessions.values_mut() {
+            (session.has_ended, session.deadline) = (true, self.time);
+            let origin = session.connection.take();
+            (self.step.told).extend(origin.map(|it| (it, Told::Detached)));
+        }
     }
 
     pub(super) fn end_sessions(&mut self) {

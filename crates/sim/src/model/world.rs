@@ -36,7 +36,8 @@ pub(crate) struct Model {
     /// The world's own. No run comes near the default.
     pub(super) quota: Option<u64>,
     seed: [u8; 16],
-    revision: Revision,
+    pub(super) revision: Revision,
+    pub(super) era: u64,
     receipts: BTreeMap<(Identity, u128), Receipt>,
     pub(crate) modules: Modules,
 }
@@ -125,6 +126,7 @@ impl Model {
             quota: None,
             seed: [0; 16],
             revision: Revision::FIRST,
+            era: 0,
             receipts: BTreeMap::new(),
             modules: Modules::default(),
         }
@@ -173,6 +175,7 @@ impl Model {
                 let least = pledges.iter().map(|pledge| pledge.revision).min();
                 self.revision = self.revision.max(least.unwrap_or_default());
             }
+            Input::Begin(beginning) => self.begin_history(beginning),
             Input::Throttled(ref throttled) => self.throttle(throttled),
             Input::DefaultQuota(_) | Input::Compiled { .. } => {}
         }

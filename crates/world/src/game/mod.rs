@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 pub use self::admission::Admission;
 pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
+pub(crate) use self::restoring::in_steps;
 use self::timers::TimerTable;
 pub use self::upgrade::Candidate;
 pub(crate) use self::upgrade::FrozenUpgrades;

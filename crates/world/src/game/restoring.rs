@@ -6,18 +6,14 @@ use std::sync::Arc;
 use reprise_sandbox::{LoadError, Runtime};
 use reprise_store::Store;
 use reprise_types::input::Restoration;
-use reprise_types::{Bytes, Digest, Identity, Schema, SessionId, TableId};
+use reprise_types::{Bytes, Digest, Schema, TableId};
 
 use super::publish::load;
 use super::{Game, Rules, Terms};
 
 impl Game {
-    /// The steps that make this game again, with about `step_bytes` of rows in each.
-    pub(crate) fn restoration(
-        &self,
-        present: Vec<(Identity, SessionId)>,
-        step_bytes: usize,
-    ) -> Option<impl Iterator<Item = Restoration>> {
+    /// The steps that fill a new game's tables like these, with about `step_bytes` of rows in each.
+    pub(crate) fn filling(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
         let Rules::Module(live) = &self.rules else {
             return None;
         };
@@ -26,27 +22,25 @@ impl Game {
             metering: live.terms.metering,
             ceiling_us: live.terms.ceiling_us,
         };
-        let tables = self.tables();
-        let ids = || (0..tables.schema().tables.len() as u16).map(TableId);
-        let rows = ids().flat_map(move |table| {
-            let mut rest = tables.rows(table).map(Bytes::copy_from_slice);
-            std::iter::from_fn(move || {
-                let (mut rows, mut bytes) = (Vec::new(), 0);
-                while bytes < step_bytes
-                    && let Some(row) = rest.next()
-                {
-                    bytes += row.len() + 1;
-                    rows.push(row);
-                }
-                (!rows.is_empty()).then_some(Restoration::Rows { table, rows })
-            })
+        let rows = self.table_ids().flat_map(move |table| {
+            let steps = in_steps(self.tables().rows(table), step_bytes);
+            steps.map(move |rows| Restoration::Rows { table, rows })
         });
-        let open = Restoration::Open {
-            counters: ids().map(|table| tables.counter(table)).collect(),
-            present,
-            state: self.hash(),
-        };
-        Some([begin].into_iter().chain(rows).chain([open]))
+        Some([begin].into_iter().chain(rows))
+    }
+
+    /// Each table's auto-increment counter.
+    pub(crate) fn counters(&self) -> Vec<u64> {
+        let tables = self.tables();
+        self.table_ids().map(|it| tables.counter(it)).collect()
+    }
+
+    fn table_ids(&self) -> impl Iterator<Item = TableId> + use<> {
+        (0..self.tables().schema().tables.len() as u16).map(TableId)
+    }
+
+    fn is_restoring(&self) -> bool {
+        matches!(self.rules, Rules::Restoring(_))
     }
 
     /// Forgets whatever an earlier restore had got to.
@@ -77,25 +71,28 @@ impl Game {
         self.settle(allowed)
     }
 
-    pub(crate) fn open(
-        &mut self,
-        counters: &[u64],
-        state: Digest,
-        is_paused: bool,
-    ) -> Result<(), String> {
-        if !matches!(self.rules, Rules::Restoring(_)) {
+    /// Sets the counters, and fails unless the tables then have that hash.
+    pub(crate) fn complete(&mut self, counters: &[u64], state: Digest) -> Result<(), String> {
+        if !self.is_restoring() {
             return Err(NOT_BEGUN.to_owned());
         }
-        let tables = (0..self.tables().schema().tables.len() as u16).map(TableId);
-        for (table, &counter) in tables.zip(counters) {
+        for (table, &counter) in self.table_ids().zip(counters) {
             self.store.raise_counter(table, counter);
         }
         let found = self.hash();
         self.settle(match found == state {
             true => Ok(()),
             false => Err(format!("its hash came out as {found}, and not as {state}")),
-        })?;
+        })
+    }
 
+    pub(crate) fn open(
+        &mut self,
+        counters: &[u64],
+        state: Digest,
+        is_paused: bool,
+    ) -> Result<(), String> {
+        self.complete(counters, state)?;
         if let Rules::Restoring(mut live) = std::mem::replace(&mut self.rules, Rules::Unpublished) {
             live.is_paused = is_paused;
             self.rules = Rules::Module(live);
@@ -111,6 +108,23 @@ impl Game {
         }
         result
     }
+}
+
+/// Gathers rows until they make about `step_bytes`.
+pub(crate) fn in_steps<'a>(
+    mut rest: impl Iterator<Item = &'a [u8]>,
+    step_bytes: usize,
+) -> impl Iterator<Item = Vec<Bytes>> {
+    std::iter::from_fn(move || {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        while bytes < step_bytes
+            && let Some(row) = rest.next()
+        {
+            bytes += row.len() + 1;
+            rows.push(Bytes::copy_from_slice(row));
+        }
+        (!rows.is_empty()).then_some(rows)
+    })
 }
 
 const NOT_BEGUN: &str = "the step belongs to no restore that has begun here";

@@ -78,8 +78,14 @@ impl World {
                 metering,
                 ceiling_us,
                 ref destroy,
-            } => game.publish(module, (metering, ceiling_us), destroy, clock, out),
-            Action::Restore(ref step) => self.take_restoration(step, out),
+            } => {
+                let answer = game.publish(module, (metering, ceiling_us), destroy, clock, out);
+                if game.is_published() {
+                    self.forget_carried_receipts();
+                }
+                answer
+            }
+            Action::Restore(ref step) => self.take_restoration(step, keyed.caller, out),
             Action::SetQuota(bytes) => Ok(game.set_quota(bytes, clock)),
             Action::Import(ref import) => Ok(game.import(import, clock, out)),
         }

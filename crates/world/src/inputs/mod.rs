@@ -1,6 +1,7 @@
 //! What each kind of [`Input`] does to a world, a file for each.
 
 mod attach;
+mod begin;
 mod call;
 mod keyed;
 mod restore;
@@ -80,6 +81,7 @@ impl World {
                 (self.game).step_upgrade(upgrade, budget_us, &mut self.clock, out)
             }
             Input::Revise(ref pledges) => self.revise(pledges),
+            Input::Begin(beginning) => self.begin(beginning, out),
             Input::Tick => self.tick(ALL_TIMERS, self.clock.time, out),
             Input::TickExpiring(cutoff) => self.tick(&[Trigger::Timer], cutoff, out),
             Input::BackgroundTick => self.fire_timers(&[Trigger::Background], out),

@@ -7,6 +7,8 @@ use reprise_sandbox::{HostFault, LoadError};
 use reprise_types::input::Restoration;
 use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, SessionId, probe};
 
+use crate::game::in_steps;
+use crate::keys::{self, Keys};
 use crate::limits::MAX_SESSIONS;
 use crate::sessions::{Presence, Receipts, Session};
 use crate::{Output, World};
@@ -15,7 +17,24 @@ impl World {
     /// The steps that give a new world this one's state, with about `step_bytes` of rows in each.
     /// There are none without a module.
     pub fn restoration(&self, step_bytes: usize) -> Option<impl Iterator<Item = Restoration>> {
-        self.game.restoration(self.sessions.present(), step_bytes)
+        let (counters, state) = (self.game.counters(), self.game.hash());
+        let open = Restoration::Open {
+            counters: counters.clone(),
+            present: self.sessions.present(),
+            state,
+        };
+        let mut receipts = in_steps(self.keys.rows(), step_bytes);
+        // The position and the time must go even if there is no receipt.
+        let first = receipts.next().unwrap_or_default();
+        let carry = move |receipts| Restoration::Carry {
+            counters: counters.clone(),
+            state,
+            position: self.position(),
+            time: self.time(),
+            receipts,
+        };
+        let carried = [first].into_iter().chain(receipts).map(carry);
+        Some(self.game.filling(step_bytes)?.chain(carried).chain([open]))
     }
 
     /// The same, but the new world runs no reducer until its next publish.
@@ -40,6 +59,7 @@ impl World {
     pub(super) fn take_restoration(
         &mut self,
         step: &Restoration,
+        caller: Identity,
         out: &mut Output,
     ) -> Result<Answer, HostFault> {
         let refuse = |code: ErrorCode, problem: &str| Ok(Answer::NeverRuns(code.because(problem)));
@@ -55,11 +75,25 @@ impl World {
                 metering,
                 ceiling_us,
             } => match self.game.begin_restoring(module, *metering, *ceiling_us) {
-                Ok(()) => Ok(()),
+                Ok(()) => {
+                    self.forget_carried_receipts();
+                    Ok(())
+                }
                 Err(LoadError::Invalid(problem)) => Err(problem),
                 Err(LoadError::Host(fault)) => return Err(fault),
             },
             Restoration::Rows { table, rows } => self.game.put_back(*table, rows),
+            Restoration::Carry {
+                counters,
+                state,
+                position,
+                time,
+                receipts,
+            } => self.game.complete(counters, *state).and_then(|()| {
+                self.clock.leap_beyond(*position, *time);
+                out.has_leapt = true;
+                self.carry_receipts(receipts, caller)
+            }),
             Restoration::Open {
                 counters,
                 present,
@@ -81,10 +115,29 @@ impl World {
         Ok(Answer::Ran(Outcome { position, result }))
     }
 
+    /// A tenant may bring as many as the old world's players and its own token could have had.
+    fn carry_receipts(&mut self, receipts: &[Bytes], caller: Identity) -> Result<(), String> {
+        let most_bytes = match caller {
+            Identity::OWNER => u64::MAX,
+            _ => 3 * keys::room(self.room().quota_bytes),
+        };
+        self.is_carrying = true;
+        (self.keys).put_back(receipts, self.clock.receipt_expiry(), most_bytes)
+    }
+
+    /// The tables of a restore that never opened have been dropped. Its receipts would claim that calls
+    /// have run which are in none of this world's rows.
+    pub(super) fn forget_carried_receipts(&mut self) {
+        if std::mem::take(&mut self.is_carrying) {
+            self.keys = Keys::new();
+        }
+    }
+
     /// No session outlives a restore, since its calls may have been undone. But the game must still
     /// see its players leave, so each comes back as one that has ended.
     fn reopen(&mut self, present: &[(Identity, SessionId)], out: &mut Output) {
         out.published = true;
+        self.is_carrying = false;
         self.clock.leap();
         self.clock.begin_input();
         // The list is the caller's word, and no session may share an id with another, now or later.

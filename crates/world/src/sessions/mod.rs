@@ -60,6 +60,11 @@ impl Sessions {
         self.by_id.get(&id).map(|slot| &*slot.session)
     }
 
+    /// Of every session, in order.
+    pub(crate) fn ids(&self) -> BTreeSet<SessionId> {
+        self.by_opening.values().copied().collect()
+    }
+
     pub(crate) fn opened_with(&self, identity: Identity, nonce: u64) -> Option<SessionId> {
         self.by_opening.get(&(identity, nonce)).copied()
     }

@@ -1,5 +1,6 @@
 //! Stories about one world, told through its inputs.
 
+mod beginnings;
 mod calls;
 mod directory;
 mod history;

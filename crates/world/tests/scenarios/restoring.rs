@@ -165,3 +165,43 @@ fn a_restored_world_tells_the_game_which_sessions_have_left_and_lets_none_resume
     restored.wait(SECOND);
     assert_eq!(restored.world.tables().rows(visit).count(), 0);
 }
+
+#[test]
+fn the_receipts_of_a_restore_that_never_opened_go_with_its_rows() {
+    let mut original = original();
+    let earlier = steps(&original);
+    let call = keyed(Identity::OWNER, 1, invoke("act", 8u8));
+    value(original.answer(call.clone()));
+    let mut later = steps(&original);
+    later.pop();
+
+    for sequel in [earlier, vec![publish(recorder::module(), None)]] {
+        let mut restored = Stage::unpublished();
+        for step in later.iter().chain(&sequel) {
+            value(restored.ask(step.clone()));
+        }
+        restored.ran();
+        value(restored.answer(call.clone()));
+        assert_eq!(restored.ran(), ["act(8)"]);
+    }
+}
+
+#[test]
+fn receipts_are_refused_if_they_are_malformed_or_of_another_state() {
+    let (mut original, mut restored) = (original(), Stage::unpublished());
+    let mut earlier = steps(&original);
+    let open = earlier.pop().unwrap();
+    value(original.ask(invoke("act", 8u8)));
+    let is_carry = |it: &Action| matches!(it, Action::Restore(Restoration::Carry { .. }));
+    let stale = steps(&original).into_iter().find(is_carry).unwrap();
+    let mut malformed = earlier.last().unwrap().clone();
+    if let Action::Restore(Restoration::Carry { receipts, .. }) = &mut malformed {
+        receipts.push(vec![0; 41].into());
+    }
+    (earlier.into_iter()).for_each(|step| drop(value(restored.ask(step))));
+
+    for step in [stale, malformed] {
+        assert_eq!(never_runs(restored.ask(step)), ErrorCode::BadArguments);
+    }
+    value(restored.ask(open));
+}

@@ -13,6 +13,7 @@ use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId};
 
 use super::archivist::{Archivist, Holdings};
+use super::beginning::Beginner;
 use super::chores::Chores;
 use super::delivery::Delivery;
 use super::fence::Fence;
@@ -33,6 +34,7 @@ use crate::limits::{MAX_UNFLUSHED_BYTES, TRIM_ENTRIES, TRIM_PAUSE};
 pub(super) struct WorldCopy {
     group: Group,
     intake: Intake,
+    beginner: Beginner,
     chores: Chores,
     delivery: Delivery,
     keeper: Keeper,
@@ -58,6 +60,7 @@ impl WorldCopy {
         Self {
             group: creation::start_group(log, turn),
             intake: Intake::default(),
+            beginner: Beginner::default(),
             chores: Chores::default(),
             delivery: Delivery::default(),
             keeper: Keeper::new(),
@@ -281,9 +284,10 @@ impl WorldCopy {
 
         let is_behind = is_thread_behind(&self.delivery, turn.now()) || self.pace.is_outrun(turn);
         self.chores.set_behind(is_behind, turn.now());
-        self.chores
-            .propose(group, &self.delivery, &mut self.intake, turn);
-        self.intake.submit(group, &self.delivery, turn);
+        if self.beginner.advance(group, &self.delivery, turn) {
+            (self.chores).propose(group, &self.delivery, &mut self.intake, turn);
+            self.intake.submit(group, &self.delivery, turn);
+        }
         self.reads.ask(group, turn);
         group.advance(turn);
         if self.moves.lead(group, turn) {

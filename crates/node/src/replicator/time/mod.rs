@@ -43,9 +43,7 @@ impl Ticker {
         if !log.is_primary {
             turn.world_clock().follow(progress.time, now);
         } else if is_new_world {
-            // It has no time of its own to go by, and one slow calendar must not decide where it begins.
-            let start = turn.calendars().median;
-            turn.world_clock().raise(start, now);
+            start_clock(turn);
         } else {
             turn.world_clock().raise(progress.time, now);
         }
@@ -69,6 +67,12 @@ impl Ticker {
         (is_timer_due || self.ages.want_tick(progress))
             .then(|| Input::TickExpiring(self.ages.cutoff()))
     }
+}
+
+/// A new world has no time of its own to go by, and one slow calendar must not decide where it begins.
+pub(super) fn start_clock(turn: &mut Turn<'_>) {
+    let (start, now) = (turn.calendars().median, turn.now());
+    turn.world_clock().raise(start, now);
 }
 
 /// Whether the world's time has reached `due`. If not, the copy is woken to look again.
