@@ -65,6 +65,10 @@ impl Clock {
         self.position = self.position.max(Position(landing.unsigned_abs()));
     }
 
+    pub(crate) fn skip(&mut self, positions: u64) {
+        self.position.0 = self.position.0.saturating_add(positions);
+    }
+
     /// Leaps, and goes on from where an older world stood even if the calendars have gone back since.
     /// That is the word of whoever restores it, so it is believed only within bounds.
     pub(crate) fn leap_beyond(&mut self, position: Position, time: Timestamp) {

@@ -48,8 +48,9 @@ pub const MAX_TIMER_CATCH_UP: Duration = Duration::from_secs(1);
 
 /// The highest position that a restored world opens at, which JSON can still count on from.
 pub const MAX_LEAP_POSITION: i64 = 1 << 52;
-/// How far a history may have gone beyond the last position that is known of it: days of a busy world.
-pub const UNKNOWN_POSITIONS: u64 = 1 << 33;
+/// How far a history may have gone beyond the last position that is known of it: half an hour of a busy
+/// world. It matters only if the calendars have gone back, and the time overtakes it in about a minute.
+pub const UNKNOWN_POSITIONS: u64 = 1 << 26;
 /// The rows that an import may look through for those that it leaves out.
 pub const MAX_REPLACED_ROWS: u64 = 100_000;
 

@@ -1,4 +1,5 @@
 //! The input that begins a history, which a primary logs before any other in a new world or a new era.
+//! The directory has no clients that hold positions, and so needs none.
 
 use reprise_replication::{Group, rules};
 use reprise_types::input::{Beginning, Input};
@@ -26,7 +27,7 @@ impl Beginner {
         delivery: &Delivery,
         turn: &mut Turn<'_>,
     ) -> bool {
-        if !group.is_primary() {
+        if !group.is_primary() || turn.world == WorldId::DIRECTORY {
             return true;
         }
         if self.reign.0 != group.epoch() {
@@ -41,7 +42,7 @@ impl Beginner {
 
     fn begin(&self, group: &mut Group, delivery: &Delivery, turn: &mut Turn<'_>) -> bool {
         let (progress, era) = (delivery.progress(), rules::era(group.epoch()));
-        let may_be_new = progress.position == Position(0) && turn.world != WorldId::DIRECTORY;
+        let may_be_new = progress.position == Position(0);
         if !may_be_new && progress.era >= era {
             return true;
         }

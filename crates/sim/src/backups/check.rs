@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use reprise_archive::{Archive, Bucket, SnapshotName};
 use reprise_past::{Origin, Past, Point, Reach, Recording};
-use reprise_types::input::{Action, Batch, Input, Keyed, Origin as Asker};
+use reprise_types::input::{Action, Batch, Beginning, Input, Keyed, Origin as Asker};
 use reprise_types::{BootId, Identity, LogIndex, NodeId, Position, WorldId};
 use reprise_world::{Output, World};
 
@@ -182,6 +182,16 @@ impl Simulation {
         matches.map_err(|it| anyhow::anyhow!(it.detail))?;
 
         let mut new = World::new(self.runtime.clone());
+        if history.era() > world.era() {
+            // The later era has leapt to a time that this restore's calendar has not reached.
+            let begin = Input::Begin(Beginning {
+                era: 0,
+                revision: history.revision(),
+                predecessors: Some(history.position()),
+            });
+            let batch = Batch::new(world.time(), [0; 16], vec![begin]);
+            new.apply(&batch, &mut Output::default())?;
+        }
         ensure!(
             transplant(&world, &mut new)? && new.hashes().state == hashes.state,
             "it restores wrongly"

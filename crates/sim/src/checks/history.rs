@@ -113,6 +113,10 @@ impl History {
         self.replay.revision()
     }
 
+    pub(crate) fn era(&self) -> u64 {
+        self.replay.era()
+    }
+
     pub(crate) fn entries(&self) -> u64 {
         self.entries.len() as u64
     }

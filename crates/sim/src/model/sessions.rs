@@ -53,7 +53,8 @@ impl Model {
             return;
         }
         let eras = beginning.era - std::mem::replace(&mut self.era, beginning.era);
-        self.position = Position(now.max(self.position.0) + eras * UNKNOWN_POSITIONS);
+        let first = now.max(self.position.0 + UNKNOWN_POSITIONS);
+        self.position = Position(first + (eras - 1) * UNKNOWN_POSITIONS);
         self.sessions.retain(|_, it| it.is_present);
         for session in self.sessions.values_mut() {
             (session.has_ended, session.deadline) = (true, self.time);

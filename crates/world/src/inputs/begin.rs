@@ -18,7 +18,7 @@ impl World {
 
     /// A primary that cannot tell whether it is needed logs it all the same, and it then does nothing.
     pub(super) fn begin(&mut self, it: Beginning, out: &mut Output) -> Result<(), HostFault> {
-        if self.clock.position == Position(1) && !self.is_directory() {
+        if self.clock.position == Position(1) {
             self.clock.revision = self.revision().max(it.revision);
             if let Some(last) = it.predecessors {
                 probe::reached("world: a name is used again");
@@ -37,12 +37,9 @@ impl World {
     fn begin_era(&mut self, era: u64, out: &mut Output) {
         probe::reached("world: an era begins");
         let eras = era - std::mem::replace(&mut self.clock.era, era);
-        if self.is_directory() {
-            return;
-        }
+        self.clock.skip(UNKNOWN_POSITIONS);
         self.clock.leap();
-        let unknown = UNKNOWN_POSITIONS.saturating_mul(eras);
-        self.clock.position.0 = self.clock.position.0.saturating_add(unknown);
+        self.clock.skip(UNKNOWN_POSITIONS.saturating_mul(eras - 1));
         out.has_leapt = true;
         self.end_every_session(out);
     }

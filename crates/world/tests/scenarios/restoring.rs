@@ -22,6 +22,10 @@ fn steps(stage: &Stage) -> Vec<Action> {
     steps.map(Action::Restore).collect()
 }
 
+fn is_carry(step: &Action) -> bool {
+    matches!(step, Action::Restore(Restoration::Carry { .. }))
+}
+
 #[test]
 fn a_restored_world_has_the_same_hash_at_a_higher_position_and_sees_its_players_leave() {
     let (original, mut restored) = (original(), Stage::unpublished());
@@ -62,6 +66,7 @@ fn a_world_that_lacks_a_step_stays_closed_until_the_restore_is_begun_again() {
     let mut lossy = steps(&original);
     lossy.remove(1);
     let last = lossy.pop().unwrap();
+    lossy.retain(|it| !is_carry(it));
     lossy
         .into_iter()
         .for_each(|step| drop(value(restored.ask(step))));
@@ -192,7 +197,6 @@ fn receipts_are_refused_if_they_are_malformed_or_of_another_state() {
     let mut earlier = steps(&original);
     let open = earlier.pop().unwrap();
     value(original.ask(invoke("act", 8u8)));
-    let is_carry = |it: &Action| matches!(it, Action::Restore(Restoration::Carry { .. }));
     let stale = steps(&original).into_iter().find(is_carry).unwrap();
     let mut malformed = earlier.last().unwrap().clone();
     if let Action::Restore(Restoration::Carry { receipts, .. }) = &mut malformed {
