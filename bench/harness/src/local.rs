@@ -327,17 +327,22 @@ impl LocalCluster {
     }
 
     /// Swaps an ended node's machine for a new one. Returns the old one's data folder and its mark.
-    pub fn set_aside(&self, node: usize) -> Result<(TempDir, Vec<u8>)> {
-        let machine = (self.back_up(node)?, fs::read(self.mark(node)?)?);
+    pub fn set_aside(&self, node: usize) -> Result<(TempDir, TempDir)> {
+        // A copy of a mark vouches for nothing, so the file itself is kept.
+        let mark = self.mark(node)?;
+        let memory = TempDir::new_in(mark.parent().context("the mark is in no folder")?)?;
+        fs::hard_link(mark, memory.path().join("mark"))?;
+        let machine = (self.back_up(node)?, memory);
         self.wipe(node)?;
         self.erase_mark(node)?;
         Ok(machine)
     }
 
     /// Swaps it back, as if it had been away and never rebooted.
-    pub fn bring_back(&self, node: usize, (data, mark): &(TempDir, Vec<u8>)) -> Result<()> {
+    pub fn bring_back(&self, node: usize, (data, memory): &(TempDir, TempDir)) -> Result<()> {
         self.restore(node, data)?;
-        Ok(fs::write(self.mark(node)?, mark)?)
+        self.erase_mark(node)?;
+        Ok(fs::hard_link(memory.path().join("mark"), self.mark(node)?)?)
     }
 
     /// Where an ended node keeps its mark.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use reprise_types::{Epoch, LogIndex, Position, Revision, WorldId};
+use reprise_types::{Epoch, FoundingId, LogIndex, Position, Revision, WorldId};
 use serde::Serialize;
 use serde_json::{Value as Json, json};
 
@@ -81,6 +81,12 @@ pub enum Report {
     Retired,
     /// An operator has declared this node's disk lost, so no peer will speak to it and it can exit.
     DeclaredLost,
+    /// A peer has this cluster's secrets and the data of another founding, so it gets no link.
+    OtherFounding {
+        peer: String,
+        ours: FoundingId,
+        theirs: FoundingId,
+    },
     /// After [`HandOver`](crate::ReplicatorEvent::HandOver): the process can exit unnoticed.
     Drained,
 }
@@ -135,6 +141,7 @@ impl Report {
             | Self::Stopped { .. }
             | Self::Incomplete { .. }
             | Self::DeclaredLost
+            | Self::OtherFounding { .. }
             | Self::Outdated { .. }
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
@@ -174,6 +181,12 @@ impl fmt::Display for Report {
             Self::DeclaredLost => write!(
                 out,
                 "this node has been declared lost; to come back, it needs an empty data folder"
+            ),
+            Self::OtherFounding { peer, ours, theirs } => write!(
+                out,
+                "node {peer} is refused: its data folder is of another founding of this cluster \
+                 ({theirs}, and this one's is of {ours}). Move aside the folders of the one that is \
+                 no longer wanted, and start those nodes on empty ones"
             ),
             Self::Saved {
                 position, bytes, ..

@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use reprise_types::membership::{Configuration, EntryId, Life};
-use reprise_types::{ClusterId, DiskId, Epoch, LogIndex, NodeId, WorldId};
+use reprise_types::{ClusterId, DiskId, Epoch, FoundingId, LogIndex, NodeId, WorldId};
 use serde::{Deserialize, Serialize};
 
 /// Whose folder it is.
@@ -90,6 +90,8 @@ pub enum RecordBody {
     Drop,
     /// An operator has declared a disk gone for good. This concerns every world.
     Lost(DiskId),
+    /// The founding that this log belongs to, for good. This concerns every world too.
+    Founding(FoundingId),
 }
 
 impl RecordBody {
@@ -115,6 +117,8 @@ pub struct Recovered {
     pub life: Life,
     /// The disks that have been declared gone for good.
     pub lost: BTreeSet<DiskId>,
+    /// The founding that it belongs to, if that has been recorded.
+    pub founding: Option<FoundingId>,
 }
 
 /// One world's part of the log.

@@ -112,3 +112,7 @@ pub(crate) const WEIGHT_SMOOTHING_ROUNDS: u64 = 8;
 
 /// The longest pause between two steps of a snapshot or an audit.
 pub(crate) const MAX_REST: Duration = Duration::from_secs(2);
+
+/// How long founders whose folders are all empty wait for a call from a node that has the cluster's data,
+/// before they found a new one. Such a node dials more often than this.
+pub(crate) const FOUNDING_GRACE: Duration = Duration::from_millis(500);

@@ -28,6 +28,8 @@ ids! {
     Epoch(u64) as "{}";
     /// Tells one cluster's nodes and data folders from another's.
     ClusterId(u64) as "{:016x}";
+    /// Tells apart the clusters that have been founded with the same secrets. It is drawn at random.
+    FoundingId(u64) as "{:016x}";
     /// A node of the cluster, from 1.
     NodeId(u64) as "{}";
     /// One run of a node's process, drawn at random when it starts.
@@ -54,6 +56,11 @@ ids! {
     Identity(u128) as "{:032x}";
     /// A hash of state, which detects accidents and not attackers.
     Digest(u128) as "{:032x}";
+}
+
+impl FoundingId {
+    /// That of every cluster whose logs began in format 4, which had no such id.
+    pub const UNNAMED: Self = Self(0);
 }
 
 impl WorldId {

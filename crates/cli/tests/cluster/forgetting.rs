@@ -1,11 +1,13 @@
 //! Promises 2 and 10: old disks, empty disks and power cuts, with three worlds to a node, and both
 //! with and without the mark that a node keeps outside its data folder.
 
+use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use reprise_harness::wait_for;
 use serde_json::json;
+use tempfile::TempDir;
 
 use crate::rig::files::{edit, files, length};
 use crate::rig::{Crowd, NODES, Stage, find, wait_until};
@@ -56,6 +58,30 @@ fn an_old_disk_and_a_node_that_was_down_wait_for_the_third(mut stage: Stage) {
 
 fn an_empty_disk_and_a_node_that_was_down_wait_for_the_third(mut stage: Stage) {
     only_b_remembers(&mut stage, |stage| stage.wipe(A).unwrap());
+}
+
+/// As a container's image, or a snapshot of a file system that has the mark's folder, does.
+#[test]
+fn a_mark_that_is_put_back_with_its_folder_vouches_for_nothing() {
+    for (place, is_same_file) in [("/dev/shm", false), (env!("CARGO_TARGET_TMPDIR"), true)] {
+        let marks = TempDir::new_in(place).unwrap();
+        let flag = format!("--mark-dir={}", marks.path().display());
+        let mut stage = Stage::start("mischief", &WORLDS, &[&flag]);
+        stage.kill(A).unwrap();
+        let is_first = |it: &PathBuf| it.to_string_lossy().ends_with("-1.mark");
+        let mark = files(marks.path(), "").into_iter().find(is_first).unwrap();
+        let (data, marked) = (stage.back_up(A).unwrap(), fs::read(&mark).unwrap());
+        stage.restart(A).unwrap();
+        stage.settle();
+
+        only_b_remembers(&mut stage, |stage| {
+            stage.restore(A, &data).unwrap();
+            if !is_same_file {
+                fs::remove_file(&mark).unwrap();
+            }
+            fs::write(&mark, &marked).unwrap();
+        });
+    }
 }
 
 /// A and B acknowledge writes while C is down, and both stop. A forgets them, and returns with C.

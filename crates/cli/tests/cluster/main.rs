@@ -21,6 +21,7 @@ mod failover;
 mod fleet;
 mod folders;
 mod forgetting;
+mod foundings;
 mod histories;
 mod losses;
 mod monitoring;

@@ -1,4 +1,4 @@
-//! What the log means: each world's log, the life that they share, and the disks that are lost.
+//! What the log means: each world's log, the life that they share, its founding, and the disks that are lost.
 //!
 //! Writing and recovery apply the same items in the same way. Recovery starts part way through
 //! history, so for a while it knows of entries that it has not seen; by the end each of those has
@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reprise_types::membership::Life;
-use reprise_types::{DiskId, LogIndex, WorldId};
+use reprise_types::{DiskId, FoundingId, LogIndex, WorldId};
 
 use super::format::{Item, Place};
 use super::world::{LiveBytes, World};
@@ -19,6 +19,7 @@ pub(super) struct Contents {
     live: LiveBytes,
     pub(super) life: Life,
     lost: BTreeSet<DiskId>,
+    founding: Option<FoundingId>,
 }
 
 impl Contents {
@@ -30,6 +31,10 @@ impl Contents {
                 body: RecordBody::Lost(disk),
                 ..
             }) => return self.lost.extend([disk]),
+            Item::Record(Record {
+                body: RecordBody::Founding(id),
+                ..
+            }) => return self.founding = Some(id),
             Item::Record(Record { world, .. })
             | Item::Summary(world, _)
             | Item::Progress(world, _)
@@ -70,12 +75,12 @@ impl Contents {
         Item::Progress(world, self.worlds[&world].progress())
     }
 
-    pub(super) fn losses(&self) -> impl Iterator<Item = Item> {
-        let record = |&disk| Record {
-            world: WorldId::DIRECTORY,
-            body: RecordBody::Lost(disk),
-        };
-        self.lost.iter().map(record).map(Item::Record)
+    /// The records that concern every world.
+    pub(super) fn shared(&self) -> impl Iterator<Item = Item> {
+        let losses = self.lost.iter().copied().map(RecordBody::Lost);
+        let bodies = losses.chain(self.founding.map(RecordBody::Founding));
+        let world = WorldId::DIRECTORY;
+        bodies.map(move |body| Item::Record(Record { world, body }))
     }
 
     pub(super) fn entry(&self, world: WorldId, index: LogIndex) -> Option<&Entry> {
@@ -124,6 +129,7 @@ impl Contents {
             damage,
             life: self.life,
             lost: self.lost.clone(),
+            founding: self.founding,
         }
     }
 }

@@ -18,8 +18,8 @@ pub(super) struct Recaps {
     /// The sequence of the segment's first frame.
     first: u64,
     worlds: BTreeMap<WorldId, Changed>,
-    /// The last frame that declared a disk lost.
-    losses: u64,
+    /// The last frame that had a record which concerns every world.
+    shared: u64,
 }
 
 /// The last frames that changed each part of a world's state.
@@ -40,7 +40,7 @@ impl Recaps {
     /// Notes a record that frame `sequence` is about to apply to `contents`.
     pub(super) fn note(&mut self, record: &Record, sequence: u64, contents: &Contents) {
         let is_progress = match record.body {
-            RecordBody::Lost(_) => return self.losses = sequence,
+            RecordBody::Lost(_) | RecordBody::Founding(_) => return self.shared = sequence,
             RecordBody::Entries { .. } | RecordBody::Commit(_) => {
                 !record.body.rewrites(contents.last_index(record.world))
             }
@@ -77,8 +77,8 @@ impl Recaps {
                 wire::write(out, &contents.progress(world));
             }
         }
-        if self.losses >= since {
-            contents.losses().for_each(|loss| wire::write(out, &loss));
+        if self.shared >= since {
+            contents.shared().for_each(|item| wire::write(out, &item));
         }
         if is_long {
             self.worlds.retain(|_, changed| changed.anything >= since);
@@ -94,5 +94,5 @@ fn write_everything(contents: &Contents, out: &mut Vec<u8>) {
         wire::write(out, &contents.progress(world));
     }
     wire::write(out, &Item::Life(contents.life));
-    contents.losses().for_each(|loss| wire::write(out, &loss));
+    contents.shared().for_each(|item| wire::write(out, &item));
 }

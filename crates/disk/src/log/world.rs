@@ -51,7 +51,7 @@ impl World {
                 };
                 self.last = LogIndex(0);
             }
-            RecordBody::Lost(_) => {}
+            RecordBody::Lost(_) | RecordBody::Founding(_) => {}
             RecordBody::Trim { index, epoch } => {
                 for bound in [&mut summary.trimmed, &mut summary.base] {
                     if index > bound.0 {

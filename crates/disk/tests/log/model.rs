@@ -200,6 +200,7 @@ impl Run {
             damage,
             life,
             lost,
+            ..
         } = self.reopen();
 
         assert!(!matches!(doubt, Some(Doubt::Damaged { .. } | Doubt::Old)));

@@ -73,7 +73,11 @@ impl Replicator {
         let Ok(envelope) = wire::decode::<Envelope>(bytes) else {
             return;
         };
-        if let Body::Ping(ping) = &envelope.body {
+        let ours = self.host.peers.founding();
+        if let Body::Ping(ping) = &envelope.body
+            && ours.is_some()
+            && envelope.founding == ours
+        {
             ping.lost.iter().for_each(|&disk| self.fence(disk, effects));
         }
         let Host { peers, random, .. } = &mut self.host;
@@ -85,6 +89,12 @@ impl Replicator {
         };
 
         let from = arrival.from;
+        if let Some(theirs) = arrival.founding {
+            self.hear_founding(theirs);
+            if arrival.is_new_stranger {
+                effects.extend(self.report_stranger(from, theirs));
+            }
+        }
         if arrival.is_new_process {
             self.forget_peer(from);
         }

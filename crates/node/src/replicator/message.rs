@@ -7,7 +7,7 @@ use reprise_disk::snapshot::Proof;
 use reprise_types::input::Check;
 use reprise_types::membership::{EntryId, Life};
 use reprise_types::{
-    BootId, Bytes, DiskId, Epoch, LogIndex, NodeId, Revision, Timestamp, WorldId, wire,
+    BootId, Bytes, DiskId, Epoch, FoundingId, LogIndex, NodeId, Revision, Timestamp, WorldId, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ use super::steward::Census;
 pub(super) struct Envelope {
     pub from: NodeId,
     pub boot: BootId,
+    /// The sender's, once its log has flushed that.
+    pub founding: Option<FoundingId>,
     /// The receiver's process, as far as the sender knows.
     pub to_boot: Option<BootId>,
     /// Counts up, so that a message that was overtaken or repeated can be dropped.

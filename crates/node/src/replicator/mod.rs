@@ -11,6 +11,7 @@ mod chores;
 mod copy;
 mod delivery;
 mod fence;
+mod founding;
 mod intake;
 mod keeper;
 mod lifecycle;
@@ -45,6 +46,7 @@ use reprise_types::{Moment, NodeId, WorldId};
 
 use self::address_file::AddressFile;
 use self::copy::WorldCopy;
+use self::founding::Founding;
 use self::lifecycle::Lifecycle;
 use self::message::Health;
 pub use self::message::leadership_claimed;
@@ -60,6 +62,7 @@ pub struct Replicator {
     host: Host,
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
+    founding: Founding,
     copies: BTreeMap<WorldId, WorldCopy>,
     placement: Placement,
     steward: Steward,
@@ -129,6 +132,7 @@ impl Actor for Replicator {
     fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) {
         self.start(now, effects);
         self.review_links(now, effects);
+        self.review_founding(now.steady);
         self.review_disk(now);
         for peer in self.host.peers.prune(now.steady) {
             self.forget_peer(peer);
@@ -206,6 +210,7 @@ impl Replicator {
                 backlog: Arc::default(),
             },
             recovered: Some(recovered),
+            founding: Founding::Unknown(None),
             copies: BTreeMap::new(),
             stirred: BTreeSet::new(),
             writing: BTreeSet::new(),
@@ -218,6 +223,7 @@ impl Replicator {
         let Some(mut recovered) = self.recovered.take() else {
             return;
         };
+        self.recover_founding(&recovered);
         if let Some(doubt) = recovered.doubt {
             effects.push(Effect::Report(Report::Doubt(doubt.to_string())));
         }

@@ -2,7 +2,7 @@
 //!
 //! A link is up while each end hears the other, so a cut in one direction takes it down at both.
 //! Messages cross it in order and at most once, and only between the two processes that shook
-//! hands. A process whose disk has been declared lost gets no link.
+//! hands. A process whose disk has been declared lost gets no link, and nor does one of another founding.
 //!
 //! A link lasts for as long as either end wants it, and a little longer. So a node pings the
 //! members of its worlds and whoever follows those worlds, however large the fleet is.
@@ -15,12 +15,14 @@ use rand::Rng;
 use reprise_actor::{Effect, Now, Process};
 use reprise_types::membership::{Configuration, Life};
 use reprise_types::probe::reached;
-use reprise_types::{BootId, DiskId, Moment, NodeId, Revision, Timestamp, wire};
+use reprise_types::{BootId, DiskId, FoundingId, Moment, NodeId, Revision, Timestamp, wire};
 
 use super::message::{Body, Envelope, Health, Ping};
 
 pub(super) struct Peers {
     process: Arc<Process>,
+    /// This node's, once its log has flushed that.
+    founding: Option<FoundingId>,
     links: BTreeMap<NodeId, Link>,
     /// The disks that have been declared lost, which every ping helps to spread.
     lost: Vec<DiskId>,
@@ -33,6 +35,9 @@ pub(super) struct Peers {
 #[derive(Default)]
 struct Link {
     boot: Option<BootId>,
+    founding: Option<FoundingId>,
+    /// Whether it has been reported to be of another founding.
+    is_stranger: bool,
     life: Option<Life>,
     lost_digest: u64,
     sent: u64,
@@ -62,6 +67,10 @@ pub(super) struct Arrival {
     pub is_news: bool,
     /// Messages before it have been lost.
     pub follows_gap: bool,
+    /// The sender's, if it has one.
+    pub founding: Option<FoundingId>,
+    /// It is the first sign that the sender is of another founding.
+    pub is_new_stranger: bool,
     pub body: Option<Body>,
 }
 
@@ -69,6 +78,7 @@ impl Peers {
     pub(super) fn new(process: Arc<Process>, lost: Vec<DiskId>, now: Moment) -> Self {
         Self {
             process,
+            founding: None,
             links: BTreeMap::new(),
             lost,
             sent: 0,
@@ -134,9 +144,21 @@ impl Peers {
         link.owes_ping |= link.heard_at.is_none();
         link.heard_at = Some(now);
         link.hears_us = envelope.hears_you && envelope.to_boot == Some(self.process.boot);
+        link.founding = envelope.founding;
+        let is_stranger = self
+            .founding
+            .zip(link.founding)
+            .is_some_and(|(a, b)| a != b);
+        let is_new_stranger = !std::mem::replace(&mut link.is_stranger, is_stranger) && is_stranger;
 
-        let mut is_news = link.hears_us != link.down_since.is_none();
+        let is_open = link.is_open(self.founding);
+        let mut is_news = is_open != link.down_since.is_none();
         let body = match envelope.body {
+            // Its challenge is echoed, so that it too finds out why there is no link.
+            Body::Ping(ref ping) if is_stranger => {
+                link.echo = ping.challenge;
+                None
+            }
             Body::Ping(ref ping) => {
                 is_news |= link.health.is_disk_full != ping.health.is_disk_full;
                 (link.echo, link.life) = (ping.challenge, Some(ping.life));
@@ -144,15 +166,32 @@ impl Peers {
                 link.health = ping.health;
                 Some(envelope.body)
             }
-            body => link.hears_us.then_some(body),
+            body => is_open.then_some(body),
         };
         Some(Arrival {
             from: envelope.from,
             is_new_process,
             is_news,
             follows_gap,
+            founding: envelope.founding,
+            is_new_stranger,
             body,
         })
+    }
+
+    pub(super) fn founding(&self) -> Option<FoundingId> {
+        self.founding
+    }
+
+    pub(super) fn set_founding(&mut self, id: FoundingId) {
+        self.founding = Some(id);
+        (self.links.values_mut()).for_each(|link| link.owes_ping = true);
+    }
+
+    /// Whether a peer that hears this process says that it belongs to no founding yet.
+    pub(super) fn has_no_founding(&self, peer: NodeId) -> bool {
+        let link = self.links.get(&peer);
+        link.is_some_and(|it| it.heard_at.is_some() && it.hears_us && it.founding.is_none())
     }
 
     /// Refuses a disk from now on. Returns whether that is news.
@@ -191,7 +230,7 @@ impl Peers {
             let heard_at = link.heard_at.map(|heard_at| now.min(heard_at + asleep));
             link.heard_at = heard_at.filter(|&heard_at| now < heard_at + tuning.peer_timeout);
 
-            let is_up = link.heard_at.is_some() && link.hears_us;
+            let is_up = link.heard_at.is_some() && link.is_open(self.founding);
             if is_up != link.down_since.is_none() {
                 link.down_since = (!is_up).then_some(now);
                 (link.up_since, link.owes_ping) = (now, true);
@@ -232,7 +271,7 @@ impl Peers {
                 self.sent += 1;
                 effects.push(Effect::SendPeer(
                     peer,
-                    link.seal(&self.process, self.sent, ping),
+                    link.seal(&self.process, self.founding, self.sent, ping),
                 ));
             }
         }
@@ -247,7 +286,7 @@ impl Peers {
         match link.down_since {
             None => effects.push(Effect::SendPeer(
                 peer,
-                link.seal(&self.process, self.sent, body),
+                link.seal(&self.process, self.founding, self.sent, body),
             )),
             Some(_) => link.sent = self.sent,
         }
@@ -336,6 +375,11 @@ impl Link {
         }
     }
 
+    /// Whether messages may cross it, if it is heard.
+    fn is_open(&self, founding: Option<FoundingId>) -> bool {
+        self.hears_us && founding.is_some() && self.founding == founding
+    }
+
     /// Takes an unknown process for the peer's current one, if it has echoed our challenge.
     fn meet(&mut self, envelope: &Envelope, now: Moment) -> bool {
         let Body::Ping(ping) = &envelope.body else {
@@ -357,10 +401,17 @@ impl Link {
         true
     }
 
-    fn seal(&mut self, process: &Process, sequence: u64, body: Body) -> Vec<u8> {
+    fn seal(
+        &mut self,
+        process: &Process,
+        founding: Option<FoundingId>,
+        sequence: u64,
+        body: Body,
+    ) -> Vec<u8> {
         wire::encode(&Envelope {
             from: process.config.node,
             boot: process.boot,
+            founding,
             to_boot: self.boot,
             sequence,
             previous: std::mem::replace(&mut self.sent, sequence),

@@ -7,10 +7,16 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use reprise_disk::Mark;
 use reprise_types::{ClusterId, NodeId};
+use rustix::fs::fstatfs;
 use rustix::process::geteuid;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The kernel's numbers for tmpfs and ramfs.
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// Where marks go unless the operator chooses, on systems that have shared memory there.
 pub fn default_mark_folder() -> Option<PathBuf> {
@@ -24,40 +30,83 @@ pub fn mark_path(folder: &Path, cluster: ClusterId, node: NodeId) -> PathBuf {
 }
 
 pub(crate) struct MarkFile {
-    file: File,
-    /// Starts the file, so that a mark dies with the machine even if it was put on a disk.
-    machine_boot: Vec<u8>,
+    /// The file in the operator's folder, which is locked.
+    _named: File,
+    /// The same file, or one in shared memory if that is on a disk. `None` if there is no such memory.
+    kept: Option<File>,
+    /// Starts the mark, which so dies with the machine, and is void in a copy of the named file.
+    seal: Vec<u8>,
 }
 
 impl MarkFile {
     /// Fails with `WouldBlock` if another process on this machine is running as the same node.
     pub(crate) fn lock(folder: &Path, cluster: ClusterId, node: NodeId) -> io::Result<Self> {
-        (DirBuilder::new().recursive(true).mode(0o700)).create(folder)?;
-        if ![0, geteuid().as_raw()].contains(&fs::symlink_metadata(folder)?.uid()) {
-            return Err(io::Error::other("it belongs to another user"));
-        }
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(true).mode(0o600);
-        let file = options.open(mark_path(folder, cluster, node))?;
-        file.try_lock().map_err(|error| {
+        let path = mark_path(folder, cluster, node);
+        let named = open(folder, &path)?;
+        named.try_lock().map_err(|error| {
             let kind = io::Error::from(error).kind();
             io::Error::new(kind, "another process is running as this node")
         })?;
 
-        let machine_boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        Ok(Self { file, machine_boot })
+        let kept = match is_in_memory(&named)? {
+            true => Some(named.try_clone()?),
+            false => open_in_memory(&path, cluster, node).ok().flatten(),
+        };
+        if kept.is_none() {
+            tracing::warn!("the mark cannot be kept in memory, so every start counts as a reboot");
+        }
+        Ok(Self {
+            seal: seal(&named)?,
+            _named: named,
+            kept,
+        })
     }
+}
+
+fn open(folder: &Path, path: &Path) -> io::Result<File> {
+    (DirBuilder::new().recursive(true).mode(0o700)).create(folder)?;
+    if ![0, geteuid().as_raw()].contains(&fs::symlink_metadata(folder)?.uid()) {
+        return Err(io::Error::other("it belongs to another user"));
+    }
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).create(true).mode(0o600);
+    options.open(path)
+}
+
+/// Whatever puts an old disk back may bring a mark on that disk with it, even in the very same file.
+fn open_in_memory(named: &Path, cluster: ClusterId, node: NodeId) -> io::Result<Option<File>> {
+    let Some(folder) = default_mark_folder() else {
+        return Ok(None);
+    };
+    let place = xxh3_64(named.canonicalize()?.as_os_str().as_encoded_bytes());
+    let path = mark_path(&folder, cluster, node).with_extension(format!("{place:016x}.mark"));
+    let file = open(&folder, &path)?;
+    Ok(is_in_memory(&file)?.then_some(file))
+}
+
+fn is_in_memory(file: &File) -> io::Result<bool> {
+    Ok(MEMORY_FILE_SYSTEMS.contains(&(fstatfs(file)?.f_type as u32)))
+}
+
+fn seal(named: &File) -> io::Result<Vec<u8>> {
+    let machine_boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let file = named.metadata()?;
+    let born = file.created().ok();
+    let born = born.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let born = born.unwrap_or_default().as_nanos().to_le_bytes();
+    Ok([&machine_boot[..], &file.ino().to_le_bytes(), &born].concat())
 }
 
 impl Mark for MarkFile {
     fn load(&self) -> Option<Vec<u8>> {
         let mut bytes = [0; 256];
-        let length = self.file.read_at(&mut bytes, 0).ok()?;
-        let mark = bytes[..length].strip_prefix(self.machine_boot.as_slice())?;
+        let length = self.kept.as_ref()?.read_at(&mut bytes, 0).ok()?;
+        let mark = bytes[..length].strip_prefix(self.seal.as_slice())?;
         Some(mark.to_vec())
     }
 
     fn store(&self, bytes: &[u8]) -> io::Result<()> {
-        (self.file).write_all_at(&[&self.machine_boot, bytes].concat(), 0)
+        let write = |file: &File| file.write_all_at(&[&self.seal, bytes].concat(), 0);
+        self.kept.as_ref().map_or(Ok(()), write)
     }
 }

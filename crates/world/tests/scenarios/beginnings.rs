@@ -45,7 +45,7 @@ fn an_era_ends_every_session_once_and_the_game_sees_its_players_leave() {
     let new = stage.join(3);
     let mut stage = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
     assert_eq!(stage.apply([begin(1, None)]), []);
-    assert_eq!(stage.attached(resume(3, new, 2)), new);
+    value(stage.answer(act(new, 1, 7)));
 }
 
 #[test]

@@ -136,7 +136,7 @@ impl Ledger {
             let log = &mut self.copy_mut(node, world).synced;
             let unchanged = match *body {
                 RecordBody::Entries { first, .. } => LogIndex(first.0 - 1),
-                RecordBody::Lost(_) => continue,
+                RecordBody::Lost(_) | RecordBody::Founding(_) => continue,
                 _ => log.last(),
             };
             let before = log.hard_state;

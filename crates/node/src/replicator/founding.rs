@@ -1,0 +1,94 @@
+//! Which founding of the cluster this node belongs to.
+//!
+//! A cluster can be founded again with the same secrets, and then uses the same ids, epochs and indexes
+//! for another history. So the first founder draws an id, every log records it before its first entry,
+//! and only nodes that have flushed the same id have a link. An empty node takes the first that it hears.
+
+use rand::Rng;
+use reprise_actor::{Effect, Report};
+use reprise_disk::{RecordBody, Recovered, WorldLog};
+use reprise_types::probe::reached;
+use reprise_types::{FoundingId, LogIndex, Moment, NodeId, WorldId};
+
+use super::Replicator;
+use super::turn::Host;
+use crate::limits::FOUNDING_GRACE;
+
+#[derive(Clone, Copy)]
+pub(super) enum Founding {
+    /// With the moment since which every founder has been heard to have none, while that lasts.
+    Unknown(Option<Moment>),
+    /// It is told to no one until this write is flushed, or a crash could leave two ids in one cluster.
+    Writing(FoundingId, u64),
+    Known,
+}
+
+impl Replicator {
+    pub(super) fn recover_founding(&mut self, recovered: &Recovered) {
+        let has_history = |log: &WorldLog| log.base.0 > LogIndex(0) || !log.entries.is_empty();
+        match recovered.founding {
+            Some(id) => self.know_founding(id),
+            None if recovered.worlds.values().any(has_history) => self.adopt(FoundingId::UNNAMED),
+            None if self.is_first_founder() && self.host.process.config.founders.len() == 1 => {
+                self.draw_founding();
+            }
+            None => {}
+        }
+    }
+
+    /// Takes what a peer's present process says that its founding is.
+    pub(super) fn hear_founding(&mut self, id: FoundingId) {
+        if let Founding::Unknown(_) = self.founding {
+            self.adopt(id);
+        }
+    }
+
+    pub(super) fn report_stranger(&self, peer: NodeId, theirs: FoundingId) -> Option<Effect> {
+        reached("node: a peer is of another founding");
+        Some(Effect::Report(Report::OtherFounding {
+            peer: self.host.listing.name(peer, &self.host.process.config),
+            ours: self.host.peers.founding()?,
+            theirs,
+        }))
+    }
+
+    /// The pings of a node that has peers give this its turns.
+    pub(super) fn review_founding(&mut self, now: Moment) {
+        match self.founding {
+            Founding::Unknown(since) if self.is_first_founder() => {
+                let Host { process, peers, .. } = &self.host;
+                let are_all_empty =
+                    (process.config.fellow_founders()).all(|it| peers.has_no_founding(it));
+                let since = are_all_empty.then(|| since.unwrap_or(now));
+                self.founding = Founding::Unknown(since);
+                if since.is_some_and(|since| now >= since + FOUNDING_GRACE) {
+                    self.draw_founding();
+                }
+            }
+            Founding::Writing(id, write) if write <= self.host.writes.flushed() => {
+                self.know_founding(id);
+            }
+            _ => {}
+        }
+    }
+
+    fn is_first_founder(&self) -> bool {
+        let config = &self.host.process.config;
+        config.founders.iter().map(|it| it.id).min() == Some(config.node)
+    }
+
+    fn draw_founding(&mut self) {
+        let id = FoundingId(self.host.random.random_range(1..=u64::MAX));
+        self.adopt(id);
+    }
+
+    fn adopt(&mut self, id: FoundingId) {
+        let write = (self.host.writes).push(WorldId::DIRECTORY, RecordBody::Founding(id));
+        self.founding = Founding::Writing(id, write);
+    }
+
+    fn know_founding(&mut self, id: FoundingId) {
+        self.founding = Founding::Known;
+        self.host.peers.set_founding(id);
+    }
+}
