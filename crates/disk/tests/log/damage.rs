@@ -2,7 +2,7 @@
 
 use reprise_disk::{Damage, Doubt, Folder, Log, Record, RecordBody, Recovered, WorldLog};
 use reprise_types::membership::Life;
-use reprise_types::{DiskId, LogIndex, WorldId};
+use reprise_types::{DiskId, FoundingId, LogIndex, WorldId};
 
 use crate::disk::Disk;
 use crate::stories::{BUSY, IDLE, append};
@@ -236,4 +236,15 @@ fn a_damaged_segment_that_is_on_its_way_out_counts_until_it_has_gone() {
     assert!(log.is_rewriting());
     log.sync().unwrap();
     assert!(!log.is_rewriting() && disk.open(FIRST_SEGMENT).is_err());
+}
+
+#[test]
+fn a_log_keeps_its_founding_when_the_frame_that_named_it_is_damaged() {
+    let (disk, mut log, _) = logged(200);
+    append(&mut log, BUSY, 201, 201);
+    write(&mut log, BUSY, RecordBody::Founding(FoundingId(9)));
+    write(&mut log, BUSY, RecordBody::Commit(LogIndex(201)));
+    flip_in(&disk, 201);
+
+    assert_eq!(open(&disk).1.founding, Some(FoundingId(9)));
 }
