@@ -68,8 +68,7 @@ fn a_mark_that_is_put_back_with_its_folder_vouches_for_nothing() {
         let flag = format!("--mark-dir={}", marks.path().display());
         let mut stage = Stage::start("mischief", &WORLDS, &[&flag]);
         stage.kill(A).unwrap();
-        let is_first = |it: &PathBuf| it.to_string_lossy().ends_with("-1.mark");
-        let mark = files(marks.path(), "").into_iter().find(is_first).unwrap();
+        let mark = (marks.path()).join(stage.mark(A).unwrap().file_name().unwrap());
         let (data, marked) = (stage.back_up(A).unwrap(), fs::read(&mark).unwrap());
         stage.restart(A).unwrap();
         stage.settle();

@@ -19,7 +19,7 @@ pub(super) struct Contents {
     live: LiveBytes,
     pub(super) life: Life,
     lost: BTreeSet<DiskId>,
-    founding: Option<FoundingId>,
+    pub(super) founding: Option<FoundingId>,
 }
 
 impl Contents {

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use reprise_types::probe;
+use reprise_types::{FoundingId, probe};
 
 use super::OpenError;
 use super::contents::Contents;
@@ -205,6 +205,9 @@ impl Found {
         for segment in self.chain.iter().rev() {
             let replayed = replay.segment(segment);
             replayed.ok_or_else(|| OpenError::Unreadable(segment_name(segment.number)))?;
+        }
+        if self.chain.iter().any(|it| it.is_unnamed) {
+            replay.contents.founding = Some(FoundingId::UNNAMED);
         }
         let damage = Damage {
             files: self.damaged.iter().map(|&it| segment_name(it)).collect(),

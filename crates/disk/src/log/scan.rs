@@ -14,6 +14,8 @@ pub(super) struct Scanned {
     pub(super) number: u64,
     /// The segment that it continues, unless its header is unreadable.
     pub(super) previous: Option<u64>,
+    /// Whether it was written before a log named its founding.
+    pub(super) is_unnamed: bool,
     pub(super) bytes: Vec<u8>,
     /// In order, with any gaps.
     pub(super) frames: Vec<Frame>,
@@ -22,7 +24,8 @@ pub(super) struct Scanned {
 impl Scanned {
     pub(super) fn read(folder: &dyn Folder, owner: Owner, number: u64) -> Result<Self, OpenError> {
         let bytes = read_file(folder, &format::segment_name(number))?;
-        let previous = match SegmentHeader::read(&bytes) {
+        let header = SegmentHeader::read(&bytes);
+        let previous = match header {
             Some(it) if it.version < OLDEST_VERSION => {
                 return Err(OpenError::EarlierFormat(it.version));
             }
@@ -34,6 +37,7 @@ impl Scanned {
         Ok(Self {
             number,
             previous,
+            is_unnamed: header.is_some_and(|it| it.version == OLDEST_VERSION),
             frames: find_frames(&bytes, format::seed(owner, number)),
             bytes,
         })

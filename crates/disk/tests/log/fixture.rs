@@ -83,6 +83,7 @@ fn a_log_of_format_4_reads_as_it_did() {
     assert_eq!(found.worlds[&WorldId(2)], whole);
     assert_eq!((found.life.disk, found.damage), (DiskId(1), None));
     assert_eq!(found.lost, [DiskId(1), DiskId(2)].into());
+    assert_eq!(found.founding, Some(reprise_types::FoundingId::UNNAMED));
 }
 
 #[test]

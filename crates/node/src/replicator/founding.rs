@@ -1,14 +1,14 @@
 //! Which founding of the cluster this node belongs to.
 //!
 //! A cluster can be founded again with the same secrets, and then uses the same ids, epochs and indexes
-//! for another history. So the first founder draws an id, every log records it before its first entry,
+//! for another history. So the first founder draws an id, every log records it before it takes anything from a peer,
 //! and only nodes that have flushed the same id have a link. An empty node takes the first that it hears.
 
 use rand::Rng;
 use reprise_actor::{Effect, Report};
-use reprise_disk::{RecordBody, Recovered, WorldLog};
+use reprise_disk::{RecordBody, Recovered};
 use reprise_types::probe::reached;
-use reprise_types::{FoundingId, LogIndex, Moment, NodeId, WorldId};
+use reprise_types::{FoundingId, Moment, NodeId, WorldId};
 
 use super::Replicator;
 use super::turn::Host;
@@ -25,10 +25,8 @@ pub(super) enum Founding {
 
 impl Replicator {
     pub(super) fn recover_founding(&mut self, recovered: &Recovered) {
-        let has_history = |log: &WorldLog| log.base.0 > LogIndex(0) || !log.entries.is_empty();
         match recovered.founding {
             Some(id) => self.know_founding(id),
-            None if recovered.worlds.values().any(has_history) => self.adopt(FoundingId::UNNAMED),
             None if self.is_first_founder() && self.host.process.config.founders.len() == 1 => {
                 self.draw_founding();
             }
