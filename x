@@ -10,6 +10,7 @@ Usage: ./x COMMAND
 
   build         Build the one binary, target/release/reprise
   test          Check formatting and lints, and run every test
+  known-bugs    See that each open bug still shows, or only those whose ids are given
   planted       Switch on each planted bug in turn, and see the simulator catch it
   model         Check the model of replication, and see each broken variant fail
   mutants       Break each line of replication in turn, and list what its scenarios miss
@@ -113,13 +114,23 @@ prepare_s3() {
     "$home/bin/pip" install --quiet 'moto[s3]>=5.1,<6' flask flask-cors
 }
 
+# What the scripts of the open bugs run, beside the clients' tools and promtool.
+prepare_known_bugs() {
+    have python3 || install_packages python3
+    have psql || install_packages postgresql-client
+    have wat2wasm || install_packages wabt
+    PATH="$PATH:/usr/sbin"
+    have ip && have nft || install_packages iproute2 nftables
+}
+
 check() {
     prepare_lints
     prepare_promtool
-    have psql || install_packages postgresql-client
     prepare_clients
     prepare_s3
     prepare_fuzz_targets
+    prepare_known_bugs
+    tests/known-bugs/run --check
 
     echo "Linting and building, which takes some minutes the first time."
     side_by_side check_format check_lints check_fuzz_targets build_tests build_planted
@@ -130,6 +141,7 @@ check() {
     "$target/debug/reprise-chaos" --seconds 20 --seed 1 --rate 300 --fleet
     "$target/debug/reprise-chaos" --seconds 20 --seed 2 --rate 300 --operator
     "$target/debug/reprise-chaos" --seconds 45 --seed 1 --rate 300 --machines --only machines
+    tests/known-bugs/run --minutes 8
 }
 
 # No one build keeps every core busy. A pipeline fails if any part does, and Ctrl-C ends them all.
@@ -177,6 +189,13 @@ same_trace() {
 planted() {
     build_planted
     "$target/planted/planted" "$@"
+}
+
+known_bugs() {
+    prepare_promtool
+    prepare_clients
+    prepare_known_bugs
+    exec tests/known-bugs/run "$@"
 }
 
 build() {
@@ -233,6 +252,7 @@ shift || true
 case $command in
     build) prepare; build "$@" ;;
     test) prepare; check "$@" ;;
+    known-bugs) prepare; known_bugs "$@" ;;
     planted) prepare; planted "$@" ;;
     model) prepare; model "$@" ;;
     mutants) prepare; mutants "$@" ;;

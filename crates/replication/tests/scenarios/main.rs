@@ -5,6 +5,7 @@ mod commits;
 mod elections;
 mod forced;
 mod hostile;
+mod known_bugs;
 mod logs;
 mod losses;
 mod machine;
