@@ -133,7 +133,7 @@ check() {
     tests/known-bugs/run --check
 
     echo "Linting and building, which takes some minutes the first time."
-    side_by_side check_format check_lints check_fuzz_targets build_tests build_planted
+    side_by_side check_format check_lints check_fuzz_targets check_fuzz_seeds build_tests build_planted
     cargo test --locked --workspace --no-fail-fast "$@"
     same_trace
     planted
@@ -176,6 +176,12 @@ prepare_fuzz_targets() {
 check_fuzz_targets() {
     cargo fmt --manifest-path fuzz/Cargo.toml --check
     cargo clippy --quiet --manifest-path fuzz/Cargo.toml --all-targets --target-dir "$target/fuzz-lints" -- -D warnings
+}
+
+# The first step of `fuzz`, which notices when a target has fallen behind a format. Unoptimised, it builds quickly.
+check_fuzz_seeds() {
+    cargo run --quiet --manifest-path fuzz/Cargo.toml --example seeds --target-dir "$target/fuzz-seeds" \
+        --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0'
 }
 
 # The same seeds must leave the same trace in another process, built another way.

@@ -32,6 +32,9 @@ pub(crate) struct Cluster {
     pub(crate) peer_messages: Vec<Vec<u8>>,
     /// What the first node has logged.
     pub(crate) writes: Vec<Vec<Record>>,
+    /// Whether the peers may say that a node was declared lost. Otherwise that report is a bug.
+    pub(crate) may_be_declared_lost: bool,
+    pub(crate) is_declared_lost: bool,
 }
 
 struct Process {
@@ -64,6 +67,8 @@ impl Cluster {
             frames: Vec::new(),
             peer_messages: Vec::new(),
             writes: Vec::new(),
+            may_be_declared_lost: false,
+            is_declared_lost: false,
         }
     }
 
@@ -180,6 +185,9 @@ impl Cluster {
                 next.push(Effect::Respond(id, Ok(result)));
             }
             Effect::Redirect(..) => unreachable!("every node has a copy of every world"),
+            Effect::Report(Report::DeclaredLost) if self.may_be_declared_lost => {
+                self.is_declared_lost = true;
+            }
             Effect::Report(report) => assert!(report.severity() != Severity::Error, "{report}"),
         }
         self.queue.extend(next.into_iter().map(|it| (node, it)));
