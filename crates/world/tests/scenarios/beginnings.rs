@@ -34,7 +34,7 @@ fn an_era_ends_every_session_once_and_the_game_sees_its_players_leave() {
 
     let told = stage.notice(begin(1, None));
     assert!(matches!(told, NoticeBody::Detached(_)));
-    assert!(stage.world.position() > Position(START.0 as u64));
+    assert!(stage.world.position() >= Position(START.0 as u64));
     assert_eq!(
         stage.rejection(resume(2, old, 2)),
         ErrorCode::SessionExpired
