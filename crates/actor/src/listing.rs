@@ -81,11 +81,11 @@ impl Listing {
         directory::find(&self.tables, name).map(|world| world.id)
     }
 
-    /// What a world's archive is known by. Its id would not do: a cluster that is founded again with
+    /// What a world's archive is first known by. Its id would not do: a cluster that is founded again with
     /// the same secrets counts from 1 again.
     pub fn name_and_life(&self, world: WorldId) -> Option<(String, Life)> {
         let row = directory::worlds(&self.tables).find(|row| row.id == world)?;
-        Some((row.name, Life(row.nonce)))
+        Some((row.name, Life::first(row.nonce)))
     }
 
     /// Whether this node is meant to have a copy of a listed world.

@@ -64,11 +64,12 @@ pub struct Status {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct ArchiveStatus {
-    pub life: Life,
+    /// `None` until the directory has said which world this is.
+    pub life: Option<Life>,
     /// It has seen the log archived through here. A replica looks less often than the primary.
     pub position: Option<Position>,
-    /// Why it is failing, if it is.
+    /// Why it is failing, or could not restore what the world has committed.
     pub alarm: Option<String>,
-    /// How often it has had to drop entries that it had not seen archived.
+    /// How often it has had to drop entries that it had not seen archived, or found a gap that it cannot fill.
     pub forsaken: u64,
 }

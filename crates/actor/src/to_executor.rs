@@ -83,6 +83,8 @@ pub struct State {
     pub index: LogIndex,
     pub epoch: Epoch,
     pub configuration: Configuration,
+    /// Whether it is from a snapshot that a majority has borne out.
+    pub is_proven: bool,
     /// Who compares hashes until the log has a configuration.
     pub voters: Seats,
     /// How the state that it replaces went astray.

@@ -1,13 +1,13 @@
 //! All that an archive asks of the place where it is kept, and all that it assumes.
 //!
-//! - A file appears whole or not at all. Once `put` has succeeded it is durable, and listed.
+//! - A file appears whole or not at all. Once `put` has succeeded it is listed, and whatever is listed is durable.
 //! - A call that fails may have taken effect all the same, then or later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use reprise_types::Bytes;
+use reprise_types::{Bytes, Timestamp};
 
 /// Files under paths such as `a/b/c`. Every call blocks.
 pub trait Bucket: Send + Sync {
@@ -21,6 +21,10 @@ pub trait Bucket: Send + Sync {
     fn folders(&self, folder: &str) -> io::Result<Vec<String>>;
     /// Removes files in any order, and does not mind if some are gone already.
     fn remove(&self, paths: &[String]) -> io::Result<()>;
+    /// When a file was written, by the store's own calendar, if it has one.
+    fn date(&self, _path: &str) -> io::Result<Option<Timestamp>> {
+        Ok(None)
+    }
 }
 
 /// A bucket for tests and the simulator.

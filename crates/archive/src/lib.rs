@@ -2,7 +2,8 @@
 //!
 //! A file is named for what it holds, and never changes its meaning. So any copy may write any of
 //! them at any time, twice if it likes, and no lock or lease is needed: a primary that has been
-//! deposed without knowing it can only add what is true. `docs/BACKUPS.md` has the layout.
+//! deposed without knowing it can only add what is true. That holds within one history, so a world
+//! whose log has gone back goes on in a new [`Life`]. `docs/BACKUPS.md` has the layout.
 //!
 //! Everything here blocks on the [`Bucket`], and nothing reads a clock. Ages are in the world's time.
 
@@ -14,8 +15,10 @@ mod log;
 mod names;
 mod packs;
 mod retention;
+mod survey;
 mod upload;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use bucket::{Bucket, MemoryBucket};
@@ -23,6 +26,7 @@ pub use error::ArchiveError;
 pub use log::{Coverage, Stretch};
 pub use names::{Life, SegmentName, SnapshotName};
 pub use retention::Policy;
+pub use survey::{Survey, Tail};
 pub use upload::Upload;
 
 use self::error::at;
@@ -55,13 +59,24 @@ impl Archive {
         Ok(worlds)
     }
 
-    /// The archive of each world that has had this name.
+    /// The archive of each world that has had this name, in the order of their lives.
     pub fn lives(bucket: &Arc<dyn Bucket>, world: &str) -> Result<Vec<Self>> {
         let folders = bucket.folders(world).map_err(at(world))?;
-        let lives = folders.iter().filter_map(|folder| folder.parse().ok());
-        Ok(Vec::from_iter(
-            lives.map(|life| Self::new(bucket.clone(), world, life)),
-        ))
+        let lives = BTreeSet::from_iter(folders.iter().filter_map(|folder| folder.parse().ok()));
+        let open = |life| Self::new(bucket.clone(), world, life);
+        Ok(lives.into_iter().map(open).collect())
+    }
+
+    /// The lives in which the same world has gone on since this one, in order.
+    pub fn sequels(&self) -> Result<Vec<Self>> {
+        let mut lives = Self::lives(&self.bucket, &self.world)?;
+        lives.retain(|it| it.life.nonce == self.life.nonce && it.life > self.life);
+        Ok(lives)
+    }
+
+    /// Another life of the same name. Touches no file.
+    pub fn in_life(&self, life: Life) -> Self {
+        Self::new(self.bucket.clone(), &self.world, life)
     }
 
     /// Which world of that name it is.

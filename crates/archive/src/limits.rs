@@ -10,3 +10,5 @@ pub(crate) const COMPRESSION_LEVEL: i32 = 1;
 pub(crate) const PERIODS_PER_RETENTION: u32 = 4;
 /// The pieces of a snapshot, of 1 MiB at most, that a reader keeps. Shards' patches share them.
 pub(crate) const CACHED_PIECES: usize = 256;
+/// The entries that a copy compares with its own. Fewer might all be empty, and alike in two histories.
+pub(crate) const COMPARED_ENTRIES: u64 = 4;

@@ -9,9 +9,27 @@ pub(crate) const LOG: &str = "log";
 pub(crate) const SNAPSHOTS: &str = "snapshots";
 pub(crate) const PACKS: &str = "packs";
 
-/// Tells apart the worlds that have had one name: in other clusters, or before a restore.
+/// Tells apart the histories that have had one name. Of one world's, a later one sorts later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Life(pub u64);
+pub struct Life {
+    /// Which world: another cluster's has another, and so has one that was restored.
+    pub nonce: u64,
+    /// The era of its log, which rises when a loss is accepted.
+    pub era: u64,
+    /// How often, in that era, it has found another history in its archive.
+    pub branch: u32,
+}
+
+impl Life {
+    /// The one that a world begins with.
+    pub fn first(nonce: u64) -> Self {
+        Self {
+            nonce,
+            era: 0,
+            branch: 0,
+        }
+    }
+}
 
 /// Shows as the file's path within its archive.
 pub(crate) trait Name: Ord + fmt::Display + Sized {
@@ -132,7 +150,12 @@ impl fmt::Display for PieceName {
 
 impl fmt::Display for Life {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "{:016x}", self.0)
+        write!(out, "{:016x}", self.nonce)?;
+        match (self.era, self.branch) {
+            (0, 0) => Ok(()),
+            (era, 0) => write!(out, "-{era}"),
+            (era, branch) => write!(out, "-{era}-{branch}"),
+        }
     }
 }
 
@@ -140,7 +163,15 @@ impl FromStr for Life {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let life = u64::from_str_radix(text, 16).ok().map(Self);
-        (life.filter(|life| life.to_string() == text)).ok_or("a life is 16 hexadecimal digits")
+        let read = || {
+            let mut fields = text.split('-').chain(["0", "0"]);
+            Some(Self {
+                nonce: u64::from_str_radix(fields.next()?, 16).ok()?,
+                era: fields.next()?.parse().ok()?,
+                branch: fields.next()?.parse().ok()?,
+            })
+        };
+        (read().filter(|life| life.to_string() == text))
+            .ok_or("give a life as `reprise backups` lists it")
     }
 }

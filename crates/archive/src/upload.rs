@@ -1,7 +1,7 @@
 //! Archiving a snapshot: whether it is worth it, then the pieces that are missing, then its manifest.
 //!
-//! Nothing is pinned on the node. If the snapshot is replaced and its files go, a step fails, and the
-//! next snapshot finds most of its own pieces already there.
+//! The node keeps the snapshot's files meanwhile. If an upload is given up all the same, the next snapshot
+//! finds most of its own pieces already there.
 
 use std::sync::Arc;
 

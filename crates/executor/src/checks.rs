@@ -70,6 +70,11 @@ impl Checks {
         }
     }
 
+    /// A majority bore this state out before it was saved, and no round need ever come again.
+    pub(super) fn begin_from_proof(&mut self, world: &World) {
+        self.agreed_listing = world.is_directory().then(|| UnauditedListing::of(world));
+    }
+
     pub(super) fn configuration(&self) -> Configuration {
         self.jury.configuration
     }

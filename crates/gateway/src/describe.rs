@@ -93,7 +93,7 @@ impl Gateway {
             "stopped_at": status.stop.map(|stop| stop.position),
             "stop": status.stop,
             "archive": archive.map(|it| {
-                json!({"life": it.life.to_string(), "position": it.position, "alarm": it.alarm, "forsaken": it.forsaken})
+                json!({"life": it.life.map(|it| it.to_string()), "position": it.position, "alarm": it.alarm, "forsaken": it.forsaken})
             }),
             "overloaded": status.is_outrun || venue.admission.is_limiting(),
             "refused": self.process.refusals.describe(),

@@ -92,7 +92,9 @@ pub(crate) const PIECES_SOUGHT_AT_ONCE: usize = 64;
 pub(crate) const SNAPSHOT_LEASE: Duration = Duration::from_secs(10);
 /// A replica gives the primary this many of its intervals to archive an entry.
 pub(crate) const REPLICA_ARCHIVE_INTERVALS: u32 = 4;
-/// A job that has waited this long for the archive raises the alarm.
+/// A copy makes sure that the archive could restore its world once in this many of its rounds.
+pub(crate) const ARCHIVE_ROUNDS_PER_SURVEY: u32 = 12;
+/// A job that has waited this long for the archive raises the alarm, and so does an entry that is this late.
 pub(crate) const ARCHIVE_PATIENCE: Duration = Duration::from_secs(30);
 /// The rows that one job of an audit reads.
 pub(crate) const AUDIT_STEP_BYTES: usize = 16 << 20;

@@ -149,6 +149,7 @@ impl Rig {
             epoch: Epoch(0),
             configuration: Default::default(),
             voters: Default::default(),
+            is_proven: false,
             suspicion: None,
         })));
         let founder = Newcomer {

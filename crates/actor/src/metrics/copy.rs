@@ -56,7 +56,7 @@ const ARCHIVE_FAILING: Family = Family(
 );
 const ARCHIVE_FORSAKEN: Family = Family(
     "reprise_world_archive_forsaken_total",
-    "Times that this copy had no room to keep its log for the archive.",
+    "Times that this copy had no room to keep its log for the archive, or found a gap there.",
 );
 
 /// Each part has its own lock, so that no actor ever waits for another.

@@ -73,10 +73,11 @@ impl Running {
             index,
             epoch,
             configuration,
+            is_proven,
             voters,
             suspicion,
         } = state;
-        let checks = Checks::new(
+        let mut checks = Checks::new(
             Jury {
                 node: process.config.node,
                 configuration,
@@ -84,6 +85,9 @@ impl Running {
             },
             suspicion,
         );
+        if is_proven {
+            checks.begin_from_proof(&world);
+        }
         let meter = process.metrics.meter(id);
         Self {
             world: *world,
@@ -127,7 +131,12 @@ impl Running {
         if self.world.is_published() {
             self.replan(None, effects)?;
         }
-        self.list(effects)
+        self.list(effects)?;
+        // No entry may follow for as long as the directory is down.
+        if self.agreed_listing.is_some() {
+            self.announce(effects);
+        }
+        Ok(())
     }
 
     pub(super) fn apply(

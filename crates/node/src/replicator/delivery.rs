@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use reprise_actor::{Divergence, Effect, ExecutorEvent, Incarnation, Progress, State};
-use reprise_disk::snapshot::Label;
+use reprise_disk::snapshot::{Proof, Snapshot};
 use reprise_replication::Log;
 use reprise_types::{LogIndex, Moment, Revision};
 use reprise_world::World;
@@ -55,14 +55,15 @@ impl Delivery {
         }
     }
 
-    /// Gives the executor a world, which is either empty or from the snapshot `at`.
+    /// Gives the executor a world, which is either empty or from `snapshot`.
     pub(super) fn restore(
         &mut self,
         world: Box<World>,
-        at: Option<Label>,
+        snapshot: Option<&Snapshot>,
         suspicion: Option<Divergence>,
         turn: &mut Turn<'_>,
     ) {
+        let at = snapshot.map(Snapshot::label);
         let (index, epoch) = at.map(|at| (at.index, at.epoch)).unwrap_or_default();
         let incarnation = self.progress.incarnation.next();
         *self = Self {
@@ -83,6 +84,7 @@ impl Delivery {
             index,
             epoch,
             configuration: at.map(|at| at.configuration).unwrap_or_default(),
+            is_proven: snapshot.is_some_and(|it| it.proof() == Proof::Proven),
             voters: turn.configuration.voters,
             suspicion,
         });

@@ -46,7 +46,7 @@ impl Studio {
     }
 
     pub(crate) fn archive(&self) -> Archive {
-        Archive::new(self.bucket.clone(), "world", Life(7))
+        Archive::new(self.bucket.clone(), "world", Life::first(7))
     }
 
     pub(crate) fn past(&self) -> Past {

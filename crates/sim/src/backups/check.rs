@@ -20,7 +20,7 @@ const JOBS_PER_AUDIT: u32 = 40;
 const STEP_BYTES: usize = 256;
 
 impl Backups {
-    /// A world of a run has only one life.
+    /// The life that the world is in.
     pub(super) fn archive_of(&self, history: &History) -> Option<Archive> {
         let bucket: Arc<dyn Bucket> = self.store.files.clone();
         Archive::lives(&bucket, &history.name).ok()?.pop()
@@ -29,10 +29,14 @@ impl Backups {
     /// The snapshots that have not expired, and whether any has or could have.
     fn kept(&self, archive: &Archive) -> Result<(Vec<SnapshotName>, bool)> {
         let mut snapshots = archive.snapshots()?;
-        let horizon = snapshots
-            .last()
-            .map(|it| it.time - self.settings.policy.retention);
-        let floor = snapshots.iter().rposition(|it| Some(it.time) <= horizon);
+        let floor = self.settings.policy.floor(&snapshots);
+        let is_old = |it: &SnapshotName| {
+            snapshots[snapshots.len() - 1].time.since(it.time) >= self.settings.policy.retention
+        };
+        ensure!(
+            floor.is_none_or(|it| is_old(&snapshots[it])),
+            "it keeps less than its retention"
+        );
         Ok((snapshots.split_off(floor.unwrap_or(0)), floor.is_some()))
     }
 
@@ -40,6 +44,11 @@ impl Backups {
     /// `is_excused`.
     fn is_complete(&self, history: &History, finish: Position, is_excused: bool) -> Result<()> {
         let archive = self.archive_of(history).context("it is empty")?;
+        let life = archive.life();
+        ensure!(
+            life.branch == 0,
+            "it is in {life}, though its log never went back within an era"
+        );
         let through = Reach::of(&archive)?
             .pop()
             .context("it has no beginning")?
@@ -51,7 +60,10 @@ impl Backups {
         );
 
         let (kept, has_expired) = self.kept(&archive)?;
-        let floor = kept.first().filter(|_| has_expired);
+        // A later era's life begins with a snapshot, unless its log has the world's first entry.
+        let has_later_start =
+            archive.life().era > 0 && archive.coverage(LogIndex(0))?.through == LogIndex(0);
+        let floor = kept.first().filter(|_| has_expired || has_later_start);
         let coverage = archive.coverage(floor.map_or(LogIndex(0), |it| it.index))?;
         let is_whole = history.position_after(coverage.through) >= finish;
         ensure!(is_whole || is_excused, "it has a gap: {coverage:?}");

@@ -13,10 +13,16 @@ pub(crate) struct S3 {
 
 impl S3 {
     pub(crate) fn start() -> Self {
+        Self::slow(0)
+    }
+
+    /// It takes this long to store each piece of a snapshot.
+    pub(crate) fn slow(seconds: u32) -> Self {
         let port = reprise_harness::Servers::free_ports(1).unwrap()[0];
         let python = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../s3/bin/python");
         let mut command = Command::new(python);
         command.args(["-c", include_str!("s3.py"), &port.to_string()]);
+        command.arg(seconds.to_string());
         let process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let mut process = process.expect("`./x test` has installed the S3 server");
 

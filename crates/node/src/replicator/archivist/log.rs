@@ -1,15 +1,18 @@
 //! Getting committed entries into the archive, in rounds: wait, look at what it has, send the rest.
 //!
-//! A primary waits one interval, and need not look again while all goes well. A replica waits several,
+//! A primary waits one interval, and need not look each time while all goes well. A replica waits several,
 //! and then asks only about the entries that it had when it began to wait. Those are normally there.
+//! Every few rounds each makes sure that the world could be restored, and sends again whatever has gone.
 
-use reprise_archive::{Coverage, Stretch};
+use reprise_archive::{Coverage, Life, Stretch};
+use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, Position};
 
 use super::errand::Errand;
+use super::look::{Answer, Finding, Question, has_overtaken};
 use super::{Brief, Holdings};
-use crate::limits::REPLICA_ARCHIVE_INTERVALS;
+use crate::limits::{ARCHIVE_ROUNDS_PER_SURVEY, REPLICA_ARCHIVE_INTERVALS};
 use crate::replicator::turn::Turn;
 
 /// An entry, and the position that it leads to.
@@ -19,6 +22,8 @@ pub(super) type Mark = (LogIndex, Position);
 pub(super) struct LogSender {
     /// The entries up to here are archived, or are past this copy's helping.
     settled: LogIndex,
+    /// Those up to here are past its helping.
+    floor: LogIndex,
     /// Where the log was last seen to begin.
     base: LogIndex,
     /// The archive was seen to lack the entries from there through this one.
@@ -28,9 +33,43 @@ pub(super) struct LogSender {
     /// Where the last round got to.
     position: Option<Position>,
     round: Round,
+    /// Whether the next round is not to be hurried, since it would only find what the last did.
+    is_resting: bool,
     /// The next segment so far, and its bytes.
     gathered: Option<(Stretch, usize)>,
     errand: Errand<Done>,
+    standing: Standing,
+    /// Why the archive was last found unable to restore what it has been sent.
+    flaw: Option<String>,
+    /// Where the last gap that it found begins.
+    gap: Option<LogIndex>,
+    /// The rounds that may pass before the next thorough look.
+    rounds_to_survey: u32,
+    /// For the archivist to take.
+    pub news: Option<News>,
+}
+
+/// What the looks so far have shown.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Standing {
+    /// It is not known to have this copy's history, so it is sent nothing.
+    #[default]
+    Unchecked,
+    /// The same, since it had more than this primary's log, which ended here.
+    Ahead(EntryId),
+    /// It could restore the world only this far.
+    Short(LogIndex),
+    /// It could restore all that is settled.
+    Whole,
+}
+
+pub(super) enum News {
+    /// The world's archive is now this one.
+    Moved(Life),
+    /// This one has another history, so the world needs a new one.
+    Refuted(String),
+    /// Only a snapshot may be able to mend it. A primary has just found it to end before its own log begins.
+    Short { is_new_gap: bool },
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,11 +81,38 @@ enum Round {
 }
 
 enum Done {
-    Looked(Coverage),
+    Looked(Answer),
     Sent(LogIndex),
 }
 
 impl LogSender {
+    /// For a life that is begun because the last had this flaw, which stands until this one is whole.
+    pub(super) fn after(flaw: String) -> Self {
+        Self {
+            flaw: Some(flaw),
+            ..Self::default()
+        }
+    }
+
+    /// Whether the archive has been found to have this copy's history.
+    pub(super) fn is_checked(&self) -> bool {
+        matches!(self.standing, Standing::Short(_) | Standing::Whole)
+    }
+
+    /// The last entry that the world is known to be restorable to.
+    pub(super) fn restorable(&self) -> LogIndex {
+        match self.standing {
+            Standing::Unchecked | Standing::Ahead(_) => LogIndex(0),
+            Standing::Short(reach) => reach,
+            Standing::Whole => self.settled,
+        }
+    }
+
+    /// The last entry that it ought to have.
+    pub(super) fn owed(&self) -> LogIndex {
+        self.cleared.0
+    }
+
     pub(super) fn settled(&self) -> LogIndex {
         self.settled
     }
@@ -56,10 +122,11 @@ impl LogSender {
     }
 
     pub(super) fn problem(&self) -> Option<&str> {
-        self.errand.problem.as_deref()
+        self.errand.problem.as_deref().or(self.flaw.as_deref())
     }
 
-    pub(super) fn note(&mut self, copy: &Holdings<'_>) {
+    /// Only a copy that `votes` comes to owe more.
+    pub(super) fn note(&mut self, copy: &Holdings<'_>, votes: bool) {
         if copy.log.base().index < self.base {
             reached("node: entries that were lost can be archived after all");
             *self = Self::default();
@@ -67,21 +134,36 @@ impl LogSender {
         self.base = copy.log.base().index;
         self.cleared = copy
             .cleared()
+            .filter(|_| votes)
             .map_or(self.cleared, |it| it.max(self.cleared));
         self.forsake(self.base);
     }
 
     /// The entries up to here are gone, or are about to be.
     pub(super) fn forsake(&mut self, through: LogIndex) {
+        self.floor = self.floor.max(through);
         if through > self.settled {
+            if self.standing == Standing::Whole {
+                self.standing = Standing::Short(self.settled);
+            }
             (self.settled, self.lacking) = (through, None);
         }
     }
 
     pub(super) fn advance(&mut self, brief: &Brief<'_>, is_urgent: bool, turn: &mut Turn<'_>) {
-        self.collect(turn);
+        self.collect(brief, turn);
+        if let Standing::Ahead(last) = self.standing
+            && has_overtaken(last, brief.copy)
+        {
+            let reason = "it has entries that this world never committed".to_owned();
+            self.news = Some(News::Refuted(reason));
+        }
+        if matches!(self.news, Some(News::Moved(_) | News::Refuted(_))) {
+            return;
+        }
+
         if let Round::Idle = self.round
-            && (self.position < Some(self.cleared.1) || self.settled < self.cleared.0)
+            && (self.position < Some(self.cleared.1) || self.restorable() < self.cleared.0)
         {
             self.round = Round::Waiting(turn.now(), self.cleared);
         }
@@ -90,10 +172,13 @@ impl LogSender {
                 true => (1, self.cleared),
                 false => (REPLICA_ARCHIVE_INTERVALS, first_seen),
             };
-            let is_urgent = is_urgent && self.problem().is_none();
+            let is_urgent = is_urgent && !self.is_resting && self.errand.problem.is_none();
             if is_urgent || turn.has_come(since + brief.settings.interval * intervals) {
-                self.lacking.take_if(|_| !brief.copy.is_primary);
-                self.round = Round::Sending(goal);
+                self.rounds_to_survey = self.rounds_to_survey.saturating_sub(1);
+                if !brief.copy.is_primary || self.must_survey() {
+                    self.lacking = None;
+                }
+                (self.round, self.is_resting) = (Round::Sending(goal), false);
             }
         }
         if let Round::Sending(goal) = self.round
@@ -103,20 +188,74 @@ impl LogSender {
         }
     }
 
-    fn collect(&mut self, turn: &mut Turn<'_>) {
+    fn must_survey(&self) -> bool {
+        self.rounds_to_survey == 0 || self.standing != Standing::Whole
+    }
+
+    fn collect(&mut self, brief: &Brief<'_>, turn: &mut Turn<'_>) {
         match self.errand.take(turn) {
             None => {}
-            Some(Ok(Done::Looked(Coverage { through, beyond }))) => {
-                let lacking = beyond.map_or(LogIndex(u64::MAX), |segment| segment.after);
-                self.settled = self.settled.max(through);
-                self.lacking = Some(lacking);
-            }
+            Some(Ok(Done::Looked(Answer::Moved(life)))) => self.news = Some(News::Moved(life)),
+            Some(Ok(Done::Looked(Answer::Found(finding)))) => self.on_found(&finding, brief, turn),
             Some(Ok(Done::Sent(last))) => self.settled = self.settled.max(last),
             Some(Err(error)) => {
                 self.errand.fail(&error);
-                (self.round, self.lacking) = (Round::Waiting(turn.now(), self.cleared), None);
+                self.begin_again(turn);
             }
         }
+    }
+
+    fn begin_again(&mut self, turn: &Turn<'_>) {
+        (self.round, self.lacking) = (Round::Waiting(turn.now(), self.cleared), None);
+    }
+
+    /// Only a primary begins a new life. A replica that objects waits for it to.
+    fn on_found(&mut self, finding: &Finding, brief: &Brief<'_>, turn: &Turn<'_>) {
+        let (copy, Coverage { through, beyond }) = (brief.copy, finding.tail.coverage);
+        let (last, commit) = (copy.log.last(), finding.question.commit);
+        let is_ahead = finding.survey.is_some_and(|it| it.end > last.index);
+        if let Some(objection) = finding.objection(copy) {
+            self.news = copy.is_primary.then(|| News::Refuted(objection.clone()));
+            (self.standing, self.flaw) = (Standing::Unchecked, Some(objection));
+            return self.rest(turn);
+        } else if is_ahead && copy.is_primary && last.epoch == copy.epoch {
+            reached("node: the archive is ahead of a primary");
+            if !matches!(self.standing, Standing::Ahead(it) if it.epoch == last.epoch) {
+                self.standing = Standing::Ahead(last);
+            }
+            return self.rest(turn);
+        }
+
+        // What lies beyond the commit has not been compared, and needs another look.
+        let lacking = beyond.map_or(LogIndex(u64::MAX), |segment| segment.after);
+        self.lacking = Some(if through > commit { commit } else { lacking });
+        self.settled = self.floor.max(through.min(commit));
+        let Some(survey) = finding.survey else {
+            return;
+        };
+
+        self.rounds_to_survey = match survey.end > commit && !copy.is_primary {
+            true => 0,
+            false => ARCHIVE_ROUNDS_PER_SURVEY,
+        };
+        self.flaw = (survey.reach < survey.end).then(|| {
+            let reach = survey.reach;
+            format!("it has no snapshot that its log goes on from, after entry {reach}")
+        });
+        if survey.reach < self.settled || survey.reach < survey.end {
+            let is_gap = copy.is_primary && LogIndex(0) < survey.reach && survey.reach < self.base;
+            let is_new_gap = is_gap && self.gap.replace(survey.reach) != Some(survey.reach);
+            self.standing = Standing::Short(survey.reach);
+            self.news = Some(News::Short { is_new_gap });
+        } else {
+            self.standing = Standing::Whole;
+        }
+    }
+
+    /// Waits a whole round before it looks again, however urgent that is.
+    fn rest(&mut self, turn: &Turn<'_>) {
+        (self.is_resting, self.errand.problem) = (true, None);
+        self.begin_again(turn);
     }
 
     fn pursue(&mut self, (goal, position): Mark, brief: &Brief<'_>, turn: &mut Turn<'_>) {
@@ -124,13 +263,20 @@ impl LogSender {
         match self.lacking {
             Some(_) if after >= goal => {
                 (self.round, self.errand.problem) = (Round::Idle, None);
+                self.is_resting = self.standing != Standing::Whole;
                 self.position = Some(position);
                 turn.again();
             }
             Some(lacking) if lacking > after => self.gather(goal.min(lacking), brief, turn),
             _ => {
                 let archive = brief.archive.clone();
-                let look = move || archive.coverage(after).map(Done::Looked);
+                let question = Question {
+                    floor: self.floor,
+                    settled: after,
+                    commit: brief.copy.commit,
+                    is_thorough: self.must_survey(),
+                };
+                let look = move || question.ask(&archive).map(Done::Looked);
                 self.errand.send("look at the archive", turn, look);
             }
         }

@@ -4,34 +4,43 @@
 //! The primary sends the log as it grows, and now and then a snapshot. But no copy relies on that:
 //! each looks for itself before it drops an entry, and sends what it finds missing. So a failover
 //! leaves no gap, and the copies need say nothing to each other. Play never waits for any of it.
+//!
+//! One life in the archive holds one history. Each era has its own, and a primary that finds another history
+//! in it, as after every disk has been put back from an image, begins the next.
 
+mod alarm;
 mod backlog;
 mod errand;
 mod log;
+mod look;
 mod snapshots;
 
 use reprise_actor::{ArchiveNews, ArchiveStatus, Archiving, Progress, Report};
-use reprise_archive::Archive;
+use reprise_archive::{Archive, Life};
 use reprise_disk::snapshot::Snapshot;
 use reprise_replication::Log;
+use reprise_replication::rules::era;
 use reprise_types::probe::{planted, reached};
-use reprise_types::{LogIndex, WorldId};
+use reprise_types::{Epoch, LogIndex, WorldId};
 
+use self::alarm::Alarm;
 pub(super) use self::backlog::Backlog;
 use self::backlog::Share;
-use self::log::{LogSender, Mark};
+use self::log::{LogSender, Mark, News};
 use self::snapshots::SnapshotSender;
 use super::turn::Turn;
+use crate::limits::{ARCHIVE_PATIENCE, REPLICA_ARCHIVE_INTERVALS};
 
 #[derive(Default)]
 pub(super) struct Archivist {
-    /// `None` until the directory has said which world this is, and for ever if there is no archive.
+    /// Whether this copy is meant to archive.
+    is_on_duty: bool,
+    /// `None` until the directory has said which world this is.
     archive: Option<Archive>,
     log: LogSender,
     snapshots: SnapshotSender,
     share: Share,
-    /// What the operator was last told is wrong.
-    alarm: Option<String>,
+    alarm: Alarm,
     forsaken: u64,
 }
 
@@ -43,6 +52,7 @@ pub(super) struct Holdings<'a> {
     pub shown: Option<&'a Progress>,
     /// The newest snapshot that a majority has borne out.
     pub proven: Option<&'a Snapshot>,
+    pub epoch: Epoch,
     pub is_primary: bool,
     /// The last entry that nothing else needs the log for.
     pub dispensable: LogIndex,
@@ -59,8 +69,10 @@ impl Archivist {
     /// Returns the last entry that the log may drop.
     pub(super) fn advance(&mut self, copy: &Holdings<'_>, turn: &mut Turn<'_>) -> LogIndex {
         let is_wanted = turn.config().archiving.is_some() && turn.world != WorldId::DIRECTORY;
-        if !is_wanted || !turn.votes() {
-            if self.archive.is_some() {
+        // Its successor's log may begin too late, so a copy that has lost its seat still pays what it owes.
+        let is_in_debt = self.is_on_duty && self.log.settled() < self.log.owed();
+        if !is_wanted || !(turn.votes() || is_in_debt && self.is_current(copy)) {
+            if self.is_on_duty {
                 *self = Self::default();
             }
             return copy.dispensable;
@@ -71,30 +83,80 @@ impl Archivist {
             .archiving
             .as_ref()
             .expect("it was just asked");
-        if self.archive.is_none() {
-            // A directory that has gone astray could name another world's archive.
-            let known = turn.host.agreed_listing.name_and_life(turn.world);
-            self.archive =
-                known.map(|(name, life)| Archive::new(settings.bucket.clone(), &name, life));
-        }
+        self.is_on_duty = true;
+        self.find_life(settings, copy, turn);
 
-        self.log.note(copy);
+        self.log.note(copy, turn.votes());
         let pressure = self.weigh(settings, copy, turn);
-        if let Some(archive) = &self.archive {
+        if let Some(archive) = self.archive.as_ref().filter(|_| self.is_current(copy)) {
             let brief = Brief {
                 archive,
                 settings,
                 copy,
             };
             self.log.advance(&brief, pressure, turn);
-            self.snapshots.advance(&brief, self.log.settled(), turn);
+            if self.log.is_checked() {
+                self.snapshots.advance(&brief, self.log.settled(), turn);
+            }
+            self.take_news(archive.life(), turn);
         }
-        self.review_alarm(turn);
+        self.review_alarm(settings, copy, turn);
 
         match planted("trim-before-archiving") {
             true => copy.dispensable,
             false => copy.dispensable.min(self.log.settled()),
         }
+    }
+
+    fn find_life(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &Turn<'_>) {
+        if self.archive.is_none() {
+            // A directory that has gone astray could name another world's archive.
+            let known = turn.host.agreed_listing.name_and_life(turn.world);
+            self.archive =
+                known.map(|(name, life)| Archive::new(settings.bucket.clone(), &name, life));
+        }
+        let era = copy.log.at(copy.commit).map_or(0, |it| era(it.epoch));
+        if let Some(life) = self.life().filter(|it| it.era < era) {
+            let first = Life::first(life.nonce);
+            self.move_to(Life { era, ..first }, LogSender::default());
+        }
+    }
+
+    fn take_news(&mut self, life: Life, turn: &mut Turn<'_>) {
+        match self.log.news.take() {
+            None => return,
+            Some(News::Short { is_new_gap }) => {
+                self.forsaken += u64::from(is_new_gap);
+                return self.snapshots.offer_again();
+            }
+            Some(News::Moved(life)) => self.move_to(life, LogSender::default()),
+            Some(News::Refuted(reason)) => {
+                let branch = life.branch.saturating_add(1);
+                let next = Life { branch, ..life };
+                let flaw = format!("the world leaves life {life} for {next}, since {reason}");
+                self.move_to(next, LogSender::after(flaw));
+            }
+        }
+        turn.again();
+    }
+
+    /// Nothing that the last life had counts in this one.
+    fn move_to(&mut self, life: Life, log: LogSender) {
+        self.archive = self.archive.as_ref().map(|it| it.in_life(life));
+        (self.log, self.snapshots) = (log, SnapshotSender::default());
+    }
+
+    /// Once a later era has begun, it may be what has committed this one's last entries.
+    fn is_current(&self, copy: &Holdings<'_>) -> bool {
+        self.life().is_some_and(|it| it.era >= era(copy.epoch))
+    }
+
+    pub(super) fn is_on_duty(&self) -> bool {
+        self.is_on_duty
+    }
+
+    fn life(&self) -> Option<Life> {
+        self.archive.as_ref().map(Archive::life)
     }
 
     /// Counts the log against the node's allowance while only the archive keeps it from being trimmed,
@@ -112,20 +174,29 @@ impl Archivist {
             let world = turn.world;
             turn.report(Report::Archive { world, news });
         }
-        turn.host.is_leaving || is_held && total > settings.backlog_bytes / 4
+        turn.host.is_leaving || !turn.votes() || is_held && total > settings.backlog_bytes / 4
     }
 
-    fn review_alarm(&mut self, turn: &mut Turn<'_>) {
-        let problem = self.log.problem().or(self.snapshots.problem());
-        if problem.is_some() != self.alarm.is_some() {
-            self.alarm = problem.map(str::to_owned);
-            let news = self
-                .alarm
-                .clone()
-                .map_or(ArchiveNews::Working, ArchiveNews::Failing);
-            let world = turn.world;
-            turn.report(Report::Archive { world, news });
-        }
+    /// An entry may just miss one round, and so wait for two.
+    fn review_alarm(&mut self, settings: &Archiving, copy: &Holdings<'_>, turn: &mut Turn<'_>) {
+        let intervals = match copy.is_primary {
+            true => 1,
+            false => 2 * REPLICA_ARCHIVE_INTERVALS,
+        };
+        let patience = settings.interval * intervals + ARCHIVE_PATIENCE;
+        let (owed, restorable) = (self.log.owed(), self.log.restorable());
+        let is_overdue = self.alarm.is_overdue(owed, restorable, patience, turn);
+        let lateness = is_overdue.then_some(match self.archive {
+            Some(_) => "it has fallen behind the world",
+            None => "the directory has not confirmed which world this is",
+        });
+        let problem = self.snapshots.problem().or(self.log.problem());
+        self.alarm.set(problem.or(lateness), turn);
+    }
+
+    /// The snapshot whose files it needs.
+    pub(super) fn upload(&self) -> Option<&Snapshot> {
+        self.snapshots.offered.as_ref()
     }
 
     /// The snapshot that was found damaged on this node's own disk, if one has been, and how.
@@ -134,10 +205,10 @@ impl Archivist {
     }
 
     pub(super) fn status(&self) -> Option<ArchiveStatus> {
-        Some(ArchiveStatus {
-            life: self.archive.as_ref()?.life(),
+        self.is_on_duty.then(|| ArchiveStatus {
+            life: self.life(),
             position: self.log.position(),
-            alarm: self.alarm.clone(),
+            alarm: self.alarm.reason.clone(),
             forsaken: self.forsaken,
         })
     }

@@ -1,7 +1,7 @@
 //! Offering the archive each proven snapshot of the primary's. It takes only those that it needs.
 
 use reprise_archive::{ArchiveError, Upload};
-use reprise_disk::snapshot::SnapshotError;
+use reprise_disk::snapshot::{Snapshot, SnapshotError};
 use reprise_types::probe::reached;
 use reprise_types::{LogIndex, Moment};
 
@@ -11,9 +11,10 @@ use crate::replicator::turn::Turn;
 
 #[derive(Default)]
 pub(super) struct SnapshotSender {
-    /// The last snapshot that was taken or found needless, and the one that is being offered.
+    /// The last snapshot that was taken or found needless.
     done: LogIndex,
-    offered: LogIndex,
+    /// The one that is being offered or sent.
+    pub offered: Option<Snapshot>,
     /// An upload between two of its jobs, and when the last job began.
     resting: Option<Upload>,
     sent_at: Moment,
@@ -27,6 +28,11 @@ impl SnapshotSender {
         self.errand.problem.as_deref()
     }
 
+    /// The archive lacks something, so it may now need a snapshot that it has had or declined.
+    pub(super) fn offer_again(&mut self) {
+        self.done = LogIndex(0);
+    }
+
     /// The log is `settled` up to some entry. Only then can a gap before a snapshot be told.
     pub(super) fn advance(&mut self, brief: &Brief<'_>, settled: LogIndex, turn: &mut Turn<'_>) {
         let proven = brief.copy.proven.filter(|_| brief.copy.is_primary);
@@ -35,6 +41,8 @@ impl SnapshotSender {
         if self.resting.take_if(|_| !brief.copy.is_primary).is_some() {
             reached("node: a deposed primary leaves an upload unfinished");
         }
+        self.offered
+            .take_if(|_| self.resting.is_none() && !self.errand.is_out());
         let wanted = proven.filter(|_| index > Some(self.done) && self.damage.is_none());
         if wanted.is_none() && !self.errand.is_out() {
             self.errand.problem = None;
@@ -48,7 +56,7 @@ impl SnapshotSender {
             let pieces = brief.settings.pieces_per_job;
             (self.errand).send("archive a snapshot", turn, move || upload.step(pieces));
         } else if let Some(snapshot) = wanted.filter(|_| index <= Some(settled)) {
-            self.offered = snapshot.label().index;
+            self.offered = Some(snapshot.clone());
             let (archive, policy) = (brief.archive.clone(), brief.settings.policy);
             let (folder, snapshot) = (turn.folder(), snapshot.clone());
             let plan = move || Upload::plan(archive, policy, folder, snapshot);
@@ -59,19 +67,22 @@ impl SnapshotSender {
     /// `proven` is the snapshot that would be offered now.
     fn collect(&mut self, proven: Option<LogIndex>, brief: &Brief<'_>, turn: &mut Turn<'_>) {
         let (now, interval) = (turn.now(), brief.settings.interval);
+        let Some(offered) = self.offered.as_ref().map(|it| it.label().index) else {
+            return;
+        };
         match self.errand.take(turn) {
             None => {}
-            Some(Ok(None)) => (self.done, self.errand.problem) = (self.offered, None),
+            Some(Ok(None)) => (self.done, self.errand.problem) = (offered, None),
             // Resting as long as it worked leaves the disk and the network to the log half of the time.
             Some(Ok(upload)) => {
                 self.resting = upload;
                 self.rest_until = Some(now + now.since(self.sent_at).min(interval));
             }
-            Some(Err(ArchiveError::Snapshot(_))) if proven != Some(self.offered) => {
+            Some(Err(ArchiveError::Snapshot(_))) if proven != Some(offered) => {
                 reached("node: a snapshot is replaced while it is being archived");
             }
             Some(Err(ArchiveError::Snapshot(damage @ SnapshotError::Damaged { .. }))) => {
-                self.damage = Some((self.offered, damage.to_string()));
+                self.damage = Some((offered, damage.to_string()));
             }
             Some(Err(error)) => {
                 self.errand.fail(&error);

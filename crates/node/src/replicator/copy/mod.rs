@@ -129,8 +129,9 @@ impl WorldCopy {
     }
 
     pub(super) fn advance(&mut self, turn: &mut Turn<'_>) {
-        // A leaver that has won a forced election must first hand its log to the voters.
-        if self.group.is_forced() && self.group.is_primary() {
+        // A leaver that has won a forced election must first hand its log to the voters, and any must
+        // hand it to the archive.
+        if self.group.is_forced() && self.group.is_primary() || self.archivist.is_on_duty() {
             self.lifecycle.linger(turn);
         }
         match self.lifecycle.advance(turn) {
@@ -247,10 +248,12 @@ impl WorldCopy {
             commit: self.group.commit(),
             shown: self.service.is_serving().then(|| self.delivery.progress()),
             proven: self.keeper.proven(),
+            epoch: self.group.epoch(),
             is_primary: self.group.is_primary(),
             dispensable,
         };
         let dispensable = self.archivist.advance(&holdings, turn);
+        self.keeper.hold(self.archivist.upload(), turn);
         if let Some((index, problem)) = self.archivist.take_damage() {
             self.keeper.on_damaged(index, problem, turn);
         }

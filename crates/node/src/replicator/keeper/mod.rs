@@ -101,6 +101,11 @@ impl Keeper {
         self.shelf.all_proven().next()
     }
 
+    /// Keeps the files of the snapshot that is on its way to the archive, though not the log after it.
+    pub(super) fn hold(&mut self, snapshot: Option<&Snapshot>, turn: &mut Turn<'_>) {
+        self.shelf.hold(snapshot, turn);
+    }
+
     /// Someone could not read the snapshot at this entry, so another is made.
     pub(super) fn on_damaged(&mut self, index: LogIndex, problem: String, turn: &mut Turn<'_>) {
         let world = turn.world;
@@ -325,7 +330,7 @@ impl Keeper {
             Restored::Outdated(revision) => self.refuse(revision, delivery, turn),
             Restored::Loaded(world, snapshot) => {
                 let at = snapshot.as_ref().map(|snapshot| snapshot.label());
-                delivery.restore(world, at, self.suspicion.take(), turn);
+                delivery.restore(world, snapshot.as_ref(), self.suspicion.take(), turn);
                 self.saver = Saver::from(snapshot.clone());
                 self.shelf.start_from(snapshot);
                 (self.restore, self.stopped, self.stopped_at) = (None, None, None);

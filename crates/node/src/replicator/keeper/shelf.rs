@@ -21,6 +21,8 @@ pub(super) struct Shelf {
     proven: Option<(Snapshot, Recording)>,
     fresh: Fresh,
     pub loans: Loans,
+    /// The one that is being archived, which may take longer than it lasts otherwise.
+    held: Option<Snapshot>,
     scrubber: Scrubber,
     /// Whether there may be files that no snapshot here needs.
     is_cluttered: bool,
@@ -143,6 +145,19 @@ impl Shelf {
         matches!(self.anchor, Anchor::Lost) && self.proven.is_none()
     }
 
+    pub(super) fn hold(&mut self, snapshot: Option<&Snapshot>, turn: &mut Turn<'_>) {
+        let index = |it: &Snapshot| it.label().index;
+        if self.held.as_ref().map(index) == snapshot.map(index) {
+            return;
+        }
+        let released = std::mem::replace(&mut self.held, snapshot.cloned());
+        if released.is_some_and(|old| self.all_proven().all(|it| index(it) != index(&old))) {
+            reached("node: a snapshot outlasts its turn for the archive's sake");
+            self.is_cluttered = true;
+            turn.again();
+        }
+    }
+
     pub(super) fn clutter(&mut self) {
         self.is_cluttered = true;
     }
@@ -152,7 +167,7 @@ impl Shelf {
     pub(super) fn take_clutter(&mut self) -> Option<Vec<Snapshot>> {
         let is_settled = matches!(self.anchor, Anchor::Sound(_)) || self.fresh.snapshot().is_none();
         let kept = self.all_proven().chain(self.fresh.snapshot());
-        let kept = kept.chain(self.loans.snapshots());
+        let kept = kept.chain(self.loans.snapshots()).chain(&self.held);
         let kept = (is_settled && self.is_cluttered).then(|| kept.cloned().collect())?;
         self.is_cluttered = false;
         Some(kept)

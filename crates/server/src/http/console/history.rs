@@ -94,7 +94,7 @@ fn make_page(archive: Archive, to: Point, filter: &Filter) -> anyhow::Result<Jso
         rustix::process::setpriority_process(None, LOWEST_PRIORITY)?;
     }
     let past = Past {
-        recording: Box::new(archive),
+        recording: Box::new(archive.sequels()?.pop().unwrap_or(archive)),
         runtime: crate::compiler::runtime()?,
         threads: 1,
     };

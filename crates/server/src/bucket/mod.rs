@@ -1,4 +1,6 @@
-//! An archive's bucket: a folder, or a store that speaks S3. Both are `object_store`'s.
+//! An archive's bucket: a folder, or a store that speaks S3. The latter is `object_store`'s.
+
+mod folder;
 
 use std::io;
 use std::sync::Arc;
@@ -6,13 +8,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use reprise_archive::Bucket;
-use reprise_types::Bytes;
+use reprise_types::{Bytes, Timestamp};
 use tokio::runtime::{Builder, Runtime};
 
+use self::folder::FolderBucket;
 use crate::limits::{ARCHIVE_RETRIES, ARCHIVE_RETRY_TIMEOUT, MAX_ARCHIVE_FILE_BYTES};
 
 struct ObjectBucket {
@@ -26,6 +28,10 @@ struct ObjectBucket {
 /// come from the `AWS_*` variables.
 pub fn open_bucket(location: &str) -> Result<Arc<dyn Bucket>> {
     let context = || format!("cannot use {location} as an archive");
+    if !location.contains("://") {
+        let root = std::path::absolute(location).with_context(context)?;
+        return Ok(Arc::new(FolderBucket::new(root)));
+    }
     let (store, root) = locate(location).with_context(context)?;
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("archive");
@@ -53,12 +59,7 @@ fn locate(location: &str) -> Result<(Box<dyn ObjectStore>, Path)> {
                 Path::parse(prefix)?,
             ))
         }
-        Some(_) => bail!("give a folder, or `s3://BUCKET/PREFIX`"),
-        None => {
-            let store = LocalFileSystem::new().with_fsync(true);
-            let root = Path::from_absolute_path(std::path::absolute(location)?)?;
-            Ok((Box::new(store), root))
-        }
+        _ => bail!("give a folder, or `s3://BUCKET/PREFIX`"),
     }
 }
 
@@ -121,5 +122,10 @@ impl Bucket for ObjectBucket {
             outcomes.try_collect().await
         };
         self.wait(remove)
+    }
+
+    fn date(&self, path: &str) -> io::Result<Option<Timestamp>> {
+        let found = self.wait(self.store.head(&self.path(path)))?;
+        Ok(Some(Timestamp(found.last_modified.timestamp_micros())))
     }
 }

@@ -1,0 +1,82 @@
+//! Looking at the archive, and judging whether the history that it has is this copy's.
+//!
+//! A file is named only by its entries' indexes, and a log that has gone back uses those again. So nothing
+//! counts as archived until the last entries there that this copy has too have been compared with its own.
+
+use reprise_archive::{Archive, Life, Survey, Tail};
+use reprise_types::LogIndex;
+use reprise_types::membership::EntryId;
+
+use super::Holdings;
+use super::errand::Outcome;
+
+/// What a copy asks.
+#[derive(Clone, Copy)]
+pub(super) struct Question {
+    /// It can help only with the entries after this one.
+    pub floor: LogIndex,
+    /// It takes the archive to have those up to here.
+    pub settled: LogIndex,
+    pub commit: LogIndex,
+    /// Whether to take nothing for granted, and ask how far the world could be restored.
+    pub is_thorough: bool,
+}
+
+pub(super) enum Answer {
+    /// The world has gone on in a later life.
+    Moved(Life),
+    Found(Finding),
+}
+
+pub(super) struct Finding {
+    pub question: Question,
+    pub survey: Option<Survey>,
+    pub tail: Tail,
+}
+
+impl Question {
+    /// It blocks on the archive.
+    pub(super) fn ask(self, archive: &Archive) -> Outcome<Answer> {
+        let (mut after, mut survey) = (self.settled, None);
+        if self.is_thorough {
+            let mut sequels = archive.sequels()?.into_iter().map(|it| it.life());
+            if let Some(life) = sequels.rfind(|it| it.era == archive.life().era) {
+                return Ok(Answer::Moved(life));
+            }
+            after = survey
+                .insert(archive.survey()?)
+                .reach
+                .clamp(self.floor, after);
+        }
+        Ok(Answer::Found(Finding {
+            question: self,
+            survey,
+            tail: archive.tail(self.floor, after, self.commit)?,
+        }))
+    }
+}
+
+impl Finding {
+    /// Why the archive's history cannot be taken for this copy's, if it cannot.
+    pub(super) fn objection(&self, copy: &Holdings<'_>) -> Option<String> {
+        let differing = self.tail.shared.iter().find_map(|stretch| {
+            let after = stretch.after.max(copy.log.base().index);
+            let through = stretch.last().min(copy.commit);
+            (after < through).then_some(())?;
+            let theirs = &stretch.entries[(after.0 - stretch.after.0) as usize..];
+            let mut pairs = copy.log.between(after, through, usize::MAX).zip(theirs);
+            let place =
+                pairs.position(|(own, it)| (own.epoch, &own.data) != (it.epoch, &it.data))?;
+            Some(after.0 + 1 + place as u64)
+        });
+        let differing = differing.map(|it| format!("its entry {it} is not this world's"));
+        differing.or_else(|| self.tail.damage.clone())
+    }
+}
+
+/// Whether a primary, whose log ended at `last` when the archive had more, has since made and committed the
+/// next entry. The archive's was then committed in another history, or else this one could not have been.
+pub(super) fn has_overtaken(last: EntryId, copy: &Holdings<'_>) -> bool {
+    let next = copy.log.at(LogIndex(last.index.0 + 1));
+    next.is_some_and(|it| it.epoch == last.epoch && it.index <= copy.commit)
+}
