@@ -232,7 +232,7 @@ impl<'a> Search<'a> {
             *self.baseline.get_or_insert_with(|| rows.clone()) != rows
         } else if query.is_totals() {
             let mut totals = answer.iter().filter_map(Json::as_object).flatten();
-            totals.any(|(_, total)| total.as_f64().is_some_and(|total| total != 0.0))
+            totals.any(|(_, total)| !total.is_null() && total.as_f64() != Some(0.0))
         } else {
             !rows.is_empty()
         };

@@ -114,7 +114,8 @@ impl Past {
         while let Some(step) = playhead.step(span.to)? {
             for deed in step.deeds {
                 let is_early = before.is_some_and(|it| it.admits(deed.position, deed.time));
-                if sieve.passes(&deed) && !is_early && visit(deed)?.is_break() {
+                let is_within = !is_early && span.to.admits(deed.position, deed.time);
+                if sieve.passes(&deed) && is_within && visit(deed)?.is_break() {
                     return Ok(());
                 }
             }

@@ -8,6 +8,7 @@ mod bisect;
 mod deed;
 mod history;
 mod limits;
+mod moment;
 mod playhead;
 mod reach;
 mod recording;
@@ -19,17 +20,16 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use reprise_disk::snapshot::{Load, ShardJob, ShardRead, SnapshotError};
-use reprise_query::{Budget, Catalog};
 use reprise_sandbox::Runtime;
-use reprise_types::protocol::Rows;
-use reprise_types::{Identity, Position, Timestamp};
+use reprise_types::{Position, Timestamp};
 use reprise_world::World;
 
 pub use self::bisect::{Bisection, Condition, Finding};
 pub use self::deed::Deed;
 pub use self::history::{Filter, RowPattern};
+pub use self::moment::{State, Unrecorded};
 use self::playhead::Playhead;
-pub use self::reach::Reach;
+pub use self::reach::{Reach, last_time, may_be_unopened};
 pub use self::recording::{KeptLog, Origin, Recording};
 pub use self::rehearsal::{Difference, ReducerReport, Rehearsal, TableReport, Verdict, Work};
 pub use self::rewind::{Rewind, Word};
@@ -64,45 +64,7 @@ pub struct Span {
     pub to: Point,
 }
 
-/// A world as it once was.
-pub struct State {
-    /// It is only to be looked at.
-    pub world: World,
-    /// Where the replay began.
-    pub from: Position,
-    /// The last position at which a copy had logged the very hashes that the replay found.
-    pub borne_out: Option<Position>,
-}
-
-/// The recording has not come as far as was asked, or not yet.
-#[derive(Debug, thiserror::Error)]
-#[error("the recording ends at position {0}")]
-pub struct Unrecorded(Position);
-
 impl Past {
-    /// The world at a point, from the last snapshot before it and the log in between.
-    pub fn state_at(&self, point: Point) -> Result<State> {
-        let origin = self.origin_before(point)?;
-        let mut playhead = self.play(&origin, point)?;
-        playhead.skip(point)?;
-        let borne_out = playhead.finish()?;
-
-        let (world, from) = (playhead.world, origin.position);
-        let reached = world.position();
-        if let Point::Position(wanted) = point {
-            ensure!(reached >= wanted, Unrecorded(reached));
-        }
-        ensure!(
-            world.is_published(),
-            "the world had no module at position {reached}"
-        );
-        Ok(State {
-            world,
-            from,
-            borne_out,
-        })
-    }
-
     fn origin_before(&self, point: Point) -> Result<Origin> {
         let mut origins = self.origins(Span::until(point))?;
         Ok(origins.pop().expect("there is at least one"))
@@ -111,13 +73,12 @@ impl Past {
     /// The origin that a span begins from, and then all that are within it.
     fn origins(&self, span: Span) -> Result<Vec<Origin>> {
         let mut origins = self.recording.origins()?;
-        let earliest = *origins.first().ok_or(Unrecorded(Position(0)))?;
+        let earliest = *origins.first().ok_or(Unrecorded::Later(Position(0)))?;
         let is_before = |origin: &Origin, point: Point| point.admits(origin.position, origin.time);
         for point in span.from.into_iter().chain([span.to]) {
             ensure!(
                 is_before(&earliest, point),
-                "the recording goes back only to position {}",
-                earliest.position
+                Unrecorded::Earlier(earliest.position)
             );
         }
         origins.retain(|origin| is_before(origin, span.to));
@@ -158,19 +119,6 @@ fn run_all(jobs: Vec<ShardJob>, threads: usize) -> Result<Vec<ShardRead>, Snapsh
         let theirs = (helpers.into_iter()).flat_map(|it| it.join().expect("a load does not panic"));
         own.into_iter().chain(theirs).collect()
     })
-}
-
-impl State {
-    /// Runs a query, as the owner.
-    pub fn query(&self, sql: &str) -> Result<Rows> {
-        let tables = self.world.tables();
-        let query = Catalog::new(tables.schema().clone())?.query(sql, Identity::OWNER)?;
-        Ok(Rows {
-            position: self.world.position(),
-            columns: query.columns().to_vec(),
-            rows: query.run(tables, Budget::UNLIMITED)?,
-        })
-    }
 }
 
 impl Point {

@@ -10,3 +10,8 @@ pub(crate) const ROWS_PER_TRANSACTION: usize = 256;
 pub(crate) const MAX_UNTESTED: usize = 1 << 16;
 /// The rows that are shown of a condition's answer, and of each table that differs.
 pub(crate) const EXAMPLE_ROWS: usize = 5;
+
+/// How much log is searched for the next comparison of hashes, of which there are four a second.
+pub(crate) const MAX_LOOK_AHEAD_BYTES: usize = 256 << 20;
+/// The last segments of an archive that are searched for the steps of a restore.
+pub(crate) const RECENT_SEGMENTS: usize = 32;

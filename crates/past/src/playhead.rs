@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 use reprise_disk::Entry;
-use reprise_types::input::{Batch, Check, Input};
-use reprise_types::{LogIndex, Position, Timestamp, wire};
+use reprise_types::input::{Attestation, Batch, Check, Input};
+use reprise_types::{LogIndex, Position, Timestamp};
 use reprise_world::{Output, World};
 
 use crate::Point;
 use crate::deed::{self, Deed};
-use crate::recording::Stretches;
+use crate::limits::MAX_LOOK_AHEAD_BYTES;
+use crate::recording::{Stretches, batch_of};
 use crate::witness::Witness;
 
 pub(crate) struct Playhead<'a> {
@@ -23,6 +24,9 @@ pub(crate) struct Playhead<'a> {
     inputs: VecDeque<Input>,
     checks: Vec<Check>,
     witness: Witness,
+    /// Where the world stood before the latest input.
+    input_start: Position,
+    has_ended: bool,
 }
 
 /// One input, and what it did.
@@ -48,6 +52,8 @@ impl<'a> Playhead<'a> {
             inputs: VecDeque::new(),
             checks: Vec::new(),
             witness: Witness::default(),
+            input_start: Position(0),
+            has_ended: false,
         }
     }
 
@@ -81,6 +87,77 @@ impl<'a> Playhead<'a> {
         self.witness.finish()
     }
 
+    /// Whether it has wanted more than the recording has.
+    pub(crate) fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    pub(crate) fn input_start(&self) -> Position {
+        self.input_start
+    }
+
+    /// Like [`finish`](Self::finish), but first goes on to the next round that has a verdict, if there is
+    /// one. Copies have run all that leads there, so none of it is poison. If that moves the world,
+    /// `before_moving` is called first.
+    pub(crate) fn confirm(
+        &mut self,
+        before_moving: impl FnOnce(&mut World) -> Result<()>,
+    ) -> Result<Option<Position>> {
+        let (round, testimony) = self.look_ahead();
+        if let Some(round) = round {
+            let (mut before_moving, mut output) = (Some(before_moving), Output::default());
+            while self.index <= round {
+                if !self.inputs.is_empty() {
+                    (before_moving.take()).map_or(Ok(()), |it| it(&mut self.world))?;
+                    let (time, seed) = self.stamp;
+                    let batch = Batch::new(time, seed, self.inputs.drain(..).collect());
+                    self.world.apply(&batch, &mut output)?;
+                    output.clear();
+                }
+                self.end_entry()?;
+                if self.index == round || !self.begin_entry()? {
+                    break;
+                }
+            }
+        }
+        for attestation in testimony {
+            (self.witness).hear(Check::Attest(attestation), self.index, &self.world)?;
+        }
+        self.finish()
+    }
+
+    /// Reads on, and runs nothing, until two copies agree on a round that covers the present state. Returns
+    /// that round, and all that was attested meanwhile. What cannot be read ends the search.
+    fn look_ahead(&mut self) -> (Option<LogIndex>, Vec<Attestation>) {
+        let first = (self.witness.round_at(self.world.position())).unwrap_or(self.index);
+        let (mut testimony, mut checks) = (Vec::<Attestation>::new(), self.checks.clone());
+        let (mut place, mut bytes) = (0, 0);
+        while bytes < MAX_LOOK_AHEAD_BYTES {
+            for check in checks {
+                let Check::Attest(it) = check else { continue };
+                let claim = |it: &Attestation| (it.round, it.state, it.receipts);
+                let mut peers = testimony.iter().filter(|other| other.node != it.node);
+                let is_verdict = it.round >= first && peers.any(|other| claim(other) == claim(&it));
+                let round = it.round;
+                testimony.push(it);
+                if is_verdict {
+                    return (Some(round), testimony);
+                }
+            }
+            if place == self.entries.len()
+                && let Some(Ok(stretch)) = self.stretches.next()
+            {
+                self.entries.extend(stretch.entries);
+            }
+            let Some(Ok(batch)) = self.entries.get(place).map(batch_of) else {
+                break;
+            };
+            checks = batch.map(|it| it.checks).unwrap_or_default();
+            (bytes, place) = (bytes + self.entries[place].data.len(), place + 1);
+        }
+        (None, testimony)
+    }
+
     fn take_input(&mut self, to: Point) -> Result<Option<Batch>> {
         let next = Position(self.world.position().0.saturating_add(1));
         // Once the point is reached nothing more is read, so that a later gap or damage is no matter.
@@ -94,28 +171,34 @@ impl<'a> Playhead<'a> {
         let input = self
             .inputs
             .pop_front_if(|_| is_wanted(time.max(self.world.time())));
+        if input.is_some() {
+            self.input_start = self.world.position();
+        }
         Ok(input.map(|input| Batch::new(time, seed, vec![input])))
+    }
+
+    fn end_entry(&mut self) -> Result<()> {
+        let mut checks = self.checks.drain(..);
+        checks.try_for_each(|check| self.witness.hear(check, self.index, &self.world))
     }
 
     /// Ends the present entry, and says whether there is another.
     fn begin_entry(&mut self) -> Result<bool> {
-        for check in self.checks.drain(..) {
-            self.witness.hear(check, self.index, &self.world)?;
-        }
+        self.end_entry()?;
         let entry = loop {
             if let Some(entry) = self.entries.pop_front() {
                 break entry;
             }
             let Some(stretch) = self.stretches.next().transpose()? else {
+                self.has_ended = true;
                 return Ok(false);
             };
             self.entries = stretch.entries.into();
         };
 
         self.index.0 += 1;
-        if !entry.data.is_empty() {
-            let unreadable = || format!("entry {} is newer than this program", self.index);
-            let batch: Batch = wire::decode(&entry.data).with_context(unreadable)?;
+        let unreadable = || format!("entry {} is newer than this program", self.index);
+        if let Some(batch) = batch_of(&entry).with_context(unreadable)? {
             self.stamp = (batch.time, batch.seed);
             (self.inputs, self.checks) = (batch.inputs.into(), batch.checks);
         }

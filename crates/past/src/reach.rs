@@ -2,8 +2,11 @@
 
 use anyhow::Result;
 use reprise_archive::{Archive, Coverage, SegmentName};
-use reprise_types::{LogIndex, Timestamp, wire};
+use reprise_types::input::{Action, Input, Restoration};
+use reprise_types::{LogIndex, Timestamp};
 
+use crate::limits::RECENT_SEGMENTS;
+use crate::recording::batch_of;
 use crate::{Origin, Recording};
 
 /// A part of the past with no gap in it.
@@ -20,18 +23,21 @@ pub struct Reach {
 }
 
 impl Reach {
-    /// Every part that an archive has, the oldest first. It reads only the last segment of each.
+    /// Every part that an archive has, the oldest first. It reads only the last segments of each.
     pub fn of(archive: &Archive) -> Result<Vec<Self>> {
         let (segments, mut reaches) = (archive.segments(LogIndex(0))?, Vec::<Self>::new());
         for origin in archive.origins()? {
             if reaches.last().is_none_or(|it| it.through < origin.index) {
                 let through = Coverage::of(&segments, origin.index).through;
-                let last = segments.iter().find(|it| it.last == through);
-                let stamp = last.map(|name| last_stamp(archive, *name)).transpose()?;
+                if through == LogIndex(0) {
+                    continue;
+                }
+                let is_within = |it: &&SegmentName| origin.index < it.last && it.last <= through;
+                let stamp = last_stamp(archive, segments.iter().filter(is_within))?;
                 reaches.push(Self {
                     from: origin,
                     through,
-                    until: stamp.flatten().unwrap_or(origin.time),
+                    until: stamp.unwrap_or(origin.time),
                     snapshots: 0,
                 });
             }
@@ -43,8 +49,43 @@ impl Reach {
     }
 }
 
-/// A batch begins with its time.
-fn last_stamp(archive: &Archive, name: SegmentName) -> Result<Option<Timestamp>> {
-    let entries = archive.read(name)?.entries;
-    Ok((entries.iter().rev()).find_map(|entry| wire::take(&mut &entry.data[..]).ok()))
+/// The latest time that an archive has anything of, whether or not that can be restored.
+pub fn last_time(archive: &Archive) -> Result<Option<Timestamp>> {
+    let snapshot = archive.snapshots()?.pop();
+    let segments = archive.segments(snapshot.map_or(LogIndex(0), |it| it.index))?;
+    Ok(last_stamp(archive, segments.iter())?.max(snapshot.map(|it| it.time)))
+}
+
+/// Whether the last thing that the world was asked is a step from the middle of a restore. Only a replay can
+/// tell whether it took that step or refused it.
+pub fn may_be_unopened(archive: &Archive) -> Result<bool> {
+    let segments = archive.segments(LogIndex(0))?;
+    for &name in segments.iter().rev().take(RECENT_SEGMENTS) {
+        for entry in archive.read(name)?.entries.iter().rev() {
+            let inputs = batch_of(entry)?.map(|it| it.inputs).unwrap_or_default();
+            for input in inputs.into_iter().rev() {
+                if let Input::Keyed(keyed) = input
+                    && let Action::Restore(step) = keyed.action
+                {
+                    return Ok(!matches!(step, Restoration::Open { .. }));
+                }
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Only an entry with inputs has a time that counts.
+fn last_stamp<'a>(
+    archive: &Archive,
+    segments: impl DoubleEndedIterator<Item = &'a SegmentName>,
+) -> Result<Option<Timestamp>> {
+    for &name in segments.rev() {
+        for entry in archive.read(name)?.entries.iter().rev() {
+            if let Some(batch) = batch_of(entry)?.filter(|it| !it.inputs.is_empty()) {
+                return Ok(Some(batch.time));
+            }
+        }
+    }
+    Ok(None)
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use reprise_archive::{Archive, Coverage, Stretch};
 use reprise_disk::snapshot::{self, Proof, Snapshot};
-use reprise_disk::{Folder, WorldLog};
-use reprise_types::{LogIndex, Position, Timestamp, WorldId};
+use reprise_disk::{Entry, Folder, WorldLog};
+use reprise_types::input::Batch;
+use reprise_types::{LogIndex, Position, Timestamp, WorldId, wire};
 
 /// A place that a replay can begin: a snapshot, or the empty world before the first entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,6 +31,16 @@ pub trait Recording {
     fn open(&self, origin: &Origin) -> Result<Opened>;
     /// The log from the entry after `after`.
     fn stretches(&self, after: LogIndex) -> Result<Stretches<'_>>;
+    /// How many inputs it has beyond those, which it does not know to be committed.
+    fn unconfirmed(&self) -> usize {
+        0
+    }
+}
+
+/// `None` for the empty entry that a primary begins with.
+pub(crate) fn batch_of(entry: &Entry) -> Result<Option<Batch>> {
+    let batch = (!entry.data.is_empty()).then(|| wire::decode(&entry.data));
+    Ok(batch.transpose()?)
 }
 
 impl Recording for Archive {
@@ -75,7 +86,20 @@ pub struct KeptLog {
     pub log: WorldLog,
 }
 
+impl KeptLog {
+    /// Its last entry, committed or not.
+    pub fn last(&self) -> LogIndex {
+        LogIndex(self.log.base.0.0 + self.log.entries.len() as u64)
+    }
+}
+
 impl Recording for KeptLog {
+    fn unconfirmed(&self) -> usize {
+        let count = self.last().0.saturating_sub(self.log.commit.0) as usize;
+        let inputs = |entry| batch_of(entry).map_or(1, |it| it.map_or(0, |it| it.inputs.len()));
+        self.log.entries.iter().rev().take(count).map(inputs).sum()
+    }
+
     fn origins(&self) -> Result<Vec<Origin>> {
         let (base, _) = self.log.base;
         let mut origins = Vec::from_iter((base == LogIndex(0)).then(Origin::default));

@@ -52,6 +52,12 @@ impl Witness {
         self.judge(OPEN_ROUNDS)
     }
 
+    /// The first of the open rounds that were held at this position.
+    pub(crate) fn round_at(&self, position: Position) -> Option<LogIndex> {
+        let round = self.rounds.iter().find(|it| it.position == position);
+        round.map(|it| it.index)
+    }
+
     /// Judges every round on what has been heard so far.
     pub(crate) fn finish(&mut self) -> Result<Option<Position>> {
         self.judge(0).map(|()| self.borne_out)
@@ -69,8 +75,9 @@ impl Witness {
             }
             ensure!(
                 round.logged.values().all(|claim| backers(*claim) < 2),
-                "at position {} the replay does not have the hashes that the world's copies logged",
-                round.position
+                "at position {} the replay does not have the hashes that the world's copies logged{}",
+                round.position,
+                (self.borne_out).map_or_else(String::new, |it| format!("; it had them at {it}"))
             );
         }
         Ok(())

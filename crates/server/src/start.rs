@@ -30,7 +30,7 @@ use crate::{clock, compiler, limits, socket};
 /// Runs a node until it is told to stop by SIGTERM or SIGINT, or fails. Its threads are not joined:
 /// the process should exit when this returns. Everything acknowledged is already durable.
 pub fn run(settings: Settings) -> Result<()> {
-    let files = allow_many_sockets();
+    let files = allow_many_files();
     let folder = take_over(|| DataFolder::lock(&settings.data))
         .with_context(|| format!("cannot use the data folder {}", settings.data.display()))?;
     let folder = Arc::new(folder);
@@ -184,7 +184,7 @@ fn take_over<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
 
 /// Raises the soft limit on open files to the hard one, which is the operator's to set, and
 /// returns it.
-fn allow_many_sockets() -> usize {
+pub(crate) fn allow_many_files() -> usize {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     if let Err(error) = setrlimit(Resource::Nofile, limit) {

@@ -1,14 +1,14 @@
 //! `reprise backups`: what an archive can bring back.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use reprise_archive::Archive;
 use reprise_past::Reach;
 use reprise_types::LogIndex;
-use serde_json::json;
+use serde_json::{Value as Json, json};
 
 use crate::api::path_step;
 use crate::output::{Output, rows_table};
-use crate::past::show;
+use crate::past::{lives, show};
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:
@@ -26,25 +26,48 @@ impl Backups {
     pub(crate) fn run(self, output: Output) -> Result<()> {
         let bucket = reprise_server::open_bucket(&self.archive)?;
         let worlds = (self.world).map_or_else(|| Archive::worlds(&*bucket), |it| Ok(vec![it]))?;
-        let mut rows = Vec::new();
+        let (mut rows, mut problems, mut unreadable) = (Vec::new(), Vec::new(), 0);
         for world in &worlds {
             for archive in Archive::lives(&bucket, world)? {
-                for (place, reach) in Reach::of(&archive)?.into_iter().enumerate() {
-                    let is_whole = reach.from.index == LogIndex(0);
-                    rows.push(json!({
-                        "world": world,
-                        "life": archive.life().to_string(),
-                        "position": reach.from.position,
-                        "from": if is_whole { "the beginning".into() } else { show::time(reach.from.time) },
-                        "to": show::time(reach.until),
-                        "snapshots": reach.snapshots,
-                        "after_gap": place > 0,
-                    }));
-                }
+                let problem = match list(world, &archive, &mut rows) {
+                    Ok(None) => continue,
+                    Ok(Some(problem)) => problem.to_owned(),
+                    Err(error) => {
+                        unreadable += 1;
+                        format!("{error:#}")
+                    }
+                };
+                let life = archive.life().to_string();
+                problems.push(json!({"world": world, "life": life, "problem": problem}));
             }
         }
-        output.show(&json!({"backups": rows}), || {
-            rows_table(&rows).unwrap_or_else(|| "the archive has nothing to restore".to_owned())
-        })
+        output.show(&json!({"backups": rows, "problems": problems}), || {
+            let nothing = || "the archive has nothing to restore".to_owned();
+            let problems = rows_table(&problems).map_or_else(String::new, |it| format!("\n\n{it}"));
+            rows_table(&rows).unwrap_or_else(nothing) + &problems
+        })?;
+        ensure!(unreadable == 0, "{unreadable} of the lives cannot be read");
+        Ok(())
     }
+}
+
+/// Adds a row for each part of a life that can be restored. Returns what it lacks, if anything.
+fn list(world: &str, archive: &Archive, rows: &mut Vec<Json>) -> Result<Option<&'static str>> {
+    if lives::is_unopened(archive)? {
+        return Ok(Some("its restore has not been finished"));
+    }
+    for (place, reach) in Reach::of(archive)?.into_iter().enumerate() {
+        let is_whole = reach.from.index == LogIndex(0);
+        rows.push(json!({
+            "world": world,
+            "life": archive.life().to_string(),
+            "position": reach.from.position,
+            "from": if is_whole { "the beginning".into() } else { show::time(reach.from.time) },
+            "to": show::time(reach.until),
+            "snapshots": reach.snapshots,
+            "after_gap": place > 0,
+        }));
+    }
+    let survey = archive.survey()?;
+    Ok((survey.reach < survey.end).then_some("no snapshot leads to the end of its log"))
 }

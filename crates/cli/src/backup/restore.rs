@@ -6,6 +6,7 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use reprise_archive::ArchiveError;
 use reprise_past::{Point, State, Unrecorded};
 use reprise_types::input::Restoration;
 use reprise_types::{Position, TableId, wire};
@@ -67,28 +68,67 @@ pub(crate) struct Fork {
 }
 
 impl Fork {
-    /// The live world is asked only where it stands. Its rows come from its recording.
+    /// The live world is asked only where it stands, and its hash there. Its rows come from its recording.
     pub(crate) fn run(mut self, output: Output) -> Result<()> {
-        let point = Point::Position(latest_position(&self.target)?);
-        let status = self.target.send(Request::get("status"))?;
-        self.source.life = plain(&status["archive"]["life"])
-            .parse()
-            .ok()
-            .or(self.source.life);
-        let Target { world, cluster } = self.target;
-        let new = vacant(self.name, cluster)?;
+        let acknowledged = latest_position(&self.target)?;
+        let new = vacant(self.name.clone(), self.target.cluster.clone())?;
 
         let give_up_at = Instant::now() + CATCH_UP_TIMEOUT;
+        let mut goal = None;
         let state = loop {
-            let past = self.source.open(&world, Namesakes::Refuse)?;
-            match output.during("replaying", || past.state_at(point)) {
-                Err(error) if error.is::<Unrecorded>() && Instant::now() < give_up_at => {}
+            match self.attempt(acknowledged, &mut goal, output) {
+                Err(error) if may_pass(&error) && Instant::now() < give_up_at => {}
                 state => break state?,
             }
             thread::sleep(CATCH_UP_PAUSE);
         };
-        deliver(&world, &state, Some(new), output)
+        deliver(&self.target.world, &state, Some(new), output)
     }
+
+    /// The `goal` is a status of the live world's. It is kept for as long as the recording may yet reach it.
+    fn attempt(
+        &mut self,
+        acknowledged: Position,
+        goal: &mut Option<(Position, Json)>,
+        output: Output,
+    ) -> Result<State> {
+        let mut status = self.target.send(Request::get("status"))?;
+        let life = plain(&status["archive"]["life"]).parse().ok();
+        self.source.life = life.or(self.source.life);
+        let stands_at = status["position"].as_u64().map(Position);
+        let fresh = stands_at.filter(|it| *it >= acknowledged);
+        let fresh = fresh.map(|it| (it, status["hash"].take()));
+        let (position, hash) = goal.take().or(fresh).ok_or(NotYet::Lagging)?;
+
+        let past = self.source.open(&self.target.world, Namesakes::Refuse)?;
+        let state = output.during("replaying", || past.state_at(Point::Position(position)));
+        if let Err(error) = &state
+            && let Some(Unrecorded::Later(_) | Unrecorded::Unconfirmed(..)) = error.downcast_ref()
+        {
+            *goal = Some((position, hash.clone()));
+        }
+        let found = state.as_ref().map(|it| it.world.hashes().state.to_string());
+        ensure!(
+            hash.is_null() || found.map_or(true, |it| hash == it),
+            NotYet::Differs(position)
+        );
+        state
+    }
+}
+
+/// Why a fork cannot be made just now.
+#[derive(Debug, thiserror::Error)]
+enum NotYet {
+    #[error("the node that answers has not caught up with the world")]
+    Lagging,
+    #[error("at position {0} the recording does not have the live world's hash")]
+    Differs(Position),
+}
+
+/// A node may replace its snapshot just as it is read, and a new life's archive is filled bit by bit.
+fn may_pass(error: &anyhow::Error) -> bool {
+    let is_incomplete = matches!(error.downcast_ref(), Some(ArchiveError::Incomplete(_)));
+    is_incomplete || error.is::<Unrecorded>() || error.is::<NotYet>()
 }
 
 /// A position that is past every acknowledged write, which any query's is.

@@ -3,17 +3,17 @@
 
 mod bisect;
 mod history;
+pub(crate) mod lives;
 mod replay;
 pub(crate) mod show;
 
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail};
-use reprise_archive::{Archive, Bucket, Life};
-use reprise_past::{Past, Point, Reach, Recording, Span};
+use anyhow::{Result, bail};
+use reprise_archive::{Archive, Life};
+use reprise_past::{KeptLog, Past, Point, Recording, Span};
 use reprise_sandbox::{Compilation, Runtime};
 use reprise_types::{Position, Timestamp};
 
@@ -21,6 +21,10 @@ pub(crate) use self::bisect::Bisect;
 pub(crate) use self::history::History;
 pub(crate) use self::replay::{Differs, Replay};
 use crate::api::path_step;
+
+/// How long a running node is given to note that its last entries are committed, and how often it is asked.
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(10);
+const CONFIRM_PAUSE: Duration = Duration::from_millis(200);
 
 /// Where a world's past is kept.
 #[derive(clap::Args)]
@@ -35,6 +39,9 @@ pub(crate) struct Source {
     /// A node's data folder instead, which goes back only to its last snapshot or two. It is only read
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Also run the last inputs in that folder, which it does not know to be committed
+    #[arg(long, requires = "data")]
+    unconfirmed: bool,
 }
 
 /// What to do if several worlds have had the name, and the command line does not say which.
@@ -71,43 +78,55 @@ impl Passage {
 impl Source {
     pub(crate) fn open(&self, world: &str, namesakes: Namesakes) -> Result<Past> {
         let recording: Box<dyn Recording> = match (&self.data, &self.archive) {
-            (Some(data), _) => Box::new(reprise_server::read_kept_log(data, world)?),
+            (Some(data), _) => Box::new(self.read_folder(data, world)?),
             (None, Some(place)) => {
                 let bucket = reprise_server::open_bucket(place)?;
-                Box::new(self.choose(&bucket, world, namesakes)?)
+                Box::new(match self.life {
+                    Some(life) => Archive::new(bucket, world, life),
+                    None => lives::choose(&bucket, world, namesakes)?,
+                })
             }
             (None, None) => bail!("say where the past is, with --archive or --data"),
         };
-        Ok(Past {
-            recording,
-            runtime: Runtime::new(Compilation::Parallel)?,
-            threads: thread::available_parallelism().map_or(1, usize::from),
-        })
+        past_of(recording)
     }
 
-    fn choose(
-        &self,
-        bucket: &Arc<dyn Bucket>,
-        world: &str,
-        namesakes: Namesakes,
-    ) -> Result<Archive> {
-        if let Some(life) = self.life {
-            return Ok(Archive::new(bucket.clone(), world, life));
+    /// A node notes late what is committed. One that is running is given time to, for the entries that it had
+    /// at first. Later ones were not acknowledged when the command began.
+    fn read_folder(&self, data: &Path, world: &str) -> Result<KeptLog> {
+        let mut kept = reprise_server::read_kept_log(data, world)?;
+        let (last, give_up_at) = (kept.last(), Instant::now() + CONFIRM_TIMEOUT);
+        if self.unconfirmed {
+            kept.log.commit = last;
         }
-        let mut lives = Archive::lives(bucket, world)?;
-        if lives.len() > 1 {
-            let advice = "`reprise backups` lists them, and --life chooses one";
-            let problem = format!("{} worlds have been named `{world}`", lives.len());
-            anyhow::ensure!(namesakes == Namesakes::TakeLatest, "{problem}; {advice}");
-            eprintln!("note: {problem}, and this is the latest; {advice}");
-            let end = |it: &Archive| Some(Reach::of(it).ok()?.last()?.until);
-            lives.sort_by_cached_key(end);
+        while kept.unconfirmed() > 0
+            && Instant::now() < give_up_at
+            && reprise_server::holder(data)?.is_some()
+        {
+            thread::sleep(CONFIRM_PAUSE);
+            kept = reprise_server::read_kept_log(data, world)?;
+            if kept.log.commit >= last {
+                let committed = kept.log.commit.0 - kept.log.base.0.0;
+                kept.log.entries.truncate(committed as usize);
+            }
         }
-        lives.pop().with_context(|| {
-            let known = Archive::worlds(&**bucket).unwrap_or_default().join(", ");
-            format!("the archive has no world `{world}`; it has: [{known}]")
-        })
+        Ok(kept)
     }
+}
+
+fn past_of(recording: Box<dyn Recording>) -> Result<Past> {
+    Ok(Past {
+        recording,
+        runtime: Runtime::new(Compilation::Parallel)?,
+        threads: thread::available_parallelism().map_or(1, usize::from),
+    })
+}
+
+/// The parser overlooks an offset that follows a fraction.
+fn is_in_utc(time: &str) -> bool {
+    let fraction = time.split_once('.').map_or("", |(_, rest)| rest);
+    let zone = fraction.trim_start_matches(|it: char| it.is_ascii_digit());
+    ["", "Z", "+00:00"].contains(&zone)
 }
 
 /// Reads a position, `latest`, a time or an age.
@@ -122,10 +141,32 @@ pub(crate) fn point(text: &str) -> Result<Point, &'static str> {
         Some(age) => {
             (humantime::parse_duration(age).ok()).and_then(|it| SystemTime::now().checked_sub(it))
         }
-        None => humantime::parse_rfc3339_weak(text).ok(),
+        None => humantime::parse_rfc3339_weak(text)
+            .ok()
+            .filter(|_| is_in_utc(text)),
     };
     let since_1970 = time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     (since_1970.map(|it| Point::Time(Timestamp(0) + it))).ok_or(
         "give a position, `latest`, a time in UTC (2027-01-04T13:00:00Z) or an age (`15m ago`)",
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_with_an_offset_is_refused_even_if_it_has_a_fraction() {
+        let at = |ending| point(&format!("2027-01-05T03:23:20{ending}"));
+
+        for ending in ["+02:00", ".173+02:00", ".173-02:00", ".1+00:30", ".173+02Z"] {
+            assert!(at(ending).is_err(), "{ending}");
+        }
+        for ending in [".173", ".173Z", ".173+00:00"] {
+            assert_eq!(
+                at(ending),
+                Ok(Point::Time(Timestamp(1_799_119_400_173_000)))
+            );
+        }
+    }
 }

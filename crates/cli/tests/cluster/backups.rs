@@ -9,19 +9,19 @@ use tempfile::TempDir;
 use crate::rig::files::{files, flip_a_bit};
 use crate::rig::{Crowd, NODES, Operator, Player, S3, Stage, assert_says, wait_until};
 
-fn with_folder(module: &'static str) -> (TempDir, Operator, Stage) {
+pub(crate) fn with_folder(module: &'static str) -> (TempDir, Operator, Stage) {
     let folder = TempDir::new().unwrap();
     let place = ("REPRISE_ARCHIVE", folder.path().display().to_string());
     let (operator, stage) = Operator::with_cluster(module, &[place], &[]);
     (folder, operator, stage)
 }
 
-fn backups(operator: &Operator) -> Vec<Json> {
+pub(crate) fn backups(operator: &Operator) -> Vec<Json> {
     let mut listed = operator.gets(&["backups"]);
     serde_json::from_value(listed["backups"].take()).unwrap()
 }
 
-fn play_until_snapshots(count: u64, crowd: &Crowd, operator: &Operator) {
+pub(crate) fn play_until_snapshots(count: u64, crowd: &Crowd, operator: &Operator) {
     wait_until("archived snapshots", || {
         crowd.make_progress();
         backups(operator)

@@ -109,3 +109,14 @@ fn a_query_that_never_made_sense_is_an_error() {
             .contains("try one of: account")
     );
 }
+
+#[test]
+fn a_total_that_is_not_a_number_holds_once_there_is_one() {
+    let mut studio = Studio::with("mischief");
+    let written = studio.call("write", ("a".to_owned(),));
+
+    let latest = condition("SELECT max(text) FROM note");
+    let bisection = studio.past().bisect(ALL, &latest).unwrap();
+
+    assert_eq!(culprit(&bisection), Some(written));
+}

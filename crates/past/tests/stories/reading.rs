@@ -99,6 +99,52 @@ fn a_replay_is_refused_if_the_copies_agreed_on_other_hashes_but_not_for_one_that
 }
 
 #[test]
+fn a_replay_to_a_point_is_checked_by_the_next_comparison_and_the_last_good_one_can_be_reached() {
+    let mut studio = Studio::bank(2);
+    let good = studio.transfer(0, 1, 1);
+    attest(&mut studio, &[None, None]);
+    let [first, second] = [(); 2].map(|()| studio.transfer(0, 1, 1));
+    attest(&mut studio, &[Some(1), Some(1)]);
+
+    let complaint = refusal(&studio, Point::Position(first));
+
+    assert!(complaint.starts_with(&format!("at position {second} the replay")));
+    assert!(complaint.ends_with(&format!("it had them at {good}")));
+    assert!(studio.past().state_at(Point::Position(good)).is_ok());
+}
+
+#[test]
+fn going_on_to_the_next_comparison_does_not_change_the_answer() {
+    let mut studio = Studio::bank(2);
+    let [first, _] = [(); 2].map(|()| studio.transfer(0, 1, 1));
+    attest(&mut studio, &[None, None]);
+
+    let state = studio.past().state_at(Point::Position(first)).unwrap();
+
+    assert_eq!(
+        (state.world.position(), state.borne_out),
+        (first, Some(first))
+    );
+    let balances = rows(
+        &studio,
+        Point::Position(first),
+        "SELECT balance FROM account",
+    );
+    assert_eq!(balances, json!([{"balance": 99}, {"balance": 101}]));
+}
+
+#[test]
+fn a_time_beyond_the_recording_is_refused_with_the_position_that_there_is() {
+    let mut studio = Studio::bank(2);
+    let last = studio.transfer(0, 1, 1);
+    assert!(studio.past().state_at(Point::Time(studio.now)).is_ok());
+
+    let later = studio.now + Duration::from_secs(1);
+
+    assert!(refusal(&studio, Point::Time(later)).contains(&format!("`--at {last}` gives")));
+}
+
+#[test]
 fn history_is_filtered_by_row_outcome_and_time_and_a_misspelling_is_an_error() {
     let mut studio = Studio::bank(3);
     let (paid, failed) = (studio.transfer(0, 1, 10), studio.transfer(0, 1, 1000));

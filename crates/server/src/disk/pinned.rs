@@ -16,6 +16,8 @@ impl PinnedSnapshots {
     pub(crate) fn new(path: &Path, world: WorldId) -> io::Result<Self> {
         let (folder, prefix) = (DataFolder::unlocked(path)?, snapshot::file_prefix(world));
         let mut files = BTreeMap::new();
+        // A large world has more packs than the usual limit.
+        crate::start::allow_many_files();
         // It ends when a listing finds exactly the files that were already open.
         loop {
             let (mut earlier, mut is_stable) = (std::mem::take(&mut files), true);

@@ -1,0 +1,69 @@
+//! Which of a name's lives in the archive is meant. It is never a guess: what cannot be read, or cannot be
+//! told apart, is an error.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use reprise_archive::{Archive, Bucket};
+use reprise_past::{Point, Unrecorded, last_time, may_be_unopened};
+
+use super::{Namesakes, past_of};
+
+const ADVICE: &str = "`reprise backups` lists them, and --life chooses one";
+
+pub(super) fn choose(
+    bucket: &Arc<dyn Bucket>,
+    name: &str,
+    namesakes: Namesakes,
+) -> Result<Archive> {
+    let mut lives = Archive::lives(bucket, name)?;
+    if lives.len() > 1 {
+        return choose_among(&lives, name, namesakes)
+            .with_context(|| format!("`{name}` has had {} lives; {ADVICE}", lives.len()));
+    }
+    lives.pop().with_context(|| {
+        let known = Archive::worlds(&**bucket).unwrap_or_default().join(", ");
+        format!("the archive has no world `{name}`; it has: [{known}]")
+    })
+}
+
+/// Takes the lives in order, so that one world's are together.
+fn choose_among(lives: &[Archive], name: &str, namesakes: Namesakes) -> Result<Archive> {
+    let mut worlds = Vec::new();
+    for lives in lives.chunk_by(|one, other| one.life().nonce == other.life().nonce) {
+        let times = lives.iter().map(last_time).collect::<Result<Vec<_>>>()?;
+        let end = times.iter().max().copied().flatten();
+        if end.is_some() && !is_unopened(&lives[lives.len() - 1])? {
+            worlds.push((end, lives, times.last() == Some(&end)));
+        }
+    }
+    worlds.sort_by_key(|(end, ..)| *end);
+
+    let (_, lives, is_in_order) = *worlds.last().context("none of them was ever opened")?;
+    if worlds.len() > 1 {
+        let problem = format!("{} worlds have been named `{name}`", worlds.len());
+        ensure!(namesakes == Namesakes::TakeLatest, problem);
+        eprintln!("note: {problem}, and this is the latest; {ADVICE}");
+    }
+    let present = &lives[lives.len() - 1];
+    let life = present.life();
+    ensure!(
+        is_in_order,
+        "{life} should be the last, but an earlier one goes further"
+    );
+    if lives.len() > 1 {
+        eprintln!("note: `{name}` has lost some of its past, and went on in life {life}; {ADVICE}");
+    }
+    Ok(present.clone())
+}
+
+/// Whether it is of a restore that has not been finished.
+pub(crate) fn is_unopened(archive: &Archive) -> Result<bool> {
+    if !may_be_unopened(archive)? {
+        return Ok(false);
+    }
+    match past_of(Box::new(archive.clone()))?.state_at(Point::End) {
+        Err(error) if matches!(error.downcast_ref(), Some(Unrecorded::Unpublished(_))) => Ok(true),
+        state => state.map(|_| false),
+    }
+}

@@ -1,0 +1,285 @@
+//! One life in the archive holds one history, and a command gives just what was asked of it, or fails.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+use std::thread;
+
+use serde_json::{Value as Json, json};
+
+use crate::backups::{backups, play_until_snapshots, with_folder};
+use crate::rig::files::{files, flip_a_bit};
+use crate::rig::{Crowd, NODES, Operator, Stage, assert_says, output, wait_until};
+
+const NOTES: &str = "SELECT text FROM note";
+
+/// Returns the position of the last.
+fn write(stage: &Stage, text: &str, count: usize) -> u64 {
+    let write = |_| stage.attempt("write", json!({"text": text})).success();
+    let positions = (0..count).map(|it| write(it).unwrap()["position"].as_u64());
+    positions.max().flatten().unwrap()
+}
+
+/// With `--json` an error is one more.
+fn first_object(printed: &[u8]) -> Json {
+    let mut objects = serde_json::Deserializer::from_slice(printed).into_iter();
+    objects.next().unwrap().unwrap()
+}
+
+fn life(stage: &Stage) -> String {
+    let status = stage.copy(stage.leader(), stage.world());
+    status["archive"]["life"].as_str().unwrap().to_owned()
+}
+
+/// A fork and a restore both have what the live world has, and every copy is content.
+fn assert_archived(operator: &Operator, stage: &Stage) {
+    let live = stage.rows(NOTES);
+    operator.reads(&["fork", "--as", "forked"]).unwrap();
+    assert_eq!(stage.rows_from(NODES, "forked", NOTES), live);
+    operator.reads(&["restore", "--as", "restored"]).unwrap();
+    assert_eq!(stage.rows_from(NODES, "restored", NOTES), live);
+
+    wait_until("every copy to be in that life, with no alarm", || {
+        let statuses = NODES.map(|node| stage.copy(node, "mischief")["archive"].take());
+        (statuses.iter()).all(|it| it["life"] == life(stage) && it["alarm"].is_null())
+    });
+}
+
+fn notes_in(life: &str, operator: &Operator) -> Json {
+    operator.gets(&["sql", NOTES, "--at=latest", "--life", life])["rows"].take()
+}
+
+#[test]
+fn after_an_accepted_loss_the_archive_has_the_new_history_and_keeps_the_old_one_apart() {
+    let (_folder, operator, mut stage) = with_folder("mischief");
+    let crowd = Crowd::gather(&stage);
+    play_until_snapshots(1, &crowd, &operator);
+    crowd.disperse();
+    stage.settle();
+    stage.kill(2).unwrap();
+    write(&stage, "given up", 30);
+    stage.wait_for_archive();
+    let (old_life, old_notes) = (life(&stage), stage.rows(NOTES));
+
+    stage.kill_together(&[0, 1]);
+    [0, 1].iter().for_each(|&node| stage.wipe(node).unwrap());
+    stage.restart_all(&NODES);
+    wait_until("the world to be revived", || {
+        _ = operator.reads(&["recover", "--accept-loss"]);
+        stage
+            .status(2, "mischief")
+            .is_ok_and(|it| it["serving"] == true)
+    });
+    write(&stage, "new", 3);
+    stage.settle();
+
+    assert_archived(&operator, &stage);
+    assert_eq!(notes_in(&old_life, &operator), old_notes);
+}
+
+/// Puts every disk back from an image, after `meanwhile`.
+fn go_back(operator: &Operator, stage: &mut Stage, meanwhile: impl FnOnce(&Stage)) {
+    write(stage, "common", 1);
+    stage.kill_together(&NODES);
+    let images = NODES.map(|node| stage.back_up(node).unwrap());
+    stage.restart_all(&NODES);
+    write(stage, "given up", 30);
+    meanwhile(stage);
+    stage.wait_for_archive();
+    let (old_life, old_notes) = (life(stage), stage.rows(NOTES));
+
+    stage.kill_together(&NODES);
+    for node in NODES {
+        stage.restore(node, &images[node]).unwrap();
+        stage.erase_mark(node).unwrap();
+    }
+    stage.restart_all(&NODES);
+    write(stage, "new", 3);
+    stage.settle();
+
+    assert_archived(operator, stage);
+    assert_eq!(notes_in(&old_life, operator), old_notes);
+    let logs = NODES.map(|node| stage.log(node).unwrap());
+    assert_says(logs.concat(), &format!("leaves life {old_life}"));
+}
+
+#[test]
+fn a_world_whose_disks_all_go_back_raises_the_alarm_and_begins_a_new_life() {
+    let (_folder, operator, mut stage) = with_folder("mischief");
+    go_back(&operator, &mut stage, |_| {});
+}
+
+#[test]
+fn so_it_does_if_the_archive_no_longer_has_any_entry_from_that_far_back() {
+    let (folder, operator, mut stage) = with_folder("mischief");
+    go_back(&operator, &mut stage, |stage| {
+        let crowd = Crowd::gather(stage);
+        play_until_snapshots(2, &crowd, &operator);
+        crowd.disperse();
+
+        // As retention would.
+        let life = folder.path().join("mischief").join(life(stage));
+        let manifest = files(&life.join("snapshots"), "").remove(1);
+        let index =
+            |it: &std::path::Path| it.file_name().unwrap().to_str().unwrap()[..20].to_owned();
+        let expired = files(&life.join("log"), "").into_iter();
+        (expired.filter(|it| index(it) < index(&manifest))).for_each(|it| _ = fs::remove_file(it));
+    });
+}
+
+#[test]
+fn neither_a_position_of_an_earlier_life_nor_damage_to_the_latest_gives_another_state() {
+    let (folder, operator, mut stage) = with_folder("mischief");
+    // Beyond the steps of the restore, which take the new life's first positions.
+    let first = write(&stage, "first", 20).to_string();
+    write(&stage, "second", 1);
+    stage.wait_for_archive();
+    let old_life = life(&stage);
+    operator
+        .reads(&["world", "delete", "mischief", "--yes"])
+        .unwrap();
+    operator.reads(&["restore"]).unwrap();
+    write(&stage, "third", 1);
+    stage.settle();
+    stage.wait_for_archive();
+    let new_life = life(&stage);
+    stage.kill_together(&NODES);
+
+    let refusal = operator.reads(&["export", "note", "--at", &first]);
+    assert_says(refusal.unwrap_err(), "--life chooses");
+    let then = operator.reads(&["export", "note", "--at", &first, "--life", &old_life]);
+    assert_eq!(then.unwrap().lines().count(), 20);
+
+    let life = folder.path().join("mischief").join(&new_life);
+    (files(&life.join("log"), "").iter()).for_each(|it| flip_a_bit(it));
+    files(&life, "snapshots")
+        .iter()
+        .for_each(|it| fs::remove_dir_all(it).unwrap());
+    let refusal = operator.reads(&["export", "note", "--at=latest"]);
+    assert_says(refusal.unwrap_err(), "is damaged");
+
+    let listed = operator.command(&["backups", "--json"]).output().unwrap();
+    let listing = first_object(&listed.stdout);
+    assert!(!listed.status.success());
+    assert_eq!(listing["backups"][0]["life"], old_life);
+    assert_eq!(listing["problems"][0]["life"], new_life);
+}
+
+#[test]
+fn a_restore_that_was_cut_short_can_be_run_again() {
+    let (_folder, operator, stage) = with_folder("mischief");
+    write(&stage, "kept", 1);
+    stage.wait_for_archive();
+    operator
+        .reads(&["world", "delete", "mischief", "--yes"])
+        .unwrap();
+    let step = reprise_types::input::Restoration::Begin {
+        module: reprise_builder::bundled_module("mischief").unwrap().into(),
+        metering: reprise_sandbox::METERING_VERSION,
+        ceiling_us: 10_000,
+    };
+    let begun = stage.post(
+        0,
+        "restore",
+        &stage.token,
+        &reprise_types::wire::encode(&step),
+    );
+    begun.success().unwrap();
+    stage.settle();
+    stage.wait_for_archive();
+
+    assert_eq!(backups(&operator).len(), 1);
+    operator.reads(&["restore"]).unwrap();
+
+    assert_eq!(stage.rows(NOTES), json!([{"text": "kept"}]));
+}
+
+#[test]
+fn a_folder_gives_the_last_acknowledged_write_or_says_that_it_holds_more() {
+    let (_folder, operator, mut stage) = with_folder("mischief");
+    let drill = |stage: &Stage, node, flags: &[&str]| {
+        let data = stage.data(node).to_str().unwrap();
+        let command = [&["restore", "--dry-run", "--json", "--data", data], flags].concat();
+        let said = first_object(&operator.command(&command).output().unwrap().stdout);
+        said["position"].as_u64().ok_or(said)
+    };
+    let (position, primary) = (write(&stage, "seen", 3), stage.leader());
+    stage.settle();
+    assert!(drill(&stage, primary, &[]).unwrap() >= position);
+
+    let position = write(&stage, "last", 3);
+    stage.kill_together(&NODES);
+
+    // Two of the three have it.
+    let reaches = |&node: &usize| drill(&stage, node, &["--unconfirmed"]).unwrap() >= position;
+    let holders = Vec::from_iter(NODES.into_iter().filter(reaches));
+    assert!(holders.len() >= 2);
+    for node in holders {
+        match drill(&stage, node, &[]) {
+            Ok(reached) => assert!(reached >= position),
+            Err(refusal) => assert_says(refusal, "--unconfirmed runs them"),
+        }
+    }
+}
+
+#[test]
+fn a_folder_with_more_packs_than_the_limit_on_open_files_can_be_read() {
+    let (_folder, _operator, mut stage) = with_folder("mischief");
+    let position = write(&stage, "kept", 1).to_string();
+    write(&stage, "later", 5);
+    stage.settle();
+    stage.kill_together(&NODES);
+    for pack in 0..200 {
+        fs::write(
+            stage.data(0).join(format!("snapshot-1-{pack:016x}.pack")),
+            "",
+        )
+        .unwrap();
+    }
+
+    let mut command = Command::new("sh");
+    command.args([
+        "-c",
+        r#"ulimit -Sn 128 && exec "$@""#,
+        "sh",
+        env!("CARGO_BIN_EXE_reprise"),
+    ]);
+    command.args([
+        "restore",
+        "--dry-run",
+        "--world=mischief",
+        "--at",
+        &position,
+    ]);
+
+    output(command.arg("--data").arg(stage.data(0))).unwrap();
+}
+
+#[test]
+fn a_fork_from_a_folder_succeeds_although_the_node_has_moved_on_by_the_time_that_it_is_read() {
+    let (folder, operator, mut stage) = with_folder("mischief");
+    stage.kill(0).unwrap();
+    let stale = stage.back_up(0).unwrap();
+    stage.restart(0).unwrap();
+    let crowd = Crowd::gather(&stage);
+    crowd.make_progress();
+
+    // The fork waits for as long as the link leads to a folder that is behind.
+    let [link, next] = ["link", "next"].map(|it| folder.path().join(it));
+    symlink(stale.path(), &link).unwrap();
+    symlink(stage.data(0), &next).unwrap();
+    let fork = ["fork", "--as", "forked", "--data", link.to_str().unwrap()];
+    thread::scope(|scope| {
+        let forked = scope.spawn(|| operator.reads(&fork));
+        let snapshots = || stage.log(0).unwrap().matches(r#"event="saved""#).count();
+        let goal = snapshots() + 5;
+        wait_until("later snapshots", || {
+            crowd.make_progress();
+            snapshots() >= goal
+        });
+        crowd.disperse();
+        fs::rename(next, &link).unwrap();
+
+        forked.join().unwrap().unwrap();
+    });
+}

@@ -1,0 +1,121 @@
+//! The world at one point of its past: just that point, or an error that says which there are.
+
+use anyhow::{Result, ensure};
+use reprise_query::{Budget, Catalog};
+use reprise_types::protocol::Rows;
+use reprise_types::{Identity, Position};
+use reprise_world::World;
+
+use crate::playhead::Playhead;
+use crate::{Past, Point};
+
+/// A world as it once was.
+pub struct State {
+    /// It is only to be looked at.
+    pub world: World,
+    /// Where the replay began.
+    pub from: Position,
+    /// How far it is known that a copy had logged the very hashes that the replay found.
+    pub borne_out: Option<Position>,
+}
+
+/// The recording does not have what was asked for.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Unrecorded {
+    #[error("the recording goes back only to position {0}")]
+    Earlier(Position),
+    #[error("the recording ends at position {0}")]
+    Later(Position),
+    #[error(
+        "the recording ends before that time, at position {0}. The world may have been idle since, or \
+         the rest may be missing; `--at {0}` gives what there is"
+    )]
+    LaterTime(Position),
+    #[error(
+        "the recording goes from position {0} straight to {1}. One in between may be of another world \
+         of this name, which --life chooses"
+    )]
+    Between(Position, Position),
+    #[error(
+        "after position {0} the folder has inputs ({1}) that it does not know to be committed, though they \
+         may have been acknowledged; `--at {0}` leaves them out, and --unconfirmed runs them"
+    )]
+    Unconfirmed(Position, usize),
+    #[error("the world had no module at position {0}")]
+    Unpublished(Position),
+}
+
+impl Past {
+    /// The world at a point, from the last snapshot before it and the log in between. The replay goes on to
+    /// the next comparison of hashes, if the recording has one, so that all of it is checked.
+    pub fn state_at(&self, point: Point) -> Result<State> {
+        let origin = self.origin_before(point)?;
+        let stretches = self.recording.stretches(origin.index)?;
+        let mut playhead = Playhead::new(self.load(&origin)?, origin.index, stretches);
+        playhead.skip(point)?;
+
+        let reached = playhead.world.position();
+        if playhead.has_ended() {
+            self.check_end(point, &playhead.world)?;
+        }
+        let is_past = matches!(point, Point::Position(wanted) if reached > wanted);
+        let mut kept = None;
+        let keep = |world: &mut World| {
+            if !is_past {
+                let twin = World::restore(self.runtime.clone(), world.freeze())?;
+                kept = Some(std::mem::replace(world, twin));
+            }
+            Ok(())
+        };
+        // A snapshot was borne out when it was taken.
+        let borne_out = match reached == origin.position {
+            true => playhead.finish()?,
+            false => playhead.confirm(keep)?,
+        };
+
+        let world = match point {
+            // An input that is stopped half way cannot be finished, so that takes a replay of its own.
+            Point::Position(wanted) if is_past => {
+                drop(playhead);
+                let mut playhead = self.play(&origin, point)?;
+                playhead.skip(point)?;
+                let (before, after) = (playhead.input_start(), playhead.world.position());
+                ensure!(after == wanted, Unrecorded::Between(before, after));
+                playhead.world
+            }
+            _ => kept.unwrap_or(playhead.world),
+        };
+        let position = world.position();
+        ensure!(world.is_published(), Unrecorded::Unpublished(position));
+        Ok(State {
+            world,
+            from: origin.position,
+            borne_out: borne_out.map(|it| it.min(position)),
+        })
+    }
+
+    /// The recording has run out with `world`, which will do only if nothing later can have been meant.
+    fn check_end(&self, point: Point, world: &World) -> Result<(), Unrecorded> {
+        let (position, unconfirmed) = (world.position(), self.recording.unconfirmed());
+        match point {
+            _ if unconfirmed > 0 => Err(Unrecorded::Unconfirmed(position, unconfirmed)),
+            Point::Position(_) => Err(Unrecorded::Later(position)),
+            Point::Time(wanted) if world.time() < wanted => Err(Unrecorded::LaterTime(position)),
+            Point::Time(_) | Point::End => Ok(()),
+        }
+    }
+}
+
+impl State {
+    /// Runs a query, as the owner.
+    pub fn query(&self, sql: &str) -> Result<Rows> {
+        let tables = self.world.tables();
+        let query = Catalog::new(tables.schema().clone())?.query(sql, Identity::OWNER)?;
+        Ok(Rows {
+            position: self.world.position(),
+            columns: query.columns().to_vec(),
+            rows: query.run(tables, Budget::UNLIMITED)?,
+        })
+    }
+}
