@@ -102,10 +102,15 @@ impl Fork {
 
         let past = self.source.open(&self.target.world, Namesakes::Refuse)?;
         let state = output.during("replaying", || past.state_at(Point::Position(position)));
-        if let Err(error) = &state
-            && let Some(Unrecorded::Later(_) | Unrecorded::Unconfirmed(..)) = error.downcast_ref()
-        {
-            *goal = Some((position, hash.clone()));
+        match state.as_ref().err().and_then(|it| it.downcast_ref()) {
+            Some(Unrecorded::Later(_) | Unrecorded::Unconfirmed(..)) => {
+                *goal = Some((position, hash.clone()));
+            }
+            // A busy node may always have moved on by the time that it is read, and later will do.
+            Some(&Unrecorded::Earlier(first)) if self.source.is_in_use()? => {
+                return output.during("replaying", || past.state_at(Point::Position(first)));
+            }
+            _ => {}
         }
         let found = state.as_ref().map(|it| it.world.hashes().state.to_string());
         ensure!(

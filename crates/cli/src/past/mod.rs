@@ -91,6 +91,12 @@ impl Source {
         past_of(recording)
     }
 
+    /// Whether it is the folder of a node that is running.
+    pub(crate) fn is_in_use(&self) -> Result<bool> {
+        let holder = self.data.as_deref().map(reprise_server::holder);
+        Ok(holder.transpose()?.flatten().is_some())
+    }
+
     /// A node notes late what is committed. One that is running is given time to, for the entries that it had
     /// at first. Later ones were not acknowledged when the command began.
     fn read_folder(&self, data: &Path, world: &str) -> Result<KeptLog> {
@@ -99,10 +105,7 @@ impl Source {
         if self.unconfirmed {
             kept.log.commit = last;
         }
-        while kept.unconfirmed() > 0
-            && Instant::now() < give_up_at
-            && reprise_server::holder(data)?.is_some()
-        {
+        while kept.unconfirmed() > 0 && Instant::now() < give_up_at && self.is_in_use()? {
             thread::sleep(CONFIRM_PAUSE);
             kept = reprise_server::read_kept_log(data, world)?;
             if kept.log.commit >= last {
