@@ -16,12 +16,12 @@ pub(crate) fn with_folder(module: &'static str) -> (TempDir, Operator, Stage) {
     (folder, operator, stage)
 }
 
-fn backups(operator: &Operator) -> Vec<Json> {
+pub(crate) fn backups(operator: &Operator) -> Vec<Json> {
     let mut listed = operator.gets(&["backups"]);
     serde_json::from_value(listed["backups"].take()).unwrap()
 }
 
-fn play_until_snapshots(count: u64, crowd: &Crowd, operator: &Operator) {
+pub(crate) fn play_until_snapshots(count: u64, crowd: &Crowd, operator: &Operator) {
     wait_until("archived snapshots", || {
         crowd.make_progress();
         backups(operator)
