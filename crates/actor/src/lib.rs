@@ -17,6 +17,7 @@ mod offenders;
 mod pending;
 mod process;
 mod proposal;
+mod pulse;
 mod quotas;
 mod reader;
 mod refusals;
@@ -41,6 +42,7 @@ pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
 pub use process::{Process, empty_world};
 pub use proposal::{Payer, Proposal};
+pub use pulse::Pulse;
 pub use quotas::{Permit, Quotas};
 pub use reader::{Reader, is_too_costly};
 pub use refusals::Refusals;
@@ -48,7 +50,7 @@ pub use report::{ArchiveNews, INCOMPLETE, Report, Severity, Shortfall};
 pub use request::{
     FleetRequest, Publication, RecoveryRequest, Request, RequestKind, TokenRequest, Until,
 };
-pub use status::{ArchiveStatus, Role, Status};
+pub use status::{ArchiveStatus, ENDED, Ending, Role, Status};
 pub use ticket::{MAX_SLOTS, Ticket};
 pub use timing::{Stopwatch, Timing, Timings};
 pub use to_executor::{Admit, Edition, ExecutorEvent, Incarnation, Purpose, State, ToExecutor};

@@ -10,7 +10,7 @@ use reprise_world::World;
 
 use crate::metrics::Metrics;
 use crate::{
-    Breadcrumbs, Config, Effect, GatewayEvent, Listing, Refusals, ToGateway, WaitingWrites,
+    Breadcrumbs, Config, Effect, GatewayEvent, Listing, Pulse, Refusals, ToGateway, WaitingWrites,
 };
 
 /// What all the actors of one process share. None of it changes but the counters.
@@ -20,6 +20,7 @@ pub struct Process {
     pub boot: BootId,
     pub life: Life,
     pub refusals: Refusals,
+    pub pulse: Pulse,
     pub waiting_writes: Arc<WaitingWrites>,
     pub metrics: Arc<Metrics>,
     pub runtime: Arc<Runtime>,

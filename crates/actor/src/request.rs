@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use reprise_types::input::Restoration;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, NodeId, Position};
+use reprise_types::{Bytes, NodeId, Position, WorldNonce};
 use reprise_world::directory::{Grant, Newcomer};
 
 /// An HTTP request.
@@ -12,6 +12,8 @@ use reprise_world::directory::{Grant, Newcomer};
 pub struct Request {
     /// The world's name. `Guest` and `Health` ignore it.
     pub world: String,
+    /// Which of the worlds that have had the name it means, if it says.
+    pub nonce: Option<WorldNonce>,
     /// The bearer token.
     pub token: Option<String>,
     /// Where it comes from, unless that is a proxy which speaks for many.
@@ -38,7 +40,7 @@ pub enum RequestKind {
     },
     /// The [`Outline`](reprise_query::Outline) of such a query.
     Outline { sql: String },
-    /// `{"role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
+    /// `{"nonce", "role", "epoch", "position", "hash", "receipts_hash", "node", "primary", "votes",
     /// "revision", "newest_revision", "serving", "refusal", "stopped_at", "stop", "overloaded",
     /// "refused"}`
     /// for this node's copy, and for the owner `"throttled"`, `"archive"`, `"used_bytes"` and
@@ -115,14 +117,18 @@ pub enum FleetRequest {
     Drain(String, bool),
     /// Removes a node that has no votes, and answers as `Nodes` does.
     Retire(String),
-    /// `{"worlds": [{"id", "name", "voters", "joining", "read_copies", "bytes", "work_us_per_s"}]}`.
+    /// `{"worlds": [{"id", "name", "nonce", "voters", "joining", "read_copies", "bytes", "work_us_per_s"}]}`.
     /// This and those above ignore the request's world.
     Worlds,
     /// Creates the world if it is new, and answers with its part of `Worlds`.
     CreateWorld,
-    /// `{"deleted"}`.
-    DeleteWorld,
-    /// `{"copies": [{"node", "url", "votes", "ready"}]}`.
+    /// `{"deleted"}`, once the world has ended in its own log and its archive is complete. If it is
+    /// forced, that is only tried.
+    DeleteWorld {
+        /// Whether to go ahead without.
+        is_forced: bool,
+    },
+    /// `{"nonce", "departed", "copies": [{"node", "url", "votes", "ready"}]}`.
     Copies,
     /// Gives a node a read copy, and answers as `Copies` does.
     AddCopy(String),

@@ -6,7 +6,7 @@ use reprise_archive::Life;
 use reprise_types::Position;
 use reprise_types::whereabouts::Stop;
 use reprise_types::{Epoch, Error, NodeId, Revision};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// A copy's part in its world.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -72,3 +72,19 @@ pub struct ArchiveStatus {
     /// How often it has had to drop entries that it had not seen archived.
     pub forsaken: u64,
 }
+
+/// How near a world is to its end, as its primary tells a node that would delete it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    /// It could not be ended now, for this reason.
+    Unready(String),
+    /// It could.
+    Ready,
+    /// Its end is committed, but for this reason the archive may lack some of what came before.
+    Unarchived(String),
+    /// It will never run anything again, and its copies may go.
+    Complete,
+}
+
+/// Why a copy that knows of its world's end turns clients away.
+pub const ENDED: &str = "the world is being deleted";

@@ -113,6 +113,8 @@ pub enum Done {
     Inspected(Position, Hashes, Room),
     Logs(Position, Vec<LogLine>),
     LossNoted(Result<Vec<WorldId>, Error>),
+    /// With a position that no copy has passed, if the world has ended.
+    Ending(crate::Ending, Position),
 }
 
 /// Feeds that are open, with the operations that bring each to `position`.

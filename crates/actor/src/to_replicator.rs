@@ -62,6 +62,13 @@ pub enum ToReplicator {
     Stir,
     /// An operator says that something is gone for good.
     Loss(Ticket, Loss),
+    /// Asks the world's primary, wherever that is, how near the world is to its end. Any answer goes to
+    /// the ticket's gateway.
+    End {
+        ticket: Ticket,
+        /// Whether to log the end, and not only to get ready.
+        is_order: bool,
+    },
     /// The directory has changed.
     Listed(Listing),
 }

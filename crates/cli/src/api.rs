@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
 
 use reprise_tls::Trust;
-use reprise_types::{Error, ErrorCode};
+use reprise_types::{Error, ErrorCode, WorldNonce};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use ureq::Agent;
@@ -24,6 +24,9 @@ pub(crate) struct Target {
     /// The world's name
     #[arg(long, short, env = "REPRISE_WORLD", value_parser = path_step)]
     pub(crate) world: String,
+    /// Which of the worlds that have had the name is meant, once that has been looked up.
+    #[arg(skip)]
+    pub(crate) nonce: Option<WorldNonce>,
     #[command(flatten)]
     pub(crate) cluster: Cluster,
 }
@@ -57,6 +60,7 @@ pub(crate) struct Request {
     path: String,
     body: Vec<u8>,
     key: Option<String>,
+    nonce: Option<WorldNonce>,
     /// Whether it may be sent again after an attempt whose outcome is unknown.
     is_repeatable: bool,
 }
@@ -75,6 +79,7 @@ impl Request {
             path: path.into(),
             body: body.into(),
             key: None,
+            nonce: None,
             is_repeatable: false,
         }
     }
@@ -151,6 +156,51 @@ impl fmt::Display for Refusal {
 impl std::error::Error for Refusal {}
 
 impl Target {
+    /// Whichever world has the name when a request comes to be run.
+    pub(crate) fn named(world: String, cluster: Cluster) -> Self {
+        Self {
+            world,
+            nonce: None,
+            cluster,
+        }
+    }
+
+    /// The very world that an answer describes. However late a request to it comes, no other is touched.
+    pub(crate) fn pinned_by(&self, answer: &Value) -> Self {
+        Self {
+            nonce: self.nonce.or(WorldNonce::in_answer(answer)),
+            ..self.clone()
+        }
+    }
+
+    /// The world that a copy serves under the name now. The directory need not be up.
+    pub(crate) fn pinned(&self) -> Result<Self, Refusal> {
+        Ok(self.pinned_by(&self.send(Request::get("status"))?))
+    }
+
+    /// The world that the directory has under the name now. No copy need be up.
+    pub(crate) fn listed(&self) -> Result<Self, Refusal> {
+        Ok(self.pinned_by(&self.send(Request::get("copies"))?))
+    }
+
+    /// The same, after creating it if there is none.
+    pub(crate) fn created(&self) -> Result<Self, Refusal> {
+        match self.nonce {
+            Some(_) => Ok(self.clone()),
+            None => Ok(self.pinned_by(&self.send(Request::put("", ""))?)),
+        }
+    }
+
+    /// Succeeds if the world is gone, whichever attempt did it.
+    pub(crate) fn delete(&self, is_forced: bool) -> Result<(), Refusal> {
+        let request = Request::delete(if is_forced { "?force=true" } else { "" });
+        // With a key, no later refusal hides that an attempt's outcome is unknown.
+        match self.send(request.once_for("delete".to_owned())) {
+            Err(refusal) if !self.listed().is_err_and(|it| it.is_not_found()) => Err(refusal),
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn send(&self, request: Request) -> Result<Value, Refusal> {
         self.cluster.send(&self.address(request))
     }
@@ -162,7 +212,11 @@ impl Target {
 
     fn address(&self, request: Request) -> Request {
         let path = format!("worlds/{}/{}", self.world, request.path);
-        Request { path, ..request }
+        Request {
+            path,
+            nonce: self.nonce,
+            ..request
+        }
     }
 }
 
@@ -213,6 +267,9 @@ impl Cluster {
         }
         if let Some(key) = &request.key {
             builder = builder.header("Idempotency-Key", key);
+        }
+        if let Some(nonce) = request.nonce {
+            builder = builder.header(WorldNonce::HEADER, nonce.to_string());
         }
         exchange(url, self.authority.as_deref(), builder, &request.body)
     }

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::api::{Cluster, Request, Target, path_step};
 use crate::output::{Output, list, table};
@@ -125,6 +125,10 @@ pub(crate) enum Worlds {
         /// Do not ask first
         #[arg(long)]
         yes: bool,
+        /// Go ahead even if the archive lacks writes, or the world cannot be ended in its own log. Voters
+        /// that are cut off may then go on serving it
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -141,14 +145,14 @@ impl Worlds {
                 let answer = cluster.send(&Request::get("worlds"))?;
                 show(output, &answer, "worlds", WORLD_COLUMNS)
             }
-            Self::Delete { named, yes } => {
+            Self::Delete { named, yes, force } => {
                 let Named { name, cluster } = named;
+                let world = Target::named(name.clone(), cluster).listed()?;
                 if !yes {
-                    cluster.send(&Request::get(format!("worlds/{name}/copies")))?;
                     confirm_deletion(&name)?;
                 }
-                let answer = cluster.send(&Request::delete(format!("worlds/{name}")))?;
-                output.show(&answer, || format!("deleted {name}"))
+                world.delete(force)?;
+                output.show(&json!({"deleted": name}), || format!("deleted {name}"))
             }
         }
     }

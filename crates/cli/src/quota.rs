@@ -24,7 +24,8 @@ pub(crate) struct Quota {
 }
 
 impl Quota {
-    pub(crate) fn run(self, output: Output) -> Result<()> {
+    pub(crate) fn run(mut self, output: Output) -> Result<()> {
+        self.target = self.target.pinned()?;
         if let Some(bytes) = self.megabytes.map(in_bytes) {
             self.target
                 .send(Request::put(format!("quota?bytes={bytes}"), ""))?;

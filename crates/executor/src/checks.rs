@@ -107,7 +107,7 @@ impl Checks {
             Check::Round => self.open_round(index, world),
             Check::Attest(attestation) => self.hear(attestation, world)?,
             Check::Configuration(configuration) => self.jury.configuration = *configuration,
-            Check::Fence | Check::Unfence => {}
+            Check::Fence | Check::Unfence | Check::End => {}
         }
         Ok(())
     }

@@ -3,9 +3,9 @@
 use reprise_types::upgrade::{Stage, Standing};
 use reprise_types::{
     Answer, Error, ErrorCode, Field, Identity, LogLine, Position, Reducer, Schema, Table, Type,
-    WorldId, json,
+    WorldId, WorldNonce, json,
 };
-use reprise_world::{Hashes, Room};
+use reprise_world::{Hashes, Room, directory};
 use serde_json::{Value as Json, json};
 
 use super::Gateway;
@@ -60,6 +60,11 @@ pub(super) fn schema(schema: &Schema) -> Json {
 }
 
 impl Gateway {
+    pub(super) fn nonce_of(&self, world: WorldId) -> Option<String> {
+        let row = directory::world(self.listing.tables(), world)?;
+        Some(WorldNonce(row.nonce).to_string())
+    }
+
     /// A copy that has stopped has no position or hashes to show.
     pub(super) fn describe_copy(
         &mut self,
@@ -67,6 +72,7 @@ impl Gateway {
         asker: Identity,
         state: Option<(Position, Hashes, Room)>,
     ) -> Json {
+        let nonce = world.and_then(|it| self.nonce_of(it));
         let venue = &*self.venues.get(world.expect("only a copy is described"));
         let status = (venue.status.as_ref()).expect("only a copy with a status is described");
         let catalog = venue.catalog.as_ref().filter(|_| asker.is_owner());
@@ -76,6 +82,7 @@ impl Gateway {
         let (hashes, room) = shown.map(|(_, hashes, room)| (hashes, room)).unzip();
         let config = &self.process.config;
         json!({
+            "nonce": nonce,
             "role": status.role.name(),
             "epoch": status.epoch,
             "position": state.map(|(position, ..)| position),

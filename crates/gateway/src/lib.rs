@@ -38,7 +38,7 @@ use slab::Slab;
 
 use self::connection::Connection;
 use self::departures::Departures;
-use self::errand::Errand;
+use self::errand::{Arrivals, Errand};
 use self::heartbeat::Heartbeats;
 use self::schedule::Schedule;
 use self::venue::Venue;
@@ -55,6 +55,7 @@ pub struct Gateway {
     effects: Vec<Effect>,
 
     listing: Listing,
+    arrivals: Arrivals,
     venues: Venues,
 
     connections: Slab<Connection>,
@@ -159,6 +160,7 @@ impl Gateway {
             now: Moment::default(),
             wall: Timestamp::default(),
             effects: Vec::new(),
+            arrivals: Arrivals::default(),
             venues: Venues::default(),
             connections: Slab::new(),
             slots: FxHashMap::default(),

@@ -16,6 +16,7 @@ impl Gateway {
         let Some(old) = self.listing.update(listing) else {
             return;
         };
+        self.arrivals.note(&old, &self.listing, self.now);
         self.expel_revoked(&old);
         let process = self.process.clone();
         for world in self.venues.by_world.keys().copied().collect::<Vec<_>>() {

@@ -26,11 +26,11 @@ use reprise_types::BootId;
 
 pub use replicator::{Replicator, leadership_claimed};
 pub use reprise_actor::{
-    Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Config, ConnectionId, Effect,
-    ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Now, OtherSecrets,
-    Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
-    Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
-    WaitingWrites, metrics,
+    Account, Actor, ArchiveNews, Archiving, Bearer, Breadcrumbs, Config, ConnectionId, ENDED,
+    Effect, ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Now,
+    OtherSecrets, Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request,
+    RequestKind, Role, Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until,
+    ViewActorId, ViewEvent, WaitingWrites, metrics,
 };
 pub use reprise_executor::{Executor, Verified, Verifier};
 pub use reprise_gateway::Gateway;
@@ -68,6 +68,7 @@ impl Node {
         let boot = BootId(random.random_range(1..=u64::MAX));
         let waiting_writes = Arc::new(WaitingWrites::new(config.gateways));
         let process = Arc::new(Process {
+            pulse: reprise_actor::Pulse::default(),
             config,
             boot,
             life: recovered.life,

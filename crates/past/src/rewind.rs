@@ -20,6 +20,8 @@ use crate::{KeptLog, Past, Point, State};
 pub enum Word {
     /// It could not be asked.
     Silent,
+    /// It has been taken away, and no primary has been seen to serve since.
+    Departed,
     /// It has not stopped at any input.
     NotStopped,
     /// It has.
@@ -58,6 +60,8 @@ impl Rewind {
             let risk = match word {
                 Word::Silent if planted("rewind-past-silent-copy") => return None,
                 Word::Silent => "cannot be asked",
+                Word::Departed if planted("rewind-past-departed-copy") => return None,
+                Word::Departed => "had a copy, which has been removed and may have run further",
                 Word::NotStopped => "has not stopped at that input",
                 Word::Stopped(it) if it.may_have_run => "may have run further before it stopped",
                 Word::Stopped(_) => return None,

@@ -10,7 +10,7 @@ use reprise_disk::{Log, Recovered, WorldLog};
 use reprise_node::{Verified, Verifier};
 use reprise_past::KeptLog;
 use reprise_sandbox::{Compilation, Runtime};
-use reprise_types::{Position, WorldId, whereabouts};
+use reprise_types::{Position, WorldId, WorldNonce, whereabouts};
 use reprise_world::directory;
 use serde::Serialize;
 use std::io;
@@ -66,7 +66,8 @@ pub fn verify(data: &Path, only: Option<&str>) -> Result<Verification> {
 
 /// Reads what a data folder has of one world, whether or not a node is using it. Whatever is read of
 /// a log is a true beginning of it, and the snapshots stay readable whatever the node removes.
-pub fn read_kept_log(data: &Path, name: &str) -> Result<KeptLog> {
+/// With a nonce, no other world of the name will do.
+pub fn read_kept_log(data: &Path, name: &str, nonce: Option<WorldNonce>) -> Result<KeptLog> {
     let (_, mut recovered, listing) = inspect(data, DataFolder::unlocked)?;
     if let Some(damage) = &recovered.damage
         && holder(data)?.is_none()
@@ -74,6 +75,13 @@ pub fn read_kept_log(data: &Path, name: &str) -> Result<KeptLog> {
         anyhow::bail!("{damage}");
     }
     let row = (listing.world).and_then(|it| directory::find(it.tables(), name));
+    if let Some((row, nonce)) = row.as_ref().zip(nonce) {
+        let kept = WorldNonce(row.nonce);
+        anyhow::ensure!(
+            kept == nonce,
+            "this folder holds another world of that name: its nonce is {kept}, and not {nonce}"
+        );
+    }
     let found = row.and_then(|row| recovered.worlds.remove_entry(&row.id));
     let (world, log) = found.with_context(|| format!("this folder has no world `{name}`"))?;
     Ok(KeptLog {

@@ -58,6 +58,8 @@ pub enum Check {
     Fence,
     /// Lifts it.
     Unfence,
+    /// The world is being deleted. No copy ever runs this entry or any after it.
+    End,
 }
 
 impl Check {

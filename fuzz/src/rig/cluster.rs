@@ -79,6 +79,7 @@ impl Cluster {
         self.requests.0 += 1;
         let (id, world, token) = (self.requests, WORLD.into(), Some(token.into()));
         let request = Box::new(Request {
+nonce: None,
             world,
             token,
             address: None,

@@ -37,7 +37,9 @@ impl RequestKind {
             | Self::Restore { .. }
             | Self::Import { .. }
             | Self::Failover
-            | Self::Fleet(CreateWorld | DeleteWorld | AddCopy(_) | RemoveCopy(_)) => Need::Manage,
+            | Self::Fleet(CreateWorld | DeleteWorld { .. } | AddCopy(_) | RemoveCopy(_)) => {
+                Need::Manage
+            }
             Self::Fleet(Nodes | Worlds) => Need::Oversee,
             // Whoever can list a node can have clients sent to it, with their tokens.
             Self::Fleet(_) | Self::Tokens(_) | Self::Recover(_) => Need::Own,

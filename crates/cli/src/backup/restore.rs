@@ -44,7 +44,7 @@ pub(crate) struct Restore {
 
 impl Restore {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let Target { world, cluster } = self.target;
+        let Target { world, cluster, .. } = self.target;
         let name = self.name.unwrap_or_else(|| world.clone());
         let new = (!self.dry_run).then(|| vacant(name, cluster)).transpose()?;
         let past = self.source.open(&world, Namesakes::Refuse)?;
@@ -69,13 +69,11 @@ pub(crate) struct Fork {
 impl Fork {
     /// The live world is asked only where it stands. Its rows come from its recording.
     pub(crate) fn run(mut self, output: Output) -> Result<()> {
+        self.target = self.target.pinned()?;
+        let nonce = self.target.nonce;
+        self.source.nonce = Some(nonce.context("the node does not say which world it serves")?);
         let point = Point::Position(latest_position(&self.target)?);
-        let status = self.target.send(Request::get("status"))?;
-        self.source.life = plain(&status["archive"]["life"])
-            .parse()
-            .ok()
-            .or(self.source.life);
-        let Target { world, cluster } = self.target;
+        let Target { world, cluster, .. } = self.target;
         let new = vacant(self.name, cluster)?;
 
         let give_up_at = Instant::now() + CATCH_UP_TIMEOUT;
@@ -105,7 +103,7 @@ fn latest_position(live: &Target) -> Result<Position> {
 
 /// Only saves a long replay. It is the new world itself that refuses to be overwritten.
 fn vacant(world: String, cluster: Cluster) -> Result<Target> {
-    let target = Target { world, cluster };
+    let target = Target::named(world, cluster);
     let answer = target.send(Request::get("schema"));
     let name = &target.world;
     ensure!(
@@ -169,6 +167,7 @@ pub(super) fn send(
     new: &Target,
     output: Output,
 ) -> Result<Json> {
+    let new = &new.created()?;
     let bar = output.bar("restoring", count);
     let attempt: u128 = rand::random();
     let take = |number: u64, step: Restoration| {

@@ -69,11 +69,12 @@ struct Survey {
 }
 
 impl Rewind {
-    pub(crate) fn run(self, output: Output) -> Result<()> {
-        let world = &self.target.world;
-        let Some(data) = self.data.as_ref().filter(|_| !self.cancel) else {
+    pub(crate) fn run(mut self, output: Output) -> Result<()> {
+        let Some(data) = &self.data.take().filter(|_| !self.cancel) else {
             return self.unfence(output);
         };
+        let name = self.target.clone();
+        let world = &name.world;
         let file = data.join(format!("rewind-{world}"));
         // A lesser token might delete the world, and then be unable to make it again.
         let tokens = self.target.cluster.send(&Request::get("tokens"));
@@ -82,7 +83,13 @@ impl Rewind {
         let Survey {
             rewind,
             read_copies,
-        } = self.survey()?;
+        } = match name.listed() {
+            Err(refusal) if refusal.is_not_found() => Survey::default(),
+            old => {
+                self.target = old?;
+                self.survey()?
+            }
+        };
         let saved = match rewind {
             Some(rewind) => {
                 let saved =
@@ -95,11 +102,11 @@ impl Rewind {
                     .with_context(|| saved.advice(&file))?;
                 saved
             }
-            None => self.take_up(&file)?,
+            None => take_up(&name, &file)?,
         };
 
         let position = saved.position;
-        let opened = saved.restore(&self.target, &saved.read_copies, output);
+        let opened = saved.restore(&name, &saved.read_copies, output);
         let opened = opened.with_context(|| saved.advice(&file))?;
         fs::remove_file(&file)?;
         self.discard_spare(&saved);
@@ -118,11 +125,12 @@ impl Rewind {
             Err(refusal) if refusal.is_not_found() => return Ok(Survey::default()),
             answer => answer?,
         };
+        let departed = (copies["departed"].as_str()).map(|it| (it.to_owned(), Word::Departed));
         let copies = list(&copies["copies"]);
         let words = copies
             .iter()
             .map(|it| (plain(&it["node"]), self.ask(&plain(&it["url"]))));
-        let rewind = reprise_past::Rewind::plan(&Vec::from_iter(words));
+        let rewind = reprise_past::Rewind::plan(&Vec::from_iter(words.chain(departed)));
 
         if let Some(rewind) = &rewind {
             ensure!(
@@ -152,7 +160,7 @@ impl Rewind {
         rewind: &reprise_past::Rewind,
         read_copies: Vec<String>,
     ) -> Result<Saved> {
-        let kept = reprise_server::read_kept_log(data, &self.target.world)?;
+        let kept = reprise_server::read_kept_log(data, &self.target.world, self.target.nonce)?;
         let threads = thread::available_parallelism().map_or(1, usize::from);
         let world = rewind
             .replay(kept, Runtime::new(Compilation::Parallel)?, threads)?
@@ -172,10 +180,7 @@ impl Rewind {
     }
 
     fn spare(&self, saved: &Saved) -> Target {
-        Target {
-            world: saved.spare.clone(),
-            cluster: self.target.cluster.clone(),
-        }
+        Target::named(saved.spare.clone(), self.target.cluster.clone())
     }
 
     /// Its name says which state it has, so one that an earlier run opened will do.
@@ -196,9 +201,12 @@ impl Rewind {
     /// The rewind has succeeded whether or not this does.
     fn discard_spare(&self, saved: &Saved) {
         let spare = self.spare(saved);
-        // A quota goes by name, and would outlive the world.
-        drop(set_quota(&spare, None));
-        if let Err(refusal) = delete(&spare) {
+        let discarded = spare.listed().and_then(|spare| {
+            // A quota goes by name, and would outlive the world.
+            drop(set_quota(&spare, None));
+            spare.delete(true)
+        });
+        if let Some(refusal) = discarded.err().filter(|it| !it.is_not_found()) {
             let name = spare.world;
             eprintln!("note: delete the world {name}, which is no longer needed: {refusal}");
         }
@@ -236,7 +244,8 @@ impl Rewind {
             self.tell_copies(|| Request::put("fence", ""))?;
             thread::sleep(POLL);
         }
-        Ok(delete(&self.target)?)
+        (self.target.delete(self.accept_loss))
+            .context("the stopped world cannot be deleted, which --accept-loss would force")
     }
 
     fn unfence(&self, output: Output) -> Result<()> {
@@ -265,32 +274,25 @@ impl Rewind {
         );
         Ok(answers.iter().any(|it| !list(&it["worlds"]).is_empty()))
     }
+}
 
-    /// Reads what an earlier run left, unless there is a live world by now.
-    fn take_up(&self, file: &Path) -> Result<Saved> {
-        let world = &self.target.world;
-        let needless = format!("no copy of `{world}` has stopped at an input");
-        ensure!(file.exists(), needless);
-        ensure!(
-            !is_live(&self.target)?,
-            "{needless}, and it is live. An earlier rewind left {}; to go on from that, delete the world first",
-            file.display()
-        );
-        Saved::read(file).with_context(|| format!("cannot read {}", file.display()))
-    }
+/// Reads what an earlier run left, unless there is a live world by now.
+fn take_up(name: &Target, file: &Path) -> Result<Saved> {
+    let world = &name.world;
+    let needless = format!("no copy of `{world}` has stopped at an input");
+    ensure!(file.exists(), needless);
+    ensure!(
+        !is_live(name)?,
+        "{needless}, and it is live. An earlier rewind left {}; to go on from that, delete the world first",
+        file.display()
+    );
+    Saved::read(file).with_context(|| format!("cannot read {}", file.display()))
 }
 
 fn is_live(world: &Target) -> Result<bool, Refusal> {
     match world.send(Request::get("schema")) {
         Err(refusal) if refusal.is_not_found() => Ok(false),
         answer => answer.map(|_| true),
-    }
-}
-
-fn delete(world: &Target) -> Result<(), Refusal> {
-    match world.send(Request::delete("")) {
-        Err(refusal) if refusal.is_not_found() => Ok(()),
-        answer => answer.map(drop),
     }
 }
 
@@ -305,7 +307,7 @@ fn set_quota(world: &Target, bytes: Option<u64>) -> Result<()> {
 impl Saved {
     /// Returns the position that the new world opens at. Every step may be repeated.
     fn restore(&self, new: &Target, read_copies: &[String], output: Output) -> Result<Json> {
-        new.send(Request::put("", ""))?;
+        let new = &new.created()?;
         for node in read_copies {
             if let Err(refusal) = new.send(Request::put(format!("copies/{node}"), "")) {
                 eprintln!("note: node {node} gets no read copy: {refusal}");

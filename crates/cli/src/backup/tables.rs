@@ -75,7 +75,8 @@ pub(crate) struct Import {
 }
 
 impl Import {
-    pub(crate) fn run(self, output: Output) -> Result<()> {
+    pub(crate) fn run(mut self, output: Output) -> Result<()> {
+        self.target = self.target.pinned().context("nothing was imported")?;
         let input: Box<dyn BufRead> = match &self.file {
             Some(path) => {
                 let file =

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail};
 use reprise_archive::{Archive, Bucket, Life};
 use reprise_past::{Past, Point, Reach, Recording, Span};
 use reprise_sandbox::{Compilation, Runtime};
-use reprise_types::{Position, Timestamp};
+use reprise_types::{Position, Timestamp, WorldNonce};
 
 pub(crate) use self::bisect::Bisect;
 pub(crate) use self::history::History;
@@ -35,6 +35,9 @@ pub(crate) struct Source {
     /// A node's data folder instead, which goes back only to its last snapshot or two. It is only read
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// The live world's, if no other of its name will do.
+    #[arg(skip)]
+    pub(crate) nonce: Option<WorldNonce>,
 }
 
 /// What to do if several worlds have had the name, and the command line does not say which.
@@ -71,7 +74,7 @@ impl Passage {
 impl Source {
     pub(crate) fn open(&self, world: &str, namesakes: Namesakes) -> Result<Past> {
         let recording: Box<dyn Recording> = match (&self.data, &self.archive) {
-            (Some(data), _) => Box::new(reprise_server::read_kept_log(data, world)?),
+            (Some(data), _) => Box::new(reprise_server::read_kept_log(data, world, self.nonce)?),
             (None, Some(place)) => {
                 let bucket = reprise_server::open_bucket(place)?;
                 Box::new(self.choose(&bucket, world, namesakes)?)
@@ -91,7 +94,7 @@ impl Source {
         world: &str,
         namesakes: Namesakes,
     ) -> Result<Archive> {
-        if let Some(life) = self.life {
+        if let Some(life) = self.nonce.map(|it| Life(it.0)).or(self.life) {
             return Ok(Archive::new(bucket.clone(), world, life));
         }
         let mut lives = Archive::lives(bucket, world)?;

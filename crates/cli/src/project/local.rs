@@ -57,7 +57,7 @@ impl LocalCluster {
             token: Some(token),
             authority: None,
         };
-        Ok((local, Target { world, cluster }))
+        Ok((local, Target::named(world, cluster)))
     }
 
     fn command(&self, verb: &str) -> Result<Value> {

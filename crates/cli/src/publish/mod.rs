@@ -100,10 +100,7 @@ impl Publish {
             found.retain(|name| !names.contains(name));
             names.extend(found);
         }
-        let target = |world| Target {
-            world,
-            cluster: self.cluster.clone(),
-        };
+        let target = |world| Target::named(world, self.cluster.clone());
         Ok(names.into_iter().map(target).collect())
     }
 

@@ -31,7 +31,7 @@ impl Plan {
         Ok(Self {
             is_new: answer["is_new"] == true,
             steps: serde_json::from_value(answer["steps"].take())?,
-            target,
+            target: target.pinned_by(&answer),
         })
     }
 

@@ -32,10 +32,11 @@ impl Release {
     pub(crate) fn carry_out(&self, plan: &Plan, bar: &ProgressBar) -> Result<u64> {
         let request = self.request(&format!("until=begun&destroy={}", plan.losses().join(",")));
         let key = format!("{:032x}", rand::random::<u128>());
-        let mut answer = plan.target.send(request.once_for(key))?;
+        let target = plan.target.created()?;
+        let mut answer = target.send(request.once_for(key))?;
         match answer["position"].as_u64() {
             Some(position) => Ok(position),
-            None => Ok(follow(plan.target.clone(), answer["upgrade"].take(), bar)?),
+            None => Ok(follow(target, answer["upgrade"].take(), bar)?),
         }
     }
 }

@@ -23,6 +23,7 @@ mod folders;
 mod forgetting;
 mod losses;
 mod monitoring;
+mod names;
 mod neighbours;
 #[cfg(debug_assertions)]
 mod poison;
@@ -32,6 +33,8 @@ mod psql;
 mod read_copies;
 mod rejoining;
 mod revisions;
+#[cfg(debug_assertions)]
+mod rewinds;
 mod rig;
 mod runaways;
 mod scheduling;

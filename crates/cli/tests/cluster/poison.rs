@@ -12,11 +12,11 @@ use serde_json::{Value as Json, json};
 
 use crate::rig::{NODES, Newcomer, Stage, assert_says, find, output, wait_until};
 
-const WORLD: &str = "poisoned";
+pub(crate) const WORLD: &str = "poisoned";
 
 /// A cluster whose every copy of one world has stopped at the same input.
-struct Poisoning {
-    stage: Stage,
+pub(crate) struct Poisoning {
+    pub(crate) stage: Stage,
     text: String,
     position: Json,
     /// How often each node died by itself.
@@ -24,14 +24,14 @@ struct Poisoning {
 }
 
 impl Poisoning {
-    fn by(fault: &str) -> Self {
+    pub(crate) fn by(fault: &str) -> Self {
         Self::of(
             Stage::sabotaged(&[WORLD, "bystander"], |_| fault.to_owned()),
             fault,
         )
     }
 
-    fn of(stage: Stage, fault: &str) -> Self {
+    pub(crate) fn of(stage: Stage, fault: &str) -> Self {
         let mut this = Self {
             stage,
             text: format!("{{{fault}}}"),
@@ -90,11 +90,11 @@ impl Poisoning {
     }
 
     /// Runs `reprise rewind` on a node's folder, with a binary that has the fault too.
-    fn rewind(&self, node: usize, flags: &[&str]) -> Result<String, String> {
+    pub(crate) fn rewind(&self, node: usize, flags: &[&str]) -> Result<String, String> {
         output(self.rewind_command(node).args(flags))
     }
 
-    fn rewind_command(&self, node: usize) -> Command {
+    pub(crate) fn rewind_command(&self, node: usize) -> Command {
         let mut command = self.stage.command();
         command
             .args(["rewind", "--world", WORLD, "--data"])
@@ -123,7 +123,7 @@ impl Poisoning {
     }
 
     /// The world can be read, and runs nothing until a publish.
-    fn assert_paused_with(&self, notes: &[&str]) {
+    pub(crate) fn assert_paused_with(&self, notes: &[&str]) {
         let arguments = json!({"text": "after"});
         let write = |node| (self.stage).call(node, WORLD, "write", &arguments, Some("after"));
         for node in self.stage.running() {

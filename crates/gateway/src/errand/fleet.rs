@@ -4,9 +4,9 @@
 //! with the list as it then stands.
 
 use rand::Rng;
-use reprise_actor::{FleetRequest, RequestKind, Ticket, unknown_world};
+use reprise_actor::{FleetRequest, RequestKind, Ticket};
 use reprise_types::input::{Action, Invocation};
-use reprise_types::{Error, ErrorCode, NodeId, Position, Type, WorldId};
+use reprise_types::{Error, ErrorCode, NodeId, Type, WorldId, WorldNonce};
 use reprise_world::directory::{self, CopyRow, Newcomer, NodeRow, Placement, WorldRow, calls};
 use serde_json::{Value as Json, json};
 
@@ -38,10 +38,10 @@ impl Gateway {
             | FleetRequest::Drain(..)
             | FleetRequest::Retire(_) => self.list_nodes(),
             FleetRequest::Worlds => self.list_worlds(),
-            FleetRequest::CreateWorld => self.describe_world(&self.listed_world(&errand.name)?),
-            FleetRequest::DeleteWorld => json!({"deleted": errand.name}),
+            FleetRequest::CreateWorld => self.describe_world(&self.listed_world(errand)?),
+            FleetRequest::DeleteWorld { .. } => unreachable!("a deletion has steps of its own"),
             FleetRequest::Copies | FleetRequest::AddCopy(_) | FleetRequest::RemoveCopy(_) => {
-                self.list_copies(self.listed_world(&errand.name)?.id)
+                self.list_copies(&self.listed_world(errand)?)
             }
         }))
     }
@@ -85,14 +85,17 @@ impl Gateway {
         errand: &Errand,
     ) -> Result<Option<Invocation>, Error> {
         let (world, nonce) = (&errand.name, self.random.random());
-        let id = || self.listed_world(world).map(|row| row.id);
+        let id = || self.listed_world(errand).map(|row| row.id);
         Ok(Some(match request {
-            FleetRequest::Nodes | FleetRequest::Worlds | FleetRequest::Copies => return Ok(None),
+            FleetRequest::Nodes
+            | FleetRequest::Worlds
+            | FleetRequest::Copies
+            | FleetRequest::DeleteWorld { .. } => return Ok(None),
+            FleetRequest::CreateWorld if errand.nonce.is_some() => return Ok(None),
             FleetRequest::Join(newcomer) => calls::join(newcomer),
             FleetRequest::Drain(node, is_on) => calls::drain(self.listed_node(node)?, *is_on),
             FleetRequest::Retire(node) => calls::retire(self.listed_node(node)?),
             FleetRequest::CreateWorld => calls::create_world(world, nonce, errand.caller),
-            FleetRequest::DeleteWorld => calls::delete_world(id()?, Position(0)),
             FleetRequest::AddCopy(node) => calls::add_copy(id()?, self.listed_node(node)?),
             FleetRequest::RemoveCopy(node) => self.removal(id()?, node)?,
         }))
@@ -107,10 +110,6 @@ impl Gateway {
             }
             _ => Ok(calls::remove_copy(world, node)),
         }
-    }
-
-    fn listed_world(&self, name: &str) -> Result<WorldRow, Error> {
-        directory::find(self.listing.tables(), name).ok_or_else(|| unknown_world(name))
     }
 
     fn listed_node(&self, name: &str) -> Result<NodeId, Error> {
@@ -169,6 +168,7 @@ impl Gateway {
         json!({
             "id": row.id,
             "name": row.name,
+            "nonce": WorldNonce(row.nonce).to_string(),
             "voters": self.names(placement.seating.voters.iter().copied()),
             "joining": self.names(placement.joiners()),
             "read_copies": self.names(read_copies.map(|copy| copy.node)),
@@ -177,7 +177,8 @@ impl Gateway {
         })
     }
 
-    fn list_copies(&self, world: WorldId) -> Json {
+    fn list_copies(&self, row: &WorldRow) -> Json {
+        let world = row.id;
         let voters = self.placement(world).seating.voters;
         let describe = |copy: CopyRow| {
             let member = self.listing.member(copy.node, &self.process.config)?;
@@ -185,6 +186,11 @@ impl Gateway {
             Some(json!({"node": member.name, "url": member.url, "votes": votes, "ready": ready}))
         };
         let copies = directory::copies_of(self.listing.tables(), world).into_iter();
-        json!({"copies": copies.filter_map(describe).collect::<Json>()})
+        let departure = directory::departure(self.listing.tables(), world);
+        json!({
+            "nonce": WorldNonce(row.nonce).to_string(),
+            "departed": departure.map(|it| self.listing.name(it.node, &self.process.config)),
+            "copies": copies.filter_map(describe).collect::<Json>(),
+        })
     }
 }

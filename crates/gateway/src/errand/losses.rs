@@ -3,9 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use reprise_actor::{
-    Effect, Loss, Member, RecoveryRequest, ReplicatorEvent, Ticket, ToReplicator, unknown_world,
-};
+use reprise_actor::{Effect, Loss, Member, RecoveryRequest, ReplicatorEvent, Ticket, ToReplicator};
 use reprise_types::{ErrorCode, NodeId, WorldId};
 use reprise_world::directory;
 use serde_json::{Value as Json, json};
@@ -21,8 +19,7 @@ impl Gateway {
         errand: &Errand,
         request: &RecoveryRequest,
     ) -> Stepped {
-        let world =
-            || (self.listing.world(&errand.name)).ok_or_else(|| unknown_world(&errand.name));
+        let world = || self.listed_world(errand).map(|row| row.id);
         let loss = match request {
             RecoveryRequest::Lost { name, id } => {
                 let unknown = || format!("no node named `{name:.64}` has joined");

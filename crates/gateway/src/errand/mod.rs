@@ -4,9 +4,11 @@
 //! the top; see [`steps`].
 
 mod cut_off;
+mod deletion;
 mod fleet;
 mod load;
 mod losses;
+mod naming;
 mod publish;
 mod quotas;
 mod steps;
@@ -15,16 +17,20 @@ mod tokens;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use reprise_actor::{Bearer, Done, Effect, Need, Proposal, Request, RequestKind, Ticket};
+use reprise_actor::{
+    Bearer, Done, Effect, FleetRequest, Need, Proposal, Request, RequestKind, Ticket,
+};
 use reprise_sandbox::Module;
 use reprise_types::limits::MAX_QUERIES_IN_FLIGHT;
 use reprise_types::protocol::{Freshness, Rows, ServerMessage};
 use reprise_types::{
     Answer, Bytes, Epoch, Error, ErrorCode, Identity, Moment, Outcome, Position, RequestId, Type,
-    WorldId,
+    WorldId, WorldNonce,
 };
 use serde_json::Value as Json;
 
+use self::deletion::Deletion;
+pub(super) use self::naming::Arrivals;
 use self::steps::Stepped;
 use super::{Gateway, describe};
 use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};
@@ -40,6 +46,9 @@ pub(super) struct Errand {
     /// Whether the game need not be asked, or has said that the caller may come in.
     is_admitted: bool,
     name: String,
+    nonce: Option<WorldNonce>,
+    /// When the process was paused, if the request may have waited through that.
+    paused_at: Option<Moment>,
     /// `None` until the name has been looked up.
     world: Option<WorldId>,
     kind: RequestKind,
@@ -81,6 +90,8 @@ enum Wait {
     Failover(Epoch),
     /// For a new cluster's directory to list its founders. It looks again at each sweep.
     Founding,
+    /// For the primary of a world that is to be deleted. It asks again at each sweep.
+    Ending(Deletion),
 }
 
 enum Step {
@@ -94,6 +105,7 @@ impl Gateway {
     pub(super) fn on_request(&mut self, id: RequestId, request: Request) {
         let Request {
             world,
+            nonce,
             token,
             address,
             kind,
@@ -108,7 +120,7 @@ impl Gateway {
         };
         let asker = Asker::Http(id, self.listing.world(&world), address);
         match caller {
-            Ok(caller) => self.begin(asker, caller, world, None, kind),
+            Ok(caller) => self.begin(asker, caller, (world, nonce), None, kind),
             Err(error) => self.fail(asker, error),
         }
     }
@@ -133,7 +145,7 @@ impl Gateway {
         self.begin(
             asker,
             (caller, None),
-            String::new(),
+            (String::new(), None),
             world,
             RequestKind::Sql {
                 sql,
@@ -147,7 +159,7 @@ impl Gateway {
         &mut self,
         asker: Asker,
         (caller, unchecked): (Identity, Option<(Bearer, Need)>),
-        name: String,
+        (name, nonce): (String, Option<WorldNonce>),
         world: Option<WorldId>,
         kind: RequestKind,
     ) {
@@ -164,6 +176,8 @@ impl Gateway {
             unchecked,
             is_admitted: caller.is_owner() || matches!(asker, Asker::Client(..)),
             name,
+            nonce,
+            paused_at: self.process.pulse.recent_pause(self.now),
             world,
             kind,
             began_at: self.now,
@@ -238,6 +252,7 @@ impl Gateway {
                 let answer = worlds.map(|worlds| self.describe_loss(&worlds));
                 self.respond(errand.asker, answer);
             }
+            (Done::Ending(ending, reach), _) => self.on_ending(ticket, errand, ending, reach),
             (Done::Synced | Done::Watching(_), _) => unreachable!("no errand waits for that"),
         }
     }
@@ -369,6 +384,7 @@ impl Gateway {
             .expect("only errands are prodded");
         let timeout = match errand.kind {
             RequestKind::Publish(_) | RequestKind::Restore { .. } => PUBLISH_TIMEOUT,
+            RequestKind::Fleet(FleetRequest::DeleteWorld { .. }) => tuning.request_timeout * 2,
             _ => tuning.request_timeout,
         };
         let waited = now.since(errand.began_at);
@@ -378,6 +394,10 @@ impl Gateway {
                 .because("no outcome came in time; repeat the call with the same idempotency key")),
             Wait::Upgrade(_) if waited >= timeout => Err(ErrorCode::Unknown
                 .because("the upgrade is still under way; follow it in the world's status")),
+            Wait::Ending(_) => {
+                self.proceed_with(ticket);
+                Ok(())
+            }
             Wait::Result if waited < PUBLISH_TIMEOUT => Ok(()),
             _ if waited >= timeout => {
                 Err(ErrorCode::Unavailable.because("the world did not answer in time"))

@@ -60,7 +60,7 @@ impl Gateway {
         let catalog = self.venues.get(world).catalog.as_ref();
         let live = catalog.map(|catalog| catalog.schema().clone());
         if publication.until == Until::Planned {
-            return errand.show_plan(live);
+            return errand.show_plan(live, self.nonce_of(world));
         }
         // The world will check this too, but only once every copy has compiled the module.
         let consent = errand.plan(live)?.check_consent(&publication.destroy);
@@ -144,11 +144,11 @@ impl Errand {
         plan.map_err(|problem| ErrorCode::BadModule.because(problem))
     }
 
-    pub(super) fn show_plan(&self, live: Option<Arc<Schema>>) -> Stepped {
+    pub(super) fn show_plan(&self, live: Option<Arc<Schema>>, nonce: Option<String>) -> Stepped {
         let is_new = live.is_none();
         let steps = Some(self.plan(live)?.steps()).filter(|_| !is_new);
         Ok(Step::Respond(
-            json!({"is_new": is_new, "steps": steps.unwrap_or_default()}),
+            json!({"nonce": nonce, "is_new": is_new, "steps": steps.unwrap_or_default()}),
         ))
     }
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rand::Rng;
 use reprise_actor::{
-    Admit, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor, ToReplicator, Until,
-    unknown_world,
+    Admit, FleetRequest, Payer, Proposal, Publication, RequestKind, Ticket, ToExecutor,
+    ToReplicator, Until, unknown_world,
 };
 use reprise_query::Catalog;
 use reprise_types::input::{Action, Input, Invocation, Keyed, Restoration};
@@ -54,13 +54,22 @@ impl Gateway {
                 None => return Ok(self.compile(ticket, errand, module.clone())),
                 Some(_) => self.check_compiled(errand, Some(*ceiling_us))?,
             },
+            &RequestKind::Fleet(FleetRequest::DeleteWorld { is_forced }) => {
+                return self.delete(ticket, errand, is_forced);
+            }
             RequestKind::Fleet(request) => return self.manage(ticket, errand, request),
             RequestKind::Recover(request) => return self.report_loss(ticket, errand, request),
             RequestKind::Tokens(request) => return self.manage_tokens(ticket, errand, request),
+            // The directory keeps a quota by name, so the name must still be that world's.
+            RequestKind::SetQuota { .. } if !self.knows_the_fleet(errand) => {
+                return Ok(self.await_fleet(ticket, errand));
+            }
             _ => {}
         }
 
-        errand.world = errand.world.or_else(|| self.listing.world(&errand.name));
+        if errand.world.is_none() {
+            errand.world = self.meant_world(errand)?.map(|row| row.id);
+        }
         match (errand.world, &errand.kind) {
             (Some(world), kind) if self.is_better_served_elsewhere(world, kind) => {
                 let url = self.any_holder(world);
@@ -74,8 +83,9 @@ impl Gateway {
                     None => Ok(self.await_fleet(ticket, errand)),
                 }
             }
+            (None, _) if errand.nonce.is_some() => Err(errand.unknown_world()),
             (None, RequestKind::Publish(it)) if it.until == Until::Planned => {
-                errand.show_plan(None)
+                errand.show_plan(None, None)
             }
             (None, RequestKind::Publish(_) | RequestKind::Restore { .. }) => {
                 let create = Action::Invoke(directory::calls::create_world(

@@ -6,6 +6,8 @@
 //!
 //! - A copy that starts, on any node, serves only once it has run all that is committed, and none runs the fence.
 //! - A copy that has stopped takes no new state, and so answers none of the requests that it still holds.
+//!
+//! A world's [end](super::ending) is kept here too. It is like a fence that nothing lifts.
 
 use reprise_replication::Group;
 use reprise_types::LogIndex;
@@ -16,6 +18,8 @@ use reprise_types::probe::reached;
 pub(super) struct Fence {
     /// The first committed fence that has not been lifted.
     at: Option<LogIndex>,
+    /// The first committed end.
+    end: Option<LogIndex>,
     /// The log has been searched after the first of these, and up to the second.
     searched: (LogIndex, LogIndex),
     /// Whether an entry there lifts a fence, so that no earlier entry matters.
@@ -33,11 +37,16 @@ impl Fence {
             self.searched = (base, base);
         }
         let (after, through) = self.searched;
-        if base < after && !self.has_been_lifted {
+        if base < after {
             let mut earlier = Self::default();
             earlier.search(group, base, after);
-            self.at = earlier.at.or(self.at);
-            self.has_been_lifted = earlier.has_been_lifted;
+            if earlier.end.is_some() {
+                (self.end, self.at, self.has_been_lifted) = (earlier.end, None, false);
+            }
+            if !self.has_been_lifted {
+                self.at = earlier.at.or(self.at);
+                self.has_been_lifted = earlier.has_been_lifted;
+            }
         }
         self.search(group, through, commit);
         self.searched = (base.min(after), commit);
@@ -46,6 +55,8 @@ impl Fence {
     fn search(&mut self, group: &Group, after: LogIndex, through: LogIndex) {
         for (index, check) in checks(group, after, through) {
             match check {
+                _ if self.end.is_some() => return,
+                Check::End => self.end = Some(index),
                 Check::Fence if self.at.is_none() => {
                     reached("node: a world is fenced");
                     self.at = Some(index);
@@ -83,9 +94,13 @@ impl Fence {
                 .all(|it| it.1 != Check::Unfence)
     }
 
+    pub(super) fn has_ended(&self) -> bool {
+        self.end.is_some()
+    }
+
     /// The last entry that may be run.
     pub(super) fn limit(&self, commit: LogIndex) -> LogIndex {
-        self.at.map_or(commit, |at| LogIndex(at.0 - 1))
+        (self.at.or(self.end)).map_or(commit, |at| LogIndex(at.0 - 1))
     }
 }
 

@@ -29,6 +29,9 @@ impl Replicator {
             wanted.extend(copy.configuration().nodes());
             wanted.extend(self.host.likely_voters(world));
         }
+        for world in self.host.deletions.worlds() {
+            wanted.extend(self.host.likely_voters(world));
+        }
         let voters = *self.directory().configuration();
         if voters.names(config.node) {
             wanted.extend(directory::nodes(listing.tables()).map(|node| node.id));
@@ -120,7 +123,7 @@ impl Replicator {
         self.host.peers.send(peer, addresses, effects);
     }
 
-    fn deliver(
+    pub(super) fn deliver(
         &mut self,
         from: NodeId,
         world: WorldId,
@@ -128,7 +131,9 @@ impl Replicator {
         now: Now,
         effects: &mut Vec<Effect>,
     ) {
-        if self.copies.get(&world).is_some_and(|copy| copy.is_held()) {
+        if let Message::Ending(ending, reach) = &message {
+            self.host.deletions.answer(world, ending, *reach, effects);
+        } else if self.copies.get(&world).is_some_and(|copy| copy.is_held()) {
             self.with_copy(world, now, effects, |copy, turn| {
                 copy.on_message(from, message, turn);
             });

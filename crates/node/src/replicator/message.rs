@@ -7,7 +7,7 @@ use reprise_disk::snapshot::Proof;
 use reprise_types::input::Check;
 use reprise_types::membership::{EntryId, Life};
 use reprise_types::{
-    BootId, Bytes, DiskId, Epoch, LogIndex, NodeId, Revision, Timestamp, WorldId, wire,
+    BootId, Bytes, DiskId, Epoch, LogIndex, NodeId, Position, Revision, Timestamp, WorldId, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -117,6 +117,13 @@ pub(super) enum Message {
     Slow,
     /// The sender has room for some of the receiver's players.
     Invite(reprise_actor::Invitation),
+    /// The sender, which may have no copy, would delete the world. Only the primary heeds it.
+    End {
+        /// Whether to log the end, and not only to get ready.
+        is_order: bool,
+    },
+    /// The answer to that, and how far the world may have come.
+    Ending(reprise_actor::Ending, Position),
 }
 
 /// A snapshot's transfer. Snapshots are named by their last entry.

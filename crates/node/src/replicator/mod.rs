@@ -9,6 +9,8 @@ mod archivist;
 mod chores;
 mod copy;
 mod delivery;
+mod departures;
+mod ending;
 mod fence;
 mod intake;
 mod keeper;
@@ -44,6 +46,7 @@ use reprise_types::{Moment, NodeId, WorldId};
 
 use self::address_file::AddressFile;
 use self::copy::WorldCopy;
+use self::ending::Deletions;
 use self::lifecycle::Lifecycle;
 use self::message::Health;
 pub use self::message::leadership_claimed;
@@ -115,6 +118,9 @@ impl Actor for Replicator {
                 let done = Done::LossNoted(self.on_loss(loss, now, effects));
                 effects.push(ticket.done(world, done));
             }
+            ReplicatorEvent::Local(world, ToReplicator::End { ticket, is_order }) => {
+                self.ask_for_end((world, ticket), is_order, now, effects);
+            }
             ReplicatorEvent::Local(_, ToReplicator::Propose(_))
                 if planted("wait-for-directory") && self.directory().primary().is_none() => {}
             ReplicatorEvent::Local(world, message) => {
@@ -140,6 +146,7 @@ impl Actor for Replicator {
         self.take_turns(now, effects);
         self.keep_fleet(now, effects);
         self.take_turns(now, effects);
+        self.host.are_links_stale |= self.host.deletions.prune(now.steady);
         self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
 
@@ -153,6 +160,7 @@ impl Actor for Replicator {
             revision: config.machine.revision,
         };
         self.host.peers.ping(health, now, effects);
+        (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());
         self.review_leaving(effects);
         self.review_retirement(effects);
     }
@@ -203,6 +211,7 @@ impl Replicator {
                 jobs: BTreeMap::new(),
                 world_clocks: BTreeMap::new(),
                 backlog: Arc::default(),
+                deletions: Deletions::default(),
             },
             recovered: Some(recovered),
             copies: BTreeMap::new(),

@@ -133,7 +133,9 @@ impl Replicator {
                 true => copy.on_deleted(),
                 false => copy.on_listed(placement, is_wanted),
             };
-            self.stirred.extend(is_news.then_some(world));
+            let has_departure = copy.on_departure(directory::departure(listing.tables(), world));
+            self.stirred
+                .extend((is_news || has_departure).then_some(world));
         }
     }
 

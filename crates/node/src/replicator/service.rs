@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reprise_actor::metrics::{CopyMeter, Headway};
-use reprise_actor::{INCOMPLETE, Report, Role, Status, ToGateway};
+use reprise_actor::{ENDED, INCOMPLETE, Report, Role, Status, ToGateway};
 use reprise_replication::{Group, Obstacle};
 use reprise_types::{ErrorCode, Moment};
 
@@ -76,6 +76,7 @@ impl Service {
             None => Role::Replica,
         };
         let trouble = match (stopped, keeper.explain()) {
+            _ if fence.has_ended() => Some(ENDED.to_owned()),
             _ if fence.is_up() => Some(FENCED.to_owned()),
             (Some(reason), _) => {
                 let advice = poison::advice(stop, turn);

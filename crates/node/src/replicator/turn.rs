@@ -16,6 +16,7 @@ use reprise_types::{BootId, DiskId, Identity, Moment, NodeId, Timestamp, WorldId
 use reprise_world::directory;
 
 use super::archivist::Backlog;
+use super::ending::Deletions;
 use super::message::{Body, Message};
 use super::peers::Peers;
 use super::time::{Calendars, WorldClock};
@@ -44,6 +45,7 @@ pub(super) struct Host {
     pub jobs: BTreeMap<WorldId, Arc<()>>,
     pub world_clocks: BTreeMap<WorldId, WorldClock>,
     pub backlog: Backlog,
+    pub deletions: Deletions,
 }
 
 impl Host {

@@ -180,6 +180,7 @@ impl Front {
             }
         };
         let asked = Box::new(Request {
+            nonce: routes::nonce(&request)?,
             world,
             token,
             address: visit.address(),

@@ -58,6 +58,7 @@ impl Front {
     async fn health(&self, visit: &Visit) -> Result<(), Error> {
         visit.arrive()?;
         let request = Request {
+            nonce: None,
             world: String::new(),
             token: None,
             address: None,

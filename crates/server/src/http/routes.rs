@@ -10,7 +10,7 @@ use reprise_node::{
 use reprise_sandbox::DEFAULT_CEILING_US;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, wire};
+use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, WorldNonce, wire};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -85,7 +85,9 @@ async fn of_world(
 ) -> Result<RequestKind, Error> {
     Ok(match (http.method().clone().as_str(), steps) {
         ("PUT", []) => RequestKind::Fleet(FleetRequest::CreateWorld),
-        ("DELETE", []) => RequestKind::Fleet(FleetRequest::DeleteWorld),
+        ("DELETE", []) => RequestKind::Fleet(FleetRequest::DeleteWorld {
+            is_forced: parameter(http, "force")?.unwrap_or(false),
+        }),
         ("GET", ["copies"]) => RequestKind::Fleet(FleetRequest::Copies),
         ("PUT", &["copies", node]) => RequestKind::Fleet(FleetRequest::AddCopy(node.to_owned())),
         ("DELETE", &["copies", node]) => {
@@ -165,6 +167,11 @@ fn unknown_path(http: &HttpRequest) -> Error {
 fn header<'a>(http: &'a HttpRequest, name: &str) -> Result<Option<&'a str>, Error> {
     let text = http.headers().get(name).map(|value| value.to_str());
     (text.transpose()).map_err(|_| malformed(format!("the {name} header is not ASCII")))
+}
+
+pub(super) fn nonce(http: &HttpRequest) -> Result<Option<WorldNonce>, Error> {
+    let nonce = header(http, WorldNonce::HEADER)?.map(str::parse);
+    nonce.transpose().map_err(malformed)
 }
 
 pub(super) fn bearer_token(http: &HttpRequest) -> Result<&str, Error> {

@@ -138,6 +138,7 @@ impl Reader<'_> {
         match self
             .front
             .ask(Box::new(Request {
+                nonce: None,
                 world,
                 token,
                 address: None,

@@ -84,6 +84,7 @@ impl Simulation {
 
         let id = restorer.request();
         let request = Box::new(Request {
+            nonce: None,
             address: None,
             world: NAME.to_owned(),
             token: Some(ADMIN_TOKEN.into()),

@@ -18,8 +18,13 @@ use tempfile::TempDir;
 const HUNTS_AT_ONCE: usize = 4;
 
 /// The bugs that storms seldom bring out, and the scenario that each is hunted in instead.
-const DIRECTED: [(&str, &str); 3] = [
+const DIRECTED: [(&str, &str); 5] = [
+    ("delete-without-end", "deleted_while_cut_off"),
     ("forget-reach", "one_copy_has_shown_the_poison"),
+    (
+        "rewind-past-departed-copy",
+        "removed_copy_has_shown_the_poison",
+    ),
     ("rewind-past-silent-copy", "one_copy_has_shown_the_poison"),
     ("trust-reach-after-reboot", "one_copy_has_shown_the_poison"),
 ];

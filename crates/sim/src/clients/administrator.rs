@@ -122,6 +122,7 @@ impl Simulation {
             _ => self.checker.histories[1].name.clone(),
         };
         let request = Box::new(Request {
+            nonce: None,
             address: None,
             world,
             token: Some(token),

@@ -271,6 +271,7 @@ impl Simulation {
         self.requests.count += 1;
         let request = *task.attempt.insert(RequestId(self.requests.count));
         let body = Box::new(Request {
+            nonce: None,
             address: super::address_of(id),
             world: history.name.clone(),
             token: caller.credentials.as_ref().map(|(_, token)| token.clone()),

@@ -160,6 +160,7 @@ impl Simulation {
             self.trace.committed(now, world, position);
             self.cue(Cue::Committed, node);
             if world == WorldId::DIRECTORY {
+                self.review_deletions()?;
                 self.cut_off_deleted_games();
             }
         }
@@ -167,7 +168,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// Nothing is promised of a world that has been deleted, and another may take its name.
+    /// The clients of a world that has been deleted are kept from any other that takes its name.
     pub(crate) fn cut_off_deleted_games(&mut self) {
         if (1..=self.settings.worlds).any(|realm| self.is_deleted(realm)) {
             for node in self.settings.node_ids() {
@@ -186,6 +187,7 @@ impl Simulation {
 
     fn hear(&mut self, node: NodeId, report: &Report) -> Checked {
         let (at, text) = (self.now(), format!("node {node}: {report}"));
+        self.fleet.deletions.hear(report);
         let is_poison = self.hear_of_poison(node, report)?;
         match *report {
             Report::Role { world, role, epoch } => {

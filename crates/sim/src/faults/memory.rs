@@ -232,7 +232,9 @@ impl Simulation {
     pub(crate) fn is_unreliable(&self, node: NodeId, realm: Realm) -> bool {
         let stray = self.stray.as_ref().map(|stray| stray.world);
         self.checker.world(realm).is_ok_and(|world| {
-            self.is_tainted(node) && Some(world) == stray || self.checker.ledger.is_deleted(world)
+            self.is_tainted(node) && Some(world) == stray
+                || self.checker.ledger.is_forfeit(world)
+                || self.has_successor(realm)
         })
     }
 

@@ -1,5 +1,6 @@
 //! Which machines are in service, and what the directory wants of each.
 
+mod deletions;
 mod operator;
 mod upkeep;
 
@@ -20,6 +21,7 @@ pub(crate) struct Fleet {
     retired: BTreeSet<NodeId>,
     /// The machines that are gone for good, with their disks.
     pub(crate) lost: BTreeSet<NodeId>,
+    pub(crate) deletions: deletions::Deletions,
 }
 
 impl Simulation {
@@ -81,6 +83,12 @@ impl Simulation {
 
     pub(crate) fn is_deleted(&self, realm: Realm) -> bool {
         (self.checker.world(realm)).is_ok_and(|world| self.checker.ledger.is_deleted(world))
+    }
+
+    /// Whether a later world has a game's name, so that its clients would be judged by the wrong history.
+    pub(crate) fn has_successor(&self, realm: Realm) -> bool {
+        let histories = &self.checker.histories;
+        (histories[realm + 1..].iter()).any(|it| it.name == histories[realm].name)
     }
 
     pub(crate) fn has_retired(&mut self, node: NodeId) -> Checked {

@@ -5,7 +5,7 @@
 //! after. What counts is what the directory has committed: in the end every node must match it.
 
 use reprise_node::{FleetRequest, GatewayEvent, GatewayId, Request, RequestKind};
-use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId};
+use reprise_types::{Error, ErrorCode, NodeId, RequestId, WorldId, WorldNonce};
 use reprise_world::directory::{self, Duty, Newcomer, NodeRow};
 
 use crate::checks::{Checked, Promise, require};
@@ -28,6 +28,7 @@ enum Whim {
     Resume,
     Create,
     Delete,
+    DeleteLate,
     DeleteGame,
 }
 
@@ -46,7 +47,8 @@ const FOR_FLEET: &[(Whim, u32)] = &[
     (Whim::Drain, 30),
     (Whim::Resume, 30),
     (Whim::Create, 12),
-    (Whim::Delete, 6),
+    (Whim::Delete, 12),
+    (Whim::DeleteLate, 6),
     (Whim::DeleteGame, 1),
 ];
 
@@ -119,8 +121,18 @@ impl Simulation {
             Whim::Drain => (FleetRequest::Drain(node, true), game),
             Whim::Resume => (FleetRequest::Drain(self.any_draining()?, false), game),
             Whim::Create => (FleetRequest::CreateWorld, quiet),
-            Whim::Delete => (FleetRequest::DeleteWorld, quiet),
-            Whim::DeleteGame if self.is_set_up() => (FleetRequest::DeleteWorld, game),
+            Whim::Delete => {
+                self.delete_by_name(&quiet);
+                return None;
+            }
+            Whim::DeleteLate => {
+                self.repeat_a_deletion();
+                return None;
+            }
+            Whim::DeleteGame if self.is_set_up() => {
+                self.delete_by_name(&game);
+                return None;
+            }
             _ => (FleetRequest::Copies, game),
         })
     }
@@ -141,21 +153,36 @@ impl Simulation {
     }
 
     pub(crate) fn give_order(&mut self, order: FleetRequest, world: String) {
+        if let Some(node) = self.choose_node_for(&order, &world) {
+            self.ask_as_operator(node, RequestKind::Fleet(order), world);
+        }
+    }
+
+    pub(super) fn choose_node_for(&mut self, order: &FleetRequest, world: &str) -> Option<NodeId> {
         let running = self
             .settings
             .node_ids()
             .filter(|it| self.life(*it).is_some());
-        let Some(&node) = self.dice.pick_any(&Vec::from_iter(running)) else {
-            return;
-        };
+        let node = *self.dice.pick_any(&Vec::from_iter(running))?;
         (self.trace).detail(self.now(), || {
             format!("node {node} is asked {order:?} of {world}")
         });
-        self.ask_as_operator(node, RequestKind::Fleet(order), world);
+        Some(node)
     }
 
     pub(crate) fn ask_as_operator(&mut self, node: NodeId, kind: RequestKind, world: String) {
+        self.ask_of_world(node, kind, world, None);
+    }
+
+    pub(super) fn ask_of_world(
+        &mut self,
+        node: NodeId,
+        kind: RequestKind,
+        world: String,
+        nonce: Option<WorldNonce>,
+    ) {
         let request = Box::new(Request {
+            nonce,
             address: None,
             world,
             token: Some(ADMIN_TOKEN.into()),

@@ -5,7 +5,7 @@ use reprise_types::membership::Configuration;
 use reprise_types::{Identity, NodeId, Position, WorldId};
 
 use super::schema::Rule;
-use super::{Newcomer, NodeLife, Placement, Seating, Sighting, Weight};
+use super::{Departure, Newcomer, NodeLife, Placement, Seating, Sighting, Weight};
 
 /// Lists the founders, with ids from 1, unless that has been done.
 pub fn found(founders: Vec<(Newcomer, NodeLife)>) -> Invocation {
@@ -71,4 +71,10 @@ pub fn mark_ready(world: WorldId, node: NodeId) -> Invocation {
 /// Takes a read copy away.
 pub fn remove_copy(world: WorldId, node: NodeId) -> Invocation {
     Rule::RemoveCopy.call(&(world, node))
+}
+
+/// Notes that no copy which has been taken from a world ran further than its primary has, unless another
+/// has been taken since that departure.
+pub fn clear_departure(departure: &Departure) -> Invocation {
+    Rule::ClearDeparture.call(&(departure.world, departure.number))
 }

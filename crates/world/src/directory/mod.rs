@@ -27,7 +27,8 @@ pub use self::rows::*;
 pub(crate) use self::rules::run;
 pub(crate) use self::schema::schema;
 use self::schema::{
-    BURDENS, BY_NAME, BY_NODE, COPIES, DELETIONS, NODES, PLACEMENTS, PREDECESSORS, WORLDS,
+    BURDENS, BY_NAME, BY_NODE, COPIES, DELETIONS, DEPARTURES, NODES, PLACEMENTS, PREDECESSORS,
+    WORLDS,
 };
 pub use self::tokens::{
     Grant, covers, grant_to, grantee, grants, issue_token, quota, revoke_token, set_quota,
@@ -136,6 +137,11 @@ pub fn copies_on(tables: &Tables, node: NodeId) -> Vec<CopyRow> {
 /// A node's copy of a world, if it should have one.
 pub fn copy(tables: &Tables, world: WorldId, node: NodeId) -> Option<CopyRow> {
     tables.get(COPIES, &copy_key(world, node)).map(unpack)
+}
+
+/// The last copy that was taken from a world, if one of those may have run further than all that are left.
+pub fn departure(tables: &Tables, world: WorldId) -> Option<Departure> {
+    get(tables, DEPARTURES, world.0).filter(|it: &Departure| !it.is_cleared)
 }
 
 /// The worlds in which a node has a vote, or may yet be given one by an order that was countermanded.

@@ -55,6 +55,18 @@ records! {
         position: u64,
     }
 
+    /// The last copy to be taken from a world. No one can ask it any more how far it has run.
+    Departure {
+        /// Which world.
+        world: WorldId,
+        /// Whose copy it was.
+        node: NodeId,
+        /// Counts the world's departures.
+        number: u64,
+        /// Whether a primary has since run all that those copies were given.
+        is_cleared: bool,
+    }
+
     /// The life that all of a node's copies share, but for each one's incarnation.
     #[derive(Copy)]
     NodeLife {

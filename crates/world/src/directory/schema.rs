@@ -11,8 +11,8 @@ use reprise_types::{
 };
 
 use super::{
-    Burden, CopyRow, Deletion, Newcomer, NodeLife, NodeRow, Placement, Predecessor, Seating,
-    Sighting, Weight, WorldRow,
+    Burden, CopyRow, Deletion, Departure, Newcomer, NodeLife, NodeRow, Placement, Predecessor,
+    Seating, Sighting, Weight, WorldRow,
 };
 
 pub(super) const WORLDS: TableId = TableId(0);
@@ -24,6 +24,7 @@ pub(super) const TOKENS: TableId = TableId(5);
 pub(super) const QUOTAS: TableId = TableId(6);
 pub(super) const DELETIONS: TableId = TableId(7);
 pub(super) const PREDECESSORS: TableId = TableId(8);
+pub(super) const DEPARTURES: TableId = TableId(9);
 /// Of worlds, nodes and tokens.
 pub(super) const BY_NAME: IndexId = IndexId(1);
 /// Of copies.
@@ -49,10 +50,11 @@ pub(super) enum Rule {
     RevokeToken,
     SetQuota,
     DeleteWorldAt,
+    ClearDeparture,
 }
 
 impl Rule {
-    const ALL: [Self; 17] = [
+    const ALL: [Self; 18] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -70,6 +72,7 @@ impl Rule {
         Self::RevokeToken,
         Self::SetQuota,
         Self::DeleteWorldAt,
+        Self::ClearDeparture,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -116,6 +119,7 @@ impl Rule {
                 ("set_quota", vec![field::<String>("world"), bytes])
             }
             Self::DeleteWorldAt => ("delete_world_at", vec![world, field::<u64>("position")]),
+            Self::ClearDeparture => ("clear_departure", vec![world, field::<u64>("number")]),
         };
         Reducer {
             name: name.into(),
@@ -147,6 +151,7 @@ pub(crate) fn schema() -> Arc<Schema> {
                 quotas(),
                 table::<Deletion>("deletion", vec![unique("world", &[0])]),
                 table::<Predecessor>("predecessor", vec![unique("names", &[0])]),
+                table::<Departure>("departure", vec![unique("world", &[0])]),
             ],
             reducers: Rule::ALL.map(Rule::describe).into(),
         })

@@ -261,7 +261,12 @@ impl Game {
                 let finished = (live.instance).call(&mut self.store, context, &mut self.emitted)?;
                 self.within_quota(reducer, finished)
             }
-            Rules::Directory => without_work(directory::run(&mut self.store, reducer, arguments)),
+            Rules::Directory => without_work(directory::run(
+                &mut self.store,
+                reducer,
+                arguments,
+                clock.revision,
+            )),
             Rules::Unpublished | Rules::Restoring(_) => unreachable!("a closed world runs nothing"),
         };
 

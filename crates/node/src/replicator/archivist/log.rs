@@ -51,6 +51,10 @@ impl LogSender {
         self.settled
     }
 
+    pub(super) fn cleared(&self) -> LogIndex {
+        self.cleared.0
+    }
+
     pub(super) fn position(&self) -> Option<Position> {
         self.position
     }
@@ -68,6 +72,7 @@ impl LogSender {
         self.cleared = copy
             .cleared()
             .map_or(self.cleared, |it| it.max(self.cleared));
+        self.cleared.0 = self.cleared.0.max(copy.last.unwrap_or_default());
         self.forsake(self.base);
     }
 

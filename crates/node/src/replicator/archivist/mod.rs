@@ -44,6 +44,10 @@ pub(super) struct Holdings<'a> {
     /// The newest snapshot that a majority has borne out.
     pub proven: Option<&'a Snapshot>,
     pub is_primary: bool,
+    /// The last entry that may have been run, if the world has ended.
+    pub last: Option<LogIndex>,
+    /// Whether a deletion is waiting.
+    pub is_urgent: bool,
     /// The last entry that nothing else needs the log for.
     pub dispensable: LogIndex,
 }
@@ -86,7 +90,7 @@ impl Archivist {
                 settings,
                 copy,
             };
-            self.log.advance(&brief, pressure, turn);
+            self.log.advance(&brief, pressure || copy.is_urgent, turn);
             self.snapshots.advance(&brief, self.log.settled(), turn);
         }
         self.review_alarm(turn);
@@ -131,6 +135,21 @@ impl Archivist {
     /// The snapshot that was found damaged on this node's own disk, if one has been, and how.
     pub(super) fn take_damage(&mut self) -> Option<(LogIndex, String)> {
         self.snapshots.damage.take()
+    }
+
+    /// The latest entry that the archive is owed so far.
+    pub(super) fn cleared(&self) -> LogIndex {
+        self.log.cleared()
+    }
+
+    /// Fails, and says why, unless the archive could do without this copy up to `last`.
+    pub(super) fn holds(&self, last: LogIndex, turn: &Turn<'_>) -> Result<(), String> {
+        match &self.alarm {
+            _ if turn.config().archiving.is_none() => Ok(()),
+            Some(alarm) => Err(format!("its archive is failing: {alarm}")),
+            None if self.archive.is_some() && self.log.settled() >= last => Ok(()),
+            None => Err("its archive has yet to catch up".to_owned()),
+        }
     }
 
     pub(super) fn status(&self) -> Option<ArchiveStatus> {

@@ -8,7 +8,6 @@ use reprise_world::directory;
 
 use super::WorldCopy;
 use crate::replicator::archivist::Archivist;
-use crate::replicator::fence::Fence;
 use crate::replicator::keeper::Keeper;
 use crate::replicator::poison::Poison;
 use crate::replicator::turn::Turn;
@@ -39,7 +38,7 @@ impl WorldCopy {
         self.reads.abandon();
         turn.host.world_clocks.remove(&turn.world);
         (self.poison, self.archivist) = (Poison::new(turn), Archivist::default());
-        self.fence = Fence::default();
+        (self.fence, self.finisher) = Default::default();
         (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
 
         let group = start_group(self.empty_log(1), turn);

@@ -28,6 +28,10 @@ impl WorldCopy {
             }
             Message::Forward { .. } => self.group.introduce_to(from, turn),
             Message::Volunteer { order } => self.moves.on_offer(from, order, turn),
+            Message::End { is_order } => {
+                (self.finisher).on_asked(from, is_order, &mut self.group, turn)
+            }
+            Message::Ending(..) => {}
             Message::Nominate => self.nominate(),
             Message::Lagging { is_swamped } => self.pace.on_lagging(from, is_swamped, turn),
             Message::Slow => self.spread.on_slow_peer(from, turn),

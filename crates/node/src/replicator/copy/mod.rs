@@ -1,6 +1,7 @@
 //! One world's copy on this node: where its parts meet, in the order that an input passes them.
 
 mod creation;
+mod deletion;
 mod messages;
 mod seat;
 
@@ -15,6 +16,8 @@ use reprise_types::{LogIndex, NodeId};
 use super::archivist::{Archivist, Holdings};
 use super::chores::Chores;
 use super::delivery::Delivery;
+use super::departures::Departures;
+use super::ending::Finisher;
 use super::fence::Fence;
 use super::intake::Intake;
 use super::keeper::{Keeper, Sources};
@@ -39,6 +42,7 @@ pub(super) struct WorldCopy {
     archivist: Archivist,
     poison: Poison,
     fence: Fence,
+    finisher: Finisher,
     pace: Pace,
     reads: Reads,
     service: Service,
@@ -47,6 +51,7 @@ pub(super) struct WorldCopy {
     last_primary: Option<NodeId>,
     lifecycle: Lifecycle,
     moves: Moves,
+    departures: Departures,
     scale: Scale,
     /// Another node has asked it to lead.
     is_nominated: bool,
@@ -64,6 +69,7 @@ impl WorldCopy {
             archivist: Archivist::default(),
             poison: Poison::new(turn),
             fence: Fence::default(),
+            finisher: Finisher::default(),
             pace: Pace::default(),
             reads: Reads::default(),
             service: Service::default(),
@@ -71,6 +77,7 @@ impl WorldCopy {
             last_primary: None,
             lifecycle,
             moves: Moves::default(),
+            departures: Departures::default(),
             scale: Scale::default(),
             is_nominated: false,
         }
@@ -108,6 +115,7 @@ impl WorldCopy {
             ToReplicator::Faulted(..)
             | ToReplicator::Listed(_)
             | ToReplicator::Loss(..)
+            | ToReplicator::End { .. }
             | ToReplicator::Stir => {}
         }
     }
@@ -188,6 +196,7 @@ impl WorldCopy {
         let dispensable = self.keeper.dispensable(self.group.log(), held_by_all, turn);
         let dispensable = self.archive(dispensable.min(self.delivery.delivered()), turn);
         self.trim(dispensable, turn);
+        self.finish(turn);
     }
 
     /// Once a peer has filled a hole, what lies before it is here already. A piece goes back with each flush.
@@ -242,7 +251,10 @@ impl WorldCopy {
 
     /// Returns how much of what is otherwise dispensable the archive has no more need of.
     fn archive(&mut self, dispensable: LogIndex, turn: &mut Turn<'_>) -> LogIndex {
+        let last = self.last_entry(turn);
         let holdings = Holdings {
+            last,
+            is_urgent: self.group.is_primary() && (last.is_some() || self.finisher.is_asked()),
             log: self.group.log(),
             commit: self.group.commit(),
             shown: self.service.is_serving().then(|| self.delivery.progress()),
@@ -281,9 +293,14 @@ impl WorldCopy {
 
         let is_behind = is_thread_behind(&self.delivery, turn.now()) || self.pace.is_outrun(turn);
         self.chores.set_behind(is_behind, turn.now());
-        self.chores
-            .propose(group, &self.delivery, &mut self.intake, turn);
+        match self.fence.has_ended() {
+            true => self.intake.clear(),
+            false => (self.chores).propose(group, &self.delivery, &mut self.intake, turn),
+        }
         self.intake.submit(group, &self.delivery, turn);
+        if self.service.is_serving() {
+            self.departures.lead(group, &self.delivery, turn);
+        }
         self.reads.ask(group, turn);
         group.advance(turn);
         if self.moves.lead(group, turn) {

@@ -4,7 +4,7 @@
 use reprise_actor::Listing;
 use reprise_types::membership::Configuration;
 use reprise_types::{Moment, NodeId, Position};
-use reprise_world::directory::{Placement, Weight};
+use reprise_world::directory::{Departure, Placement, Weight};
 
 use super::WorldCopy;
 use crate::replicator::peers::Peers;
@@ -20,6 +20,11 @@ impl WorldCopy {
     ) -> bool {
         self.moves.on_listed(placement)
             | is_wanted.is_some_and(|is_wanted| self.lifecycle.want(is_wanted))
+    }
+
+    /// Returns whether the copy needs a turn.
+    pub(in crate::replicator) fn on_departure(&mut self, uncleared: Option<Departure>) -> bool {
+        self.departures.on_listed(uncleared)
     }
 
     /// Returns whether the copy needs a turn.

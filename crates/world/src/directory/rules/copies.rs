@@ -4,8 +4,8 @@ use reprise_store::Store;
 use reprise_types::{Data, NodeId, WorldId};
 
 use super::{Refusal, Ruled, worlds};
-use crate::directory::schema::COPIES;
-use crate::directory::{self, CopyRow};
+use crate::directory::schema::{COPIES, DEPARTURES};
+use crate::directory::{self, CopyRow, Departure, get, key, unpack};
 
 type Place = (WorldId, NodeId);
 
@@ -38,6 +38,36 @@ pub(super) fn mark_ready(store: &mut Store, place: Place) -> Ruled {
 pub(super) fn remove(store: &mut Store, (world, node): Place) -> Ruled {
     amend(store, (world, node), |copy| copy.is_read_copy = false)?;
     worlds::release_copies(store, world);
+    Ok(())
+}
+
+/// Follows every rule, so that no copy is taken away without a trace.
+pub(super) fn note_departures(store: &mut Store) -> Ruled {
+    let removals = (store.pending().iter()).filter(|it| it.table == COPIES && it.after.is_none());
+    let removed = removals.filter_map(|it| Some(unpack(it.before.as_ref()?)));
+    for CopyRow { world, node, .. } in removed.collect::<Vec<_>>() {
+        if directory::world(store.tables(), world).is_none() {
+            store.delete(DEPARTURES, &key(&world.0));
+            continue;
+        }
+        let last: Departure = get(store.tables(), DEPARTURES, world.0).unwrap_or_default();
+        let departure = Departure {
+            world,
+            node,
+            number: last.number + 1,
+            is_cleared: false,
+        };
+        store.upsert(DEPARTURES, &departure.to_packed())?;
+    }
+    Ok(())
+}
+
+pub(super) fn clear_departure(store: &mut Store, (world, number): (WorldId, u64)) -> Ruled {
+    let departure = directory::departure(store.tables(), world);
+    if let Some(mut departure) = departure.filter(|it| it.number == number) {
+        departure.is_cleared = true;
+        store.update(DEPARTURES, &departure.to_packed())?;
+    }
     Ok(())
 }
 

@@ -6,7 +6,7 @@ mod worlds;
 
 use reprise_store::{Store, WriteError};
 use reprise_types::limits::MAX_NAME_BYTES;
-use reprise_types::{Bytes, Data, Failure, FailureKind, ReducerId};
+use reprise_types::{Bytes, Data, Failure, FailureKind, ReducerId, Revision};
 
 use super::schema::Rule;
 use super::{tokens, unpack};
@@ -26,8 +26,14 @@ pub(crate) fn run(
     store: &mut Store,
     reducer: ReducerId,
     arguments: &[u8],
+    revision: Revision,
 ) -> Result<Bytes, Failure> {
-    let value = follow(Rule::of(reducer), store, arguments);
+    let value = follow(Rule::of(reducer), store, arguments).and_then(|value| {
+        if revision >= Revision::CORRECTIONS {
+            copies::note_departures(store)?;
+        }
+        Ok(value)
+    });
     value.map(Bytes::from).map_err(|Refusal(message)| Failure {
         kind: FailureKind::Error,
         message,
@@ -53,6 +59,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8]) -> Ruled<Vec<u8>> {
         Rule::RevokeToken => tokens::revoke(store, arguments),
         Rule::SetQuota => tokens::keep_quota(store, unpack(arguments))?,
         Rule::DeleteWorldAt => worlds::delete_at(store, unpack(arguments))?,
+        Rule::ClearDeparture => copies::clear_departure(store, unpack(arguments))?,
     }
     Ok(Vec::new())
 }

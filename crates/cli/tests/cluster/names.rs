@@ -1,0 +1,222 @@
+//! Deleting a world, and giving its name to another.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use reprise_builder::bundled_module;
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::rig::{
+    NODES, Newcomer, Stage, assert_says, find, held_request, output, read_status, send_raw,
+    wait_until,
+};
+
+fn command(stage: &Stage, words: &str) -> Command {
+    let mut command = stage.command();
+    command.args(words.split(' '));
+    command
+}
+
+fn open_account(stage: &Stage, id: u32) {
+    stage.run("open", json!({"first": id, "count": 1, "balance": 10}));
+}
+
+fn accounts(stage: &Stage, world: &str) -> Json {
+    stage.rows_from(stage.running(), world, "SELECT id FROM account ORDER BY id")
+}
+
+/// Deletes `bank` and makes another, which has the one account 2.
+fn replace_bank(stage: &Stage, through: &[usize]) {
+    let urls = Vec::from_iter(through.iter().map(|&it| stage.urls[it].clone()));
+    let mut delete = command(stage, "world delete bank --yes");
+    output(delete.env("REPRISE_URL", urls.join(","))).unwrap();
+    let cluster = stage.at(urls);
+    (cluster.publish("bank", &bundled_module("bank").unwrap())).unwrap();
+    let arguments = json!({"first": 2, "count": 1, "balance": 10});
+    let call = |node| cluster.call(node, "bank", "open", &arguments, Some("open"));
+    stage.insist(0..through.len(), call).success().unwrap();
+}
+
+fn archiving(interval: &str) -> (TempDir, String, Stage) {
+    let folder = TempDir::new().unwrap();
+    let archive = format!("--archive={}/archive", folder.path().display());
+    let interval = format!("--archive-interval={interval}");
+    let stage = Stage::start("bank", &["bank"], &[&archive, &interval]);
+    (folder, archive, stage)
+}
+
+#[test]
+fn commands_that_arrive_late_do_nothing_to_a_later_world_of_the_name() {
+    let (stage, folder) = (Stage::with("bank"), TempDir::new().unwrap());
+    let file = |name| folder.path().join(name).display().to_string();
+    let (module, rows) = (file("bank.wasm"), file("rows"));
+    fs::write(&module, bundled_module("bank").unwrap()).unwrap();
+    fs::write(&rows, r#"{"id": 9, "balance": 9}"#).unwrap();
+    let orders = [
+        (format!("import account {rows} --replace -w bank"), "import"),
+        (format!("publish {module} -w bank"), "until=begun"),
+        ("quota 1 -w bank".to_owned(), "quota"),
+        ("world delete bank --yes".to_owned(), "DELETE"),
+    ];
+    let url = &stage.urls[0];
+    let held = orders.map(|(words, mark)| held_request(&mut command(&stage, &words), url, mark));
+    let old = stage.copy(0, "bank");
+
+    replace_bank(&stage, &NODES);
+    stage.settle();
+
+    for request in held {
+        let status = || read_status(&send_raw(url, &request)).ok();
+        assert_eq!(find("an answer", || status().filter(|&it| it < 500)), 404);
+    }
+    let new = stage.copy(0, "bank");
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 2}]));
+    assert_eq!(new["quota_bytes"], old["quota_bytes"]);
+    assert_ne!(new["nonce"], old["nonce"]);
+    assert_eq!(new["nonce"], stage.listed("bank")["nonce"]);
+}
+
+#[test]
+fn a_bare_delete_that_waited_in_a_paused_node_spares_a_later_world() {
+    let stage = Stage::with("bank");
+    let token = &stage.token;
+    let request =
+        format!("DELETE /v1/worlds/bank HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+    stage.pause(2).unwrap();
+    let waiting = send_raw(&stage.urls[2], request.as_bytes());
+    (waiting.set_read_timeout(Some(Duration::from_secs(2)))).unwrap();
+    read_status(&waiting).expect_err("its sender gives up");
+    waiting.set_read_timeout(None).unwrap();
+
+    replace_bank(&stage, &[0, 1]);
+    stage.resume(2).unwrap();
+
+    assert_eq!(read_status(&waiting).unwrap(), 503);
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 2}]));
+    let again = |node| stage.http(node, "DELETE", "worlds/bank", token, b"");
+    stage.insist([2], again);
+    assert!(stage.listed_worlds().is_empty());
+}
+
+#[test]
+fn a_world_that_cannot_commit_keeps_its_name_unless_its_deletion_is_forced() {
+    let mut stage = Stage::fleet(6, &["ash", "elm"], &[], 600_000);
+    let (world, away) = find("two voters that the directory can spare", || {
+        let nodes = stage.nodes();
+        ["ash", "elm"].into_iter().find_map(|world| {
+            let mut voters = stage.voters(world);
+            voters.retain(|&it| nodes[it]["directory"] == false);
+            (voters.len() >= 2).then_some((world, voters))
+        })
+    });
+    let count = |stage: &Stage| stage.rows_from(away.clone(), world, "SELECT count(*) FROM note");
+    let before = count(&stage);
+    stage.kill_together(&away);
+
+    let delete = format!("world delete {world} --yes");
+    let refusal = output(&mut command(&stage, &delete)).unwrap_err();
+    assert_says(&refusal, "nothing has changed");
+    assert_says(&refusal, "--force");
+    stage.restart_all(&away);
+    assert_eq!(count(&stage), before);
+
+    stage.kill_together(&away);
+    stage.order(&format!("{delete} --force"));
+    assert_eq!(stage.listed_worlds().len(), 1);
+}
+
+#[test]
+fn a_world_is_deleted_through_a_node_that_has_no_copy_and_in_the_middle_of_a_long_call() {
+    let stage = Stage::with("bank");
+    let module = bundled_module("squatter").unwrap();
+    let path = "worlds/squat/publish?ceiling_us=10000000";
+    let publish = |node| stage.http(node, "POST", path, &stage.token, &module);
+    stage.insist([0], publish).success().unwrap();
+    let outsider = Newcomer::join(&stage, "d", &["--reader"]);
+    let call = format!(
+        "POST /v1/worlds/squat/call/squat HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n",
+        stage.token
+    );
+    let _calls = NODES.map(|node| send_raw(&stage.urls[node], call.as_bytes()));
+
+    let delete = |node| (outsider.api).http(node, "DELETE", "worlds/squat", &stage.token, b"");
+    assert_ne!(stage.insist([0], delete).status, 307);
+
+    assert_eq!(stage.listed_worlds().len(), 1);
+}
+
+#[test]
+fn a_deleted_worlds_archive_has_its_last_write() {
+    let (_folder, archive, stage) = archiving("1h");
+    open_account(&stage, 1);
+
+    stage.order("world delete bank --yes");
+
+    stage.order(&format!("restore -w bank {archive}"));
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}]));
+}
+
+#[test]
+fn a_world_is_not_deleted_while_its_archive_fails() {
+    let (folder, archive, stage) = archiving("50ms");
+    let [place, away] = ["archive", "away"].map(|it| folder.path().join(it));
+    stage.wait_for_archive();
+    fs::rename(&place, &away).unwrap();
+    wait_until("a file to take the archive's place", || {
+        drop(fs::remove_dir_all(&place));
+        fs::write(&place, "").is_ok()
+    });
+    open_account(&stage, 1);
+
+    let refusal = output(&mut command(&stage, "world delete bank --yes")).unwrap_err();
+    assert_says(&refusal, "nothing has changed");
+    assert_says(&refusal, "--force");
+    open_account(&stage, 2);
+
+    // A node that finds neither the file nor the folder would begin the archive again.
+    NODES.iter().for_each(|&node| stage.pause(node).unwrap());
+    fs::remove_file(&place).unwrap();
+    fs::rename(&away, &place).unwrap();
+    NODES.iter().for_each(|&node| stage.resume(node).unwrap());
+    stage.order("world delete bank --yes");
+    stage.order(&format!("restore -w bank {archive}"));
+    assert_eq!(accounts(&stage, "bank"), json!([{"id": 1}, {"id": 2}]));
+}
+
+#[test]
+fn a_fork_through_a_read_copy_is_of_the_live_world_and_not_of_an_earlier_one() {
+    let (_folder, archive, stage) = archiving("50ms");
+    open_account(&stage, 1);
+    stage.wait_for_archive();
+    replace_bank(&stage, &NODES);
+    let reader = Newcomer::join(&stage, "d", &["--reader"]);
+    stage.order("copy add d --world bank");
+    let serves = || (reader.api.status(0, "bank")).is_ok_and(|it| it["serving"] == true);
+    wait_until("the read copy to serve", serves);
+
+    let mut fork = command(&stage, &format!("fork -w bank --as twin {archive}"));
+    output(fork.env("REPRISE_URL", reader.url())).unwrap();
+
+    assert_eq!(accounts(&stage, "twin"), json!([{"id": 2}]));
+}
+
+#[test]
+fn a_fork_refuses_another_clusters_folder() {
+    let mut staging = Stage::with("bank");
+    (1..9).for_each(|id| open_account(&staging, id));
+    staging.settle();
+    staging.terminate(0).unwrap();
+    let folder = staging.back_up(0).unwrap();
+    drop(staging);
+    let stage = Stage::with("bank");
+    let fork = |data: &Path| output(command(&stage, "fork -w bank --as twin --data").arg(data));
+
+    assert_says(
+        fork(folder.path()).unwrap_err(),
+        "another world of that name",
+    );
+    fork(stage.data(0)).unwrap();
+}

@@ -1,0 +1,55 @@
+//! Requests that are held up on their way to a node.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+use std::thread;
+
+use super::find;
+
+/// Runs a command against the node at `url`, until it sends a request whose first line has `words`.
+/// Then the command is killed, and the request is returned in place of being delivered.
+pub(crate) fn held_request(command: &mut Command, url: &str, words: &str) -> Vec<u8> {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let road = format!("http://{}", listener.local_addr().unwrap());
+    let command = command.env("REPRISE_URL", road).stdout(Stdio::null());
+    let mut child = command.spawn().unwrap();
+    loop {
+        let (mut near, _) = find("the command's next request", || listener.accept().ok());
+        near.set_nonblocking(false).unwrap();
+        let (first_line, request) = read_request(&near);
+        if first_line.contains(words) {
+            child.kill().unwrap();
+            child.wait().unwrap();
+            return request;
+        }
+        let mut far = send_raw(url, &request);
+        thread::spawn(move || io::copy(&mut far, &mut near));
+    }
+}
+
+pub(crate) fn send_raw(url: &str, request: &[u8]) -> TcpStream {
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    stream.write_all(request).unwrap();
+    stream
+}
+
+pub(crate) fn read_status(mut stream: &TcpStream) -> io::Result<u16> {
+    let mut start = *b"HTTP/1.1 200";
+    stream.read_exact(&mut start)?;
+    Ok(String::from_utf8_lossy(&start[9..]).parse().unwrap())
+}
+
+fn read_request(stream: &TcpStream) -> (String, Vec<u8>) {
+    let (mut reader, mut head) = (BufReader::new(stream), String::new());
+    while !head.ends_with("\r\n\r\n") {
+        assert!(reader.read_line(&mut head).unwrap() > 0);
+    }
+    let lower = head.to_lowercase();
+    let length = (lower.lines()).find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+    let mut request = head.clone().into_bytes();
+    let mut body = reader.take(length.unwrap_or(0));
+    body.read_to_end(&mut request).unwrap();
+    (head.lines().next().unwrap().to_owned(), request)
+}

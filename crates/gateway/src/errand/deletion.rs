@@ -1,0 +1,112 @@
+//! Deleting a world. Its primary is asked to get ready, and then to log its end. Only when that is
+//! complete is the directory told, which frees the name and has the copies dropped.
+
+use reprise_actor::{Ending, Ticket, ToReplicator};
+use reprise_types::input::Action;
+use reprise_types::probe::{planted, reached};
+use reprise_types::{Error, ErrorCode, Position, Type, WorldId};
+use reprise_world::directory::{self, calls};
+use serde_json::json;
+
+use super::steps::Stepped;
+use super::{Errand, Step, Wait};
+use crate::Gateway;
+
+const OVERRIDE: &str = "`reprise world delete --force` (`?force=true`) goes ahead all the same, though \
+    the archive may then lack writes, and voters that are cut off may go on serving the world";
+
+/// How far a deletion has come.
+#[derive(Clone, Default)]
+pub(super) struct Deletion {
+    /// Whether the end may have been logged.
+    is_ordered: bool,
+    /// The primary's last word.
+    heard: Option<Ending>,
+    /// How far the world may have come.
+    reach: Position,
+}
+
+impl Gateway {
+    pub(super) fn delete(
+        &mut self,
+        ticket: Ticket,
+        errand: &mut Errand,
+        is_forced: bool,
+    ) -> Stepped {
+        if !self.knows_the_fleet(errand) {
+            return Ok(self.await_fleet(ticket, errand));
+        }
+        let world = match errand.world {
+            Some(world) => world,
+            None => self.listed_world(errand)?.id,
+        };
+        errand.world = Some(world);
+        let mut deletion = match &errand.wait {
+            Wait::Ending(deletion) => deletion.clone(),
+            _ => Deletion::default(),
+        };
+        let is_logged = matches!(errand.wait, Wait::Answer { .. });
+        if is_logged || directory::is_deleted(self.listing.tables(), world) {
+            return Ok(Step::Respond(json!({"deleted": errand.name})));
+        }
+
+        let waited = self.now.since(errand.began_at);
+        let patience = self.process.config.tuning.request_timeout;
+        let is_complete = deletion.heard == Some(Ending::Complete) || planted("delete-without-end");
+        if is_complete || is_forced && waited >= patience / 2 {
+            let seen = self.venues.by_world.get(&world).map(|it| it.position);
+            let reach = deletion.reach.max(seen.unwrap_or_default());
+            let delete = Action::Invoke(calls::delete_world(world, reach));
+            return self.propose(WorldId::DIRECTORY, ticket, errand, delete, Type::UNIT);
+        }
+        if waited >= patience {
+            reached("node: a world cannot be deleted without force");
+            return Err(deletion.failure(&errand.name));
+        }
+        deletion.is_ordered |= is_forced || deletion.is_ready();
+        let is_order = deletion.is_ordered;
+        self.tell_replicator(world, ToReplicator::End { ticket, is_order });
+        Ok(Step::Wait(Wait::Ending(deletion)))
+    }
+
+    /// Only news that allows a next step is acted on at once, since each question gets an answer.
+    pub(super) fn on_ending(
+        &mut self,
+        ticket: Ticket,
+        mut errand: Errand,
+        ending: Ending,
+        reach: Position,
+    ) {
+        if let Wait::Ending(deletion) = &mut errand.wait {
+            let is_complete = ending == Ending::Complete;
+            (deletion.heard, deletion.reach) = (Some(ending), deletion.reach.max(reach));
+            if is_complete || deletion.is_ready() && !deletion.is_ordered {
+                return self.proceed(ticket, errand);
+            }
+        }
+        self.errands.insert(ticket, errand);
+    }
+}
+
+impl Deletion {
+    fn is_ready(&self) -> bool {
+        matches!(self.heard, Some(Ending::Ready | Ending::Unarchived(_)))
+    }
+
+    fn failure(&self, name: &str) -> Error {
+        let reason = match &self.heard {
+            Some(Ending::Unready(reason) | Ending::Unarchived(reason)) => reason,
+            Some(_) => "its end has not been committed",
+            None => "it has no primary that this node can reach",
+        };
+        match self.is_ordered {
+            false => ErrorCode::Unavailable.because(format!(
+                "`{name}` cannot be deleted now, and nothing has changed: {reason}. {OVERRIDE}"
+            )),
+            true => ErrorCode::Unknown.because(format!(
+                "the deletion of `{name}` has begun, and may yet finish by itself: {reason}. Repeat \
+                 it to be sure. {OVERRIDE}"
+            )),
+        }
+    }
+}

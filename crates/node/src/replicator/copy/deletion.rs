@@ -1,0 +1,29 @@
+//! What a copy's parts know of its world's [end](crate::replicator::ending).
+
+use reprise_types::LogIndex;
+
+use super::WorldCopy;
+use crate::replicator::turn::Turn;
+use crate::replicator::{ending, poison};
+
+impl WorldCopy {
+    pub(super) fn finish(&mut self, turn: &mut Turn<'_>) {
+        if !self.fence.has_ended() && !self.finisher.is_asked() {
+            return;
+        }
+        let last = self.last_entry(turn);
+        let stop = poison::stop(&self.keeper, &self.fence, &self.group, turn);
+        let limit = self.fence.limit(self.group.commit());
+        let reach = ending::reach(self.delivery.progress(), stop, limit);
+        (self.finisher).advance(&self.group, last, reach, &self.archivist, turn);
+    }
+
+    /// The last entry that any copy may have run, if the world has ended. This one may be far behind.
+    pub(super) fn last_entry(&self, turn: &Turn<'_>) -> Option<LogIndex> {
+        self.fence.has_ended().then_some(())?;
+        let last = self.fence.limit(self.group.commit());
+        let stop = poison::stop(&self.keeper, &self.fence, &self.group, turn);
+        let never_run = stop.filter(|it| !it.may_have_run).map(|it| it.entry);
+        Some(never_run.map_or(last, |entry| last.min(LogIndex(entry.0 - 1))))
+    }
+}

@@ -1,0 +1,60 @@
+//! Vouching for the copies that have been taken from a world, which a rewind can no longer ask.
+//!
+//! The directory notes each departure, and a rewind counts that as a risk. The primary clears it once
+//! no such copy follows it any more, and it has itself run an entry that it logged after that.
+
+use reprise_replication::Group;
+use reprise_types::{Epoch, LogIndex, Moment};
+use reprise_world::directory::{Departure, calls};
+
+use super::delivery::Delivery;
+use super::intake::stamp;
+use super::turn::Turn;
+
+#[derive(Default)]
+pub(super) struct Departures {
+    /// As this node's directory has it.
+    uncleared: Option<Departure>,
+    /// An entry that was logged when they had all gone.
+    witness: Option<(Epoch, LogIndex)>,
+    next_step_at: Moment,
+}
+
+impl Departures {
+    /// Returns whether that is news.
+    pub(super) fn on_listed(&mut self, uncleared: Option<Departure>) -> bool {
+        let is_news = uncleared != self.uncleared;
+        if is_news {
+            *self = Self {
+                uncleared,
+                ..Self::default()
+            };
+        }
+        is_news
+    }
+
+    /// For a copy that serves.
+    pub(super) fn lead(&mut self, group: &mut Group, delivery: &Delivery, turn: &mut Turn<'_>) {
+        let Some(departure) = self.uncleared.as_ref().filter(|_| group.is_primary()) else {
+            return;
+        };
+        if !turn.has_come(self.next_step_at) {
+            return;
+        }
+        match self.witness.filter(|it| it.0 == group.epoch()) {
+            Some((_, index)) if delivery.progress().index < index => return,
+            Some(_) => turn.host.call_directory(calls::clear_departure(departure)),
+            // It also takes an entry for a quiet world to find that a copy has gone.
+            None => {
+                let holders = turn.holders();
+                let is_stranger = |node| !holders.contains(&node) && turn.host.peers.is_up(node);
+                let have_gone = !group.copies().any(is_stranger);
+                if group.propose(stamp(Vec::new(), Vec::new(), turn)) && have_gone {
+                    self.witness = Some((group.epoch(), group.last_index()));
+                    return;
+                }
+            }
+        }
+        self.next_step_at = turn.wake_after(turn.tuning().node_lost);
+    }
+}

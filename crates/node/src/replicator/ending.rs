@@ -1,0 +1,172 @@
+//! A world ends in its own log, before the directory frees its name and has its copies dropped.
+//!
+//! The node that is asked to delete a world may have no copy of it, and talks to its primary:
+//!
+//! 1. The primary says that it is ready once it reaches a majority and has brought the archive up to
+//!    date. So a deletion that is bound to fail changes nothing.
+//! 2. It is then ordered to log the end, which no copy runs or gets past. Once that is committed, no
+//!    voters that have missed the deletion can answer a call or a fresh query.
+//! 3. It archives all that came before, and says so. If no one is listening by then, it tells the
+//!    directory itself, so a deletion that is cut short is still finished.
+//!
+//! None of this waits for an executor, which may have stopped or be stuck.
+
+use std::collections::BTreeMap;
+
+use reprise_actor::{Done, Effect, Ending, Now, Progress, Ticket};
+use reprise_replication::Group;
+use reprise_types::input::Check;
+use reprise_types::probe::reached;
+use reprise_types::whereabouts::Stop;
+use reprise_types::{Epoch, LogIndex, Moment, NodeId, Position, WorldId};
+use reprise_world::directory::calls;
+
+use super::Replicator;
+use super::archivist::Archivist;
+use super::message::{Body, Message};
+use super::turn::Turn;
+
+/// A question stands for this many of `Tuning::input_retry`, and is repeated much more often.
+const RETRIES_REMEMBERED: u32 = 4;
+
+/// More than any entry takes. It stands in for the entries that the primary has not run itself.
+const POSITIONS_PER_ENTRY: u64 = 1 << 20;
+
+/// A position that no copy has passed, if none has run beyond the entry `last`.
+pub(super) fn reach(progress: &Progress, stop: Option<Stop>, last: LogIndex) -> Position {
+    let stop = stop.map(|it| (LogIndex(it.entry.0 - 1), it.position));
+    let (index, position) = stop.unwrap_or((progress.index, progress.position));
+    let unknown = last.0.saturating_sub(index.0);
+    Position((position.0).saturating_add(unknown.saturating_mul(POSITIONS_PER_ENTRY)))
+}
+
+/// The requests that this node's gateways are making, and until when each stands.
+#[derive(Default)]
+pub(super) struct Deletions(BTreeMap<(WorldId, Ticket), Moment>);
+
+impl Deletions {
+    pub(super) fn worlds(&self) -> impl Iterator<Item = WorldId> {
+        self.0.keys().map(|&(world, _)| world)
+    }
+
+    /// Returns whether any has lapsed.
+    pub(super) fn prune(&mut self, now: Moment) -> bool {
+        self.0.extract_if(.., |_, until| *until <= now).count() > 0
+    }
+
+    pub(super) fn answer(
+        &self,
+        world: WorldId,
+        ending: &Ending,
+        reach: Position,
+        effects: &mut Vec<Effect>,
+    ) {
+        let asked = self.0.keys().filter(|it| it.0 == world);
+        effects.extend(asked.map(|it| it.1.done(world, Done::Ending(ending.clone(), reach))));
+    }
+}
+
+impl Replicator {
+    /// Any voter may be the primary.
+    pub(super) fn ask_for_end(
+        &mut self,
+        (world, ticket): (WorldId, Ticket),
+        is_order: bool,
+        now: Now,
+        effects: &mut Vec<Effect>,
+    ) {
+        let config = &self.host.process.config;
+        let until = now.steady + config.tuning.input_retry * RETRIES_REMEMBERED;
+        let own = config.node;
+        let is_new = (self.host.deletions.0.insert((world, ticket), until)).is_none();
+        self.host.are_links_stale |= is_new;
+        for voter in self.host.likely_voters(world) {
+            let message = Message::End { is_order };
+            match voter == own {
+                true => self.deliver(own, world, message, now, effects),
+                false => (self.host.peers).send(voter, Body::World(world, message), effects),
+            }
+        }
+    }
+}
+
+/// The primary's part.
+#[derive(Default)]
+pub(super) struct Finisher {
+    /// The nodes that have asked, and until when each question stands.
+    askers: BTreeMap<NodeId, Moment>,
+    /// What they have all been told.
+    told: Option<Ending>,
+    /// What the archive was owed when the first of them asked.
+    owed: Option<LogIndex>,
+    proposed_in: Option<Epoch>,
+    tell_directory_at: Moment,
+}
+
+impl Finisher {
+    pub(super) fn on_asked(
+        &mut self,
+        from: NodeId,
+        is_order: bool,
+        group: &mut Group,
+        turn: &Turn<'_>,
+    ) {
+        if !group.is_primary() || turn.world == WorldId::DIRECTORY {
+            return;
+        }
+        let until = turn.now() + turn.tuning().input_retry * RETRIES_REMEMBERED;
+        self.askers.insert(from, until);
+        self.told = None;
+        let epoch = Some(group.epoch());
+        if is_order && self.proposed_in != epoch && group.propose(Check::End.into_entry()) {
+            self.proposed_in = epoch;
+        }
+    }
+
+    pub(super) fn is_asked(&self) -> bool {
+        !self.askers.is_empty()
+    }
+
+    /// `last` is the last entry that the archive must have, if the world has ended.
+    pub(super) fn advance(
+        &mut self,
+        group: &Group,
+        last: Option<LogIndex>,
+        reach: Position,
+        archivist: &Archivist,
+        turn: &mut Turn<'_>,
+    ) {
+        (self.askers).retain(|_, until| group.is_primary() && !turn.has_come(*until));
+        if !self.is_asked() {
+            self.owed = None;
+            let is_complete = last.is_some_and(|it| archivist.holds(it, turn).is_ok());
+            if is_complete && group.is_primary() && turn.has_come(self.tell_directory_at) {
+                reached("node: a world finishes its own deletion");
+                turn.host
+                    .call_directory(calls::delete_world(turn.world, reach));
+                self.tell_directory_at = turn.wake_after(turn.tuning().input_retry);
+            }
+            return;
+        }
+
+        let owed = *self.owed.get_or_insert(archivist.cleared());
+        let ending = match (last, archivist.holds(last.unwrap_or(owed), turn)) {
+            (Some(_), Ok(())) => Ending::Complete,
+            (Some(_), Err(reason)) => Ending::Unarchived(reason),
+            _ if !turn.reaches_majority() || turn.is_out_of_room() => {
+                Ending::Unready("too few of its voters can write".to_owned())
+            }
+            (None, Ok(())) => Ending::Ready,
+            (None, Err(reason)) => Ending::Unready(reason),
+        };
+        if self.told.as_ref() != Some(&ending) {
+            for &node in self.askers.keys() {
+                match node == turn.config().node {
+                    true => (turn.host.deletions).answer(turn.world, &ending, reach, turn.effects),
+                    false => turn.send(node, Message::Ending(ending.clone(), reach)),
+                }
+            }
+            self.told = Some(ending);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Scenarios in which a world is deleted at a bad time.
+
+use reprise_types::NodeId;
+
+use super::script::ms;
+use crate::checks::{Checked, Promise, require};
+use crate::simulation::Simulation;
+
+impl Simulation {
+    /// Two voters can serve the world, and hear from no other node. Its name must not be freed meanwhile.
+    pub(super) fn deleted_while_cut_off(&mut self) -> Checked {
+        let (world, [a, b, _]) = self.play_apart_from_the_directory()?;
+        let others: Vec<NodeId> =
+            (self.settings.node_ids().filter(|it| ![a, b].contains(it))).collect();
+        [a, b].into_iter().for_each(|it| self.sever(it, &others));
+        for _ in 0..8 {
+            self.order_deletion(world, false);
+            self.run_for(ms(1000))?;
+        }
+        self.run_for(ms(10_000))?;
+        require!(
+            Promise::Survival,
+            !self.checker.ledger.is_deleted(world),
+            "world {world} is deleted, while two of its voters can go on serving it"
+        );
+
+        [a, b].into_iter().for_each(|it| self.mend(it, &others));
+        self.run_for(ms(3000))?;
+        self.until_served(world)?;
+        self.order_deletion(world, false);
+        self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
+        self.finish()
+    }
+
+    /// Every node loses power once the end is committed, and no one asks again.
+    pub(super) fn deletion_cut_short(&mut self) -> Checked {
+        let (world, _) = self.play_apart_from_the_directory()?;
+        self.order_deletion(world, false);
+        self.until("the world to end", |it| it.fleet.deletions.has_ended(world))?;
+        for node in self.settings.node_ids() {
+            self.reboot(node, ms(300));
+        }
+        self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
+        self.finish()
+    }
+}

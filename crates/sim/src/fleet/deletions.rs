@@ -1,0 +1,92 @@
+//! The operator's deletions, which may come long after the name has passed to another world.
+
+use std::collections::BTreeSet;
+
+use reprise_node::{FleetRequest, Report, RequestKind};
+use reprise_types::{WorldId, WorldNonce};
+use reprise_world::directory::{self, WorldRow};
+
+use crate::checks::{Checked, Promise, require};
+use crate::simulation::Simulation;
+
+/// This name is deleted as by a caller that knows nothing of nonces.
+const BARE_NAME: &str = "quiet-1";
+
+#[derive(Default)]
+pub(crate) struct Deletions {
+    /// Each world that the operator has meant to delete, and whether by force.
+    orders: Vec<(WorldRow, bool)>,
+    /// The worlds that some copy knows to have ended.
+    ended: BTreeSet<WorldId>,
+}
+
+impl Deletions {
+    pub(crate) fn has_ended(&self, world: WorldId) -> bool {
+        self.ended.contains(&world)
+    }
+
+    pub(crate) fn was_forced(&self, world: WorldId) -> bool {
+        (self.orders.iter()).any(|(row, is_forced)| row.id == world && *is_forced)
+    }
+
+    pub(crate) fn hear(&mut self, report: &Report) {
+        if let Report::Serving { world, refusal } = report
+            && refusal.as_deref() == Some(reprise_node::ENDED)
+        {
+            self.ended.insert(*world);
+        }
+    }
+}
+
+impl Simulation {
+    pub(crate) fn order_deletion(&mut self, world: WorldId, is_forced: bool) {
+        if let Some(row) = directory::world(self.directory(), world) {
+            self.fleet.deletions.orders.push((row.clone(), is_forced));
+            self.send_deletion(row, is_forced);
+        }
+    }
+
+    pub(super) fn delete_by_name(&mut self, name: &str) {
+        if let Some(row) = directory::find(self.directory(), name) {
+            let is_forced = self.dice.one_in(4);
+            self.order_deletion(row.id, is_forced);
+        }
+    }
+
+    /// As if a request had been held up on its way.
+    pub(super) fn repeat_a_deletion(&mut self) {
+        if let Some((row, is_forced)) = self.dice.pick_any(&self.fleet.deletions.orders).cloned() {
+            self.send_deletion(row, is_forced);
+        }
+    }
+
+    fn send_deletion(&mut self, row: WorldRow, is_forced: bool) {
+        let nonce = (row.name != BARE_NAME).then_some(WorldNonce(row.nonce));
+        let order = FleetRequest::DeleteWorld { is_forced };
+        if let Some(node) = self.choose_node_for(&order, &row.name) {
+            self.ask_of_world(node, RequestKind::Fleet(order), row.name, nonce);
+        }
+    }
+
+    /// Only a world that was meant is deleted. Unless that was forced, it has ended first.
+    pub(crate) fn review_deletions(&self) -> Checked {
+        let deletions = &self.fleet.deletions;
+        for (world, realm) in self.checker.worlds() {
+            let name = &self.checker.histories[realm].name;
+            if !directory::is_deleted(self.directory(), world) || name == BARE_NAME {
+                continue;
+            }
+            require!(
+                Promise::Survival,
+                deletions.orders.iter().any(|(row, _)| row.id == world),
+                "world {world} is deleted by an order for another `{name}`"
+            );
+            require!(
+                Promise::Survival,
+                deletions.has_ended(world) || deletions.was_forced(world),
+                "the name of world {world} is free before it has ended"
+            );
+        }
+        Ok(())
+    }
+}
