@@ -167,8 +167,9 @@ impl Target {
 
     /// The very world that an answer describes. However late a request to it comes, no other is touched.
     pub(crate) fn pinned_by(&self, answer: &Value) -> Self {
+        let given = answer["nonce"].as_str().and_then(|it| it.parse().ok());
         Self {
-            nonce: self.nonce.or(WorldNonce::in_answer(answer)),
+            nonce: self.nonce.or(given),
             ..self.clone()
         }
     }

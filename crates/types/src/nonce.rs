@@ -10,11 +10,6 @@ pub struct WorldNonce(pub u64);
 impl WorldNonce {
     /// The HTTP header by which a request says which world it means.
     pub const HEADER: &str = "Reprise-Nonce";
-
-    /// Reads it from an answer that describes a world.
-    pub fn in_answer(answer: &serde_json::Value) -> Option<Self> {
-        answer["nonce"].as_str()?.parse().ok()
-    }
 }
 
 impl fmt::Display for WorldNonce {
