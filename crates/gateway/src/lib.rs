@@ -10,6 +10,7 @@ mod describe;
 mod errand;
 mod fan_out;
 mod flow_control;
+mod forgetting;
 mod greeting;
 mod heartbeat;
 mod limits;
@@ -76,6 +77,8 @@ struct Venues {
     by_world: BTreeMap<WorldId, Venue>,
     /// Those that may have proposals.
     visited: Vec<WorldId>,
+    /// Whether any of them may be of a world that has been deleted.
+    may_have_deleted: bool,
 }
 
 impl Actor for Gateway {
@@ -135,6 +138,9 @@ impl Actor for Gateway {
         (self.schedule).compare_loads(self.id, &self.process.waiting_writes);
         // Writing can close a connection, which the world has to be told.
         self.submit_proposals();
+        if self.venues.may_have_deleted {
+            self.keep_sweeping();
+        }
         effects.append(&mut self.effects);
     }
 
@@ -306,6 +312,9 @@ impl Venues {
         if self.visited.last() != Some(&world) {
             self.visited.push(world);
         }
-        self.by_world.entry(world).or_default()
+        self.by_world.entry(world).or_insert_with(|| {
+            self.may_have_deleted = true;
+            Venue::default()
+        })
     }
 }

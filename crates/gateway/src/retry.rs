@@ -40,7 +40,8 @@ impl Gateway {
         let is_waiting = self.sweep_connections()
             | self.sweep_partings()
             | self.sweep_errands()
-            | self.sweep_readiness();
+            | self.sweep_readiness()
+            | self.sweep_venues();
         if is_waiting {
             self.keep_sweeping();
         }

@@ -17,6 +17,7 @@ impl Gateway {
             return;
         };
         self.arrivals.note(&old, &self.listing, self.now);
+        self.venues.may_have_deleted = true;
         self.expel_revoked(&old);
         let process = self.process.clone();
         for world in self.venues.by_world.keys().copied().collect::<Vec<_>>() {

@@ -95,6 +95,15 @@ impl Executors {
         self.post(world, []);
     }
 
+    pub(crate) fn forget(&self, world: WorldId) {
+        let removed = self.worlds.write().remove(&world);
+        removed.inspect(|slot| slot.end());
+    }
+
+    pub(crate) fn has(&self, world: WorldId) -> bool {
+        self.worlds.read().contains_key(&world)
+    }
+
     /// The worlds that have work, and no thread to do it on.
     pub(crate) fn waiting(&self) -> usize {
         self.pool.waiting()

@@ -93,6 +93,10 @@ impl Router {
                 let addresses = self.addresses.clone();
                 self.addresses.executors.start(world, executor, addresses);
             }
+            Effect::ForgetWorld(world) => {
+                self.addresses.executors.forget(world);
+                self.addresses.views.forget(world);
+            }
             Effect::Run(job) => self.jobs.push(job),
             Effect::Report(report) => self.addresses.supervisor.report(report),
             Effect::SendPeer(..)

@@ -76,7 +76,9 @@ impl Views {
         is_from_executor: bool,
         addresses: &Arc<Addresses>,
     ) {
-        let views = self.of_world(world, addresses);
+        let Some(views) = self.of_world(world, addresses) else {
+            return;
+        };
         let mut inbox = views.inboxes[usize::from(id.0)].lock();
         inbox.events.extend(events);
         let mut running = inbox.idle.take();
@@ -102,9 +104,14 @@ impl Views {
         }
     }
 
-    fn of_world(&self, world: WorldId, addresses: &Arc<Addresses>) -> Arc<WorldViews> {
+    /// The world's executor must have been forgotten first, so that late events do not make them again.
+    pub(crate) fn forget(&self, world: WorldId) {
+        self.worlds.write().remove(&world);
+    }
+
+    fn of_world(&self, world: WorldId, addresses: &Arc<Addresses>) -> Option<Arc<WorldViews>> {
         if let Some(views) = self.worlds.read().get(&world) {
-            return views.clone();
+            return Some(views.clone());
         }
         let inbox = |id| {
             let idle = Some(Box::new(Running {
@@ -124,7 +131,8 @@ impl Views {
                 load: Mutex::default(),
             })
         };
-        (self.worlds.write().entry(world).or_insert_with(make)).clone()
+        let mut worlds = self.worlds.write();
+        (addresses.executors.has(world)).then(|| worlds.entry(world).or_insert_with(make).clone())
     }
 }
 

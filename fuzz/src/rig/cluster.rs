@@ -153,6 +153,7 @@ nonce: None,
             Effect::StartExecutor(world, shared) => {
                 (process.executors).insert(world, Executor::new(world, shared));
             }
+            Effect::ForgetWorld(_) => {}
             Effect::SendPeer(peer, _) if !(1..=count).contains(&peer.0) => {}
             Effect::SendPeer(peer, bytes) => {
                 self.peer_messages.push(bytes.clone());

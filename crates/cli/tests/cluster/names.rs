@@ -205,12 +205,10 @@ fn a_fork_through_a_read_copy_is_of_the_live_world_and_not_of_an_earlier_one() {
 
 #[test]
 fn a_fork_refuses_another_clusters_folder() {
-    let mut staging = Stage::with("bank");
+    let staging = Stage::with("bank");
     (1..9).for_each(|id| open_account(&staging, id));
     staging.settle();
-    staging.terminate(0).unwrap();
-    let folder = staging.back_up(0).unwrap();
-    drop(staging);
+    let folder = staging.into_folder();
     let stage = Stage::with("bank");
     let fork = |data: &Path| output(command(&stage, "fork -w bank --as twin --data").arg(data));
 

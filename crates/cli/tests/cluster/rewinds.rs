@@ -23,10 +23,7 @@ fn the_delete_of_a_rewind_that_was_cut_short_spares_the_rewound_world() {
 
 #[test]
 fn a_rewind_refuses_another_clusters_folder() {
-    let mut staging = Poisoning::by("panic");
-    staging.stage.terminate(0).unwrap();
-    let folder = staging.stage.back_up(0).unwrap();
-    drop(staging);
+    let folder = Poisoning::by("panic").stage.into_folder();
     let poisoning = Poisoning::by("panic");
 
     let mut rewind = poisoning.stage.command();

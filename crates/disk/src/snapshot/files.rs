@@ -52,6 +52,20 @@ pub fn list(folder: &dyn Folder) -> Result<BTreeMap<WorldId, Vec<LogIndex>>> {
     Ok(worlds)
 }
 
+/// The worlds that have any snapshot file, even of a snapshot that is not whole.
+pub fn worlds_with_files(folder: &dyn Folder) -> Result<BTreeSet<WorldId>> {
+    let parse = |name: &String| {
+        let (world, _) = name.strip_prefix("snapshot-")?.split_once('-')?;
+        Some(WorldId(world.parse().ok()?))
+    };
+    Ok(folder
+        .list()
+        .map_err(at(FOLDER))?
+        .iter()
+        .filter_map(parse)
+        .collect())
+}
+
 /// Removes all of a world's snapshot files but those of `kept`, which may include a snapshot that
 /// is still being received. No [`Writer`](super::Writer) may be at work on that world.
 ///

@@ -40,7 +40,7 @@ use reprise_world::Hashes;
 use serde::{Deserialize, Serialize};
 
 pub use self::error::SnapshotError;
-pub use self::files::{file_prefix, list, remove_unused};
+pub use self::files::{file_prefix, list, remove_unused, worlds_with_files};
 pub use self::limits::SnapshotOptions;
 pub use self::load::{Check, Load, ShardJob, ShardRead};
 use self::manifest::Manifest;

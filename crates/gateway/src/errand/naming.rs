@@ -64,6 +64,10 @@ impl Gateway {
 }
 
 impl Errand {
+    pub(crate) fn world(&self) -> Option<WorldId> {
+        self.world
+    }
+
     /// How early it may have been sent, if it could harm a world that it was not meant for.
     fn sent_at(&self) -> Option<Moment> {
         match &self.kind {

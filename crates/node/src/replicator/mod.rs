@@ -63,6 +63,8 @@ pub struct Replicator {
     /// The logs that the node started with, until its first turn.
     recovered: Option<Recovered>,
     copies: BTreeMap<WorldId, WorldCopy>,
+    /// What the log has of the worlds that were once held here, and have no copy in memory.
+    dropped: BTreeMap<WorldId, WorldLog>,
     placement: Placement,
     steward: Steward,
     /// What the shell was last told to dial.
@@ -215,6 +217,7 @@ impl Replicator {
             },
             recovered: Some(recovered),
             copies: BTreeMap::new(),
+            dropped: BTreeMap::new(),
             stirred: BTreeSet::new(),
             writing: BTreeSet::new(),
             alarms: Alarms::default(),
@@ -240,8 +243,10 @@ impl Replicator {
         let log = directory.unwrap_or_default();
         self.add_copy(WorldId::DIRECTORY, log, lifecycle, now, effects);
         for (world, log) in recovered.worlds {
-            let lifecycle = Lifecycle::new(log.is_held, now.steady);
-            self.add_copy(world, log, lifecycle, now, effects);
+            match log.is_held {
+                true => self.add_copy(world, log, Lifecycle::new(true, now.steady), now, effects),
+                false => _ = self.dropped.insert(world, log),
+            }
         }
         self.seek_leftovers(effects);
         (self.address_file).load(self.host.process.folder.clone(), effects);
@@ -345,6 +350,7 @@ impl Replicator {
         if awaits_flush {
             self.writing.insert(world);
         }
+        self.forget_if_deleted(world, effects);
     }
 
     fn lend_turn<T>(

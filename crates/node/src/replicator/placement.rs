@@ -6,7 +6,7 @@
 
 use rand::seq::IteratorRandom;
 use reprise_actor::{Effect, Listing, Now, Pending, Report};
-use reprise_disk::{WorldLog, snapshot};
+use reprise_disk::snapshot;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, Position, WorldId};
 use reprise_world::directory;
@@ -110,10 +110,38 @@ impl Replicator {
             [&host.listing, &host.agreed_listing].map(|it| directory::copies_on(it.tables(), node));
         for copy in listed.into_iter().flatten() {
             if !self.copies.contains_key(&copy.world) {
-                let (log, lifecycle) = (WorldLog::default(), Lifecycle::vacant());
-                self.add_copy(copy.world, log, lifecycle, now, effects);
+                self.add_vacant_copy(copy.world, now, effects);
             }
         }
+    }
+
+    /// One that was dropped first removes any files that it left.
+    fn add_vacant_copy(&mut self, world: WorldId, now: Now, effects: &mut Vec<Effect>) {
+        let (log, lifecycle) = match self.dropped.remove(&world) {
+            Some(log) => (log, Lifecycle::new(false, now.steady)),
+            None => (Default::default(), Lifecycle::vacant()),
+        };
+        self.add_copy(world, log, lifecycle, now, effects);
+    }
+
+    /// Once its files have gone, a deleted world keeps only its epoch and its vote.
+    pub(super) fn forget_if_deleted(&mut self, world: WorldId, effects: &mut Vec<Effect>) {
+        let is_deleted = || directory::is_deleted(self.host.agreed_listing.tables(), world);
+        if !self.copies[&world].is_vacant() || !is_deleted() {
+            return;
+        }
+        let copy = self.copies.remove(&world).expect("it has just had a turn");
+        self.dropped.insert(world, copy.empty_log(0));
+        self.stirred.remove(&world);
+        self.writing.remove(&world);
+        self.alarms.set(world, None);
+        self.host.jobs.remove(&world);
+        effects.push(Effect::ForgetWorld(world));
+    }
+
+    /// For the simulator: whether it has a copy of a world in memory, even a vacant one.
+    pub fn remembers(&self, world: WorldId) -> bool {
+        self.copies.contains_key(&world)
     }
 
     fn tell_copies(&mut self) {
@@ -145,8 +173,8 @@ impl Replicator {
         let folder = self.host.process.folder.clone();
         let list = move || {
             // If the folder cannot be read, the next start tries again.
-            let listed = snapshot::list(&*folder).unwrap_or_default();
-            promise.keep(listed.into_keys().collect())
+            let listed = snapshot::worlds_with_files(&*folder).unwrap_or_default();
+            promise.keep(listed.into_iter().collect())
         };
         effects.push(Effect::vital_job(
             WorldId::DIRECTORY,
@@ -165,13 +193,7 @@ impl Replicator {
         for world in worlds {
             if !self.copies.contains_key(&world) {
                 reached("node: snapshots have outlived their log");
-                self.add_copy(
-                    world,
-                    WorldLog::default(),
-                    Lifecycle::vacant(),
-                    now,
-                    effects,
-                );
+                self.add_vacant_copy(world, now, effects);
             }
             self.with_copy(world, now, effects, WorldCopy::sweep);
         }

@@ -179,9 +179,12 @@ impl Simulation {
             }
             Output::Event(News::Closed(reason)) => {
                 let history = &self.checker.histories[player.realm];
-                let is_fair = reason
-                    .as_ref()
-                    .is_none_or(|it| client.is_turned_away(it, history));
+                let is_deleted = (self.checker.world(player.realm))
+                    .is_ok_and(|world| self.checker.ledger.is_deleted(world));
+                let is_fair = reason.as_ref().is_none_or(|it| {
+                    client.is_turned_away(it, history)
+                        || is_deleted && it.code == reprise_types::ErrorCode::UnknownWorld
+                });
                 require!(
                     Promise::OnlyForward,
                     is_fair,

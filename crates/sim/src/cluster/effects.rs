@@ -39,6 +39,8 @@ impl Simulation {
             Effect::StartExecutor(world, process) => {
                 self.start_executor(node, world, Executor::new(world, process))
             }
+            // They have no state by now, and a run is too short for the rest to matter.
+            Effect::ForgetWorld(_) => {}
             Effect::SendPeer(peer, message) => {
                 self.trace.absorb(now, &message);
                 if let Some((world, epoch)) = reprise_node::leadership_claimed(&message) {

@@ -126,6 +126,12 @@ impl Simulation {
     }
 
     /// The process on a machine that is known to have one.
+    /// Whether a node's replicator, or any of its gateways, keeps something for a world.
+    pub(crate) fn remembers(&self, node: NodeId, world: WorldId) -> bool {
+        let process = self.machines[node.0 as usize - 1].process.as_ref();
+        process.is_some_and(|it| it.remembers(world))
+    }
+
     fn process(&mut self, node: NodeId) -> &mut Process {
         let process = self.machine(node).process.as_mut();
         process.expect("events for a dead process are dropped")

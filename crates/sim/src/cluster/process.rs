@@ -168,6 +168,11 @@ impl Process {
         (self.executors.entry(world)).and_modify(|seat| seat.has_panicked = true);
     }
 
+    pub(super) fn remembers(&self, world: WorldId) -> bool {
+        self.replicator.actor.remembers(world)
+            || self.gateways.iter().any(|it| it.actor.remembers(world))
+    }
+
     fn view_actor(&mut self, world: WorldId, actor: ViewActorId) -> &mut Seat<ViewActor> {
         let make = || Seat::new(self.maker.make(world, actor));
         self.view_actors.entry((world, actor)).or_insert_with(make)

@@ -77,6 +77,16 @@ impl Stage {
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
+    /// Ends the cluster, and keeps only its first node's data folder.
+    pub(crate) fn into_folder(mut self) -> tempfile::TempDir {
+        self.terminate(0).unwrap();
+        let folder = tempfile::TempDir::new().unwrap();
+        for file in std::fs::read_dir(self.data(0)).unwrap().flatten() {
+            std::fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+        }
+        folder
+    }
+
     pub(crate) fn world(&self) -> &'static str {
         self.worlds[0]
     }

@@ -48,7 +48,7 @@ impl WorldCopy {
         turn.configuration = Configuration::default();
     }
 
-    fn empty_log(&self, incarnations_later: u32) -> WorldLog {
+    pub(in crate::replicator) fn empty_log(&self, incarnations_later: u32) -> WorldLog {
         WorldLog {
             incarnation: self
                 .group

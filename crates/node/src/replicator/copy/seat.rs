@@ -31,7 +31,7 @@ impl WorldCopy {
     pub(in crate::replicator) fn on_deleted(&mut self) -> bool {
         let was_held = self.is_held();
         self.lifecycle.drop_now();
-        self.lifecycle.want(false) || was_held
+        self.lifecycle.want(false) || was_held || self.is_vacant()
     }
 
     pub(in crate::replicator) fn sweep(&mut self, turn: &mut Turn<'_>) {

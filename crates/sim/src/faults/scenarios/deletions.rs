@@ -1,6 +1,6 @@
 //! Scenarios in which a world is deleted at a bad time.
 
-use reprise_types::NodeId;
+use reprise_types::{NodeId, WorldId};
 
 use super::script::ms;
 use crate::checks::{Checked, Promise, require};
@@ -29,6 +29,7 @@ impl Simulation {
         self.until_served(world)?;
         self.order_deletion(world, false);
         self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
+        self.until_forgotten(world)?;
         self.finish()
     }
 
@@ -41,6 +42,17 @@ impl Simulation {
             self.reboot(node, ms(300));
         }
         self.until("the deletion", |it| it.checker.ledger.is_deleted(world))?;
+        self.until_forgotten(world)?;
         self.finish()
+    }
+
+    /// Nor may a restart bring it back.
+    fn until_forgotten(&mut self, world: WorldId) -> Checked {
+        let is_forgotten =
+            |it: &Self| !it.settings.node_ids().any(|node| it.remembers(node, world));
+        self.until("every node to forget the world", is_forgotten)?;
+        (self.settings.node_ids()).for_each(|node| self.reboot(node, ms(100)));
+        self.run_for(ms(3000))?;
+        self.until("the world to stay forgotten", is_forgotten)
     }
 }

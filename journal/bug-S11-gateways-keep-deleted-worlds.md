@@ -1,0 +1,12 @@
+# S11. Gateways never forgot a deleted world
+
+**How it showed.** A token for one world published a wide schema and deleted it, again and again. A node died within 40 s.
+
+**Cause.** Nothing removed a gateway's `Venue`, which holds the world's catalog.
+
+**Fix.** A venue goes once its world is deleted and no client or request is using it (`forgetting.rs`). One that late news makes
+again goes at the next sweep.
+
+**Test.** The scenarios `deleted_while_cut_off` and `deletion_cut_short` wait until no gateway remembers the world.
+
+**Cost.** None.
