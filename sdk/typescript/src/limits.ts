@@ -20,6 +20,8 @@ export const FIRST_BACKOFF_MS = 20;
 export const MAX_BACKOFF_MS = 1000;
 /** How long other nodes are preferred to one that went silent: trying it costs a whole time-out. */
 export const SILENT_NODE_SHUNNED_MS = 1000;
+/** How long a world that has welcomed the client may be unknown, as while it is restored. */
+export const WORLD_AWAITED_MS = 600_000;
 /** How long a node's failure counts toward every node seeming slow. */
 export const FAILURE_REMEMBERED_MS = 6000;
 /** How long a node's invitations are declined after one that came to nothing. It then doubles. */

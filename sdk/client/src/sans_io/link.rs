@@ -8,6 +8,7 @@ use reprise_types::{Bytes, Error, ErrorCode, Malformed, Moment, probe, wire};
 
 use super::watch::Alarm;
 use super::{Core, asked_pause, new_claim};
+use crate::limits::WORLD_AWAITED;
 use crate::{Event, LinkId, Output};
 
 #[derive(Debug)]
@@ -204,7 +205,7 @@ impl Core {
 
         link.phase = Phase::Welcomed;
         self.claim = Claim::Resume(welcome.session);
-        self.identity = Some(welcome.identity);
+        (self.identity, self.missing_since) = (Some(welcome.identity), None);
         self.config.token = welcome.token.or(self.config.token.take());
         self.nodes.welcomed(&link.url);
         if self.config.discover {
@@ -245,6 +246,7 @@ impl Core {
     }
 
     fn turned_away(&mut self, error: Error, now: Moment) {
+        let since = self.missing_since.take().unwrap_or(now);
         match error.code {
             ErrorCode::SessionExpired => {
                 probe::reached("client: session expired");
@@ -255,7 +257,9 @@ impl Core {
             // One node may not have heard of a world that the others serve.
             ErrorCode::UnknownWorld => {
                 self.leave(error.clone(), false, now);
-                if self.identity.is_none() && self.nodes.have_all_failed(1, now) {
+                self.missing_since = Some(since);
+                let has_waited = self.identity.is_none() || now.since(since) >= WORLD_AWAITED;
+                if has_waited && self.nodes.have_all_failed(1, now) {
                     self.end(Some(error));
                 }
             }

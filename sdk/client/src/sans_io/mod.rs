@@ -48,6 +48,8 @@ pub struct Core {
     watch: Watch,
     claim: Claim,
     identity: Option<Identity>,
+    /// Since when every node that has answered has said that there is no such world.
+    missing_since: Option<Moment>,
     /// The newest that a node has sent. The cache's follows it once the view is restored.
     schema: Arc<Schema>,
     /// Why the client has stopped for good, if it has.
@@ -71,6 +73,7 @@ impl Core {
             watch: Watch::new(config.patience, now),
             claim: new_claim(&mut random),
             identity: None,
+            missing_since: None,
             schema: Arc::default(),
             ended: None,
             calls: Calls::default(),

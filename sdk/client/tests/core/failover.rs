@@ -133,6 +133,27 @@ fn a_bad_token_stops_the_client_but_an_unknown_world_only_once_every_node_agrees
 }
 
 #[test]
+fn a_client_waits_ten_minutes_for_a_deleted_world_to_be_restored_and_then_stops() {
+    let (mut stage, unknown) = (Stage::connected(), ErrorCode::UnknownWorld.because("no"));
+    let refuse_for = |stage: &mut Stage, seconds| {
+        for _ in 0..seconds {
+            stage.hear(ServerMessage::Closing(unknown.clone()));
+            if stage.events.contains(&Event::Closed(Some(unknown.clone()))) {
+                return true;
+            }
+            stage.wait(1000);
+            stage.open();
+        }
+        false
+    };
+
+    assert!(!refuse_for(&mut stage, 590));
+    stage.reconnect(20);
+    assert!(!refuse_for(&mut stage, 590));
+    assert!(refuse_for(&mut stage, 20));
+}
+
+#[test]
 fn an_unanswered_query_is_asked_of_the_next_node() {
     let mut stage = Stage::connected();
     stage.core.query("SELECT 1".to_owned(), Freshness::Latest);

@@ -37,6 +37,8 @@ namespace Reprise
         /// <summary>Claims a new session, until the client knows that session's number.</summary>
         private long nonce = NewNonce();
         private long? number;
+        /// <summary>Since when every node that has answered has said that there is no such world.</summary>
+        private double? missingSince;
         /// <summary>The newest that a node has sent. The cache's follows once the view is restored.</summary>
         private Schema schema;
         /// <summary>Why the client has stopped for good, if it has.</summary>
@@ -166,6 +168,7 @@ namespace Reprise
             number = welcome.Session;
             schema = welcome.Schema;
             Identity = welcome.Identity;
+            missingSince = null;
             Token = welcome.Token ?? Token;
             if (options.Discover) nodes.Learn(welcome.Nodes);
             Connected(link.Node.Url);
@@ -191,6 +194,8 @@ namespace Reprise
         private void TurnedAway(RepriseException error)
         {
             Leave(error);
+            var since = missingSince ?? Now;
+            missingSince = error.Code == ErrorCode.UnknownWorld ? since : (double?)null;
             if (error.Code == ErrorCode.SessionExpired)
             {
                 nonce = NewNonce();
@@ -200,7 +205,8 @@ namespace Reprise
             else if (error.Code == ErrorCode.UnknownWorld)
             {
                 // One node may not have heard of a world that the others serve.
-                if (Identity == null && nodes.HaveAllFailed(1, Now)) Close(error);
+                var hasWaited = Identity == null || Now - since >= Limits.WorldAwaited;
+                if (hasWaited && nodes.HaveAllFailed(1, Now)) Close(error);
             }
             else if (!error.IsTransient)
             {

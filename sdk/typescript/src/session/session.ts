@@ -3,6 +3,7 @@
 
 import type { Cache } from "../cache.js";
 import { malformed, RepriseError } from "../errors.js";
+import { WORLD_AWAITED_MS } from "../limits.js";
 import { Signal } from "../signal.js";
 import { Reader } from "../wire/bytes.js";
 import {
@@ -54,6 +55,8 @@ export class Session {
   /** How many links there have been. Each one's number is its attachment to the session. */
   #links = 0;
   #claim = newClaim();
+  /** Since when every node that has answered has said that there is no such world. */
+  #missingSince: number | undefined;
   /** Why the client has stopped for good, if it has. */
   #ended: RepriseError | undefined;
   #alarm: ReturnType<typeof setTimeout> | undefined;
@@ -217,6 +220,7 @@ export class Session {
     link.node.welcomed();
     this.#claim = { session: welcome.session };
     this.identity = welcome.identity;
+    this.#missingSince = undefined;
     this.token = welcome.token ?? this.token;
     this.schema = welcome.schema;
     if (this.#options.discover !== false) this.#nodes.learn(welcome.nodes);
@@ -225,12 +229,15 @@ export class Session {
 
   #turnedAway(error: RepriseError, now: number): void {
     this.#leave(error);
+    const since = this.#missingSince ?? now;
+    this.#missingSince = error.code === "unknown_world" ? since : undefined;
     if (error.code === "session_expired") {
       this.#claim = newClaim();
       this.calls.giveUpSent(error);
     } else if (error.code === "unknown_world") {
       // One node may not have heard of a world that the others serve.
-      if (this.identity === undefined && this.#nodes.haveAllFailed(1, now)) this.close(error);
+      const hasWaited = this.identity === undefined || now - since >= WORLD_AWAITED_MS;
+      if (hasWaited && this.#nodes.haveAllFailed(1, now)) this.close(error);
     } else if (!error.isTransient) {
       this.close(error);
     }

@@ -1,0 +1,13 @@
+# C22. The clients of a deleted world never found out
+
+**How it showed.** After a world was deleted for good, a call was still unsettled after 700 s, and no client had closed.
+
+**Cause.** All three clients believed `unknown_world` only before their first welcome.
+
+**Fix.** They also believe it once no node has said anything else for ten minutes. That leaves time to restore a world under its name,
+and is as long as a session is kept.
+
+**Test.** `a_client_waits_ten_minutes_for_a_deleted_world_to_be_restored_and_then_stops`, for the Rust client. The other two read the
+real clock, and were checked by waiting.
+
+**Cost.** A game must connect again by itself if its world is away for longer.
