@@ -103,6 +103,7 @@ impl Simulation {
     }
 
     pub(crate) fn audit_archive(&mut self) -> Checked {
+        self.audit_deleted_worlds()?;
         self.for_each_archive(Self::newest_snapshot_is_right)?;
         self.for_each_archive(Self::restores)
     }

@@ -1,6 +1,7 @@
 //! The archive in a simulated run: a store that has its own bad weather, and what is owed to it.
 
 mod check;
+mod deleted;
 mod restorer;
 pub(crate) mod steps;
 mod store;

@@ -1,6 +1,7 @@
 //! What a copy's parts know of its world's [end](crate::replicator::ending).
 
 use reprise_types::LogIndex;
+use reprise_world::directory;
 
 use super::WorldCopy;
 use crate::replicator::turn::Turn;
@@ -23,7 +24,14 @@ impl WorldCopy {
         self.fence.has_ended().then_some(())?;
         let last = self.fence.limit(self.group.commit());
         let stop = poison::stop(&self.keeper, &self.fence, &self.group, turn);
-        let never_run = stop.filter(|it| !it.may_have_run).map(|it| it.entry);
+        // A voter that could run the input would be leading, but any other copy may have gone on.
+        let has_others = turn.holders().len() > turn.configuration.nodes().count()
+            || directory::departure(turn.host.listing.tables(), turn.world).is_some();
+        // A rewind has asked them.
+        let is_sure = self.fence.is_up() || !has_others;
+        let never_run = stop
+            .filter(|it| is_sure && !it.may_have_run)
+            .map(|it| it.entry);
         Some(never_run.map_or(last, |entry| last.min(LogIndex(entry.0 - 1))))
     }
 }
