@@ -12,3 +12,6 @@ listing the folder. The log's summary of the world, and the directory's row for 
 after a restart.
 
 **Cost.** After a restart, the files of a copy that was being dropped are removed only once the directory is within reach.
+
+**Still open.** The same 8,000 worlds now leave 16 KB each just after a restart, where it was 41. How much of that is for ever, and how much is the
+directory's log and receipts, has not been measured.

@@ -23,6 +23,9 @@ pub struct Module {
     spares: Mutex<Vec<Machine>>,
 }
 
+/// About the most that a byte of a packed schema takes once it has been read.
+const MEMORY_PER_SCHEMA_BYTE: usize = 32;
+
 impl Module {
     pub(crate) fn build(
         linker: &Linker<Host>,
@@ -70,11 +73,12 @@ impl Module {
         }
     }
 
-    /// Roughly the memory that keeping it takes: its code, its image, and its spare machines.
+    /// Roughly the memory that keeping it takes: its code, its schema, its image, and its spare machines.
     pub(crate) fn bytes(&self) -> usize {
         let code = self.linked.module().image_range();
         let spares = self.spares.lock().expect("counting does not panic").len();
-        code.end.addr() - code.start.addr() + self.image.memory.len() * (1 + spares)
+        let schema = wire::encode(&*self.schema).len() * MEMORY_PER_SCHEMA_BYTE;
+        code.end.addr() - code.start.addr() + schema + self.image.memory.len() * (1 + spares)
     }
 
     pub(crate) fn image(&self) -> &Image {

@@ -67,6 +67,10 @@ impl Gateway {
             _ => {}
         }
 
+        self.step_towards_world(ticket, errand)
+    }
+
+    fn step_towards_world(&mut self, ticket: Ticket, errand: &mut Errand) -> Stepped {
         if errand.world.is_none() {
             errand.world = self.meant_world(errand)?.map(|row| row.id);
         }

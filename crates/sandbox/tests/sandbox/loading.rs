@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use reprise_sandbox::{LoadError, METERING_VERSION};
-use reprise_types::wire;
+use reprise_sandbox::{Compilation, LoadError, METERING_VERSION, Runtime};
+use reprise_types::{Field, Type, wire};
 
 use crate::game::*;
 
@@ -25,6 +25,27 @@ fn a_module_gives_its_schema_and_is_compiled_once() {
     let first = load(&wasm).unwrap();
     assert_eq!(**first.schema(), schema());
     assert!(Arc::ptr_eq(&first, &load(&wasm).unwrap()));
+}
+
+#[test]
+fn unused_modules_are_weighed_with_their_schemas() {
+    let runtime = Runtime::new(Compilation::Serial).unwrap();
+    let deep = (0..14).fold(Type::U8, |ty, _| Type::List(ty.into()));
+    let fields = (0..6000).map(|it| Field::new(&format!("f{it:x}"), deep.clone()));
+    let mut wide = schema();
+    (wide.tables[0].columns).push(Field::new("wide", Type::Struct(fields.collect())));
+    let load = |salt: u32| {
+        let wasm = module_for(
+            &wire::encode(&wide),
+            "",
+            &format!("(drop (i32.const {salt}))"),
+        );
+        Arc::downgrade(&runtime.load(&wasm, METERING_VERSION).unwrap())
+    };
+
+    let kept = Vec::from_iter((0..48).map(load));
+
+    assert!(kept[0].upgrade().is_none() && kept[47].upgrade().is_some());
 }
 
 #[test]
