@@ -84,6 +84,7 @@ impl Cluster {
         self.requests.0 += 1;
         let (id, world, token) = (self.requests, WORLD.into(), Some(token.into()));
         let request = Box::new(Request {
+nonce: None,
             world,
             token,
             address: None,
@@ -157,6 +158,7 @@ impl Cluster {
             Effect::StartExecutor(world, shared) => {
                 (process.executors).insert(world, Executor::new(world, shared));
             }
+            Effect::ForgetWorld(_) => {}
             Effect::SendPeer(peer, _) if !(1..=count).contains(&peer.0) => {}
             Effect::SendPeer(peer, bytes) => {
                 self.peer_messages.push(bytes.clone());

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use reprise_archive::{Archive, Bucket};
+use reprise_archive::{Archive, Bucket, Life};
 use reprise_past::{Point, Unrecorded, last_time, may_be_unopened};
 
 use super::{Namesakes, past_of};
@@ -25,6 +25,13 @@ pub(super) fn choose(
         let known = Archive::worlds(&**bucket).unwrap_or_default().join(", ");
         format!("the archive has no world `{name}`; it has: [{known}]")
     })
+}
+
+/// The last life of the world that has this nonce, which is empty if it has yet to be archived.
+pub(super) fn latest_of(bucket: &Arc<dyn Bucket>, name: &str, nonce: u64) -> Result<Archive> {
+    let mut lives = Archive::lives(bucket, name)?.into_iter();
+    let latest = lives.rfind(|it| it.life().nonce == nonce);
+    Ok(latest.unwrap_or_else(|| Archive::new(bucket.clone(), name, Life::first(nonce))))
 }
 
 /// Takes the lives in order, so that one world's are together.

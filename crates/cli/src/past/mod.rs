@@ -15,7 +15,7 @@ use anyhow::{Result, bail};
 use reprise_archive::{Archive, Life};
 use reprise_past::{KeptLog, Past, Point, Recording, Span};
 use reprise_sandbox::{Compilation, Runtime};
-use reprise_types::{Position, Timestamp};
+use reprise_types::{Position, Timestamp, WorldNonce};
 
 pub(crate) use self::bisect::Bisect;
 pub(crate) use self::history::History;
@@ -42,6 +42,9 @@ pub(crate) struct Source {
     /// Also run the last inputs in that folder, which it does not know to be committed
     #[arg(long, requires = "data")]
     unconfirmed: bool,
+    /// The live world's, if no other of its name will do.
+    #[arg(skip)]
+    pub(crate) nonce: Option<WorldNonce>,
 }
 
 /// What to do if several worlds have had the name, and the command line does not say which.
@@ -78,12 +81,14 @@ impl Passage {
 impl Source {
     pub(crate) fn open(&self, world: &str, namesakes: Namesakes) -> Result<Past> {
         let recording: Box<dyn Recording> = match (&self.data, &self.archive) {
-            (Some(data), _) => Box::new(self.read_folder(data, world)?),
+            (Some(data), _) => Box::new(self.read_folder(data, world, self.nonce)?),
             (None, Some(place)) => {
                 let bucket = reprise_server::open_bucket(place)?;
-                Box::new(match self.life {
-                    Some(life) => Archive::new(bucket, world, life),
-                    None => lives::choose(&bucket, world, namesakes)?,
+                let is_meant = |life: &Life| self.nonce.is_none_or(|it| it.0 == life.nonce);
+                Box::new(match (self.life.filter(is_meant), self.nonce) {
+                    (Some(life), _) => Archive::new(bucket, world, life),
+                    (None, Some(nonce)) => lives::latest_of(&bucket, world, nonce.0)?,
+                    (None, None) => lives::choose(&bucket, world, namesakes)?,
                 })
             }
             (None, None) => bail!("say where the past is, with --archive or --data"),

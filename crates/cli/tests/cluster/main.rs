@@ -27,6 +27,7 @@ mod histories;
 mod lives;
 mod losses;
 mod monitoring;
+mod names;
 mod neighbours;
 #[cfg(debug_assertions)]
 mod poison;
@@ -36,6 +37,8 @@ mod psql;
 mod read_copies;
 mod rejoining;
 mod revisions;
+#[cfg(debug_assertions)]
+mod rewinds;
 mod rig;
 mod runaways;
 mod scheduling;

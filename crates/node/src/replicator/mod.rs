@@ -10,6 +10,8 @@ mod beginning;
 mod chores;
 mod copy;
 mod delivery;
+mod departures;
+mod ending;
 mod fence;
 mod founding;
 mod intake;
@@ -47,6 +49,7 @@ use reprise_types::{Moment, NodeId, WorldId};
 use self::address_file::AddressFile;
 use self::copy::WorldCopy;
 use self::founding::Founding;
+use self::ending::Deletions;
 use self::lifecycle::Lifecycle;
 use self::message::Health;
 pub use self::message::leadership_claimed;
@@ -64,6 +67,8 @@ pub struct Replicator {
     recovered: Option<Recovered>,
     founding: Founding,
     copies: BTreeMap<WorldId, WorldCopy>,
+    /// What the log has of the worlds that were once held here, and have no copy in memory.
+    dropped: BTreeMap<WorldId, WorldLog>,
     placement: Placement,
     steward: Steward,
     /// What the shell was last told to dial.
@@ -119,6 +124,9 @@ impl Actor for Replicator {
                 let done = Done::LossNoted(self.on_loss(loss, now, effects));
                 effects.push(ticket.done(world, done));
             }
+            ReplicatorEvent::Local(world, ToReplicator::End { ticket, is_order }) => {
+                self.ask_for_end((world, ticket), is_order, now, effects);
+            }
             ReplicatorEvent::Local(_, ToReplicator::Propose(_))
                 if planted("wait-for-directory") && self.directory().primary().is_none() => {}
             ReplicatorEvent::Local(world, message) => {
@@ -145,6 +153,7 @@ impl Actor for Replicator {
         self.take_turns(now, effects);
         self.keep_fleet(now, effects);
         self.take_turns(now, effects);
+        self.host.are_links_stale |= self.host.deletions.prune(now.steady);
         self.review_wanted_links(now, effects);
         self.host.writes.issue(now.steady, effects);
 
@@ -158,6 +167,7 @@ impl Actor for Replicator {
             revision: config.machine.revision,
         };
         self.host.peers.ping(health, now, effects);
+        (self.host.process.pulse).beat(now.steady, self.host.peers.deadline());
         self.review_leaving(effects);
         self.review_retirement(effects);
     }
@@ -208,10 +218,12 @@ impl Replicator {
                 jobs: BTreeMap::new(),
                 world_clocks: BTreeMap::new(),
                 backlog: Arc::default(),
+                deletions: Deletions::default(),
             },
             recovered: Some(recovered),
             founding: Founding::Unknown(None),
             copies: BTreeMap::new(),
+            dropped: BTreeMap::new(),
             stirred: BTreeSet::new(),
             writing: BTreeSet::new(),
             alarms: Alarms::default(),
@@ -238,8 +250,10 @@ impl Replicator {
         let log = directory.unwrap_or_default();
         self.add_copy(WorldId::DIRECTORY, log, lifecycle, now, effects);
         for (world, log) in recovered.worlds {
-            let lifecycle = Lifecycle::new(log.is_held, now.steady);
-            self.add_copy(world, log, lifecycle, now, effects);
+            match log.is_held {
+                true => self.add_copy(world, log, Lifecycle::new(true, now.steady), now, effects),
+                false => _ = self.dropped.insert(world, log),
+            }
         }
         self.seek_leftovers(effects);
         (self.address_file).load(self.host.process.folder.clone(), effects);
@@ -343,6 +357,7 @@ impl Replicator {
         if awaits_flush {
             self.writing.insert(world);
         }
+        self.forget_if_deleted(world, effects);
     }
 
     fn lend_turn<T>(

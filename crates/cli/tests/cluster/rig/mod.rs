@@ -9,6 +9,7 @@ mod operator;
 mod player;
 mod s3;
 mod sabotage;
+mod slow_road;
 mod socket;
 mod stage;
 
@@ -22,6 +23,7 @@ pub(crate) use newcomer::Newcomer;
 pub(crate) use operator::Operator;
 pub(crate) use player::{Player, finish};
 pub(crate) use s3::S3;
+pub(crate) use slow_road::{held_request, read_status, send_raw};
 pub(crate) use socket::Socket;
 pub(crate) use stage::{NODES, Stage, others};
 

@@ -117,6 +117,10 @@ impl LogSender {
         self.settled
     }
 
+    pub(super) fn cleared(&self) -> LogIndex {
+        self.cleared.0
+    }
+
     pub(super) fn position(&self) -> Option<Position> {
         self.position
     }
@@ -136,6 +140,7 @@ impl LogSender {
             .cleared()
             .filter(|_| votes)
             .map_or(self.cleared, |it| it.max(self.cleared));
+        self.cleared.0 = self.cleared.0.max(copy.last.unwrap_or_default());
         self.forsake(self.base);
     }
 

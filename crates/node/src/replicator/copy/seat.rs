@@ -4,7 +4,7 @@
 use reprise_actor::Listing;
 use reprise_types::membership::Configuration;
 use reprise_types::{Moment, NodeId, Position};
-use reprise_world::directory::{Placement, Weight};
+use reprise_world::directory::{Departure, Placement, Weight};
 
 use super::WorldCopy;
 use crate::replicator::peers::Peers;
@@ -23,10 +23,15 @@ impl WorldCopy {
     }
 
     /// Returns whether the copy needs a turn.
+    pub(in crate::replicator) fn on_departure(&mut self, uncleared: Option<Departure>) -> bool {
+        self.departures.on_listed(uncleared)
+    }
+
+    /// Returns whether the copy needs a turn.
     pub(in crate::replicator) fn on_deleted(&mut self) -> bool {
         let was_held = self.is_held();
         self.lifecycle.drop_now();
-        self.lifecycle.want(false) || was_held
+        self.lifecycle.want(false) || was_held || self.is_vacant()
     }
 
     pub(in crate::replicator) fn sweep(&mut self, turn: &mut Turn<'_>) {
