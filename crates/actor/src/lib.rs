@@ -23,6 +23,7 @@ mod refusals;
 mod report;
 mod request;
 mod status;
+pub mod survey;
 mod ticket;
 mod timing;
 mod to_executor;

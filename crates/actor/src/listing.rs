@@ -4,6 +4,7 @@
 //! Each view is audited first. The hash that copies compare follows the writes, so a flipped bit does not
 //! change it, and what a node does by a listing is logged and outlives any rebuild of the directory.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use reprise_archive::Life;
@@ -58,7 +59,12 @@ impl Listing {
     /// Takes the news and returns what it replaces, unless it comes from a copy of the directory
     /// that is being rebuilt and has not yet got back to where it was.
     pub fn update(&mut self, news: Self) -> Option<Self> {
-        (news.position >= self.position).then(|| std::mem::replace(self, news))
+        (news.stamp() >= self.stamp()).then(|| std::mem::replace(self, news))
+    }
+
+    /// Its era and its position, which order listings: an accepted loss may take the position back.
+    pub fn stamp(&self) -> (u64, Position) {
+        (directory::era(&self.tables), self.position)
     }
 
     /// Where the directory stood.
@@ -97,6 +103,15 @@ impl Listing {
     pub fn member(&self, node: NodeId, config: &Config) -> Option<Member> {
         let founder = config.founders.iter().find(|it| it.id == node).cloned();
         founder.or_else(|| directory::node(&self.tables, node).map(Member::from))
+    }
+
+    /// The founders and whoever has joined, unless they have been retired.
+    pub fn members(&self, config: &Config) -> impl Iterator<Item = Member> {
+        let listed = directory::nodes(&self.tables).map(|row| row.id);
+        let founders = config.founders.iter().map(|it| it.id);
+        let ids = BTreeSet::from_iter(listed.chain(founders)).into_iter();
+        let ids = ids.filter(|&id| !directory::is_retired(&self.tables, id));
+        ids.filter_map(|id| self.member(id, config))
     }
 
     /// A node's name, or its id if it is not listed.
@@ -141,4 +156,54 @@ pub fn unknown_world(name: &str) -> Error {
     ErrorCode::UnknownWorld.because(format!(
         "there is no world `{name:.64}`; create it with `reprise publish PATH --world {name:.64}`"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_sandbox::{Compilation, Runtime};
+    use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
+    use reprise_types::{BootId, Identity};
+    use reprise_world::Output;
+    use reprise_world::directory::calls;
+
+    use super::*;
+
+    fn listing_after(calls: Vec<Invocation>) -> Listing {
+        let mut world = World::directory(Runtime::new(Compilation::Parallel).unwrap());
+        let keyed = |(key, call)| {
+            let origin = Origin {
+                node: NodeId(1),
+                boot: BootId(1),
+                ticket: 0,
+            };
+            let (caller, action) = (Identity::OWNER, Action::Invoke(call));
+            Input::Keyed(Box::new(Keyed {
+                origin,
+                caller,
+                key,
+                action,
+            }))
+        };
+        let batch = Batch {
+            time: Default::default(),
+            seed: [0; 16],
+            inputs: (0..).zip(calls).map(keyed).collect(),
+            checks: Vec::new(),
+        };
+        world.apply(&batch, &mut Output::default()).unwrap();
+        UnauditedListing::of(&world).audit().unwrap()
+    }
+
+    #[test]
+    fn a_listing_of_a_later_era_replaces_one_that_had_come_further() {
+        let given_up = listing_after((0..5).map(directory::revoke_token).collect());
+        let mut known = given_up.clone();
+
+        assert!(
+            known
+                .update(listing_after(vec![calls::begin_era(1)]))
+                .is_some()
+        );
+        assert!(known.update(given_up).is_none());
+    }
 }

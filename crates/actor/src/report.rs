@@ -77,6 +77,8 @@ pub enum Report {
     Ordered { world: WorldId, voters: Vec<String> },
     /// A copy's state, snapshots and log are gone.
     Dropped { world: WorldId },
+    /// The cluster has gone on without what a copy held, which is kept in the files whose names begin so.
+    SetAside { world: WorldId, prefix: String },
     /// The directory no longer lists this node, which has dropped its copies and can exit.
     Retired,
     /// An operator has declared this node's disk lost, so no peer will speak to it and it can exit.
@@ -139,7 +141,7 @@ impl Report {
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
             | Self::FirstDifference { .. } => Severity::Error,
-            Self::SnapshotFailed { .. } => Severity::Warning,
+            Self::SnapshotFailed { .. } | Self::SetAside { .. } => Severity::Warning,
             Self::Throttled { .. }
             | Self::Overloaded {
                 is_refusing: true, ..
@@ -213,6 +215,10 @@ impl fmt::Display for Report {
                 write!(out, "moving to {}", voters.join(", "))
             }
             Self::Dropped { .. } => write!(out, "no copy is kept here"),
+            Self::SetAside { prefix, .. } => write!(
+                out,
+                "a loss has been accepted, and what this node held is set aside in the files {prefix}*"
+            ),
             Self::Retired => write!(
                 out,
                 "this node has been retired; to join again, it needs an empty data folder"

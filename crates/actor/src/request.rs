@@ -3,8 +3,9 @@
 use std::net::IpAddr;
 
 use reprise_types::input::Restoration;
+use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Bytes, NodeId, Position};
+use reprise_types::{Bytes, NodeId, Position, WorldId};
 use reprise_world::directory::{Grant, Newcomer};
 
 /// An HTTP request.
@@ -83,10 +84,13 @@ pub enum RequestKind {
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
 pub enum RecoveryRequest {
-    /// The machine with this name is gone for good. Its id is for a node that has not heard of it.
+    /// The machine with this name is gone for good. An id comes before the name, which may have been used again.
     Lost { name: String, id: Option<NodeId> },
-    /// The request's world, or every one if it names none, is to go on without the writes that it may lack.
-    AcceptLoss,
+    /// This node's [`Inventory`](crate::survey::Inventory).
+    Survey,
+    /// A survey has found this node's copy of this world to be the best, with a log that ends here. It is to
+    /// go on without the writes that it may lack.
+    AcceptLoss(WorldId, EntryId),
     /// The request's world, if its primary has stopped at an input, is to be fenced. Or the fence is to be
     /// lifted. The answer names the world if this node knows it to be fenced.
     Fence(bool),

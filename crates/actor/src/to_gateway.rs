@@ -112,6 +112,7 @@ pub enum Done {
     Watching(Result<Watching, Error>),
     Inspected(Position, Hashes, Room),
     Logs(Position, Vec<LogLine>),
+    Surveyed(Box<crate::survey::Inventory>),
     LossNoted(Result<Vec<WorldId>, Error>),
 }
 

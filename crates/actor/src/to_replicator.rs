@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use reprise_types::input::Attestation;
+use reprise_types::membership::EntryId;
 use reprise_types::upgrade::Standing;
 use reprise_types::whereabouts::Place;
 use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
@@ -64,6 +65,8 @@ pub enum ToReplicator {
     Loss(Ticket, Loss),
     /// The directory has changed.
     Listed(Listing),
+    /// An operator asks what this node holds.
+    Survey(Ticket),
 }
 
 /// How far an executor has come, and what the primary should log on the world's behalf.
@@ -133,8 +136,8 @@ pub struct CheckProgress {
 pub enum Loss {
     /// This machine is gone for good.
     Node(NodeId),
-    /// This world, or every one, is to go on even if it lacks acknowledged entries.
-    Accepted(Option<WorldId>),
+    /// This world is to go on from this copy, if its log ends here, even if it lacks acknowledged entries.
+    Accepted(WorldId, EntryId),
     /// Whether this world is to be fenced, so that it can be rewound.
     Fence(WorldId, bool),
 }

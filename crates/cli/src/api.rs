@@ -59,6 +59,8 @@ pub(crate) struct Request {
     key: Option<String>,
     /// Whether it may be sent again after an attempt whose outcome is unknown.
     is_repeatable: bool,
+    /// For each attempt.
+    timeout: Duration,
 }
 
 impl Request {
@@ -76,6 +78,7 @@ impl Request {
             body: body.into(),
             key: None,
             is_repeatable: false,
+            timeout: ANSWER_TIMEOUT,
         }
     }
 
@@ -96,6 +99,10 @@ impl Request {
     pub(crate) fn repeatable(mut self) -> Self {
         self.is_repeatable = true;
         self
+    }
+
+    pub(crate) fn within(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     pub(crate) fn once_for(mut self, key: String) -> Self {
@@ -214,7 +221,13 @@ impl Cluster {
         if let Some(key) = &request.key {
             builder = builder.header("Idempotency-Key", key);
         }
-        exchange(url, self.authority.as_deref(), builder, &request.body)
+        exchange(
+            url,
+            self.authority.as_deref(),
+            builder,
+            &request.body,
+            request.timeout,
+        )
     }
 }
 
@@ -224,6 +237,7 @@ pub(crate) fn health(url: &str, authority: Option<&Path>) -> Result<Value, Refus
         authority,
         http::Request::get(format!("{url}/v1/health")),
         &[],
+        ANSWER_TIMEOUT,
     )
 }
 
@@ -232,6 +246,7 @@ fn exchange(
     authority: Option<&Path>,
     request: http::request::Builder,
     body: &[u8],
+    timeout: Duration,
 ) -> Result<Value, Refusal> {
     // The variable may be left over from another cluster, which is no reason to refuse this one.
     let trust = Trust::new(authority.filter(|_| url.starts_with("https")));
@@ -242,7 +257,7 @@ fn exchange(
         .max_redirects(0)
         .proxy(None);
     let config = config.timeout_connect(Some(CONNECT_TIMEOUT));
-    let agent = Agent::from(config.timeout_global(Some(ANSWER_TIMEOUT)).build());
+    let agent = Agent::from(config.timeout_global(Some(timeout)).build());
     let attempt = || {
         let mut response = agent.run(request.body(body)?)?;
         let body = response.body_mut().with_config().read_to_vec()?;

@@ -1,31 +1,39 @@
 //! `reprise node lost` and `reprise recover`: an operator's word that something is gone.
 //!
-//! Each node has to hear it from the operator, so both commands go to every node that answers.
+//! The directory may be down, and any one node's listing out of date. So both begin by asking every node.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use reprise_node::survey::{Inventory, Survey, Verdict};
+use reprise_types::NodeId;
+use reprise_types::membership::EntryId;
 use serde_json::{Value, json};
 
-use crate::api::{Cluster, Request, path_step};
+use crate::api::{Cluster, Refusal, Request};
 use crate::output::{Output, list};
 
 /// An empty node learns of its worlds only once the directory is back, and they may then stop in turn.
 const WATCH: Duration = Duration::from_secs(3);
 const WATCH_POLL: Duration = Duration::from_millis(250);
+/// A node that takes longer has not answered.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long to wait for copies that are still reading their disks.
+const LOADING_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   reprise recover --accept-loss
-  reprise recover --accept-loss --only meadow")]
+  reprise recover --accept-loss --only meadow
+  reprise recover --accept-loss --only '(directory)'")]
 pub(crate) struct Recover {
     /// Go on from the best log that is left, though it may lack acknowledged writes
     #[arg(long, required = true)]
     accept_loss: bool,
     /// Leave every other world stopped
-    #[arg(long, value_name = "WORLD", value_parser = path_step)]
+    #[arg(long, value_name = "WORLD")]
     only: Option<String>,
     #[command(flatten)]
     cluster: Cluster,
@@ -33,37 +41,144 @@ pub(crate) struct Recover {
 
 impl Recover {
     pub(crate) fn run(self, output: Output) -> Result<()> {
-        let world = self.only.map(|world| format!("worlds/{world}/"));
-        let request = Request::post(world.unwrap_or_default() + "accept-loss", "").repeatable();
-        let (mut revived, mut news_at) = (BTreeSet::new(), Instant::now());
+        let (began, mut news_at) = (Instant::now(), Instant::now());
+        let (mut revived, mut stopped) = (BTreeSet::new(), BTreeMap::new());
         while news_at.elapsed() < WATCH {
-            let first = self.cluster.send(&request)?;
-            for world in tell_the_rest(&first, &self.cluster, &request, "").worlds {
-                if revived.insert(world) {
-                    news_at = Instant::now();
-                }
+            let (survey, urls) = survey(&self.cluster, "")?;
+            if revived.is_empty() {
+                self.check(&survey)?;
+            }
+            stopped.clear();
+            for (world, name) in survey.worlds().filter(|it| self.concerns(it.1)) {
+                let lack = match survey.judge(world) {
+                    Verdict::Serves => continue,
+                    Verdict::Lacks(lack) => lack,
+                    Verdict::AwaitNode(node) => {
+                        if began.elapsed() < LOADING_PATIENCE {
+                            news_at = Instant::now();
+                        }
+                        format!(
+                            "node {} is still loading; run this again",
+                            survey.name(node)
+                        )
+                    }
+                    Verdict::Stand(node, EntryId { epoch, index }) => {
+                        let path = format!("accept-loss?world={world}&epoch={epoch}&index={index}");
+                        let answer = self.cluster.send_to(&urls[&node], &Request::post(path, ""));
+                        let stands = answer.is_ok_and(|it| !list(&it["worlds"]).is_empty());
+                        if stands && revived.insert(name.to_owned()) {
+                            news_at = Instant::now();
+                        }
+                        format!(
+                            "node {} has the best log, and must reach another copy",
+                            survey.name(node)
+                        )
+                    }
+                };
+                stopped.insert(name.to_owned(), lack);
             }
             thread::sleep(WATCH_POLL);
         }
+        report(&revived, &stopped, output)
+    }
+
+    fn concerns(&self, world: &str) -> bool {
+        self.only.as_ref().is_none_or(|only| only == world)
+    }
+
+    fn check(&self, survey: &Survey) -> Result<()> {
+        let silent = BTreeSet::from_iter(survey.silent().iter().map(|it| it.name.clone()));
         ensure!(
-            !revived.is_empty(),
-            "nothing was changed: no world has stopped for lack of acknowledged writes"
+            silent.is_empty(),
+            "nothing was changed: no answer from {}, which may have what the others lack; start each, or if \
+             it is gone for good run `reprise node lost` with its name",
+            joined(&silent)
         );
-        output.show(&json!({"worlds": revived}), || {
-            format!("going on with what is left of {}", joined(&revived))
-        })
+        ensure!(
+            survey.worlds().any(|it| self.concerns(it.1)),
+            "nothing was changed: no node lists that world"
+        );
+        Ok(())
     }
 }
 
-pub(crate) fn declare_lost(name: &str, cluster: &Cluster, output: Output) -> Result<()> {
-    let path = format!("nodes/{name}/lost");
-    let first = cluster.send(&Request::put(&path, ""))?;
-    let lost = list(&first["nodes"]).iter().find(|it| it["name"] == name);
-    let request = Request::put(
-        format!("{path}?id={}", lost.context("it is not listed")?["id"]),
-        "",
+fn report(
+    revived: &BTreeSet<String>,
+    stopped: &BTreeMap<String, String>,
+    output: Output,
+) -> Result<()> {
+    let line = |(world, lack)| format!("\n{world} does not serve yet: {lack}");
+    let lacks: String = stopped.iter().map(line).collect();
+    ensure!(
+        !revived.is_empty(),
+        "nothing was changed{}",
+        if lacks.is_empty() {
+            ": no world has stopped"
+        } else {
+            &lacks
+        }
     );
-    let Told { worlds, silent } = tell_the_rest(&first, cluster, &request, name);
+    output.show(&json!({"worlds": revived, "stopped": stopped}), || {
+        let mut text = format!("going on with what is left of {}", joined(revived));
+        if revived.contains(reprise_node::survey::DIRECTORY_NAME) {
+            text += "\nevery issued token has been revoked, since the directory may have forgotten a revocation";
+        }
+        text + &lacks
+    })
+}
+
+/// Asks the nodes that the operator has named, and then all but `except` of those in the newest listing that
+/// any of them has. Returns the answers, and where each came from.
+fn survey(cluster: &Cluster, except: &str) -> Result<(Survey, BTreeMap<NodeId, String>)> {
+    let request = Request::get("survey").within(SURVEY_TIMEOUT);
+    let (mut survey, mut urls) = (Survey::default(), BTreeMap::new());
+    let (mut asked, mut next) = (BTreeSet::new(), cluster.urls.clone());
+    while !next.is_empty() {
+        for (url, answer) in next.iter().zip(ask_each(cluster, &next, &request)) {
+            let Ok(answer) = answer else { continue };
+            let inventory: Inventory = serde_json::from_value(answer)?;
+            if urls.insert(inventory.node, url.clone()).is_none() {
+                survey.0.push(inventory);
+            }
+        }
+        if urls.is_empty() {
+            // This waits for a node to start, or else says what is wrong.
+            cluster.send(&request)?;
+            continue;
+        }
+        asked.extend(next);
+        let unheard = survey
+            .nodes()
+            .iter()
+            .filter(|it| it.name != except && !urls.contains_key(&it.id));
+        next = unheard
+            .map(|it| it.url.clone())
+            .filter(|url| !asked.contains(url))
+            .collect();
+    }
+    Ok((survey, urls))
+}
+
+pub(crate) fn declare_lost(name: &str, cluster: &Cluster, output: Output) -> Result<()> {
+    let (survey, urls) = survey(cluster, name)?;
+    // A world may wait for a node that has been retired, and so has only its id.
+    let listed = survey.nodes().iter().find(|it| it.name == name);
+    let id = listed.map(|it| it.id).or(name.parse().ok().map(NodeId));
+    let id = id.with_context(|| format!("no node named `{name}` has joined"))?;
+    let request = Request::put(format!("nodes/{name}/lost?id={id}"), "");
+    let first = cluster.send(&request)?;
+
+    let mut worlds = BTreeSet::from_iter(names(&first));
+    let others = survey.nodes().iter().filter(|it| it.id != id);
+    let mut silent = BTreeMap::from_iter(others.map(|it| (it.id, it.name.clone())));
+    let (nodes, urls): (Vec<_>, Vec<_>) = urls.into_iter().filter(|it| it.0 != id).unzip();
+    for (node, answer) in nodes.iter().zip(ask_each(cluster, &urls, &request)) {
+        if let Ok(answer) = answer {
+            worlds.extend(names(&answer));
+            silent.remove(node);
+        }
+    }
+    let silent = BTreeSet::from_iter(silent.into_values());
     let answer = json!({"lost": name, "worlds": worlds, "not_told": silent});
     output.show(&answer, || {
         let mut text = format!("{name} is lost; it had a seat in {} worlds", worlds.len());
@@ -77,36 +192,24 @@ pub(crate) fn declare_lost(name: &str, cluster: &Cluster, output: Output) -> Res
     })
 }
 
-#[derive(Default)]
-struct Told {
-    /// Those that it concerned, on any node.
-    worlds: BTreeSet<String>,
-    /// The nodes that did not take it.
-    silent: BTreeSet<String>,
+fn ask_each(cluster: &Cluster, urls: &[String], request: &Request) -> Vec<Result<Value, Refusal>> {
+    thread::scope(|scope| {
+        let ask = |url: &String| {
+            let url = url.clone();
+            scope.spawn(move || cluster.send_to(&url, request))
+        };
+        let threads: Vec<_> = urls.iter().map(ask).collect();
+        Vec::from_iter(
+            threads
+                .into_iter()
+                .map(|it| it.join().expect("asking does not panic")),
+        )
+    })
 }
 
-/// `first` is the answer of the first node to be told, which names the others.
-fn tell_the_rest(first: &Value, cluster: &Cluster, request: &Request, except: &str) -> Told {
-    let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
-    let nodes = list(&first["nodes"])
-        .iter()
-        .filter(|node| node["name"] != except);
-    let answers = thread::scope(|scope| {
-        let threads: Vec<_> = nodes
-            .map(|node| scope.spawn(move || (node, cluster.send_to(&text(&node["url"]), request))))
-            .collect();
-        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join()))
-    });
-
-    let mut told = Told::default();
-    told.worlds.extend(list(&first["worlds"]).iter().map(text));
-    for (node, answer) in answers {
-        match answer {
-            Ok(answer) => told.worlds.extend(list(&answer["worlds"]).iter().map(text)),
-            Err(_) => told.silent.extend([text(&node["name"])]),
-        }
-    }
-    told
+fn names(answer: &Value) -> impl Iterator<Item = String> {
+    let worlds = list(&answer["worlds"]).iter();
+    worlds.filter_map(|it| Some(it.as_str()?.to_owned()))
 }
 
 fn joined(names: &BTreeSet<String>) -> String {

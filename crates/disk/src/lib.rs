@@ -3,6 +3,7 @@
 //! Files are reached only through [`Folder`], so the simulator can cut the power under the code
 //! that ships. `docs/FORMATS.md` gives the byte layouts.
 
+pub mod aside;
 mod log;
 mod record;
 mod seam;

@@ -90,6 +90,8 @@ pub enum RecordBody {
     Drop,
     /// An operator has declared a disk gone for good. This concerns every world.
     Lost(DiskId),
+    /// The copy is of the world whose row in the directory has this nonce.
+    Nonce(u64),
 }
 
 impl RecordBody {
@@ -124,6 +126,8 @@ pub struct WorldLog {
     pub is_held: bool,
     /// As in [`Life`].
     pub incarnation: u32,
+    /// Its world's, unless the copy is of the directory or has yet to record it.
+    pub nonce: Option<u64>,
     /// As it was created with.
     pub floor: EntryId,
     /// Its epoch and vote.

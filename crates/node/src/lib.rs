@@ -30,7 +30,7 @@ pub use reprise_actor::{
     ExecutorEvent, FleetRequest, GatewayEvent, GatewayId, Issuer, Job, Member, Now, OtherSecrets,
     Publication, Reach, RecoveryRequest, ReplicatorEvent, Report, Request, RequestKind, Role,
     Severity, Shortfall, SignIn, Stopwatch, TokenRequest, Tuning, Until, ViewActorId, ViewEvent,
-    WaitingWrites, metrics,
+    WaitingWrites, metrics, survey,
 };
 pub use reprise_executor::{Executor, Verified, Verifier};
 pub use reprise_gateway::Gateway;

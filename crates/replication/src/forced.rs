@@ -29,7 +29,8 @@ impl Group {
         }
         let others = self.answers(host).filter_map(|it| self.life_of(it.0));
         let answering = others.chain([self.life]).collect();
-        let forced = rules::forced(&self.configuration, &host.likely_voters(), answering);
+        let listed = host.listed_voters(self.configuration.at);
+        let forced = rules::forced(&self.configuration, &listed, answering);
         let Some(forced) = forced.filter(|_| !self.is_forced()) else {
             return false;
         };
@@ -51,14 +52,24 @@ impl Group {
     }
 
     /// That copy, if it should stand in place of `node`, whose log ends at `last`. Ties are broken because
-    /// a rival that lost would stand again in a later era, and so make the winner's configuration void.
+    /// a rival that lost would stand again in a later era, and so make the winner's configuration void. A
+    /// copy that would not stand wins no tie.
     pub(crate) fn better_candidate(
         &self,
         last: EntryId,
         node: NodeId,
         host: &impl Host,
     ) -> Option<(NodeId, &Hello)> {
-        let best = self.best_answer(host);
+        let may_stand = |hello: &Hello| {
+            !matches!(
+                hello.obstacle,
+                Some(Obstacle::Absent(_) | Obstacle::Unreachable)
+            )
+        };
+        let rivals = self
+            .answers(host)
+            .filter(|it| it.1.last > last || may_stand(it.1));
+        let best = rivals.max_by_key(|&(node, hello)| (hello.last, Reverse(node)));
         best.filter(|&(best, hello)| (hello.last, Reverse(best)) > (last, Reverse(node)))
     }
 
@@ -97,10 +108,15 @@ impl Group {
         }
     }
 
+    /// The latest era whose history is known to include all that this copy has committed.
+    pub fn followed_era(&self) -> u64 {
+        self.recovery.followed_era.max(era(self.log().last().epoch))
+    }
+
     /// Whether a message shows that an era has had a primary which may lack entries that this copy has
     /// committed. A life that has a seat in that era either voted for its first primary or has caught up since.
     pub(crate) fn is_left_behind_by(&mut self, message: &Message) -> bool {
-        let followed = self.recovery.followed_era.max(era(self.log().last().epoch));
+        let followed = self.followed_era();
         let Some(epoch) = message.led_epoch().filter(|&epoch| era(epoch) > followed) else {
             return false;
         };

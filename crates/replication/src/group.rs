@@ -143,7 +143,9 @@ impl Group {
 
     /// Asks how much had been committed by now. The question needs a name that no other has had.
     pub fn read_index(&mut self, name: Vec<u8>) {
-        self.sparing_learners(None, |group| group.raft.read_index(name));
+        if !self.is_forced() {
+            self.sparing_learners(None, |group| group.raft.read_index(name));
+        }
     }
 
     /// The answers that have come. A question may get none.
@@ -277,6 +279,8 @@ impl Group {
                     return;
                 }
             }
+            // Whatever an era begins with must have been committed before anything is read.
+            MessageType::MsgReadIndex if self.is_forced() => return,
             MessageType::MsgReadIndex => {
                 return self.sparing_learners(None, |group| group.step(message));
             }

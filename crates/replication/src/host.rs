@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reprise_disk::RecordBody;
+use reprise_types::membership::EntryId;
 use reprise_types::{DiskId, Moment, NodeId};
 
 use crate::Message;
@@ -51,6 +52,8 @@ pub trait Host {
     fn is_willing_to_lead(&self, node: NodeId) -> bool;
     /// Where else to look for a primary, since a copy that has been away has an old configuration.
     fn likely_voters(&self) -> Vec<NodeId>;
+    /// The voters that the directory lists, unless it has yet to hear of the configuration at this entry.
+    fn listed_voters(&self, at: EntryId) -> Vec<NodeId>;
     /// The disks that an operator has declared gone for good.
     fn lost_disks(&self) -> &[DiskId];
     /// The nodes of which an operator has said so to this very process.

@@ -42,6 +42,7 @@ impl Group {
         if self.primary() == Some(node) {
             self.disbelieve();
         }
+        self.recovery.without_copy.remove(&node);
         // Its disk may have gone with it, so what is not committed yet must be acknowledged again.
         if let Some(life) = self.peers.remove(&node)
             && !planted("trust-old-acknowledgements")

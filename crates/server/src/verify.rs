@@ -74,7 +74,10 @@ pub fn read_kept_log(data: &Path, name: &str) -> Result<KeptLog> {
         anyhow::bail!("{damage}");
     }
     let row = (listing.world).and_then(|it| directory::find(it.tables(), name));
-    let found = row.and_then(|row| recovered.worlds.remove_entry(&row.id));
+    // A copy that has been set aside has no name.
+    let id = row.map(|row| row.id).or(name.parse().ok().map(WorldId));
+    let found = id.and_then(|id| recovered.worlds.remove_entry(&id));
+    let found = found.filter(|(_, log)| log.is_held);
     let (world, log) = found.with_context(|| format!("this folder has no world `{name}`"))?;
     Ok(KeptLog {
         folder: Arc::new(PinnedSnapshots::new(data, world)?),

@@ -3,6 +3,7 @@
 //! These must pass on a small or busy machine, where a node can lose its role or its clients at any
 //! moment. So they repeat what is refused for the time being, and assert no timings.
 
+mod accepted_losses;
 mod backups;
 mod bad_input;
 mod browser;

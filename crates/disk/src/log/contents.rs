@@ -38,7 +38,7 @@ impl Contents {
         let (world, live) = (self.worlds.entry(world).or_default(), &mut self.live);
         match item {
             Item::Record(record) => world.apply(record.body, place, live),
-            Item::Summary(_, summary) => world.summary = *summary,
+            Item::Summary(_, summary) => (world.summary, world.nonce) = (*summary, None),
             Item::Progress(_, progress) => world.advance(progress),
             Item::Carried(_, index, entry) => world.hold(index.0, entry, place, live),
             Item::Life(_) => {}
@@ -62,8 +62,11 @@ impl Contents {
         self.worlds.keys().copied()
     }
 
-    pub(super) fn summary(&self, world: WorldId) -> Item {
-        Item::Summary(world, Box::new(self.worlds[&world].summary))
+    pub(super) fn summary(&self, world: WorldId) -> impl Iterator<Item = Item> {
+        let World { summary, nonce, .. } = self.worlds[&world];
+        let nonce = nonce.map(RecordBody::Nonce);
+        let nonce = nonce.map(|body| Item::Record(Record { world, body }));
+        std::iter::once(Item::Summary(world, Box::new(summary))).chain(nonce)
     }
 
     pub(super) fn progress(&self, world: WorldId) -> Item {

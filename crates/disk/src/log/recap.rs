@@ -71,7 +71,7 @@ impl Recaps {
         wire::write(out, &frames);
         for (&world, changed) in &self.worlds {
             if changed.summary >= since {
-                wire::write(out, &contents.summary(world));
+                contents.summary(world).for_each(|it| wire::write(out, &it));
             }
             if changed.anything >= since {
                 wire::write(out, &contents.progress(world));
@@ -90,7 +90,7 @@ impl Recaps {
 fn write_everything(contents: &Contents, out: &mut Vec<u8>) {
     wire::write(out, &EVERYTHING);
     for world in contents.worlds() {
-        wire::write(out, &contents.summary(world));
+        contents.summary(world).for_each(|it| wire::write(out, &it));
         wire::write(out, &contents.progress(world));
     }
     wire::write(out, &Item::Life(contents.life));

@@ -14,6 +14,8 @@ const ENTRY_OVERHEAD_BYTES: u64 = 8;
 #[derive(Default)]
 pub(super) struct World {
     pub(super) summary: Summary,
+    /// It is part of the summary in all but the format.
+    pub(super) nonce: Option<u64>,
     pub(super) commit: LogIndex,
     pub(super) last: LogIndex,
     pub(super) entries: BTreeMap<u64, Held>,
@@ -49,8 +51,9 @@ impl World {
                     rewritten: summary.rewritten,
                     ..Summary::default()
                 };
-                self.last = LogIndex(0);
+                (self.last, self.nonce) = (LogIndex(0), None);
             }
+            RecordBody::Nonce(nonce) => self.nonce = Some(nonce),
             RecordBody::Lost(_) => {}
             RecordBody::Trim { index, epoch } => {
                 for bound in [&mut summary.trimmed, &mut summary.base] {
@@ -134,6 +137,7 @@ impl World {
         WorldLog {
             is_held: summary.is_held,
             incarnation: summary.incarnation,
+            nonce: self.nonce,
             floor: summary.floor,
             hard_state: summary.hard_state,
             earlier: self.earlier_runs(),

@@ -33,6 +33,10 @@ pub(super) fn manifest_name(world: WorldId, index: LogIndex, proof: Proof) -> St
     format!("{}{proof}{MANIFEST}", stem(world, index))
 }
 
+pub(crate) fn is_manifest(name: &str) -> bool {
+    name.ends_with(MANIFEST)
+}
+
 pub(super) fn pack_name(world: WorldId, pack: PackId) -> String {
     format!("{}{:016x}.pack", file_prefix(world), pack.0)
 }
@@ -78,7 +82,7 @@ pub fn remove_unused(folder: &dyn Folder, world: WorldId, kept: &[Snapshot]) -> 
 
     // A process may have died before the kept manifest's name was durable, or the removal of an
     // older one. And no manifest may outlive its packs.
-    let (manifests, rest): (Vec<_>, _) = unused.iter().partition(|name| name.ends_with(MANIFEST));
+    let (manifests, rest): (Vec<_>, _) = unused.iter().partition(|name| is_manifest(name));
     for names in [manifests, rest] {
         folder.sync().map_err(at(FOLDER))?;
         (names.iter()).try_for_each(|name| folder.remove(name).map_err(at(name)))?;

@@ -40,6 +40,7 @@ use reprise_world::Hashes;
 use serde::{Deserialize, Serialize};
 
 pub use self::error::SnapshotError;
+pub(crate) use self::files::is_manifest;
 pub use self::files::{file_prefix, list, remove_unused};
 pub use self::limits::SnapshotOptions;
 pub use self::load::{Check, Load, ShardJob, ShardRead};
@@ -180,7 +181,12 @@ impl Snapshot {
         Ok(Self::new(Manifest::decode(name, &encoded)?, encoded, proof))
     }
 
-    fn name(&self) -> String {
+    pub(crate) fn pack_names(&self) -> impl Iterator<Item = String> {
+        let packs = self.manifest.packs.keys();
+        packs.map(|&pack| files::pack_name(self.label().world, pack))
+    }
+
+    pub(crate) fn name(&self) -> String {
         let Label { world, index, .. } = self.label();
         files::manifest_name(world, index, self.proof)
     }

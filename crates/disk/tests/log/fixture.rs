@@ -61,6 +61,7 @@ fn a_log_of_format_4_reads_as_it_did() {
     let holed = WorldLog {
         is_held: true,
         incarnation: 1,
+        nonce: None,
         floor: FLOOR,
         hard_state: HARD_STATE,
         earlier: vec![Run {

@@ -78,6 +78,10 @@ fn change(log: &mut WorldLog, kind: u8, amount: u8, serial: u64) -> RecordBody {
             log.configuration = Configuration::founding([Life::unknown(NodeId(serial))]);
             RecordBody::Configuration(Box::new(log.configuration))
         }
+        4 if log.is_held && some % 2 == 0 => {
+            log.nonce = Some(some);
+            RecordBody::Nonce(some)
+        }
         3 | 4 => {
             let vote = Some(some);
             log.hard_state = HardState { epoch, vote };

@@ -234,6 +234,7 @@ impl Gateway {
             (Done::Logs(position, lines), _) => {
                 self.respond(errand.asker, Ok(describe::logs(position, &lines)));
             }
+            (Done::Surveyed(it), _) => self.respond(errand.asker, Ok(serde_json::json!(it))),
             (Done::LossNoted(worlds), _) => {
                 let answer = worlds.map(|worlds| self.describe_loss(&worlds));
                 self.respond(errand.asker, answer);

@@ -3,14 +3,20 @@
 //! A copy that is no longer wanted sends its clients elsewhere at once, but follows the log until
 //! the HTTP requests that it has taken must have been answered. Then it drops its state, its log
 //! and, last, its snapshots. A log that says it is not held says that only those may be left.
+//!
+//! A copy is erased only if its world has been deleted, or has gone on from it. Any other is first set aside.
+
+use std::io;
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Pending, Report};
-use reprise_disk::RecordBody;
 use reprise_disk::snapshot::{self, SnapshotError};
+use reprise_disk::{RecordBody, aside};
+use reprise_replication::Group;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
+use crate::replicator::copy::loss::{image, is_succeeded};
 use crate::replicator::turn::Turn;
 
 pub(super) struct Lifecycle {
@@ -21,6 +27,9 @@ pub(super) struct Lifecycle {
 enum Step {
     Held,
     Leaving(Moment),
+    /// Until this moment, and until no job can be writing the world's files.
+    GivenUp(Moment),
+    SettingAside(Pending<io::Result<()>>),
     Dropping,
     /// Until this write has emptied the log.
     Erasing(u64),
@@ -78,6 +87,13 @@ impl Lifecycle {
         }
     }
 
+    /// The same, but keeps what it holds.
+    pub(super) fn give_up(&mut self, now: Moment) {
+        if self.is_following() {
+            self.step = Step::GivenUp(now);
+        }
+    }
+
     /// Removes whatever files a copy that is not held may have left.
     pub(super) fn sweep(&mut self, now: Moment) {
         if self.is_vacant() && !self.is_wanted {
@@ -103,8 +119,13 @@ impl Lifecycle {
         }
     }
 
-    pub(super) fn advance(&mut self, turn: &mut Turn<'_>) -> Option<Transition> {
-        let next = self.next(turn)?;
+    pub(super) fn advance(
+        &mut self,
+        group: &Group,
+        nonce: Option<u64>,
+        turn: &mut Turn<'_>,
+    ) -> Option<Transition> {
+        let next = self.next(group, nonce, turn)?;
         turn.again();
         match (std::mem::replace(&mut self.step, next), &self.step) {
             (Step::Vacant, Step::Held) => Some(Transition::Create),
@@ -113,13 +134,35 @@ impl Lifecycle {
         }
     }
 
-    fn next(&self, turn: &mut Turn<'_>) -> Option<Step> {
+    fn next(&self, group: &Group, nonce: Option<u64>, turn: &mut Turn<'_>) -> Option<Step> {
         let world = turn.world;
         match self.step {
             Step::Held if self.is_wanted => None,
             Step::Held => Some(Step::Leaving(turn.now() + turn.tuning().request_timeout)),
             Step::Leaving(_) | Step::Vacant if self.is_wanted => Some(Step::Held),
-            Step::Leaving(until) => turn.has_come(until).then_some(Step::Dropping),
+            Step::Leaving(until) if !turn.has_come(until) => None,
+            Step::Leaving(_) if is_succeeded(group, turn) => Some(Step::Dropping),
+            Step::Leaving(_) => Some(Step::GivenUp(turn.now())),
+            Step::GivenUp(until) if !turn.has_come(until) || turn.has_jobs() => None,
+            Step::GivenUp(_) => {
+                let (aside, log) = (turn.aside(group.log().last()), image(group, nonce));
+                Some(Step::SettingAside(
+                    turn.spawn("set a copy aside", move || aside.take_copy(log)),
+                ))
+            }
+            Step::SettingAside(ref kept) => Some(match kept.take()? {
+                Ok(()) => {
+                    reached("node: a copy is set aside");
+                    let prefix = aside::prefix(world, group.log().last());
+                    turn.report(Report::SetAside { world, prefix });
+                    Step::Dropping
+                }
+                Err(error) => {
+                    let problem = format!("this copy cannot be set aside: {error}");
+                    turn.report(Report::SnapshotFailed { world, problem });
+                    Step::GivenUp(turn.now() + MAX_RETRY_WAIT)
+                }
+            }),
             Step::Dropping => Some(Step::Erasing(turn.write(RecordBody::Drop))),
             Step::Erasing(write) => turn.is_flushed(write).then(|| Step::Settling(turn.now())),
             Step::Settling(until) if !turn.has_come(until) || turn.has_jobs() => None,

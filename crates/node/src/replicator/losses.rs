@@ -1,5 +1,6 @@
 //! What an operator can say about machines and data that are gone. None of it needs the directory.
 
+use reprise_actor::survey::Inventory;
 use reprise_actor::{Effect, Loss, Now, Report};
 use reprise_disk::RecordBody;
 use reprise_types::membership::Life;
@@ -10,6 +11,38 @@ use reprise_world::directory;
 use super::Replicator;
 
 impl Replicator {
+    /// What this node holds and knows, for an operator who may be about to accept a loss.
+    pub fn inventory(&self) -> Inventory {
+        let (listing, config) = (&self.host.listing, &self.host.process.config);
+        let is_fenced =
+            |it: Life| it == Life::unknown(it.node) || self.host.peers.lost().contains(&it.disk);
+        let is_still_lost = |&node: &NodeId| self.last_lives(node).all(is_fenced);
+        let held = self.copies.iter().filter(|(_, copy)| copy.is_held());
+        Inventory {
+            node: config.node,
+            stamp: listing.stamp(),
+            nodes: listing.members(config).collect(),
+            worlds: directory::worlds(listing.tables())
+                .map(|it| (it.id, it.name))
+                .collect(),
+            lost: self
+                .host
+                .declared_lost
+                .iter()
+                .copied()
+                .filter(is_still_lost)
+                .collect(),
+            copies: held.map(|(&world, copy)| copy.holding(world)).collect(),
+        }
+    }
+
+    /// Those that the steward and this process last saw a node to have.
+    fn last_lives(&self, node: NodeId) -> impl Iterator<Item = Life> + use<> {
+        let row = directory::node(self.host.listing.tables(), node);
+        let sighted = row.map(|it| it.sighting.life.into());
+        sighted.into_iter().chain(self.host.peers.life(node))
+    }
+
     /// Returns the worlds that it concerns on this node.
     pub(super) fn on_loss(
         &mut self,
@@ -19,15 +52,12 @@ impl Replicator {
     ) -> Result<Vec<WorldId>, Error> {
         match loss {
             Loss::Node(node) => self.declare_lost(node, effects),
-            Loss::Accepted(only) => {
-                let mut worlds: Vec<_> = self.copies.keys().copied().collect();
-                worlds.retain(|&world| {
-                    only.is_none_or(|it| it == world)
-                        && self.lend_turn(world, now, effects, |copy, turn| copy.accept_loss(turn))
-                            == Some(true)
+            Loss::Accepted(world, last) => {
+                let mut stands = false;
+                self.with_copy(world, now, effects, |copy, turn| {
+                    stands = copy.accept_loss(last, turn)
                 });
-                self.stirred.extend(&worlds);
-                Ok(worlds)
+                Ok(Vec::from_iter(stands.then_some(world)))
             }
             Loss::Fence(world, is_up) => {
                 let is_fenced = self.copies.get_mut(&world).map(|it| it.set_fence(is_up));
@@ -53,8 +83,7 @@ impl Replicator {
             );
         }
         reached("node: a machine is declared lost");
-        let sighted = directory::node(listing.tables(), node).map(|it| it.sighting.life.into());
-        let mut lives: Vec<Life> = sighted.into_iter().chain(peers.life(node)).collect();
+        let mut lives: Vec<Life> = self.last_lives(node).collect();
         let mut worlds = Vec::new();
         for (&world, copy) in self
             .copies

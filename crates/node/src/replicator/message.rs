@@ -132,6 +132,8 @@ pub(super) enum SnapshotMessage {
         index: LogIndex,
         manifest: Bytes,
         proof: Proof,
+        /// The latest whose history it is known to be part of.
+        era: u64,
     },
     WantPiece {
         index: LogIndex,

@@ -115,6 +115,9 @@ impl Actor for Replicator {
                 let done = Done::LossNoted(self.on_loss(loss, now, effects));
                 effects.push(ticket.done(world, done));
             }
+            ReplicatorEvent::Local(world, ToReplicator::Survey(ticket)) => {
+                effects.push(ticket.done(world, Done::Surveyed(Box::new(self.inventory()))));
+            }
             ReplicatorEvent::Local(_, ToReplicator::Propose(_))
                 if planted("wait-for-directory") && self.directory().primary().is_none() => {}
             ReplicatorEvent::Local(world, message) => {

@@ -19,7 +19,7 @@ use super::message::{Body, Message};
 #[derive(Default)]
 pub(super) struct Placement {
     /// Where the directory was when this process first served it.
-    fresh_from: Option<Position>,
+    fresh_from: Option<(u64, Position)>,
     /// Whether the copies have been told of a listing from there on.
     is_fresh: bool,
     /// When to ask for another primary of the directory, if there is still none within reach.
@@ -47,22 +47,20 @@ impl Replicator {
         if self.directory().primary().is_some() {
             self.placement.nominate_at = None;
         }
-        // The listing goes back only when a loss has been accepted.
-        (self.placement.fresh_from).take_if(|from| *from > self.host.listing.position());
+        // What was fresh in one era says nothing of the next, which may be replayed from its start.
+        let latest = self.host.listing.stamp();
+        self.placement.fresh_from.take_if(|from| from.0 != latest.0);
         if self.placement.fresh_from.is_none() && self.directory().is_serving() {
-            self.placement.fresh_from = Some(self.host.listing.position());
+            self.placement.fresh_from = Some(latest);
         }
-        let known = self.host.agreed_listing.position();
+        let known = self.host.agreed_listing.stamp();
         let news = self
             .directory()
             .agreed_listing()
-            .filter(|it| it.position() > known)
+            .filter(|it| it.stamp() > known)
             .cloned();
-        let position = news.as_ref().map_or(known, Listing::position);
-        let is_fresh = self
-            .placement
-            .fresh_from
-            .is_some_and(|from| from <= position)
+        let stamp = news.as_ref().map_or(known, Listing::stamp);
+        let is_fresh = self.placement.fresh_from.is_some_and(|from| from <= stamp)
             || planted("trust-old-listing");
 
         if std::mem::replace(&mut self.placement.is_fresh, is_fresh) != is_fresh || news.is_some() {
@@ -74,6 +72,9 @@ impl Replicator {
                 self.add_copies(now, effects);
             }
             self.tell_copies();
+            if is_fresh {
+                self.check_rows(now, effects);
+            }
         }
         if is_fresh {
             self.adopt_leftovers(now, effects);
@@ -134,6 +135,15 @@ impl Replicator {
                 false => copy.on_listed(placement, is_wanted),
             };
             self.stirred.extend(is_news.then_some(world));
+        }
+    }
+
+    fn check_rows(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        let tables = self.host.agreed_listing.tables();
+        let nonce = |world| directory::world(tables, world).map(|row| row.nonce);
+        let doubtful = (self.copies.range(WorldId(1)..)).filter(|&(&id, it)| !it.is_of(nonce(id)));
+        for world in Vec::from_iter(doubtful.map(|(&world, _)| world)) {
+            self.with_copy(world, now, effects, WorldCopy::check_row);
         }
     }
 

@@ -132,6 +132,10 @@ impl Service {
         (self.status.as_ref()).is_some_and(|status| status.refusal.is_none())
     }
 
+    pub(super) fn refusal(&self) -> Option<String> {
+        Some(self.status.as_ref()?.refusal.as_ref()?.message.clone())
+    }
+
     /// The third copy usually settles a dispute within a flush or two.
     fn dispute(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) -> Option<&'static str> {
         let since = self.disputed_since.unwrap_or(turn.now());

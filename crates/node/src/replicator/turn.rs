@@ -9,9 +9,10 @@ use rand_chacha::ChaCha12Rng;
 use reprise_actor::{
     Config, Effect, ExecutorEvent, Listing, Now, Pending, Process, Report, ToExecutor, Tuning,
 };
-use reprise_disk::{Folder, RecordBody};
+use reprise_disk::aside::Aside;
+use reprise_disk::{Folder, Owner, RecordBody};
 use reprise_types::input::{Action, Input, Invocation, Keyed, Origin};
-use reprise_types::membership::Configuration;
+use reprise_types::membership::{Configuration, EntryId};
 use reprise_types::{BootId, DiskId, Identity, Moment, NodeId, Timestamp, WorldId};
 use reprise_world::directory;
 
@@ -68,18 +69,23 @@ impl Host {
     }
 
     pub(super) fn call_directory(&mut self, invocation: Invocation) {
+        let call = self.own_call(invocation);
+        self.directory_calls.push(call);
+    }
+
+    pub(super) fn own_call(&mut self, invocation: Invocation) -> Input {
         // No process has this boot, so no one is sent the answer.
         let origin = Origin {
             node: self.process.config.node,
             boot: BootId(0),
             ticket: 0,
         };
-        self.directory_calls.push(Input::Keyed(Box::new(Keyed {
+        Input::Keyed(Box::new(Keyed {
             origin,
             caller: Identity::OWNER,
             key: self.random.random(),
             action: Action::Invoke(invocation),
-        })));
+        }))
     }
 }
 
@@ -212,6 +218,17 @@ impl Turn<'_> {
         self.host.process.folder.clone()
     }
 
+    /// Where to keep a history of this world that ends at `last`.
+    pub(super) fn aside(&self, last: EntryId) -> Aside {
+        let Config { cluster, node, .. } = *self.config();
+        Aside {
+            folder: self.folder(),
+            owner: Owner { cluster, node },
+            world: self.world,
+            last,
+        }
+    }
+
     /// Starts a job. The copy gets a turn when it ends.
     pub(super) fn spawn<T: Send + 'static>(
         &mut self,
@@ -291,6 +308,13 @@ impl reprise_replication::Host for Turn<'_> {
 
     fn likely_voters(&self) -> Vec<NodeId> {
         self.host.likely_voters(self.world)
+    }
+
+    /// Unlike the likely voters, these never rest on pings, in which a wiped founder claims a seat for ever.
+    fn listed_voters(&self, at: EntryId) -> Vec<NodeId> {
+        let placement = directory::placement(self.host.listing.tables(), self.world);
+        let seating = placement.map(|it| it.seating).filter(|it| it.at() >= at);
+        seating.map(|it| it.voters).unwrap_or_default()
     }
 
     fn lost_disks(&self) -> &[DiskId] {

@@ -151,6 +151,10 @@ impl Host for Node {
         self.peers.contains(&node) && !self.stalled_peers.contains(&node)
     }
 
+    fn listed_voters(&self, _: reprise_types::membership::EntryId) -> Vec<NodeId> {
+        self.likely_voters()
+    }
+
     fn likely_voters(&self) -> Vec<NodeId> {
         self.likely_voters.clone()
     }

@@ -9,8 +9,9 @@ use reprise_node::{
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
+use reprise_types::membership::EntryId;
 use reprise_types::protocol::Freshness;
-use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, wire};
+use reprise_types::{Epoch, Error, ErrorCode, Identity, LogIndex, NodeId, Position, WorldId, wire};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -66,7 +67,8 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
             name: node.to_owned(),
             id: parameter(http, "id")?.map(NodeId),
         }),
-        ("POST", ["accept-loss"]) => RequestKind::Recover(RecoveryRequest::AcceptLoss),
+        ("GET", ["survey"]) => RequestKind::Recover(RecoveryRequest::Survey),
+        ("POST", ["accept-loss"]) => RequestKind::Recover(acceptance(http)?),
         ("GET", ["worlds"]) => RequestKind::Fleet(FleetRequest::Worlds),
         ("GET", ["tokens"]) => RequestKind::Tokens(TokenRequest::List),
         ("POST", &["tokens", name]) => {
@@ -76,6 +78,15 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
         ("DELETE", &["tokens", name]) => RequestKind::Tokens(TokenRequest::Revoke(name.to_owned())),
         _ => return Err(unknown_path(http)),
     })
+}
+
+fn acceptance(http: &HttpRequest) -> Result<RecoveryRequest, Error> {
+    let advice =
+        || malformed("every node must be surveyed first; use `reprise recover --accept-loss`");
+    let number = |name| parameter(http, name)?.ok_or_else(advice);
+    let (epoch, index) = (Epoch(number("epoch")?), LogIndex(number("index")?));
+    let world = WorldId(number("world")?);
+    Ok(RecoveryRequest::AcceptLoss(world, EntryId { epoch, index }))
 }
 
 async fn of_world(
@@ -144,7 +155,6 @@ async fn of_world(
             ),
         },
         ("DELETE", ["quota"]) => RequestKind::SetQuota { bytes: None },
-        ("POST", ["accept-loss"]) => RequestKind::Recover(RecoveryRequest::AcceptLoss),
         (method @ ("PUT" | "DELETE"), ["fence"]) => {
             RequestKind::Recover(RecoveryRequest::Fence(method == "PUT"))
         }

@@ -26,6 +26,8 @@ const MAX_WORLDS: u32 = 2;
 pub(crate) struct Administrator {
     /// Those whose issue has been acknowledged.
     tokens: Vec<Token>,
+    /// A loss has been accepted in the directory, which ends every token.
+    pub(crate) is_revoking_all: bool,
     asked: Vec<Asked>,
     /// The requests whose answers will be heard, and the nodes that have them.
     open: BTreeMap<RequestId, NodeId>,
@@ -163,7 +165,12 @@ impl Simulation {
             return Ok(());
         }
 
-        let Administrator { tokens, asked, .. } = &mut self.administrator;
+        let Administrator {
+            tokens,
+            asked,
+            is_revoking_all,
+            ..
+        } = &mut self.administrator;
         let text = |json: &Json| json.as_str().unwrap_or_default().to_owned();
         match (asked[(id.0 - FIRST_REQUEST) as usize], answer) {
             (Asked::Issue, Ok(answer)) => tokens.push(Token {
@@ -186,7 +193,8 @@ impl Simulation {
             (Asked::Use(place, _), Err(error)) => require!(
                 Promise::Revocation,
                 error.code != ErrorCode::Unauthenticated
-                    || tokens[place].standing != Standing::Good,
+                    || tokens[place].standing != Standing::Good
+                    || *is_revoking_all,
                 "{} is refused: {error}",
                 tokens[place].name
             ),

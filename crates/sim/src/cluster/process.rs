@@ -154,6 +154,10 @@ impl Process {
         all.chain(executors).chain(views).collect()
     }
 
+    pub(crate) fn replicator(&self) -> &Replicator {
+        &self.replicator.actor
+    }
+
     pub(crate) fn executor(&self, world: WorldId) -> Option<&Executor> {
         let seat = self.executors.get(&world)?;
         (!seat.has_panicked).then_some(&seat.actor)

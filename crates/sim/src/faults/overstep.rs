@@ -6,10 +6,12 @@
 //! that is asked is that its copies come to agree and to commit.
 
 use reprise_disk::Mark;
-use reprise_node::RecoveryRequest;
+use reprise_node::survey::{Survey, Verdict};
+use reprise_node::{RecoveryRequest, RequestKind};
 use reprise_types::{NodeId, WorldId, probe};
 use reprise_world::directory;
 
+use super::lasting::NEVER;
 use super::{Fault, FaultEvent};
 use crate::cluster::Ending;
 use crate::network::Cut;
@@ -69,7 +71,26 @@ impl Simulation {
         self.storm.has_overstepped || !self.checker.ledger.has_committed(world)
     }
 
+    /// As `reprise recover --accept-loss` does.
     pub(super) fn accept_loss(&mut self, world: WorldId) {
+        let machines = self.sound_machines().into_iter();
+        let inventory = |node| {
+            Some(
+                self.machine(node)
+                    .process
+                    .as_ref()?
+                    .replicator()
+                    .inventory(),
+            )
+        };
+        let survey = Survey(machines.filter_map(inventory).collect());
+        let silent = Vec::from_iter(survey.silent().iter().map(|it| it.id));
+        if !silent.is_empty() {
+            return silent.into_iter().for_each(|it| self.write_off_silent(it));
+        }
+        let Verdict::Stand(candidate, last) = survey.judge(world) else {
+            return;
+        };
         probe::reached("sim: an operator accepts a loss");
         self.storm.has_needed_operator |= !self.storm.has_overstepped;
         // A copy that the directory has taken away may be gone, or out of touch, at any moment.
@@ -84,14 +105,29 @@ impl Simulation {
             probe::reached("sim: a world goes on without committed entries");
             self.cut_off_deleted_games();
         }
-        let row = directory::worlds(self.directory()).find(|it| it.id == world);
-        let name = row.map(|it| it.name).unwrap_or_default();
-        if name.is_empty() {
-            self.checker.ledger.accept_loss_of_deleted_worlds();
+        if world == WorldId::DIRECTORY {
+            self.administrator.is_revoking_all = true;
         }
         let text = format!("an operator accepts the loss in world {world}");
         self.trace.note(self.agenda.now(), &[], text);
-        self.tell_every_node(|| RecoveryRequest::AcceptLoss, &name);
+        let order = RequestKind::Recover(RecoveryRequest::AcceptLoss(world, last));
+        self.ask_as_operator(candidate, order, String::new());
+    }
+
+    /// The command waits for every listed node, so one that will never be of use is switched off, and then
+    /// declared lost.
+    fn write_off_silent(&mut self, node: NodeId) {
+        if self.sound_machines().contains(&node) {
+            return;
+        }
+        probe::reached("sim: a survey waits for a node");
+        match self.machine(node).process.is_some() {
+            true => {
+                self.storm.casualties.clear();
+                self.inflict(Fault::Stop(Ending::PowerCut), node, NEVER);
+            }
+            false => self.declare_lost(node),
+        }
     }
 
     /// The voters of a forfeit world, as the directory has them.

@@ -72,3 +72,8 @@ pub fn mark_ready(world: WorldId, node: NodeId) -> Invocation {
 pub fn remove_copy(world: WorldId, node: NodeId) -> Invocation {
     Rule::RemoveCopy.call(&(world, node))
 }
+
+/// Goes on after an accepted loss: no earlier id is given out again, and every token is revoked.
+pub fn begin_era(era: u32) -> Invocation {
+    Rule::BeginEra.call(&era)
+}

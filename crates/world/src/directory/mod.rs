@@ -38,6 +38,14 @@ use crate::limits::PREDECESSOR_ROWS;
 /// the directory and are its first voters.
 pub const MAX_FOUNDERS: u64 = MAX_SEATS as u64;
 
+/// Each era gives out ids of worlds and nodes from a range of its own.
+const IDS_PER_ERA: u64 = 1 << 32;
+
+/// The last era that an accepted loss has [begun](calls::begin_era), or 0.
+pub fn era(tables: &Tables) -> u64 {
+    tables.counter(WORLDS) / IDS_PER_ERA
+}
+
 /// Whether the founders have been listed. Until then no node can join, and no world be created.
 pub fn is_founded(tables: &Tables) -> bool {
     tables.len(PLACEMENTS) > 0
@@ -95,7 +103,7 @@ pub fn find_node(tables: &Tables, name: &str) -> Option<NodeRow> {
     tables.get_by(NODES, BY_NAME, &key(name)).map(unpack)
 }
 
-/// Whether a node was once listed, and never will be again.
+/// Whether a node was once listed, or may have been before an accepted loss, and never will be again.
 pub fn is_retired(tables: &Tables, id: NodeId) -> bool {
     (1..=tables.counter(NODES)).contains(&id.0) && node(tables, id).is_none()
 }

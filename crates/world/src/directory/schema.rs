@@ -49,10 +49,11 @@ pub(super) enum Rule {
     RevokeToken,
     SetQuota,
     DeleteWorldAt,
+    BeginEra,
 }
 
 impl Rule {
-    const ALL: [Self; 17] = [
+    const ALL: [Self; 18] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -70,6 +71,7 @@ impl Rule {
         Self::RevokeToken,
         Self::SetQuota,
         Self::DeleteWorldAt,
+        Self::BeginEra,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -116,6 +118,7 @@ impl Rule {
                 ("set_quota", vec![field::<String>("world"), bytes])
             }
             Self::DeleteWorldAt => ("delete_world_at", vec![world, field::<u64>("position")]),
+            Self::BeginEra => ("begin_era", vec![field::<u32>("era")]),
         };
         Reducer {
             name: name.into(),

@@ -23,6 +23,10 @@ impl WorldCopy {
         turn.write(RecordBody::Create { floor });
         turn.write(RecordBody::Configuration(Box::new(configuration)));
 
+        if let Some(row) = directory::world(turn.host.agreed_listing.tables(), turn.world) {
+            self.record_nonce(row.nonce, turn);
+        }
+
         let log = WorldLog {
             floor,
             configuration,
@@ -39,7 +43,7 @@ impl WorldCopy {
         self.reads.abandon();
         turn.host.world_clocks.remove(&turn.world);
         (self.poison, self.archivist) = (Poison::new(turn), Archivist::default());
-        self.fence = Fence::default();
+        (self.fence, self.nonce) = (Fence::default(), None);
         (self.intake, self.chores, self.pace, self.last_primary) = Default::default();
 
         let group = start_group(self.empty_log(1), turn);

@@ -6,9 +6,10 @@ use std::sync::atomic::AtomicUsize;
 use reprise_actor::ToGateway;
 use reprise_replication::Need;
 use reprise_types::probe::reached;
-use reprise_types::{Moment, NodeId, WorldId};
+use reprise_types::{Moment, NodeId};
 
 use super::WorldCopy;
+use crate::replicator::keeper::Sources;
 use crate::replicator::message::Message;
 use crate::replicator::turn::Turn;
 
@@ -36,7 +37,10 @@ impl WorldCopy {
                 let news = || ToGateway::Invited(from, invitation, left.clone());
                 (turn.host.process).tell_gateways(turn.world, turn.effects, news);
             }
-            Message::Snapshot(message) => self.keeper.on_message(from, message, turn),
+            Message::Snapshot(message) => {
+                let sources = Sources::of(&self.group, self.last_primary);
+                self.keeper.on_message(from, message, sources, turn);
+            }
             Message::Recall { base } => {
                 let earlier = self
                     .group
@@ -72,11 +76,7 @@ impl WorldCopy {
             }
             Some(Need::FreshStart) => {
                 reached("node: a copy has missed the acceptance of a loss");
-                self.lifecycle.drop_now();
-                if turn.world == WorldId::DIRECTORY {
-                    turn.host.listing = turn.host.process.empty_listing();
-                    turn.host.agreed_listing = turn.host.process.empty_listing();
-                }
+                self.lifecycle.give_up(turn.now());
             }
             None => {}
         }

@@ -1,6 +1,7 @@
 //! One world's copy on this node: where its parts meet, in the order that an input passes them.
 
 mod creation;
+pub(super) mod loss;
 mod messages;
 mod seat;
 
@@ -50,12 +51,18 @@ pub(super) struct WorldCopy {
     scale: Scale,
     /// Another node has asked it to lead.
     is_nominated: bool,
+    /// As in its world's row.
+    nonce: Option<u64>,
+    /// The last era of the directory that it has begun.
+    era_begun: u64,
 }
 
 impl WorldCopy {
     pub(super) fn new(log: WorldLog, lifecycle: Lifecycle, turn: &mut Turn<'_>) -> Self {
         start_executor(turn);
         Self {
+            nonce: log.nonce,
+            era_begun: 0,
             group: creation::start_group(log, turn),
             intake: Intake::default(),
             chores: Chores::default(),
@@ -108,6 +115,7 @@ impl WorldCopy {
             ToReplicator::Faulted(..)
             | ToReplicator::Listed(_)
             | ToReplicator::Loss(..)
+            | ToReplicator::Survey(_)
             | ToReplicator::Stir => {}
         }
     }
@@ -133,7 +141,7 @@ impl WorldCopy {
         if self.group.is_forced() && self.group.is_primary() {
             self.lifecycle.linger(turn);
         }
-        match self.lifecycle.advance(turn) {
+        match self.lifecycle.advance(&self.group, self.nonce, turn) {
             Some(Transition::Create) => self.create(turn),
             Some(Transition::Drop) => self.vacate(turn),
             None => {}
@@ -164,14 +172,10 @@ impl WorldCopy {
             self.keeper.recall_for_peers(self.group.log().base(), turn);
         }
 
-        let sources = Sources {
-            log: self.group.log(),
-            commit: self.group.commit(),
-            primary: self.last_primary,
-        };
+        let sources = Sources::of(&self.group, self.last_primary);
         // A fence keeps a stopped copy from taking a state, and not from lending one.
         if self.fence.bars_snapshots() && self.keeper.stopped_at().is_some() {
-            self.keeper.lend(&self.delivery, turn);
+            self.keeper.lend(sources, &self.delivery, turn);
         } else if let Some(snapshot) = self.keeper.advance(sources, &mut self.delivery, turn) {
             self.fence.on_snapshot(snapshot.index);
             let old = (self.group).install_snapshot(snapshot.into(), snapshot.configuration, turn);
@@ -219,11 +223,6 @@ impl WorldCopy {
 
     pub(super) fn save_commit(&mut self, turn: &mut Turn<'_>) {
         self.group.save_commit(turn);
-    }
-
-    /// Returns whether the world was waiting for that.
-    pub(super) fn accept_loss(&mut self, turn: &mut Turn<'_>) -> bool {
-        self.service.is_incomplete() && self.group.accept_loss(turn)
     }
 
     /// Only a primary that has stopped logs a fence, so a late request cannot halt a world that has been
@@ -291,6 +290,7 @@ impl WorldCopy {
         }
         turn.configuration = *group.configuration();
         self.reads.on_answers(group, turn);
+        self.begin_era(turn);
     }
 
     fn keep_pace(&mut self, turn: &mut Turn<'_>) {

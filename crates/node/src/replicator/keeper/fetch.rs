@@ -32,6 +32,8 @@ pub(super) struct Fetch {
     silences: u32,
     /// The last source that stopped sending.
     shunned: Option<NodeId>,
+    /// The era of the offer that was last taken up.
+    offered_era: u64,
 }
 
 /// What is asked for. It changes as the log does.
@@ -43,6 +45,8 @@ pub(super) struct Terms {
     pub commit: LogIndex,
     /// Where the log begins, if an earlier snapshot would do once the entries from there have come.
     pub recall: Option<EntryId>,
+    /// The era whose history it must be part of.
+    pub era: u64,
     /// The peer to spare.
     pub primary: Option<NodeId>,
 }
@@ -62,9 +66,11 @@ enum Stored {
 }
 
 impl Terms {
-    fn admit(&self, index: LogIndex, proof: Proof) -> bool {
+    fn admit(&self, index: LogIndex, proof: Proof, era: u64) -> bool {
         let is_within_log = index <= self.commit || planted("lend-unproven-snapshot");
-        index >= self.first && (proof == Proof::Proven || proof == self.proof && is_within_log)
+        index >= self.first
+            && era >= self.era
+            && (proof == Proof::Proven || proof == self.proof && is_within_log)
     }
 }
 
@@ -77,6 +83,7 @@ impl Fetch {
             ask_at: turn.now(),
             silences: 0,
             shunned: None,
+            offered_era: 0,
         }
     }
 
@@ -113,9 +120,11 @@ impl Fetch {
                     index,
                     manifest,
                     proof,
+                    era,
                 },
                 None,
-            ) if self.terms.admit(index, proof) && self.storing.is_none() => {
+            ) if self.terms.admit(index, proof, era) && self.storing.is_none() => {
+                self.offered_era = era;
                 let folder = turn.folder();
                 let begin = move || {
                     store(
@@ -161,6 +170,7 @@ impl Fetch {
         if let Some(stored) = self.storing.as_ref().and_then(Pending::take) {
             self.storing = None;
             match (stored, &mut self.transfer) {
+                (Ok(_), _) if self.offered_era < terms.era => self.transfer = None,
                 (Ok(Stored::Done(snapshot)), _) => return Some(snapshot),
                 (Ok(Stored::More(receiver)), Some(transfer)) => transfer.take_back(receiver, turn),
                 (Ok(Stored::More(_)), None) => {}

@@ -32,6 +32,7 @@ impl Loans {
         peer: NodeId,
         snapshot: Snapshot,
         proof: Proof,
+        era: u64,
         turn: &mut Turn<'_>,
     ) {
         let (index, manifest) = (snapshot.label().index, snapshot.manifest().clone());
@@ -39,6 +40,7 @@ impl Loans {
             index,
             manifest,
             proof,
+            era,
         };
         turn.send(peer, Message::Snapshot(offer));
         self.end(index);

@@ -7,6 +7,9 @@
 //! **A copy takes from a peer only a snapshot that a majority has borne out, and runs the rest of the
 //! log itself.** So two copies that agree have not caught the same fault from each other. The one
 //! exception is a copy that has stopped at an entry, which takes any snapshot from beyond that entry.
+//!
+//! **After an accepted loss, a snapshot from before it is used only if a log vouches for it,** since it may be
+//! of the history that was given up. That is this copy's log, or the log of a lender that follows the new era.
 
 mod audit;
 mod fetch;
@@ -20,7 +23,8 @@ mod shelf;
 
 use reprise_actor::{Divergence, Fault, Report, Shortfall, quarantine_reason};
 use reprise_disk::snapshot::{Label, Proof, Snapshot};
-use reprise_replication::Log;
+use reprise_replication::rules::era;
+use reprise_replication::{Group, Log};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
 use reprise_types::whereabouts::Place;
@@ -64,6 +68,42 @@ pub(super) struct Sources<'a> {
     pub commit: LogIndex,
     /// The peer to spare, if another can help.
     pub primary: Option<NodeId>,
+    /// The latest that the copy has heard of. A state of an earlier one may have been given up.
+    era: u64,
+    followed_era: u64,
+    /// The copy has been elected because a loss was accepted, and no other has borne it out yet.
+    is_forced: bool,
+}
+
+impl<'a> Sources<'a> {
+    pub(super) fn of(group: &'a Group, primary: Option<NodeId>) -> Self {
+        Self {
+            log: group.log(),
+            commit: group.commit(),
+            primary,
+            era: era(group.epoch()),
+            followed_era: group.followed_era(),
+            is_forced: group.is_forced() && group.is_primary(),
+        }
+    }
+
+    /// The latest era whose history one of this node's snapshots is known to be part of. Only the log can
+    /// vouch for it in any but its own.
+    fn era_of(&self, label: Label) -> u64 {
+        match self.has_committed(label) {
+            true => self.followed_era,
+            false => era(label.epoch),
+        }
+    }
+
+    /// Whether a snapshot cannot be of a history that was given up, unless the log is too.
+    fn admits(&self, label: Label) -> bool {
+        era(label.epoch) >= self.era || self.has_committed(label)
+    }
+
+    fn has_committed(&self, label: Label) -> bool {
+        label.index <= self.commit && self.log.contains(label.into())
+    }
 }
 
 impl Keeper {
@@ -112,6 +152,11 @@ impl Keeper {
     /// What it is doing to get a state, if it has none.
     pub(super) fn explain(&self) -> Option<&'static str> {
         self.restore.as_ref().map(Restore::explain)
+    }
+
+    /// Whether it may yet find a state on its own disk.
+    pub(super) fn is_loading(&self) -> bool {
+        self.stopped.is_none() && self.restore.as_ref().is_some_and(Restore::is_loading)
     }
 
     /// A peer's log begins after `base`, and ours does not reach it.
@@ -268,11 +313,12 @@ impl Keeper {
         &mut self,
         from: NodeId,
         message: SnapshotMessage,
+        sources: Sources<'_>,
         turn: &mut Turn<'_>,
     ) {
         match (message, &mut self.restore) {
             (SnapshotMessage::Want { first, proof }, _) => {
-                match (self.shelf.offer(from, first, proof, turn), proof) {
+                match (self.shelf.offer(from, first, proof, sources, turn), proof) {
                     (true, _) => {}
                     (false, Proof::Proven) => self.saver.want(first),
                     (false, Proof::Unproven) => self.saver.want_unproven(first),
@@ -294,7 +340,7 @@ impl Keeper {
         turn: &mut Turn<'_>,
     ) -> Option<Label> {
         self.recalled.take_if(|write| turn.is_flushed(*write));
-        self.lend(delivery, turn);
+        self.lend(sources, delivery, turn);
         if self.restore.is_none() {
             self.shelf.scrub(turn);
         }
@@ -336,8 +382,9 @@ impl Keeper {
     }
 
     /// Only looks after the snapshots that it has, and the peers who are fetching them.
-    pub(super) fn lend(&mut self, delivery: &Delivery, turn: &mut Turn<'_>) {
-        self.shelf.advance(delivery.progress(), turn);
+    pub(super) fn lend(&mut self, sources: Sources<'_>, delivery: &Delivery, turn: &mut Turn<'_>) {
+        self.shelf
+            .advance(delivery.progress(), sources.is_forced, turn);
     }
 
     /// The last entry that the log can do without.

@@ -5,11 +5,12 @@
 //! A log that begins after a hole, where damage took some entries, is mended in the same way.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
 use reprise_actor::{Pending, Report};
-use reprise_disk::Folder;
 use reprise_disk::snapshot::{self, Label, Load, Proof, ShardRead, Snapshot, SnapshotError};
+use reprise_disk::{Folder, aside};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId, Revision, WorldId};
@@ -33,6 +34,8 @@ pub(super) struct Restore {
 enum Step {
     Waiting(Moment),
     Listing(Pending<Result<Stock, SnapshotError>>),
+    /// One of them is of a history that was given up. Its files will have this prefix.
+    SettingAside(String, Pending<io::Result<()>>),
     /// Among these, the newest first.
     Choosing(Vec<Snapshot>),
     Fetching(Box<Fetch>),
@@ -101,6 +104,10 @@ impl Restore {
         }
     }
 
+    pub(super) fn is_loading(&self) -> bool {
+        !matches!(self.step, Step::Fetching(_) | Step::Outdated(_))
+    }
+
     pub(super) fn is_recalling(&self) -> bool {
         self.need.goal == Goal::Resume
             && matches!(&self.step, Step::Fetching(fetch) if fetch.is_idle())
@@ -146,11 +153,21 @@ impl Restore {
             }
             Step::Waiting(_) => {}
             Step::Listing(stock) => match stock.take()? {
-                Ok(stock) => return Some(self.on_listed(stock, turn)),
+                Ok(stock) => return Some(self.on_listed(stock, sources, turn)),
+                Err(error) => self.fail(None, error.to_string(), turn),
+            },
+            Step::SettingAside(prefix, kept) => match kept.take()? {
+                Ok(()) => {
+                    let (world, prefix) = (turn.world, std::mem::take(prefix));
+                    turn.report(Report::SetAside { world, prefix });
+                    self.start_again(turn);
+                }
                 Err(error) => self.fail(None, error.to_string(), turn),
             },
             Step::Choosing(own) => {
-                let is_fit = |it: &&Snapshot| self.need.is_met_by(it, sources.log);
+                let is_fit = |it: &&Snapshot| {
+                    self.need.is_met_by(it, sources.log) && sources.admits(it.label())
+                };
                 let chosen = own.iter().find(is_fit).cloned();
                 return self.begin(chosen, terms, turn);
             }
@@ -170,6 +187,11 @@ impl Restore {
                 }
             }
             Step::Assembling(index, assembled) => match (*index, assembled.take()?) {
+                // A loss may have been accepted while it was being read.
+                (_, Ok((world, snapshot))) if !sources.admits(snapshot.label()) => {
+                    turn.discard(world);
+                    self.start_again(turn);
+                }
                 (_, Ok((world, snapshot))) => return Some(Restored::Loaded(world, Some(snapshot))),
                 (index, Err(problem)) => self.fail(Some(index), problem, turn),
             },
@@ -183,6 +205,8 @@ impl Restore {
             log,
             commit,
             primary,
+            era,
+            ..
         }: Sources<'_>,
     ) -> Terms {
         let recalls = self.need.goal == Goal::Resume && !planted("never-recall-entries");
@@ -191,21 +215,39 @@ impl Restore {
             proof: self.need.proof(),
             commit,
             recall: recalls.then(|| log.base()),
+            era,
             primary,
         }
     }
 
     /// A disk that damages files is worth hearing of, even when the copy can do without them.
-    fn on_listed(&mut self, mut stock: Stock, turn: &mut Turn<'_>) -> Restored {
+    fn on_listed(
+        &mut self,
+        mut stock: Stock,
+        sources: Sources<'_>,
+        turn: &mut Turn<'_>,
+    ) -> Restored {
         for damage in stock.damaged {
             let (world, problem) = (turn.world, damage.to_string());
             turn.report(Report::SnapshotFailed { world, problem });
         }
         (stock.snapshots).retain(|it| !self.failed.contains(&it.label().index));
-        let mut snapshots = stock.snapshots.iter();
-        let proven = snapshots.find(|it| it.proof() == Proof::Proven).cloned();
+        let (admitted, others): (Vec<_>, _) = stock
+            .snapshots
+            .into_iter()
+            .partition(|it| sources.admits(it.label()));
+        let proven = admitted
+            .iter()
+            .find(|it| it.proof() == Proof::Proven)
+            .cloned();
 
-        self.step = Step::Choosing(stock.snapshots);
+        self.step = match others
+            .into_iter()
+            .find(|it| !sources.log.reaches(it.label().into()))
+        {
+            Some(given_up) => set_aside(given_up, turn),
+            None => Step::Choosing(admitted),
+        };
         turn.again();
         Restored::Listed(proven)
     }
@@ -243,6 +285,11 @@ impl Restore {
         }
         self.need.goal = Goal::Resume;
         *self = Self::new(self.need);
+        turn.again();
+    }
+
+    fn start_again(&mut self, turn: &mut Turn<'_>) {
+        self.step = Step::Waiting(turn.now());
         turn.again();
     }
 
@@ -287,6 +334,18 @@ impl Stock {
         }
         Ok(stock)
     }
+}
+
+fn set_aside(snapshot: Snapshot, turn: &mut Turn<'_>) -> Step {
+    reached("node: a snapshot is of a history that was given up");
+    let place = turn.aside(snapshot.label().into());
+    let prefix = aside::prefix(place.world, place.last);
+    Step::SettingAside(
+        prefix,
+        turn.spawn("set a snapshot aside", move || {
+            place.take_snapshot(&snapshot)
+        }),
+    )
 }
 
 fn assemble(

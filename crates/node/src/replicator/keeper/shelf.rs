@@ -10,6 +10,7 @@ use reprise_disk::snapshot::{Proof, Snapshot, SnapshotError};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId};
 
+use super::Sources;
 use super::loans::Loans;
 use super::scrub::Scrubber;
 use crate::replicator::turn::Turn;
@@ -179,6 +180,7 @@ impl Shelf {
         peer: NodeId,
         first: LogIndex,
         least: Proof,
+        sources: Sources<'_>,
         turn: &mut Turn<'_>,
     ) -> bool {
         let will_do = |it: &&Snapshot| it.label().index >= first;
@@ -193,13 +195,13 @@ impl Shelf {
             }
             _ => return self.fresh.snapshot().filter(will_do).is_some(),
         };
-        let snapshot = snapshot.clone();
-        self.loans.offer(peer, snapshot, proof, turn);
+        let (snapshot, era) = (snapshot.clone(), sources.era_of(snapshot.label()));
+        self.loans.offer(peer, snapshot, proof, era, turn);
         true
     }
 
-    pub(super) fn advance(&mut self, progress: &Progress, turn: &mut Turn<'_>) {
-        self.judge_fresh(progress, turn);
+    pub(super) fn advance(&mut self, progress: &Progress, is_forced: bool, turn: &mut Turn<'_>) {
+        self.judge_fresh(progress, is_forced, turn);
         self.record_proof(turn);
         self.is_cluttered |= self.loans.expire(turn);
         for index in self.loans.send_pieces(turn) {
@@ -216,7 +218,7 @@ impl Shelf {
         matches!(self.proven, Some((_, Recording::Writing(_))))
     }
 
-    fn judge_fresh(&mut self, progress: &Progress, turn: &mut Turn<'_>) {
+    fn judge_fresh(&mut self, progress: &Progress, is_forced: bool, turn: &mut Turn<'_>) {
         let is_borne_out = matches!(self.fresh, Fresh::BorneOut(_));
         let Some(fresh) = std::mem::take(&mut self.fresh).snapshot().cloned() else {
             return;
@@ -224,12 +226,13 @@ impl Shelf {
         let (position, checks) = (fresh.position(), &progress.checks);
         // One that the state was loaded from brought its proof along.
         let has_led_right = fresh.proof() == Proof::Proven && Some(position) <= checks.agreed;
-        // With no anchor and the third copy gone for good, this copy's word is all there can be.
+        // With no anchor and the third copy gone for good or both others harmed, this copy's word is all there can be.
         let is_third_lost = turn
             .other_voters()
             .any(|it| turn.host.declared_lost.contains(&it) && !turn.host.peers.is_up(it));
-        let must_trust_itself =
-            is_third_lost && matches!(self.anchor, Anchor::Lost) && !checks.is_disputed;
+        let must_trust_itself = (is_third_lost || is_forced)
+            && matches!(self.anchor, Anchor::Lost)
+            && !checks.is_disputed;
 
         if (is_borne_out || has_led_right || must_trust_itself) && !self.is_recording() {
             let (world, bytes) = (turn.world, fresh.disk_bytes());

@@ -57,7 +57,7 @@ impl Log {
                     ..Self::default()
                 }
             }
-            RecordBody::Trim { .. } | RecordBody::Lost(_) => {}
+            RecordBody::Trim { .. } | RecordBody::Lost(_) | RecordBody::Nonce(_) => {}
         }
     }
 

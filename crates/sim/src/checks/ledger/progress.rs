@@ -80,13 +80,6 @@ impl Ledger {
         is_forfeit
     }
 
-    /// The command names no world, and so reaches old copies of deleted ones, of which nothing is promised.
-    pub(crate) fn accept_loss_of_deleted_worlds(&mut self) {
-        for group in self.groups.values_mut().filter(|it| it.is_deleted) {
-            group.forfeit_after.get_or_insert_default();
-        }
-    }
-
     /// Nothing is promised of such a world, as of one that has been deleted.
     pub(crate) fn is_forfeit(&self, world: WorldId) -> bool {
         (self.groups.get(&world)).is_some_and(|it| it.forfeit_after.is_some())

@@ -1,6 +1,7 @@
 //! What the directory's reducers do.
 
 mod copies;
+mod eras;
 mod nodes;
 mod worlds;
 
@@ -53,6 +54,7 @@ fn follow(rule: Rule, store: &mut Store, arguments: &[u8]) -> Ruled<Vec<u8>> {
         Rule::RevokeToken => tokens::revoke(store, arguments),
         Rule::SetQuota => tokens::keep_quota(store, unpack(arguments))?,
         Rule::DeleteWorldAt => worlds::delete_at(store, unpack(arguments))?,
+        Rule::BeginEra => eras::begin(store, unpack(arguments)),
     }
     Ok(Vec::new())
 }

@@ -1,0 +1,244 @@
+//! What `reprise recover --accept-loss` learns from every node before it changes anything, and what follows.
+//!
+//! No one node can judge that a loss must be accepted: all that it knows of the others may be out of date.
+
+use std::cmp::Reverse;
+
+use reprise_types::membership::EntryId;
+use reprise_types::{NodeId, Position, WorldId};
+use serde::{Deserialize, Serialize};
+
+use crate::Member;
+
+/// What the directory is called among the worlds.
+pub const DIRECTORY_NAME: &str = "(directory)";
+
+/// All that one node says of itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inventory {
+    /// Which node.
+    pub node: NodeId,
+    /// Its listing's [stamp](crate::Listing::stamp).
+    pub stamp: (u64, Position),
+    /// The nodes in that listing.
+    pub nodes: Vec<Member>,
+    /// The worlds in it.
+    pub worlds: Vec<(WorldId, String)>,
+    /// The nodes that it has been told are lost, and has not seen replaced.
+    pub lost: Vec<NodeId>,
+    /// The copies that it holds.
+    pub copies: Vec<Holding>,
+}
+
+/// One copy of a world.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    /// Which world.
+    pub world: WorldId,
+    /// Where its log ends.
+    pub last: EntryId,
+    /// How it stands.
+    pub condition: Condition,
+    /// Why it does not serve, if it does not.
+    pub refusal: Option<String>,
+}
+
+/// How a copy stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// It has a primary, or has been told to become one.
+    Led,
+    /// It is still reading its disk, which may hold more than it has said.
+    Loading,
+    /// It has no primary, because acknowledged entries may be missing.
+    Incomplete,
+    /// It has no primary, for another reason.
+    Waiting,
+}
+
+/// What is to be done about one world.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Nothing, since it serves.
+    Serves,
+    /// Ask again, once this node has read its disk.
+    AwaitNode(NodeId),
+    /// This node is to stand, if its log still ends here.
+    Stand(NodeId, EntryId),
+    /// Accepting a loss would not help. This is what it lacks.
+    Lacks(String),
+}
+
+/// The answers of all the nodes that gave one.
+#[derive(Default)]
+pub struct Survey(pub Vec<Inventory>);
+
+impl Survey {
+    fn newest(&self) -> Option<&Inventory> {
+        self.0.iter().max_by_key(|it| it.stamp)
+    }
+
+    /// The nodes in the newest listing.
+    pub fn nodes(&self) -> &[Member] {
+        self.newest().map_or(&[], |it| &it.nodes)
+    }
+
+    /// A node's name, or its id if it is not listed.
+    pub fn name(&self, node: NodeId) -> String {
+        let member = self.nodes().iter().find(|it| it.id == node);
+        member.map_or_else(|| node.to_string(), |it| it.name.clone())
+    }
+
+    /// The listed nodes that have neither answered nor been declared lost.
+    pub fn silent(&self) -> Vec<&Member> {
+        let is_known = |id| {
+            self.0
+                .iter()
+                .any(|it| it.node == id || it.lost.contains(&id))
+        };
+        self.nodes().iter().filter(|it| !is_known(it.id)).collect()
+    }
+
+    /// The directory, and the worlds in the newest listing.
+    pub fn worlds(&self) -> impl Iterator<Item = (WorldId, &str)> {
+        let listed = self.newest().into_iter().flat_map(|it| &it.worlds);
+        let listed = listed.map(|(id, name)| (*id, name.as_str()));
+        std::iter::once((WorldId::DIRECTORY, DIRECTORY_NAME)).chain(listed)
+    }
+
+    /// At most one copy is told to stand, and only if no other can have a primary or a better log.
+    pub fn judge(&self, world: WorldId) -> Verdict {
+        let led = || {
+            self.copies(world)
+                .filter(|it| it.1.condition == Condition::Led)
+        };
+        if let Some((node, copy)) = led().min_by_key(|it| it.1.refusal.is_some()) {
+            return copy
+                .refusal
+                .as_ref()
+                .map_or(Verdict::Serves, |it| self.quote(node, it));
+        }
+        // Until the directory's copies have been read, no listing is known to name every node.
+        if let Some(node) = self.loader(world).or(self.loader(WorldId::DIRECTORY)) {
+            return Verdict::AwaitNode(node);
+        }
+        if let Some(node) = self.silent().first() {
+            return Verdict::Lacks(format!("node {} has not answered", node.name));
+        }
+        let is_ready = |copy: &Holding| copy.condition == Condition::Incomplete;
+        let best =
+            (self.copies(world)).max_by_key(|&(node, it)| (it.last, is_ready(it), Reverse(node)));
+        match best {
+            None => Verdict::Lacks("no node has a copy; restore it from the archive".to_owned()),
+            Some((node, copy)) if !is_ready(copy) => self.quote(
+                node,
+                copy.refusal.as_deref().unwrap_or("it has no primary yet"),
+            ),
+            Some((node, _)) if self.copies(world).count() == 1 => Verdict::Lacks(format!(
+                "only node {} has a copy, and it needs a second: start a node on an empty folder, under \
+                 the name of one of its lost voters",
+                self.name(node)
+            )),
+            Some((node, copy)) => Verdict::Stand(node, copy.last),
+        }
+    }
+
+    fn copies(&self, world: WorldId) -> impl Iterator<Item = (NodeId, &Holding)> {
+        self.0.iter().filter_map(move |it| {
+            Some((it.node, it.copies.iter().find(|copy| copy.world == world)?))
+        })
+    }
+
+    /// A node that is still reading its copy of a world that has no primary.
+    fn loader(&self, world: WorldId) -> Option<NodeId> {
+        let find = |condition| self.copies(world).find(|it| it.1.condition == condition);
+        find(Condition::Loading)
+            .filter(|_| find(Condition::Led).is_none())
+            .map(|it| it.0)
+    }
+
+    fn quote(&self, node: NodeId, refusal: &str) -> Verdict {
+        Verdict::Lacks(format!("node {} says: {refusal}", self.name(node)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reprise_types::{Epoch, LogIndex};
+
+    use super::Condition::{Incomplete, Led, Loading, Waiting};
+    use super::*;
+
+    const WORLD: WorldId = WorldId(1);
+
+    fn entry(index: u64) -> EntryId {
+        EntryId {
+            epoch: Epoch(1),
+            index: LogIndex(index),
+        }
+    }
+
+    /// Nodes from 1, each with a copy whose log is so long. The last has the newest listing, of `listed` nodes.
+    fn survey(listed: u64, copies: &[(u64, Condition)]) -> Survey {
+        let member = |id| Member {
+            id: NodeId(id),
+            name: id.to_string(),
+            url: String::new(),
+            peer: String::new(),
+        };
+        let inventory = |(id, &(last, condition))| Inventory {
+            node: NodeId(id),
+            stamp: (0, Position(id)),
+            nodes: (1..=if id == copies.len() as u64 { listed } else { 1 })
+                .map(member)
+                .collect(),
+            copies: vec![Holding {
+                world: WORLD,
+                last: entry(last),
+                condition,
+                refusal: None,
+            }],
+            ..Inventory::default()
+        };
+        Survey((1..).zip(copies).map(inventory).collect())
+    }
+
+    #[test]
+    fn of_two_groups_that_cannot_hear_each_other_one_copy_stands_and_then_no_other() {
+        let mut copies = [5, 0, 9, 0].map(|last| (last, Incomplete));
+        assert_eq!(
+            survey(4, &copies).judge(WORLD),
+            Verdict::Stand(NodeId(3), entry(9))
+        );
+
+        copies[2].1 = Led;
+        assert_eq!(survey(4, &copies).judge(WORLD), Verdict::Serves);
+        copies[2].1 = Waiting;
+        assert!(matches!(survey(4, &copies).judge(WORLD), Verdict::Lacks(_)));
+    }
+
+    #[test]
+    fn no_one_stands_until_every_node_in_the_newest_listing_has_answered_or_is_lost() {
+        let mut survey = survey(3, &[(0, Incomplete), (5, Incomplete)]);
+        assert_eq!(
+            survey.judge(WORLD),
+            Verdict::Lacks("node 3 has not answered".into())
+        );
+
+        survey.0[0].lost.push(NodeId(3));
+        assert_eq!(survey.judge(WORLD), Verdict::Stand(NodeId(2), entry(5)));
+    }
+
+    #[test]
+    fn a_copy_that_is_loading_is_waited_for() {
+        let survey = survey(3, &[(0, Incomplete), (0, Loading), (5, Incomplete)]);
+        assert_eq!(survey.judge(WORLD), Verdict::AwaitNode(NodeId(2)));
+    }
+
+    #[test]
+    fn a_tie_goes_to_a_copy_that_will_stand() {
+        let survey = survey(3, &[(5, Waiting), (5, Incomplete), (5, Incomplete)]);
+        assert_eq!(survey.judge(WORLD), Verdict::Stand(NodeId(2), entry(5)));
+    }
+}

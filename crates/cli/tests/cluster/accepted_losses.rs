@@ -1,0 +1,182 @@
+//! `reprise recover --accept-loss` does no harm: it asks every node first, nothing of the history that it
+//! gives up comes back, and nothing is erased.
+
+use std::fs;
+use std::path::Path;
+
+use reprise_builder::bundled_module;
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::rig::files::files;
+use crate::rig::{Crowd, NODES, Newcomer, Stage, assert_says, find, output, wait_until};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+const WORLD: &str = "amber";
+const NO_REPAIRS: u32 = 3_600_000;
+
+#[track_caller]
+fn wait_for_log(stage: &Stage, node: usize, words: &str) {
+    wait_until(&format!("node {node} to say `{words}`"), || {
+        stage.log(node).unwrap().contains(words)
+    });
+}
+
+fn recover(stage: &Stage) -> Result<String, String> {
+    output(stage.command().args(["recover", "--accept-loss"]))
+}
+
+#[track_caller]
+fn revive(stage: &Stage, node: usize) {
+    wait_until("the world to be revived", || {
+        _ = recover(stage);
+        (stage.status(node, WORLD)).is_ok_and(|it| it["serving"] == true)
+    });
+}
+
+fn wipe_and_restart_founders(stage: &mut Stage) {
+    [A, B].iter().for_each(|&node| stage.wipe(node).unwrap());
+    stage.restart_all(&NODES);
+    wait_for_log(stage, C, "reprise recover --accept-loss");
+}
+
+/// What `reprise sql` reads of a world that was set aside, once its files have a folder of their own.
+fn tallies_set_aside(stage: &Stage, data: &Path, world: u64) -> String {
+    let folder = TempDir::new().unwrap();
+    for path in files(data, &format!("aside-{world}-")) {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        fs::copy(
+            &path,
+            folder.path().join(name.splitn(5, '-').last().unwrap()),
+        )
+        .unwrap();
+    }
+    let mut command = stage.command();
+    command.args(["sql", "SELECT * FROM tally", "--world", &world.to_string()]);
+    output(command.arg("--data").arg(folder.path())).unwrap()
+}
+
+/// Everything moves from a, b and c to d, e and f while c is off. Then a and b get new disks.
+#[test]
+fn stale_machines_do_not_go_on_while_the_nodes_that_replaced_them_are_away() {
+    let mut stage = Stage::fleet(6, &[WORLD], &[], NO_REPAIRS);
+    stage.order(&format!("node list --url {}", stage.urls[C]));
+    stage.order(&format!("world create other --url {}", stage.urls[C]));
+    stage.kill(C).unwrap();
+    for name in ["c", "a", "b"] {
+        stage.order(&format!("node drain {name}"));
+    }
+    let acknowledged = Crowd::gather_at(&stage, &[WORLD], &[3]).disperse();
+    stage.kill_together(&[A, B, 3, 4, 5]);
+    wipe_and_restart_founders(&mut stage);
+
+    assert_says(recover(&stage).unwrap_err(), "no answer from d, e, f");
+    let unsurveyed = stage.http(C, "POST", "accept-loss", &stage.token, &[]);
+    assert_eq!(unsurveyed.unwrap().status, 400);
+
+    stage.restart_all(&[3, 4, 5]);
+    acknowledged.assert_kept_by(&stage, &[3, 4, 5]);
+}
+
+/// While c is off, a token is revoked, d joins, and a world is made. Then only c's directory is left.
+#[test]
+fn a_directory_that_goes_back_repeats_no_id_revives_no_token_and_erases_no_world() {
+    let mut stage = Stage::fleet(3, &[WORLD], &[], NO_REPAIRS);
+    let token = output(
+        stage
+            .command()
+            .args(["token", "issue", "leaked", "--worlds=*"]),
+    )
+    .unwrap();
+    let list_worlds = |stage: &Stage, node| {
+        let ask = |node| stage.http(node, "GET", "worlds", token.trim(), &[]);
+        stage.insist([node], ask).status
+    };
+    assert_eq!(list_worlds(&stage, C), 200);
+    // A node's disk learns that an entry is committed along with a later one.
+    stage.order(&format!("world create other --url {}", stage.urls[C]));
+    stage.kill(C).unwrap();
+    stage.order("token revoke leaked");
+
+    let mut d = Newcomer::join(&stage, "d", &[]);
+    let module = bundled_module("mischief").unwrap();
+    let publish = |node| stage.http(node, "POST", "worlds/vault/publish", &stage.token, &module);
+    stage.order("world create vault");
+    stage.order("copy add d --world vault");
+    stage.insist([A, B], publish).success().unwrap();
+    let bump = |_| {
+        d.api
+            .call(0, "vault", "bump", &json!({"name": "gold"}), Some("once"))
+    };
+    stage.insist([0], bump).success().unwrap();
+    let bump = |_| {
+        d.api
+            .call(0, "vault", "bump", &json!({"name": "iron"}), Some("twice"))
+    };
+    stage.insist([0], bump).success().unwrap();
+    let vault = stage.listed("vault")["id"].as_u64().unwrap();
+    let joined = stage.nodes()[3]["id"].clone();
+
+    d.kill();
+    stage.kill_together(&[A, B]);
+    wipe_and_restart_founders(&mut stage);
+    revive(&stage, C);
+
+    assert_eq!(NODES.map(|node| list_worlds(&stage, node)), [401; 3]);
+    stage.order("world create mine");
+    assert_ne!(stage.listed("mine")["id"], vault);
+    let _e = Newcomer::join(&stage, "e", &[]);
+    assert_ne!(stage.nodes()[3]["id"], joined);
+
+    d.restart();
+    wait_until("d to find that it is not listed", || {
+        d.log().contains("has been retired")
+    });
+    assert_says(d.log(), &format!("set aside in the files aside-{vault}-"));
+    assert_says(
+        tallies_set_aside(&stage, &d.folder.path().join("data"), vault),
+        "gold",
+    );
+}
+
+/// b loses its log and keeps its snapshots, and starts after the world has gone on from c's log.
+#[test]
+fn a_snapshot_of_the_history_that_was_given_up_is_set_aside_and_not_loaded() {
+    let mut stage = Stage::fleet(3, &[WORLD], &[], NO_REPAIRS);
+    let early = Crowd::gather(&stage).disperse();
+    stage.settle();
+    stage.kill(C).unwrap();
+    stage.run("bump", json!({"name": "gold"}));
+    let crowd = Crowd::gather(&stage);
+    let proven = |stage: &Stage| {
+        let names = files(stage.data(B), "snapshot-1-").into_iter();
+        names
+            .filter(|it| it.to_string_lossy().ends_with(".proven.manifest"))
+            .max()
+    };
+    for _ in 0..3 {
+        let before = proven(&stage);
+        find("a later snapshot", || {
+            proven(&stage).filter(|it| Some(it) > before.as_ref())
+        });
+    }
+    crowd.disperse();
+    stage.kill_together(&[A, B]);
+    stage.wipe(A).unwrap();
+    files(stage.data(B), "log-")
+        .iter()
+        .for_each(|it| fs::remove_file(it).unwrap());
+
+    stage.restart_all(&[A, C]);
+    stage.order("node lost b");
+    revive(&stage, C);
+    stage.restart(B).unwrap();
+
+    let gold = stage.rows_from([B], WORLD, "SELECT * FROM tally WHERE name = 'gold'");
+    assert_eq!(gold, json!([]));
+    early.assert_kept(&stage);
+    assert_says(stage.log(B).unwrap(), "set aside in the files aside-1-");
+    assert_says(tallies_set_aside(&stage, stage.data(B), 1), "gold");
+}

@@ -1,0 +1,117 @@
+//! A copy's part in an accepted loss: saying what it has, standing if it has the most, and keeping it if the
+//! world goes on without it.
+
+use reprise_actor::survey::{Condition, Holding};
+use reprise_disk::{RecordBody, WorldLog};
+use reprise_replication::Group;
+use reprise_replication::rules::era;
+use reprise_types::WorldId;
+use reprise_types::membership::EntryId;
+use reprise_types::probe::reached;
+use reprise_world::directory::{self, calls};
+
+use super::WorldCopy;
+use crate::replicator::intake::stamp;
+use crate::replicator::turn::Turn;
+
+impl WorldCopy {
+    pub(in crate::replicator) fn holding(&self, world: WorldId) -> Holding {
+        let is_replaying = world == WorldId::DIRECTORY && self.delivery.behind_since().is_some();
+        let condition = if self.group.primary().is_some() || self.group.is_forced() {
+            Condition::Led
+        } else if self.keeper.is_loading() || is_replaying {
+            Condition::Loading
+        } else if self.service.is_incomplete() {
+            Condition::Incomplete
+        } else {
+            Condition::Waiting
+        };
+        Holding {
+            world,
+            last: self.group.log().last(),
+            condition,
+            refusal: self.service.refusal(),
+        }
+    }
+
+    /// Returns whether the world was waiting for that. A request that was held up finds another log.
+    pub(in crate::replicator) fn accept_loss(
+        &mut self,
+        last: EntryId,
+        turn: &mut Turn<'_>,
+    ) -> bool {
+        self.service.is_incomplete()
+            && self.group.log().last() == last
+            && self.group.accept_loss(turn)
+    }
+
+    /// A forced primary of the directory logs this as soon as it is elected. So it comes before every other
+    /// input of the era, and before the configuration without which the era has no second primary.
+    pub(super) fn begin_era(&mut self, turn: &mut Turn<'_>) {
+        let (epoch, group) = (self.group.epoch(), &mut self.group);
+        if turn.world == WorldId::DIRECTORY
+            && group.is_forced()
+            && group.is_primary()
+            && std::mem::replace(&mut self.era_begun, era(epoch)) != era(epoch)
+        {
+            reached("node: the directory begins an era");
+            let call = turn.host.own_call(calls::begin_era(era(epoch) as u32));
+            group.propose(stamp(vec![call], Vec::new(), turn));
+            group.advance(turn);
+        }
+    }
+
+    /// Gives the copy up unless a fresh and agreed listing has its very world. Only the directory's going
+    /// back can take a row away and leave no word of its deletion.
+    pub(in crate::replicator) fn check_row(&mut self, turn: &mut Turn<'_>) {
+        let tables = turn.host.agreed_listing.tables();
+        let listed = directory::world(tables, turn.world).map(|row| row.nonce);
+        match (self.nonce, listed) {
+            (None, Some(nonce)) => self.record_nonce(nonce, turn),
+            (Some(own), Some(nonce)) if own != nonce => self.lifecycle.give_up(turn.now()),
+            (_, None) if directory::era(tables) > 0 => {
+                reached("node: a copy has no row");
+                self.lifecycle.want(false);
+                self.lifecycle.give_up(turn.now());
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether [`check_row`](Self::check_row) has nothing to do.
+    pub(in crate::replicator) fn is_of(&self, nonce: Option<u64>) -> bool {
+        !self.is_held() || nonce.is_some() && nonce == self.nonce
+    }
+
+    pub(super) fn record_nonce(&mut self, nonce: u64, turn: &mut Turn<'_>) {
+        self.nonce = Some(nonce);
+        turn.write(RecordBody::Nonce(nonce));
+    }
+}
+
+/// Whether the voters that the directory lists are known to have gone on from this copy's history. They
+/// may not have if they are of a later era, or if the directory has forgotten that this copy was given a seat.
+pub(in crate::replicator) fn is_succeeded(group: &Group, turn: &Turn<'_>) -> bool {
+    let placement = directory::placement(turn.host.agreed_listing.tables(), turn.world);
+    placement.map(|it| it.seating.at()).is_none_or(|listed| {
+        let own = group.configuration();
+        let is_forgotten = own.names(turn.config().node) && own.at > listed;
+        era(listed.epoch) <= group.followed_era() && !is_forgotten
+    })
+}
+
+/// The log as it would be read from the disk.
+pub(in crate::replicator) fn image(group: &Group, nonce: Option<u64>) -> WorldLog {
+    let (log, base) = (group.log(), group.log().base());
+    WorldLog {
+        nonce,
+        base: (base.index, base.epoch),
+        entries: log
+            .between(base.index, log.last().index, usize::MAX)
+            .cloned()
+            .collect(),
+        commit: group.commit(),
+        configuration: *group.configuration(),
+        ..WorldLog::default()
+    }
+}

@@ -1,0 +1,21 @@
+//! The rule for going on after an accepted loss, which may have taken any of the directory's last entries.
+
+use reprise_store::Store;
+
+use crate::directory::schema::{NODES, TOKENS, WORLDS};
+use crate::directory::{self, IDS_PER_ERA, key};
+
+/// Those entries may have given out ids, whose worlds and nodes are still about. They may also have revoked
+/// tokens, and nothing says which.
+pub(super) fn begin(store: &mut Store, era: u32) {
+    if u64::from(era) <= directory::era(store.tables()) {
+        return;
+    }
+    for table in [WORLDS, NODES] {
+        store.raise_counter(table, u64::from(era) * IDS_PER_ERA);
+    }
+    let holders = directory::grants(store.tables()).filter_map(|it| it.0.administrator_number());
+    for number in holders.collect::<Vec<_>>() {
+        store.delete(TOKENS, &key(&number));
+    }
+}
