@@ -2,14 +2,14 @@
 //! gives up comes back, and nothing is erased.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use reprise_builder::bundled_module;
 use serde_json::json;
 use tempfile::TempDir;
 
 use crate::rig::files::files;
-use crate::rig::{Crowd, NODES, Newcomer, Stage, assert_says, find, output, wait_until};
+use crate::rig::{Crowd, NODES, Newcomer, Stage, assert_says, output, wait_until};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -42,6 +42,21 @@ fn wipe_and_restart_founders(stage: &mut Stage) {
     wait_for_log(stage, C, "reprise recover --accept-loss");
 }
 
+fn newest_proven(stage: &Stage, node: usize) -> Option<PathBuf> {
+    let paths = files(stage.data(node), "snapshot-1-").into_iter();
+    paths
+        .filter(|it| it.to_string_lossy().ends_with(".proven.manifest"))
+        .max()
+}
+
+/// Enough for the log to have been trimmed.
+fn wait_for_snapshots(stage: &Stage, node: usize) {
+    for _ in 0..3 {
+        let before = newest_proven(stage, node);
+        wait_until("a later snapshot", || newest_proven(stage, node) > before);
+    }
+}
+
 /// What `reprise sql` reads of a world that was set aside, once its files have a folder of their own.
 fn tallies_set_aside(stage: &Stage, data: &Path, world: u64) -> String {
     let folder = TempDir::new().unwrap();
@@ -55,7 +70,7 @@ fn tallies_set_aside(stage: &Stage, data: &Path, world: u64) -> String {
     }
     let mut command = stage.command();
     command.args(["sql", "SELECT * FROM tally", "--world", &world.to_string()]);
-    output(command.arg("--data").arg(folder.path())).unwrap()
+    output(command.args(["--at=latest", "--data"]).arg(folder.path())).unwrap()
 }
 
 /// Everything moves from a, b and c to d, e and f while c is off. Then a and b get new disks.
@@ -150,18 +165,7 @@ fn a_snapshot_of_the_history_that_was_given_up_is_set_aside_and_not_loaded() {
     stage.kill(C).unwrap();
     stage.run("bump", json!({"name": "gold"}));
     let crowd = Crowd::gather(&stage);
-    let proven = |stage: &Stage| {
-        let names = files(stage.data(B), "snapshot-1-").into_iter();
-        names
-            .filter(|it| it.to_string_lossy().ends_with(".proven.manifest"))
-            .max()
-    };
-    for _ in 0..3 {
-        let before = proven(&stage);
-        find("a later snapshot", || {
-            proven(&stage).filter(|it| Some(it) > before.as_ref())
-        });
-    }
+    wait_for_snapshots(&stage, B);
     crowd.disperse();
     stage.kill_together(&[A, B]);
     stage.wipe(A).unwrap();
@@ -179,4 +183,28 @@ fn a_snapshot_of_the_history_that_was_given_up_is_set_aside_and_not_loaded() {
     early.assert_kept(&stage);
     assert_says(stage.log(B).unwrap(), "set aside in the files aside-1-");
     assert_says(tallies_set_aside(&stage, stage.data(B), 1), "gold");
+}
+
+/// The others need a proven snapshot, and proving one takes a commit that they must take part in.
+#[test]
+fn a_survivor_whose_snapshot_is_damaged_lends_its_own_state() {
+    let arguments = ["--snapshot-log-bytes=20000", "--snapshot-scrub-ms=200"];
+    let mut stage = Stage::start("mischief", &[WORLD], &arguments);
+    let crowd = Crowd::gather(&stage);
+    wait_for_snapshots(&stage, C);
+    let acknowledged = crowd.disperse();
+    stage.settle();
+    stage.run("bump", json!({"name": "last"}));
+    stage.settle();
+    stage.kill_together(&[A, B]);
+    wait_until("c to have no proven snapshot", || {
+        // A snapshot that was under way may yet be proven.
+        _ = newest_proven(&stage, C).map(|path| fs::write(path, "damage"));
+        stage.log(C).unwrap().contains("snapshot failed")
+    });
+    [A, B].iter().for_each(|&node| stage.wipe(node).unwrap());
+    stage.restart_all(&[A, B]);
+
+    revive(&stage, C);
+    acknowledged.assert_kept(&stage);
 }

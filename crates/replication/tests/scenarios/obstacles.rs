@@ -116,3 +116,15 @@ fn no_loss_is_advised_before_a_voter_that_has_just_come_back_has_spoken() {
     cluster.connect("abc");
     assert_eq!(cluster.obstacle('c'), None);
 }
+
+#[test]
+fn a_node_that_once_had_no_copy_is_asked_again_when_it_has_a_new_process() {
+    let mut cluster = with_two_empty_disks();
+    cluster.listed = "ac".to_owned();
+    cluster.run();
+    cluster['c'].group.on_no_copy(node('b'));
+    assert_eq!(cluster.obstacle('c'), Some(Obstacle::Incomplete));
+
+    cluster['c'].group.forget(node('b'));
+    assert_eq!(cluster.obstacle('c'), None);
+}

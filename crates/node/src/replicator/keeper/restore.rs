@@ -88,7 +88,8 @@ impl Restore {
     /// A transfer always does: even if it falls short, most of what it brings need not come again.
     pub(super) fn aim_at(&mut self, base: LogIndex) -> bool {
         let is_on_course = match self.step {
-            Step::Fetching(_) => true,
+            // Two jobs must not set one snapshot aside.
+            Step::Fetching(_) | Step::SettingAside(..) => true,
             Step::Reading(index, ..) | Step::Assembling(index, _) => index >= base,
             _ => false,
         };
