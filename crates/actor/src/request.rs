@@ -91,6 +91,8 @@ pub enum RecoveryRequest {
     /// A survey has found this node's copy of this world to be the best, with a log that ends here. It is to
     /// go on without the writes that it may lack.
     AcceptLoss(WorldId, EntryId),
+    /// A survey has found that no one can run that copy's log. It is to keep only the part that can be run.
+    CutBack(WorldId, EntryId),
     /// The request's world, if its primary has stopped at an input, is to be fenced. Or the fence is to be
     /// lifted. The answer names the world if this node knows it to be fenced.
     Fence(bool),

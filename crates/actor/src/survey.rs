@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 
 use reprise_types::membership::EntryId;
-use reprise_types::{NodeId, Position, WorldId};
+use reprise_types::{LogIndex, NodeId, Position, WorldId};
 use serde::{Deserialize, Serialize};
 
 use crate::Member;
@@ -39,8 +39,19 @@ pub struct Holding {
     pub last: EntryId,
     /// How it stands.
     pub condition: Condition,
+    /// What keeps it from running that log, if anything does.
+    pub gap: Option<Gap>,
     /// Why it does not serve, if it does not.
     pub refusal: Option<String>,
+}
+
+/// A copy has no state that its log goes on from, since damage has taken a snapshot or some entries.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Gap {
+    /// Its log begins after this entry.
+    pub through: LogIndex,
+    /// Whether it has asked its peers in vain, and tried its own disk again.
+    pub is_lasting: bool,
 }
 
 /// How a copy stands.
@@ -66,6 +77,8 @@ pub enum Verdict {
     AwaitNode(NodeId),
     /// This node is to stand, if its log still ends here.
     Stand(NodeId, EntryId),
+    /// No one can run this node's log, which ends here. It is to go back to the part that can be run.
+    CutBack(NodeId, EntryId),
     /// Accepting a loss would not help. This is what it lacks.
     Lacks(String),
 }
@@ -109,22 +122,33 @@ impl Survey {
 
     /// At most one copy is told to stand, and only if no other can have a primary or a better log.
     pub fn judge(&self, world: WorldId) -> Verdict {
-        let led = || {
-            self.copies(world)
-                .filter(|it| it.1.condition == Condition::Led)
-        };
-        if let Some((node, copy)) = led().min_by_key(|it| it.1.refusal.is_some()) {
+        let stranded = self.stranded(world);
+        let led = self
+            .copies(world)
+            .filter(|it| it.1.condition == Condition::Led);
+        if let (Some((node, copy)), None) = (led.min_by_key(|it| it.1.refusal.is_some()), stranded)
+        {
             return copy
                 .refusal
                 .as_ref()
                 .map_or(Verdict::Serves, |it| self.quote(node, it));
         }
-        // Until the directory's copies have been read, no listing is known to name every node.
-        if let Some(node) = self.loader(world).or(self.loader(WorldId::DIRECTORY)) {
+        // Until the directory has a primary or its copies have been read, no listing is known to name every node.
+        let is_listed = self.first(WorldId::DIRECTORY, Condition::Led).is_some();
+        let loader = self
+            .first(WorldId::DIRECTORY, Condition::Loading)
+            .filter(|_| !is_listed);
+        if let Some(node) = loader.or(self.first(world, Condition::Loading)) {
             return Verdict::AwaitNode(node);
         }
         if let Some(node) = self.silent().first() {
             return Verdict::Lacks(format!("node {} has not answered", node.name));
+        }
+        if let Some((node, copy)) = stranded {
+            return match copy.gap.is_some_and(|it| it.is_lasting) {
+                true => Verdict::CutBack(node, copy.last),
+                false => Verdict::AwaitNode(node),
+            };
         }
         let is_ready = |copy: &Holding| copy.condition == Condition::Incomplete;
         let best =
@@ -135,11 +159,6 @@ impl Survey {
                 node,
                 copy.refusal.as_deref().unwrap_or("it has no primary yet"),
             ),
-            Some((node, _)) if self.copies(world).count() == 1 => Verdict::Lacks(format!(
-                "only node {} has a copy, and it needs a second: start a node on an empty folder, under \
-                 the name of one of its lost voters",
-                self.name(node)
-            )),
             Some((node, copy)) => Verdict::Stand(node, copy.last),
         }
     }
@@ -150,12 +169,19 @@ impl Survey {
         })
     }
 
-    /// A node that is still reading its copy of a world that has no primary.
-    fn loader(&self, world: WorldId) -> Option<NodeId> {
-        let find = |condition| self.copies(world).find(|it| it.1.condition == condition);
-        find(Condition::Loading)
-            .filter(|_| find(Condition::Led).is_none())
-            .map(|it| it.0)
+    fn first(&self, world: WorldId, condition: Condition) -> Option<NodeId> {
+        let mut copies = self.copies(world);
+        copies.find(|it| it.1.condition == condition).map(|it| it.0)
+    }
+
+    /// A copy whose gap no other can fill, since each either ends before it or has the same one.
+    fn stranded(&self, world: WorldId) -> Option<(NodeId, &Holding)> {
+        let end = |copy: &Holding| copy.gap.map(|gap| gap.through);
+        let is_hopeless = |through| {
+            (self.copies(world)).all(|(_, it)| it.last.index < through || end(it) == Some(through))
+        };
+        self.copies(world)
+            .find(|it| end(it.1).is_some_and(is_hopeless))
     }
 
     fn quote(&self, node: NodeId, refusal: &str) -> Verdict {
@@ -165,7 +191,7 @@ impl Survey {
 
 #[cfg(test)]
 mod tests {
-    use reprise_types::{Epoch, LogIndex};
+    use reprise_types::Epoch;
 
     use super::Condition::{Incomplete, Led, Loading, Waiting};
     use super::*;
@@ -197,6 +223,7 @@ mod tests {
                 world: WORLD,
                 last: entry(last),
                 condition,
+                gap: None,
                 refusal: None,
             }],
             ..Inventory::default()
@@ -234,6 +261,22 @@ mod tests {
     fn a_copy_that_is_loading_is_waited_for() {
         let survey = survey(3, &[(0, Incomplete), (0, Loading), (5, Incomplete)]);
         assert_eq!(survey.judge(WORLD), Verdict::AwaitNode(NodeId(2)));
+    }
+
+    #[test]
+    fn a_log_is_cut_back_only_if_no_other_copy_reaches_its_gap() {
+        let judge = |other, is_lasting| {
+            let mut survey = survey(2, &[(9, Led), (other, Led)]);
+            let through = LogIndex(6);
+            survey.0[0].copies[0].gap = Some(Gap {
+                through,
+                is_lasting,
+            });
+            survey.judge(WORLD)
+        };
+        assert_eq!(judge(5, true), Verdict::CutBack(NodeId(1), entry(9)));
+        assert_eq!(judge(5, false), Verdict::AwaitNode(NodeId(1)));
+        assert_eq!(judge(6, true), Verdict::Serves);
     }
 
     #[test]

@@ -138,6 +138,8 @@ pub enum Loss {
     Node(NodeId),
     /// This world is to go on from this copy, if its log ends here, even if it lacks acknowledged entries.
     Accepted(WorldId, EntryId),
+    /// This copy, if its log ends here and cannot be run, is to keep only the part that can.
+    CutBack(WorldId, EntryId),
     /// Whether this world is to be fenced, so that it can be rewound.
     Fence(WorldId, bool),
 }

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use reprise_node::survey::{Inventory, Survey, Verdict};
-use reprise_types::NodeId;
 use reprise_types::membership::EntryId;
+use reprise_types::{NodeId, WorldId};
 use serde_json::{Value, json};
 
 use crate::api::{Cluster, Refusal, Request};
@@ -20,8 +20,8 @@ const WATCH: Duration = Duration::from_secs(3);
 const WATCH_POLL: Duration = Duration::from_millis(250);
 /// A node that takes longer has not answered.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long to wait for copies that are still reading their disks.
-const LOADING_PATIENCE: Duration = Duration::from_secs(60);
+/// How long to wait for copies that are still reading their disks, or need more than one order.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -49,12 +49,26 @@ impl Recover {
                 self.check(&survey)?;
             }
             stopped.clear();
-            for (world, name) in survey.worlds().filter(|it| self.concerns(it.1)) {
+            let is_shown = |it: &(WorldId, &str)| it.0 == WorldId::DIRECTORY || self.concerns(it.1);
+            for (world, name) in survey.worlds().filter(is_shown) {
+                let mut order = |verb, node, EntryId { epoch, index }| {
+                    let path = format!("{verb}?world={world}&epoch={epoch}&index={index}");
+                    let answer = self.cluster.send_to(&urls[&node], &Request::post(path, ""));
+                    let obeys = answer.is_ok_and(|it| !list(&it["worlds"]).is_empty());
+                    if obeys && (revived.insert(name.to_owned()) || began.elapsed() < PATIENCE) {
+                        news_at = Instant::now();
+                    }
+                    survey.name(node)
+                };
                 let lack = match survey.judge(world) {
                     Verdict::Serves => continue,
                     Verdict::Lacks(lack) => lack,
+                    _ if !self.concerns(name) => format!(
+                        "it has stopped too, and an empty node needs it to find its worlds; run this with \
+                         --only '{name}'"
+                    ),
                     Verdict::AwaitNode(node) => {
-                        if began.elapsed() < LOADING_PATIENCE {
+                        if began.elapsed() < PATIENCE {
                             news_at = Instant::now();
                         }
                         format!(
@@ -62,18 +76,17 @@ impl Recover {
                             survey.name(node)
                         )
                     }
-                    Verdict::Stand(node, EntryId { epoch, index }) => {
-                        let path = format!("accept-loss?world={world}&epoch={epoch}&index={index}");
-                        let answer = self.cluster.send_to(&urls[&node], &Request::post(path, ""));
-                        let stands = answer.is_ok_and(|it| !list(&it["worlds"]).is_empty());
-                        if stands && revived.insert(name.to_owned()) {
-                            news_at = Instant::now();
-                        }
+                    Verdict::CutBack(node, last) => {
                         format!(
-                            "node {} has the best log, and must reach another copy",
-                            survey.name(node)
+                            "node {} has a log that cannot be run; run this again",
+                            order("cut-back", node, last)
                         )
                     }
+                    Verdict::Stand(node, last) => format!(
+                        "node {} has the best log, and reaches no second copy; give it one with `reprise copy \
+                         add`, or start a lost voter's node on an empty folder",
+                        order("accept-loss", node, last)
+                    ),
                 };
                 stopped.insert(name.to_owned(), lack);
             }

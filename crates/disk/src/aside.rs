@@ -36,7 +36,7 @@ pub struct Aside {
 impl Aside {
     /// Keeps a copy's log, and takes all of its snapshots. Nothing else may be at work on those.
     pub fn take_copy(&self, log: WorldLog) -> io::Result<()> {
-        self.write_log(log)?;
+        self.take_log(log)?;
         let mut names = self.folder.list()?;
         names.retain(|it| it.starts_with(&snapshot::file_prefix(self.world)));
         // No manifest may outlive its packs.
@@ -52,7 +52,7 @@ impl Aside {
     /// Takes one snapshot. Its packs are copied, since others may share them.
     pub fn take_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
         let label = snapshot.label();
-        self.write_log(WorldLog {
+        self.take_log(WorldLog {
             base: (label.index, label.epoch),
             commit: label.index,
             configuration: label.configuration,
@@ -70,7 +70,8 @@ impl Aside {
         self.folder.sync()
     }
 
-    fn write_log(&self, kept: WorldLog) -> io::Result<()> {
+    /// Keeps a log alone.
+    pub fn take_log(&self, kept: WorldLog) -> io::Result<()> {
         // An attempt that was cut short may have left part of one.
         for name in self.list()?.iter().filter(|it| it.starts_with("log-")) {
             self.remove(name)?;

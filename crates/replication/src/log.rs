@@ -102,6 +102,16 @@ impl Log {
         (count > 0).then(|| (after, entries.collect()))
     }
 
+    /// The committed entries that come before the first hole. There are none if there is no hole.
+    pub fn first_run(&self) -> Run {
+        let none = Self::default();
+        let Self { base, entries, .. } = self.earlier.first().unwrap_or(&none);
+        Run {
+            base: (base.index, base.epoch),
+            entries: entries.range(0..entries.len()).cloned().collect(),
+        }
+    }
+
     /// Puts back the entries that follow `after`, if they end at the base. Says whether they do.
     pub(crate) fn prepend(&mut self, after: EntryId, entries: &[Entry]) -> bool {
         let last = entries.last().map(|last| EntryId {

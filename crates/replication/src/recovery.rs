@@ -125,6 +125,11 @@ impl Group {
     pub(crate) fn campaign(&mut self) {
         if self.is_forced() {
             self.choose_era();
+            // Raft elects a lone voter at once, so there is no round of pre-votes to end in the new era.
+            if self.configuration.voters.len() == 1 {
+                let before = self.next_epoch() - 1;
+                self.raft.raft.become_follower(before, INVALID_ID);
+            }
         }
         // A primary must know of itself, even if it has no seat.
         self.track_copies();

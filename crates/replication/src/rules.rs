@@ -96,7 +96,7 @@ pub fn is_void(entry: EntryId, epoch: Epoch) -> bool {
 
 /// The configuration that an accepted loss forces, if two copies answer. It seats those that the directory
 /// has `listed` as voters, then those of the `last` one, and others only to make two. So two copies that
-/// each take their log for the best choose much the same seats.
+/// each take their log for the best choose much the same seats. A cluster of one founder needs only one.
 pub fn forced(
     last: &Configuration,
     listed: &[NodeId],
@@ -105,7 +105,8 @@ pub fn forced(
     let rank = |it: &Life| (!listed.contains(&it.node), !last.names(it.node));
     answering.sort_by_key(|it| (rank(it), it.node));
     let voters = answering.iter().filter(|it| rank(it) != (true, true));
-    let seats = answering.get(..voters.count().clamp(2, MAX_SEATS))?;
+    let fewest = if last.voters.len() == 1 { 1 } else { 2 };
+    let seats = answering.get(..voters.count().clamp(fewest, MAX_SEATS))?;
     Some(Configuration {
         order: last.order,
         ..Configuration::founding(seats.iter().copied())

@@ -8,7 +8,7 @@ use reprise_builder::bundled_module;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::rig::files::files;
+use crate::rig::files::{edit, files};
 use crate::rig::{Crowd, NODES, Newcomer, Stage, assert_says, output, wait_until};
 
 const A: usize = 0;
@@ -207,4 +207,52 @@ fn a_survivor_whose_snapshot_is_damaged_lends_its_own_state() {
 
     revive(&stage, C);
     acknowledged.assert_kept(&stage);
+}
+
+/// c is behind, a loses its disk, and damage takes entries that only a and b had.
+#[test]
+fn a_world_whose_best_log_has_a_hole_goes_on_from_before_it() {
+    let mut stage = Stage::start("mischief", &[WORLD], &[]);
+    stage.kill(C).unwrap();
+    // b has flushed each before the next is made, since c is off.
+    for name in ["before", "damaged", "after"] {
+        stage.run("bump", json!({"name": name}));
+    }
+    Crowd::gather(&stage).disperse();
+    stage.kill_together(&[A, B]);
+    stage.wipe(A).unwrap();
+    for path in files(stage.data(B), "log-") {
+        edit(&path, |bytes| {
+            let places = bytes.windows(7).position(|it| it == b"damaged");
+            places.into_iter().for_each(|place| bytes[place] ^= 1);
+        });
+    }
+    stage.restart_all(&NODES);
+
+    revive(&stage, C);
+    stage.settle();
+    assert_eq!(
+        stage.rows("SELECT name FROM tally WHERE name <> 'init'"),
+        json!([{"name": "before"}])
+    );
+    assert_says(stage.log(B).unwrap(), "set aside in the files aside-1-");
+}
+
+#[test]
+fn a_cluster_of_one_node_goes_on_from_an_old_disk() {
+    let mut stage = Stage::of_size(1, "mischief", &[WORLD], &[]);
+    stage.run("bump", json!({"name": "early"}));
+    stage.kill(A).unwrap();
+    let yesterday = stage.back_up(A).unwrap();
+    stage.restart(A).unwrap();
+    stage.run("bump", json!({"name": "late"}));
+    stage.kill(A).unwrap();
+    stage.restore(A, &yesterday).unwrap();
+    stage.restart(A).unwrap();
+
+    revive(&stage, A);
+    assert_eq!(
+        stage.rows("SELECT name FROM tally WHERE name <> 'init'"),
+        json!([{"name": "early"}])
+    );
 }

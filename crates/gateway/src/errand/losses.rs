@@ -35,6 +35,7 @@ impl Gateway {
             }
             RecoveryRequest::Survey => return self.ask_replicator(ToReplicator::Survey(ticket)),
             &RecoveryRequest::AcceptLoss(world, last) => Loss::Accepted(world, last),
+            &RecoveryRequest::CutBack(world, last) => Loss::CutBack(world, last),
             &RecoveryRequest::Fence(is_up) => Loss::Fence(world()?, is_up),
         };
         self.ask_replicator(ToReplicator::Loss(ticket, loss))

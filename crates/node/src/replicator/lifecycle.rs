@@ -22,6 +22,8 @@ use crate::replicator::turn::Turn;
 pub(super) struct Lifecycle {
     is_wanted: bool,
     step: Step,
+    /// Whether the copy that is being given up keeps its snapshots and the start of its log.
+    keeps_start: bool,
 }
 
 enum Step {
@@ -45,6 +47,8 @@ pub(super) enum Transition {
     Create,
     /// Let go of what is in memory.
     Drop,
+    /// Begin again with what the log had before its first hole.
+    CutBack,
 }
 
 impl Lifecycle {
@@ -53,6 +57,7 @@ impl Lifecycle {
         Self {
             is_wanted: false,
             step: Step::Vacant,
+            keeps_start: false,
         }
     }
 
@@ -60,6 +65,7 @@ impl Lifecycle {
     pub(super) fn new(is_held: bool, now: Moment) -> Self {
         Self {
             is_wanted: is_held,
+            keeps_start: false,
             step: if is_held {
                 Step::Held
             } else {
@@ -90,7 +96,14 @@ impl Lifecycle {
     /// The same, but keeps what it holds.
     pub(super) fn give_up(&mut self, now: Moment) {
         if self.is_following() {
-            self.step = Step::GivenUp(now);
+            (self.step, self.keeps_start) = (Step::GivenUp(now), false);
+        }
+    }
+
+    /// Sets aside only the end of the log, which cannot be run.
+    pub(super) fn cut_back(&mut self, now: Moment) {
+        if matches!(self.step, Step::Held) {
+            (self.step, self.keeps_start) = (Step::GivenUp(now), true);
         }
     }
 
@@ -129,6 +142,10 @@ impl Lifecycle {
         turn.again();
         match (std::mem::replace(&mut self.step, next), &self.step) {
             (Step::Vacant, Step::Held) => Some(Transition::Create),
+            (Step::SettingAside(_), Step::Held) => {
+                self.keeps_start = false;
+                Some(Transition::CutBack)
+            }
             (Step::Dropping, _) => Some(Transition::Drop),
             _ => None,
         }
@@ -146,16 +163,23 @@ impl Lifecycle {
             Step::GivenUp(until) if !turn.has_come(until) || turn.has_jobs() => None,
             Step::GivenUp(_) => {
                 let (aside, log) = (turn.aside(group.log().last()), image(group, nonce));
-                Some(Step::SettingAside(
-                    turn.spawn("set a copy aside", move || aside.take_copy(log)),
-                ))
+                let keeps_start = self.keeps_start;
+                let keep = move || match keeps_start {
+                    true => aside.take_log(log),
+                    false => aside.take_copy(log),
+                };
+                Some(Step::SettingAside(turn.spawn("set a copy aside", keep)))
             }
             Step::SettingAside(ref kept) => Some(match kept.take()? {
                 Ok(()) => {
                     reached("node: a copy is set aside");
                     let prefix = aside::prefix(world, group.log().last());
                     turn.report(Report::SetAside { world, prefix });
-                    Step::Dropping
+                    if self.keeps_start {
+                        Step::Held
+                    } else {
+                        Step::Dropping
+                    }
                 }
                 Err(error) => {
                     let problem = format!("this copy cannot be set aside: {error}");

@@ -59,6 +59,14 @@ impl Replicator {
                 });
                 Ok(Vec::from_iter(stands.then_some(world)))
             }
+            Loss::CutBack(world, last) => {
+                let is_cut = self
+                    .copies
+                    .get_mut(&world)
+                    .map(|it| it.cut_back(last, now.steady));
+                self.stirred.extend(is_cut.map(|_| world));
+                Ok(Vec::from_iter((is_cut == Some(true)).then_some(world)))
+            }
             Loss::Fence(world, is_up) => {
                 let is_fenced = self.copies.get_mut(&world).map(|it| it.set_fence(is_up));
                 self.stirred.extend(is_fenced.map(|_| world));

@@ -68,7 +68,14 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
             id: parameter(http, "id")?.map(NodeId),
         }),
         ("GET", ["survey"]) => RequestKind::Recover(RecoveryRequest::Survey),
-        ("POST", ["accept-loss"]) => RequestKind::Recover(acceptance(http)?),
+        ("POST", ["accept-loss"]) => {
+            let (world, last) = surveyed_log(http)?;
+            RequestKind::Recover(RecoveryRequest::AcceptLoss(world, last))
+        }
+        ("POST", ["cut-back"]) => {
+            let (world, last) = surveyed_log(http)?;
+            RequestKind::Recover(RecoveryRequest::CutBack(world, last))
+        }
         ("GET", ["worlds"]) => RequestKind::Fleet(FleetRequest::Worlds),
         ("GET", ["tokens"]) => RequestKind::Tokens(TokenRequest::List),
         ("POST", &["tokens", name]) => {
@@ -80,13 +87,13 @@ async fn of_cluster(http: &mut HttpRequest, steps: &[&str]) -> Result<RequestKin
     })
 }
 
-fn acceptance(http: &HttpRequest) -> Result<RecoveryRequest, Error> {
+fn surveyed_log(http: &HttpRequest) -> Result<(WorldId, EntryId), Error> {
     let advice =
         || malformed("every node must be surveyed first; use `reprise recover --accept-loss`");
     let number = |name| parameter(http, name)?.ok_or_else(advice);
     let (epoch, index) = (Epoch(number("epoch")?), LogIndex(number("index")?));
     let world = WorldId(number("world")?);
-    Ok(RecoveryRequest::AcceptLoss(world, EntryId { epoch, index }))
+    Ok((world, EntryId { epoch, index }))
 }
 
 async fn of_world(

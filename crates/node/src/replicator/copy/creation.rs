@@ -1,9 +1,10 @@
 //! The beginning and the end of a copy's log.
 
-use reprise_disk::{RecordBody, WorldLog};
+use reprise_disk::{RecordBody, Run, WorldLog};
 use reprise_replication::{Group, Settings};
-use reprise_types::WorldId;
 use reprise_types::membership::{Configuration, Life};
+use reprise_types::probe::reached;
+use reprise_types::{LogIndex, WorldId};
 use reprise_world::directory;
 
 use super::WorldCopy;
@@ -29,6 +30,43 @@ impl WorldCopy {
 
         let log = WorldLog {
             floor,
+            configuration,
+            ..self.empty_log(0)
+        };
+        self.group = start_group(log, turn);
+        turn.configuration = configuration;
+    }
+
+    /// The copy becomes a new incarnation, since it forgets what it acknowledged. So the world counts it as
+    /// harmed, and goes on only in a new era. All of this is one write.
+    pub(super) fn start_before_holes(&mut self, turn: &mut Turn<'_>) {
+        reached("node: a log is cut back to what can be run");
+        let Run { base, entries } = self.group.log().first_run();
+        let (configuration, nonce) = (*self.group.configuration(), self.nonce);
+        let floor = self.group.log().base();
+        self.vacate(turn);
+
+        let (index, epoch) = base;
+        let commit = LogIndex(index.0 + entries.len() as u64);
+        for record in [
+            RecordBody::Drop,
+            RecordBody::Create { floor },
+            RecordBody::Configuration(Box::new(configuration)),
+            RecordBody::Reset { index, epoch },
+            RecordBody::Entries {
+                first: LogIndex(index.0 + 1),
+                entries: entries.clone(),
+            },
+            RecordBody::Commit(commit),
+        ] {
+            turn.write(record);
+        }
+        nonce.into_iter().for_each(|it| self.record_nonce(it, turn));
+        let log = WorldLog {
+            floor,
+            base,
+            entries,
+            commit,
             configuration,
             ..self.empty_log(0)
         };

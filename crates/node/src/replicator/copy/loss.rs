@@ -5,9 +5,9 @@ use reprise_actor::survey::{Condition, Holding};
 use reprise_disk::{RecordBody, WorldLog};
 use reprise_replication::Group;
 use reprise_replication::rules::era;
-use reprise_types::WorldId;
 use reprise_types::membership::EntryId;
 use reprise_types::probe::reached;
+use reprise_types::{Moment, WorldId};
 use reprise_world::directory::{self, calls};
 
 use super::WorldCopy;
@@ -17,9 +17,11 @@ use crate::replicator::turn::Turn;
 impl WorldCopy {
     pub(in crate::replicator) fn holding(&self, world: WorldId) -> Holding {
         let is_replaying = world == WorldId::DIRECTORY && self.delivery.behind_since().is_some();
-        let condition = if self.group.primary().is_some() || self.group.is_forced() {
+        let condition = if self.keeper.is_loading() {
+            Condition::Loading
+        } else if self.group.primary().is_some() || self.group.is_forced() {
             Condition::Led
-        } else if self.keeper.is_loading() || is_replaying {
+        } else if is_replaying {
             Condition::Loading
         } else if self.service.is_incomplete() {
             Condition::Incomplete
@@ -30,6 +32,7 @@ impl WorldCopy {
             world,
             last: self.group.log().last(),
             condition,
+            gap: self.keeper.gap(self.group.log()),
             refusal: self.service.refusal(),
         }
     }
@@ -43,6 +46,16 @@ impl WorldCopy {
         self.service.is_incomplete()
             && self.group.log().last() == last
             && self.group.accept_loss(turn)
+    }
+
+    /// Returns whether the copy was waiting for that.
+    pub(in crate::replicator) fn cut_back(&mut self, last: EntryId, now: Moment) -> bool {
+        let log = self.group.log();
+        let is_due = log.last() == last && self.keeper.gap(log).is_some_and(|it| it.is_lasting);
+        if is_due {
+            self.lifecycle.cut_back(now);
+        }
+        is_due
     }
 
     /// A forced primary of the directory logs this as soon as it is elected. So it comes before every other

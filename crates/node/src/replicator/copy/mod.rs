@@ -143,6 +143,7 @@ impl WorldCopy {
         }
         match self.lifecycle.advance(&self.group, self.nonce, turn) {
             Some(Transition::Create) => self.create(turn),
+            Some(Transition::CutBack) => self.start_before_holes(turn),
             Some(Transition::Drop) => self.vacate(turn),
             None => {}
         }

@@ -21,6 +21,7 @@ mod scrub;
 mod shards;
 mod shelf;
 
+use reprise_actor::survey::Gap;
 use reprise_actor::{Divergence, Fault, Report, Shortfall, quarantine_reason};
 use reprise_disk::snapshot::{Label, Proof, Snapshot};
 use reprise_replication::rules::era;
@@ -157,6 +158,10 @@ impl Keeper {
     /// Whether it may yet find a state on its own disk.
     pub(super) fn is_loading(&self) -> bool {
         self.stopped.is_none() && self.restore.as_ref().is_some_and(Restore::is_loading)
+    }
+
+    pub(super) fn gap(&self, log: &Log) -> Option<Gap> {
+        self.restore.as_ref()?.gap(log.base().index)
     }
 
     /// A peer's log begins after `base`, and ours does not reach it.

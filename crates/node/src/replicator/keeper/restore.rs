@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
+use reprise_actor::survey::Gap;
 use reprise_actor::{Pending, Report};
 use reprise_disk::snapshot::{self, Label, Load, Proof, ShardRead, Snapshot, SnapshotError};
 use reprise_disk::{Folder, aside};
@@ -29,6 +30,8 @@ pub(super) struct Restore {
     /// Those of our own that could not be loaded.
     failed: BTreeSet<LogIndex>,
     step: Step,
+    /// Whether its peers have already been asked in vain for a state that the log goes on from.
+    is_retry: bool,
 }
 
 enum Step {
@@ -68,6 +71,7 @@ impl Restore {
         Self {
             need,
             failed: BTreeSet::new(),
+            is_retry: false,
             step: Step::Waiting(Moment(i64::MIN)),
         }
     }
@@ -76,7 +80,8 @@ impl Restore {
         match &self.step {
             Step::Fetching(fetch) if fetch.is_unanswered() => {
                 "this copy needs a snapshot that two copies have borne out, and no peer within \
-                 reach has one; if the third node is gone for good, run `reprise node lost` with its name"
+                 reach has one; if the third node is gone for good, run `reprise node lost` with its name, and \
+                 if none is away, `reprise recover --accept-loss` goes back to the last state that can be run"
             }
             Step::Fetching(_) => "this copy is fetching a snapshot from a peer",
             _ => "this copy is loading its snapshot",
@@ -107,6 +112,14 @@ impl Restore {
 
     pub(super) fn is_loading(&self) -> bool {
         !matches!(self.step, Step::Fetching(_) | Step::Outdated(_))
+    }
+
+    pub(super) fn gap(&self, through: LogIndex) -> Option<Gap> {
+        let is_lasting = self.is_retry;
+        self.is_recalling().then_some(Gap {
+            through,
+            is_lasting,
+        })
     }
 
     pub(super) fn is_recalling(&self) -> bool {
@@ -284,8 +297,11 @@ impl Restore {
             Goal::CatchUp(_) => reached("node: a copy that is behind goes back to its own state"),
             Goal::Resume => reached("node: a copy tries its own snapshots again"),
         }
-        self.need.goal = Goal::Resume;
-        *self = Self::new(self.need);
+        let is_retry = std::mem::replace(&mut self.need.goal, Goal::Resume) == Goal::Resume;
+        *self = Self {
+            is_retry,
+            ..Self::new(self.need)
+        };
         turn.again();
     }
 
