@@ -256,3 +256,42 @@ fn a_cluster_of_one_node_goes_on_from_an_old_disk() {
         json!([{"name": "early"}])
     );
 }
+
+#[test]
+fn recover_says_what_a_world_lacks_and_its_advice_works() {
+    let mut stage = Stage::fleet(3, &[WORLD], &[], NO_REPAIRS);
+    let acknowledged = Crowd::gather(&stage).disperse();
+    stage.settle();
+    stage.kill_together(&[A, B]);
+    wipe_and_restart_founders(&mut stage);
+    let only = |world| {
+        output(
+            stage
+                .command()
+                .args(["recover", "--accept-loss", "--only", world]),
+        )
+    };
+
+    wait_until("the advice", || {
+        only(WORLD).unwrap_err().contains("--only '(directory)'")
+    });
+    wait_until("the directory to go on", || only("(directory)").is_ok());
+    assert_eq!(stage.copy(C, WORLD)["serving"], false);
+    wait_until("the world to go on", || only(WORLD).is_ok());
+    acknowledged.assert_kept(&stage);
+}
+
+#[test]
+fn a_name_is_the_node_that_has_it_now_and_a_retired_node_goes_by_its_id() {
+    let mut stage = Stage::fleet(4, &[], &[], NO_REPAIRS);
+    stage.order("node drain c");
+    stage.order("node retire c");
+    wait_until("c to exit", || stage.has_died(C).unwrap());
+    let _namesake = Newcomer::join(&stage, "c", &[]);
+
+    assert_says(
+        output(stage.command().args(["node", "lost", "c"])).unwrap_err(),
+        "is running",
+    );
+    stage.order("node lost 3");
+}

@@ -16,7 +16,7 @@ use reprise_replication::Group;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::replicator::copy::loss::{image, is_succeeded};
+use crate::replicator::copy::loss::{has_unlisted_seat, image, is_succeeded};
 use crate::replicator::turn::Turn;
 
 pub(super) struct Lifecycle {
@@ -157,7 +157,7 @@ impl Lifecycle {
             Step::Held if self.is_wanted => None,
             Step::Held => Some(Step::Leaving(turn.now() + turn.tuning().request_timeout)),
             Step::Leaving(_) | Step::Vacant if self.is_wanted => Some(Step::Held),
-            Step::Leaving(until) if !turn.has_come(until) => None,
+            Step::Leaving(until) if !turn.has_come(until) || has_unlisted_seat(group, turn) => None,
             Step::Leaving(_) if is_succeeded(group, turn) => Some(Step::Dropping),
             Step::Leaving(_) => Some(Step::GivenUp(turn.now())),
             Step::GivenUp(until) if !turn.has_come(until) || turn.has_jobs() => None,

@@ -100,6 +100,8 @@ fn a_forced_configuration_seats_listed_voters_first_and_learners_only_to_make_tw
         ("a b c", "a b c", "a b d", "a b"),
         ("a b c", "a b c", "e d a", "a d"),
         ("a b c", "a b c", "a", ""),
+        ("a b", "a b", "a", ""),
+        ("a", "a", "d a!", "a!"),
     ] {
         let nodes = Vec::from_iter(lives(listed).map(|it| it.node));
         let found = forced(&configuration(last), &nodes, lives(answering).collect());

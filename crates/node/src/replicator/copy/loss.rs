@@ -102,15 +102,21 @@ impl WorldCopy {
     }
 }
 
-/// Whether the voters that the directory lists are known to have gone on from this copy's history. They
-/// may not have if they are of a later era, or if the directory has forgotten that this copy was given a seat.
+/// Whether the copy has a seat that the directory has forgotten, or has yet to hear of: the report of a move
+/// that was given up may be logged late.
+pub(in crate::replicator) fn has_unlisted_seat(group: &Group, turn: &Turn<'_>) -> bool {
+    let own = group.configuration();
+    own.names(turn.config().node) && listed_seating(turn).is_some_and(|it| it < own.at)
+}
+
+/// Whether the voters that the directory lists are known to have gone on from this copy's history.
 pub(in crate::replicator) fn is_succeeded(group: &Group, turn: &Turn<'_>) -> bool {
+    listed_seating(turn).is_none_or(|it| era(it.epoch) <= group.followed_era())
+}
+
+fn listed_seating(turn: &Turn<'_>) -> Option<EntryId> {
     let placement = directory::placement(turn.host.agreed_listing.tables(), turn.world);
-    placement.map(|it| it.seating.at()).is_none_or(|listed| {
-        let own = group.configuration();
-        let is_forgotten = own.names(turn.config().node) && own.at > listed;
-        era(listed.epoch) <= group.followed_era() && !is_forgotten
-    })
+    placement.map(|it| it.seating.at())
 }
 
 /// The log as it would be read from the disk.

@@ -1,0 +1,12 @@
+# R18. A world asked for `recover`, which said that no world had stopped
+
+**How it showed.** In four ways: a cluster of one node, a world with one copy left, a directory with only learners left, and `--only` while the directory had stopped too.
+
+**Cause.** A forced election needed two copies that had greeted each other, and a world that could not be forced was left out of the answer.
+
+**Fix.** A cluster of one founder forces one seat. `--only` can name the directory. The command says what each world that it did not revive lacks. With one copy, or only
+learners, the operator must still supply a second copy, and is told how.
+
+**Test.** `accepted_losses::a_cluster_of_one_node_goes_on_from_an_old_disk` and `recover_says_what_a_world_lacks_and_its_advice_works`.
+
+**Cost.** None.

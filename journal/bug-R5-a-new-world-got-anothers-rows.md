@@ -1,0 +1,15 @@
+# R5. Once the directory had gone back, a new world got another's id and rows
+
+**How it showed.** A world was created in the part of the directory that was then lost. The next world got its id, and served its rows to another tenant. A token whose
+revocation was lost worked again.
+
+**Cause.** Ids are counters, which went back with the log, and a copy was known by its id alone.
+
+**Fix.** A forced primary of the directory logs `begin_era` before any other input, and answers no read until its configuration, which comes later, is committed.
+That rule raises the counters of worlds and nodes to the era times 2³², and revokes every issued token, since nothing says which revocations were lost. A copy records its
+world's nonce, and is set aside if its row has another, or if it has no row in a later era.
+
+**Test.** `accepted_losses::a_directory_that_goes_back_repeats_no_id_revives_no_token_and_erases_no_world`. The log's model test writes nonces. No test has a row with
+another nonce, which the leap leaves no known way to bring about. The simulator still takes no entry from the directory.
+
+**Cost.** Tokens must be issued again after any accepted loss in the directory, even if nothing was lost. The log has a new record, and the directory a new rule.
