@@ -105,7 +105,7 @@ pub fn find_node(tables: &Tables, name: &str) -> Option<NodeRow> {
 
 /// Whether a node was once listed, or may have been before an accepted loss, and never will be again.
 pub fn is_retired(tables: &Tables, id: NodeId) -> bool {
-    (1..=tables.counter(NODES)).contains(&id.0) && node(tables, id).is_none()
+    is_founded(tables) && (1..=tables.counter(NODES)).contains(&id.0) && node(tables, id).is_none()
 }
 
 /// Where every world votes, in order of id, and so the directory first.

@@ -121,3 +121,13 @@ fn bad_names_players_and_modules_are_turned_away() {
     assert_eq!(never_runs(published), ErrorCode::BadModule);
     assert_eq!(stage.world.hashes().state, before);
 }
+
+#[test]
+fn an_era_that_begins_before_the_founding_retires_no_founder() {
+    let mut stage = Stage::over(World::directory(runtime()));
+
+    value(stage.ask(Action::Invoke(calls::begin_era(1))));
+
+    assert_eq!(directory::era(stage.world.tables()), 1);
+    assert!(!directory::is_retired(stage.world.tables(), NodeId(1)));
+}

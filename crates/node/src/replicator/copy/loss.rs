@@ -43,9 +43,11 @@ impl WorldCopy {
         last: EntryId,
         turn: &mut Turn<'_>,
     ) -> bool {
-        self.service.is_incomplete()
-            && self.group.log().last() == last
-            && self.group.accept_loss(turn)
+        let is_due = self.service.is_incomplete() && self.group.log().last() == last;
+        let stands = is_due && self.group.accept_loss(turn);
+        // A lone voter has been elected already.
+        self.begin_era(turn);
+        stands
     }
 
     /// Returns whether the copy was waiting for that.
