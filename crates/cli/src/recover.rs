@@ -83,9 +83,14 @@ impl Recover {
                         )
                     }
                     Verdict::Stand(node, last) => format!(
-                        "node {} has the best log, and reaches no second copy; give it one with `reprise copy \
-                         add`, or start a lost voter's node on an empty folder",
-                        order("accept-loss", node, last)
+                        "node {} has the best log, and reaches no second copy; {}start a lost voter's node on \
+                         an empty folder, and declare any other lost again",
+                        order("accept-loss", node, last),
+                        if world == WorldId::DIRECTORY {
+                            ""
+                        } else {
+                            "run `reprise copy add`, or "
+                        }
                     ),
                 };
                 stopped.insert(name.to_owned(), lack);

@@ -263,7 +263,8 @@ fn recover_says_what_a_world_lacks_and_its_advice_works() {
     let acknowledged = Crowd::gather(&stage).disperse();
     stage.settle();
     stage.kill_together(&[A, B]);
-    wipe_and_restart_founders(&mut stage);
+    [A, B].iter().for_each(|&node| stage.wipe(node).unwrap());
+    stage.restart_all(&[A, B]);
     let only = |world| {
         output(
             stage

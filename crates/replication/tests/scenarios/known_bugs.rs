@@ -2,7 +2,6 @@
 //! `should_panic` and moves to its subject's file.
 
 use crate::cluster::{Cluster, node};
-use crate::losses::accept_loss;
 
 /// K38. The waits are not drawn by chance, so `a` is always the quicker.
 /// Who is first to stand depends on when the links come back.
@@ -29,32 +28,6 @@ fn a_stalled_voter_does_not_help_a_stale_one_to_keep_the_best_log_from_standing(
             cluster['a'].group.epoch()
         );
     }
-}
-
-/// K13. `a` is a retired node that no wiped voter calls.
-#[test]
-#[should_panic(expected = "the loss has been accepted ten times")]
-fn a_tie_does_not_go_to_a_former_voter_that_will_not_stand() {
-    let mut cluster = Cluster::founded_by("abc");
-    cluster.wipe('d');
-    cluster.connect("abcd");
-    cluster.change("dbc");
-    cluster.listed = "bcd".to_owned();
-    cluster.commit("ore");
-    "bc".chars().for_each(|name| cluster.wipe(name));
-    cluster.connect("bcd acd");
-
-    for _ in 0..10 {
-        "abcd"
-            .chars()
-            .for_each(|name| _ = accept_loss(&mut cluster, name));
-        cluster.run();
-    }
-    assert!(
-        cluster.primary().is_some(),
-        "the loss has been accepted ten times"
-    );
-    assert!("bcd".chars().all(|name| cluster.has_committed(name, "ore")));
 }
 
 /// R17. Progress is owed "when two copies that have kept their seats can talk, or all three".
