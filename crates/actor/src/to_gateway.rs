@@ -112,6 +112,7 @@ pub enum Done {
     Watching(Result<Watching, Error>),
     Inspected(Position, Hashes, Room),
     Logs(Position, Vec<LogLine>),
+    Surveyed(Box<crate::survey::Inventory>),
     LossNoted(Result<Vec<WorldId>, Error>),
     /// With a position that no copy has passed, if the world has ended.
     Ending(crate::Ending, Position),

@@ -92,6 +92,8 @@ pub enum RecordBody {
     Lost(DiskId),
     /// The founding that this log belongs to, for good. This concerns every world too.
     Founding(FoundingId),
+    /// The copy is of the world whose row in the directory has this nonce.
+    Nonce(u64),
 }
 
 impl RecordBody {
@@ -128,6 +130,8 @@ pub struct WorldLog {
     pub is_held: bool,
     /// As in [`Life`].
     pub incarnation: u32,
+    /// Its world's, unless the copy is of the directory or has yet to record it.
+    pub nonce: Option<u64>,
     /// As it was created with.
     pub floor: EntryId,
     /// Its epoch and vote.

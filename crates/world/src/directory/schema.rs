@@ -51,10 +51,11 @@ pub(super) enum Rule {
     SetQuota,
     DeleteWorldAt,
     ClearDeparture,
+    BeginEra,
 }
 
 impl Rule {
-    const ALL: [Self; 18] = [
+    const ALL: [Self; 19] = [
         Self::Found,
         Self::Join,
         Self::Sight,
@@ -73,6 +74,7 @@ impl Rule {
         Self::SetQuota,
         Self::DeleteWorldAt,
         Self::ClearDeparture,
+        Self::BeginEra,
     ];
 
     pub(super) fn of(reducer: ReducerId) -> Self {
@@ -120,6 +122,7 @@ impl Rule {
             }
             Self::DeleteWorldAt => ("delete_world_at", vec![world, field::<u64>("position")]),
             Self::ClearDeparture => ("clear_departure", vec![world, field::<u64>("number")]),
+            Self::BeginEra => ("begin_era", vec![field::<u32>("era")]),
         };
         Reducer {
             name: name.into(),

@@ -5,11 +5,13 @@
 //! A log that begins after a hole, where damage took some entries, is mended in the same way.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
+use reprise_actor::survey::Gap;
 use reprise_actor::{Pending, Report};
-use reprise_disk::Folder;
 use reprise_disk::snapshot::{self, Label, Load, Proof, ShardRead, Snapshot, SnapshotError};
+use reprise_disk::{Folder, aside};
 use reprise_types::membership::EntryId;
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, Moment, NodeId, Revision, WorldId};
@@ -28,11 +30,15 @@ pub(super) struct Restore {
     /// Those of our own that could not be loaded.
     failed: BTreeSet<LogIndex>,
     step: Step,
+    /// Whether its peers have already been asked in vain for a state that the log goes on from.
+    is_retry: bool,
 }
 
 enum Step {
     Waiting(Moment),
     Listing(Pending<Result<Stock, SnapshotError>>),
+    /// One of them is of a history that was given up. Its files will have this prefix.
+    SettingAside(String, Pending<io::Result<()>>),
     /// Among these, the newest first.
     Choosing(Vec<Snapshot>),
     Fetching(Box<Fetch>),
@@ -65,6 +71,7 @@ impl Restore {
         Self {
             need,
             failed: BTreeSet::new(),
+            is_retry: false,
             step: Step::Waiting(Moment(i64::MIN)),
         }
     }
@@ -73,7 +80,8 @@ impl Restore {
         match &self.step {
             Step::Fetching(fetch) if fetch.is_unanswered() => {
                 "this copy needs a snapshot that two copies have borne out, and no peer within \
-                 reach has one; if the third node is gone for good, run `reprise node lost` with its name"
+                 reach has one; if the third node is gone for good, run `reprise node lost` with its name, and \
+                 if none is away, `reprise recover --accept-loss` goes back to the last state that can be run"
             }
             Step::Fetching(_) => "this copy is fetching a snapshot from a peer",
             _ => "this copy is loading its snapshot",
@@ -85,7 +93,8 @@ impl Restore {
     /// A transfer always does: even if it falls short, most of what it brings need not come again.
     pub(super) fn aim_at(&mut self, base: LogIndex) -> bool {
         let is_on_course = match self.step {
-            Step::Fetching(_) => true,
+            // Two jobs must not set one snapshot aside.
+            Step::Fetching(_) | Step::SettingAside(..) => true,
             Step::Reading(index, ..) | Step::Assembling(index, _) => index >= base,
             _ => false,
         };
@@ -99,6 +108,18 @@ impl Restore {
             Goal::CatchUp(first) | Goal::Pass(first) => is_on_course || *first >= base,
             Goal::Resume => is_on_course,
         }
+    }
+
+    pub(super) fn is_loading(&self) -> bool {
+        !matches!(self.step, Step::Fetching(_) | Step::Outdated(_))
+    }
+
+    pub(super) fn gap(&self, through: LogIndex) -> Option<Gap> {
+        let is_lasting = self.is_retry;
+        self.is_recalling().then_some(Gap {
+            through,
+            is_lasting,
+        })
     }
 
     pub(super) fn is_recalling(&self) -> bool {
@@ -146,11 +167,21 @@ impl Restore {
             }
             Step::Waiting(_) => {}
             Step::Listing(stock) => match stock.take()? {
-                Ok(stock) => return Some(self.on_listed(stock, turn)),
+                Ok(stock) => return Some(self.on_listed(stock, sources, turn)),
+                Err(error) => self.fail(None, error.to_string(), turn),
+            },
+            Step::SettingAside(prefix, kept) => match kept.take()? {
+                Ok(()) => {
+                    let (world, prefix) = (turn.world, std::mem::take(prefix));
+                    turn.report(Report::SetAside { world, prefix });
+                    self.start_again(turn);
+                }
                 Err(error) => self.fail(None, error.to_string(), turn),
             },
             Step::Choosing(own) => {
-                let is_fit = |it: &&Snapshot| self.need.is_met_by(it, sources.log);
+                let is_fit = |it: &&Snapshot| {
+                    self.need.is_met_by(it, sources.log) && sources.admits(it.label())
+                };
                 let chosen = own.iter().find(is_fit).cloned();
                 return self.begin(chosen, terms, turn);
             }
@@ -170,6 +201,11 @@ impl Restore {
                 }
             }
             Step::Assembling(index, assembled) => match (*index, assembled.take()?) {
+                // A loss may have been accepted while it was being read.
+                (_, Ok((world, snapshot))) if !sources.admits(snapshot.label()) => {
+                    turn.discard(world);
+                    self.start_again(turn);
+                }
                 (_, Ok((world, snapshot))) => return Some(Restored::Loaded(world, Some(snapshot))),
                 (index, Err(problem)) => self.fail(Some(index), problem, turn),
             },
@@ -183,6 +219,8 @@ impl Restore {
             log,
             commit,
             primary,
+            era,
+            ..
         }: Sources<'_>,
     ) -> Terms {
         let recalls = self.need.goal == Goal::Resume && !planted("never-recall-entries");
@@ -191,21 +229,39 @@ impl Restore {
             proof: self.need.proof(),
             commit,
             recall: recalls.then(|| log.base()),
+            era,
             primary,
         }
     }
 
     /// A disk that damages files is worth hearing of, even when the copy can do without them.
-    fn on_listed(&mut self, mut stock: Stock, turn: &mut Turn<'_>) -> Restored {
+    fn on_listed(
+        &mut self,
+        mut stock: Stock,
+        sources: Sources<'_>,
+        turn: &mut Turn<'_>,
+    ) -> Restored {
         for damage in stock.damaged {
             let (world, problem) = (turn.world, damage.to_string());
             turn.report(Report::SnapshotFailed { world, problem });
         }
         (stock.snapshots).retain(|it| !self.failed.contains(&it.label().index));
-        let mut snapshots = stock.snapshots.iter();
-        let proven = snapshots.find(|it| it.proof() == Proof::Proven).cloned();
+        let (admitted, others): (Vec<_>, _) = stock
+            .snapshots
+            .into_iter()
+            .partition(|it| sources.admits(it.label()));
+        let proven = admitted
+            .iter()
+            .find(|it| it.proof() == Proof::Proven)
+            .cloned();
 
-        self.step = Step::Choosing(stock.snapshots);
+        self.step = match others
+            .into_iter()
+            .find(|it| !sources.log.reaches(it.label().into()))
+        {
+            Some(given_up) => set_aside(given_up, turn),
+            None => Step::Choosing(admitted),
+        };
         turn.again();
         Restored::Listed(proven)
     }
@@ -241,8 +297,16 @@ impl Restore {
             Goal::CatchUp(_) => reached("node: a copy that is behind goes back to its own state"),
             Goal::Resume => reached("node: a copy tries its own snapshots again"),
         }
-        self.need.goal = Goal::Resume;
-        *self = Self::new(self.need);
+        let is_retry = std::mem::replace(&mut self.need.goal, Goal::Resume) == Goal::Resume;
+        *self = Self {
+            is_retry,
+            ..Self::new(self.need)
+        };
+        turn.again();
+    }
+
+    fn start_again(&mut self, turn: &mut Turn<'_>) {
+        self.step = Step::Waiting(turn.now());
         turn.again();
     }
 
@@ -287,6 +351,18 @@ impl Stock {
         }
         Ok(stock)
     }
+}
+
+fn set_aside(snapshot: Snapshot, turn: &mut Turn<'_>) -> Step {
+    reached("node: a snapshot is of a history that was given up");
+    let place = turn.aside(snapshot.label().into());
+    let prefix = aside::prefix(place.world, place.last);
+    Step::SettingAside(
+        prefix,
+        turn.spawn("set a snapshot aside", move || {
+            place.take_snapshot(&snapshot)
+        }),
+    )
 }
 
 fn assemble(
