@@ -40,7 +40,7 @@ pub use listing::{Listing, UnauditedListing, unknown_world};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
 pub use process::{Process, empty_world};
-pub use proposal::{Payer, Proposal};
+pub use proposal::{Checksum, Payer, Proposal};
 pub use quotas::{Permit, Quotas};
 pub use reader::{Reader, is_too_costly};
 pub use refusals::Refusals;

@@ -48,6 +48,8 @@ pub enum Report {
     Archive { world: WorldId, news: ArchiveNews },
     /// A copy has given up its state, and is making it again.
     Rebuilding { world: WorldId, reason: String },
+    /// The primary has dropped an input that did not match its checksum.
+    CorruptInput { world: WorldId },
     /// A rebuilt copy has found the first write that it had got wrong.
     FirstDifference {
         world: WorldId,
@@ -138,6 +140,7 @@ impl Report {
             | Self::Outdated { .. }
             | Self::Disputed { .. }
             | Self::Rebuilding { .. }
+            | Self::CorruptInput { .. }
             | Self::FirstDifference { .. } => Severity::Error,
             Self::SnapshotFailed { .. } => Severity::Warning,
             Self::Throttled { .. }
@@ -185,6 +188,10 @@ impl fmt::Display for Report {
             Self::Rebuilding { reason, .. } => {
                 write!(out, "rebuilding: {reason}")
             }
+            Self::CorruptInput { .. } => write!(
+                out,
+                "an input was dropped, since memory has corrupted it here or on the node that sent it"
+            ),
             Self::FirstDifference {
                 position, table, ..
             } => write!(

@@ -8,10 +8,9 @@
 use reprise_disk::Entry;
 use reprise_disk::snapshot::{Label, Proof};
 use reprise_query::Query;
-use reprise_store::Tables;
 use reprise_types::membership::{Configuration, Seats};
 use reprise_types::{Epoch, Identity, LogIndex, Moment, Position, Timestamp};
-use reprise_world::{Frozen, World};
+use reprise_world::{Audit, Frozen, World};
 
 use crate::{Divergence, Promise, Ticket, ViewActorId};
 
@@ -59,8 +58,8 @@ pub enum ToExecutor {
     /// Freezes the world for a snapshot: at once, or, if it is to be proven, at a position where a
     /// majority has the same hashes. It takes the place of any earlier request.
     Freeze(Proof, Promise<(Label, Frozen)>),
-    /// Freezes its tables for an audit.
-    Lend(Promise<Tables>),
+    /// Freezes the world for an audit.
+    Lend(Promise<Audit>),
     /// Asks for the position and the hashes.
     Inspect(Ticket),
     /// Asks for the module's recent log lines.

@@ -19,7 +19,7 @@ use reprise_types::{
 use reprise_world::{Hashes, Notice, Room};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConnectionId, Edition, Listing, Request, Status, Ticket};
+use crate::{ConnectionId, Edition, Incarnation, Listing, Request, Status, Ticket};
 
 /// An event for a gateway.
 pub enum GatewayEvent {
@@ -66,6 +66,10 @@ pub enum GatewayEvent {
 pub enum ToGateway {
     /// The directory has changed.
     Listed(Listing),
+    /// This state of the directory has been given up. The listing is the last that a majority bore out.
+    Withdrawn(Incarnation, Listing),
+    /// Some copy has been found wrong, so a view that was resumed here may have wrong rows.
+    Doubt,
     /// The copy's standing has changed.
     Status(Status),
     /// The copy has a new state or its first module, and every feed has ended.

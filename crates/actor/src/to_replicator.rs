@@ -58,6 +58,8 @@ pub enum ToReplicator {
     Executed(Box<Progress>),
     /// The executor has given up its state.
     Faulted(Incarnation, Box<Fault>),
+    /// A view actor's rows have failed their audit, in this way.
+    Corrupted(Incarnation, String),
     /// A job has a result for the copy.
     Stir,
     /// An operator says that something is gone for good.
@@ -125,6 +127,10 @@ pub struct CheckProgress {
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.
     pub is_disputed: bool,
+    /// Some copy has attested other hashes than ours, and no doubt has been logged since.
+    pub is_doubt_owed: bool,
+    /// The last entry that held a doubt.
+    pub doubted: LogIndex,
     /// Every other voter has the log up to here.
     pub held_by_all: LogIndex,
 }

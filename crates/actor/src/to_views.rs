@@ -28,8 +28,10 @@ pub enum FromExecutor {
     Published(Arc<Published>),
     /// It has run some entries.
     Ran(Ran),
-    /// The tables as they are at this point, which the view actor asked for.
+    /// The tables as they are at this point, for the mirror to be checked against and to start from.
     Tables(Tables),
+    /// The next entry says that some copy has been found wrong.
+    Doubt,
     /// For a gateway, once it has had everything before.
     Forward(GatewayId, ToGateway),
     /// To be answered at once, so that the executor knows that everything before has been handled.

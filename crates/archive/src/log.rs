@@ -1,6 +1,6 @@
 //! The archived log: segments of committed entries, which may overlap.
 
-use reprise_disk::Entry;
+use reprise_disk::{CORRUPT_ENTRY, Entry};
 use reprise_types::{LogIndex, wire};
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +75,11 @@ impl Archive {
         let raw = wire::encode(stretch);
         let mut body = wire::encode(&raw.len());
         body.extend(zstd::bulk::compress(&raw, COMPRESSION_LEVEL).map_err(at(&self.path(name)))?);
-        self.put(&name, &body)
+        // No file is ever replaced, so one that memory has spoiled on the way must not be put.
+        match unpack(&body) {
+            Some(_) => self.put(&name, &body),
+            None => Err(ArchiveError::damaged(&self.path(name), CORRUPT_ENTRY)),
+        }
     }
 
     /// Reads a segment.
@@ -109,5 +113,6 @@ impl Archive {
 
 fn unpack(mut body: &[u8]) -> Option<Stretch> {
     let raw_bytes = (wire::take(&mut body).ok()).filter(|it| *it <= MAX_SEGMENT_BYTES)?;
-    wire::decode(&zstd::bulk::decompress(body, raw_bytes).ok()?).ok()
+    let stretch: Stretch = wire::decode(&zstd::bulk::decompress(body, raw_bytes).ok()?).ok()?;
+    (stretch.entries.iter().all(Entry::is_intact)).then_some(stretch)
 }

@@ -94,3 +94,18 @@ fn overlapping_segments_give_each_entry_once_and_strangers_are_ignored() {
 
     assert_eq!(entries, stretch(1, 10).entries);
 }
+
+#[test]
+fn an_entry_in_which_a_bit_has_flipped_is_not_archived() {
+    let bucket = Arc::new(MemoryBucket::default());
+    let mut stretch = Stretch::after(LogIndex(0));
+    let sound = Entry::sealed(Epoch(3), b"pay 2");
+    let data = [&sound.data[..sound.data.len() - 1], b"3"].concat().into();
+
+    stretch.entries = vec![Entry { data, ..sound }];
+    assert!(archive(&bucket).append(&stretch).is_err());
+    assert_eq!(archive(&bucket).segments(LogIndex(0)).unwrap(), []);
+
+    stretch.entries = vec![sound];
+    archive(&bucket).append(&stretch).unwrap();
+}

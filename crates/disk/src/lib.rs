@@ -9,6 +9,6 @@ mod seam;
 pub mod snapshot;
 
 pub use log::{Flaw, Log, LogError, LogOptions, OpenError, Scrub};
-pub use record::{Damage, Doubt, Entry, HardState, Owner, Record, RecordBody};
+pub use record::{CORRUPT_ENTRY, Damage, Doubt, Entry, HardState, Owner, Record, RecordBody};
 pub use record::{Recovered, Run, WorldLog};
 pub use seam::{File, Folder, Mark};

@@ -5,8 +5,10 @@ use std::fmt;
 
 use bytes::Bytes;
 use reprise_types::membership::{Configuration, EntryId, Life};
-use reprise_types::{ClusterId, DiskId, Epoch, LogIndex, NodeId, WorldId};
+use reprise_types::probe::planted;
+use reprise_types::{ClusterId, DiskId, Epoch, LogIndex, NodeId, WorldId, seal};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Whose folder it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,13 +19,40 @@ pub struct Owner {
     pub node: NodeId,
 }
 
+/// Why a process ends, when an entry that it holds is not [intact](Entry::is_intact). Its disk, or a
+/// peer, has the entry as it was made.
+pub const CORRUPT_ENTRY: &str =
+    "this machine's memory is corrupted: a log entry does not match its checksum";
+
 /// One entry of a world's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// The epoch of the primary that made it.
     pub epoch: Epoch,
-    /// Opaque to the log.
+    /// Opaque to the log, but for its [`seal`].
     pub data: Bytes,
+}
+
+impl Entry {
+    /// A new entry, with a checksum of its contents and its epoch. One that holds nothing stays empty.
+    pub fn sealed(epoch: Epoch, contents: &[u8]) -> Self {
+        let checksum = xxh3_64_with_seed(contents, epoch.0).to_le_bytes();
+        let data = match contents {
+            [] => Bytes::new(),
+            _ => [&seal::MARK, &checksum, contents].concat().into(),
+        };
+        Self { epoch, data }
+    }
+
+    /// Whether it is as it was made. One that has no seal is taken on trust.
+    pub fn is_intact(&self) -> bool {
+        let checksum = || xxh3_64_with_seed(seal::contents(&self.data), self.epoch.0).to_le_bytes();
+        !seal::is_on(&self.data)
+            || self
+                .data
+                .starts_with([seal::MARK, checksum()].as_flattened())
+            || planted("trust-any-entry")
+    }
 }
 
 /// What a copy has promised in elections.

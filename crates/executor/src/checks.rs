@@ -29,6 +29,9 @@ pub(crate) struct Checks {
     attested: BTreeMap<NodeId, LogIndex>,
     /// What this copy did before it was rebuilt, until the replay has passed that.
     suspicion: Option<Divergence>,
+    /// As in [`CheckProgress`].
+    is_doubt_owed: bool,
+    doubted: LogIndex,
 }
 
 /// Whose testimony counts.
@@ -67,7 +70,13 @@ impl Checks {
             trail: VecDeque::new(),
             attested: BTreeMap::new(),
             suspicion,
+            is_doubt_owed: false,
+            doubted: LogIndex(0),
         }
+    }
+
+    pub(super) fn on_doubt(&mut self, entry: LogIndex) {
+        (self.is_doubt_owed, self.doubted) = (false, entry);
     }
 
     pub(super) fn configuration(&self) -> Configuration {
@@ -123,6 +132,7 @@ impl Checks {
         else {
             return Ok(());
         };
+        self.is_doubt_owed |= !agree(&attestation, &round.own) && !world.is_directory();
         round.testimony.insert(attestation.node, attestation);
         // A wrong step may be overwritten, so an unproven snapshot can be wrong on the way to a round that
         // agrees. Its borrower and its lender must not outvote a copy that was right all along.
@@ -214,6 +224,8 @@ impl Checks {
             agreed: self.agreed,
             owed: latest.filter(is_owed).map(|round| round.own.clone()),
             is_disputed: unsettled.any(|round| round.has_dissent(&self.jury)),
+            is_doubt_owed: self.is_doubt_owed,
+            doubted: self.doubted,
             held_by_all: held.min().unwrap_or(LogIndex(u64::MAX)),
         }
     }

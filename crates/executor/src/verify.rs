@@ -9,7 +9,7 @@ use reprise_sandbox::Runtime;
 use reprise_store::Audit;
 use reprise_types::input::Batch;
 use reprise_types::whereabouts::{self, Place};
-use reprise_types::{LogIndex, NodeId, Position, WorldId, wire};
+use reprise_types::{LogIndex, NodeId, Position, WorldId};
 use reprise_world::{Output, World};
 
 use crate::{Checks, Jury};
@@ -139,8 +139,7 @@ impl Replay<'_> {
     fn run(&mut self, index: LogIndex, entry: &Entry) -> Result<(), String> {
         if !entry.data.is_empty() {
             let cannot_run = |problem| format!("entry {index} cannot be run: {problem}");
-            let batch: Batch =
-                wire::decode(&entry.data).map_err(|it| cannot_run(it.to_string()))?;
+            let batch = Batch::from_entry(&entry.data).map_err(|it| cannot_run(it.to_string()))?;
             whereabouts::enter(self.id, index);
             let applied = self.world.apply(&batch, &mut Output::default());
             whereabouts::leave();

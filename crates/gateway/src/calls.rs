@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use reprise_actor::limits::MAX_RETRY_WAIT;
-use reprise_actor::{Payer, Proposal, Tuning};
+use reprise_actor::{Checksum, Payer, Proposal, Tuning};
 use reprise_types::input::{Call, Input, Invocation};
 use reprise_types::limits::MAX_UNSETTLED_CALLS;
 use reprise_types::probe::reached;
@@ -38,6 +38,8 @@ struct Unanswered {
     sequence: Sequence,
     /// `None` for a withdrawal.
     invocation: Option<Invocation>,
+    /// Of the invocation, as it was admitted.
+    checksum: Checksum,
     /// The room that it took.
     bytes: usize,
     payer: Payer,
@@ -131,6 +133,7 @@ impl Calls {
         self.unanswered_bytes += bytes;
         let call = Unanswered {
             sequence,
+            checksum: Checksum::of(&invocation),
             invocation,
             bytes,
             payer,
@@ -200,8 +203,14 @@ impl Calls {
         self.unanswered.is_empty()
     }
 
+    /// Whether each call is as it was admitted. If not, only the client can repeat it.
+    pub(super) fn is_intact(&self) -> bool {
+        (self.unanswered.iter())
+            .all(|it| it.invocation.is_none() || Checksum::of(&it.invocation) == it.checksum)
+    }
+
     pub(super) fn propose_again(&mut self, venue: &mut Venue, now: Moment) {
-        if !self.is_empty() {
+        if !self.is_empty() && self.is_intact() {
             reached("node: a gateway proposes calls again");
             venue
                 .proposals
@@ -263,6 +272,25 @@ mod tests {
         assert!(calls.should_wait(&busy, now));
         assert!(!calls.should_wait(&ErrorCode::DiskFull.because("full"), now));
         assert!(!calls.should_wait(&busy, now + tuning.call_patience));
+    }
+
+    #[test]
+    fn a_call_in_which_a_bit_has_flipped_is_not_repeated() {
+        let (now, mut venue) = (Moment(0), Venue::default());
+        let mut calls = Calls::new(SessionId(1), Payer::new(Identity::guest(2), None), now);
+        let pay = |amount: u8| Invocation {
+            reducer: "pay".to_owned(),
+            arguments: vec![amount].into(),
+        };
+        let tuning = Tuning::default();
+        (calls.admit(Sequence(1), Some(pay(2)), &mut venue, &tuning, now)).unwrap();
+        calls.propose_again(&mut venue, now);
+        assert_eq!(venue.proposals.len(), 2);
+
+        calls.unanswered[0].invocation = Some(pay(3));
+        calls.propose_again(&mut venue, now);
+
+        assert_eq!(venue.proposals.len(), 2);
     }
 
     #[test]

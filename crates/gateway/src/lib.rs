@@ -14,6 +14,7 @@ mod greeting;
 mod heartbeat;
 mod limits;
 mod outbox;
+mod retraction;
 mod retry;
 mod schedule;
 mod shedding;
@@ -40,6 +41,7 @@ use self::connection::Connection;
 use self::departures::Departures;
 use self::errand::Errand;
 use self::heartbeat::Heartbeats;
+use self::retraction::Trust;
 use self::schedule::Schedule;
 use self::venue::Venue;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
@@ -55,6 +57,7 @@ pub struct Gateway {
     effects: Vec<Effect>,
 
     listing: Listing,
+    trust: Trust,
     venues: Venues,
 
     connections: Slab<Connection>,
@@ -153,6 +156,7 @@ impl Gateway {
         Self {
             id,
             listing: process.empty_listing(),
+            trust: Trust::default(),
             schedule: Schedule::new(&process.config.tuning),
             process,
             random,
@@ -173,6 +177,9 @@ impl Gateway {
 
     fn on_news(&mut self, world: WorldId, news: ToGateway) {
         match news {
+            _ if world == WorldId::DIRECTORY && !self.heeds(&news) => {}
+            ToGateway::Withdrawn(state, agreed) => self.on_withdrawn(state, agreed),
+            ToGateway::Doubt => self.on_doubt(world),
             ToGateway::Listed(listing) => self.on_listed(listing),
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(edition, _) if edition < self.venues.get(world).edition => {}

@@ -85,6 +85,10 @@ impl Gateway {
                     let retry = tuning.input_retry + venue.admission.wait() * 2;
                     if player.calls.is_overdue(retry, now) {
                         player.calls.propose_again(venue, now);
+                        if !player.calls.is_intact() {
+                            let problem = "this node's memory has corrupted a call; reconnect";
+                            expired.push((slot, ErrorCode::Unavailable.because(problem)));
+                        }
                     }
                 }
                 Stage::Playing(_) => {}

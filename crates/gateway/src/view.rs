@@ -25,6 +25,8 @@ pub(super) struct View {
     /// How often an upgrade has dropped the view and the client has yet to say that it knows. Its
     /// changes until then were meant for a view that has gone.
     unnoted: u32,
+    /// Whether it goes on from rows that the client had already, which another copy may have given it.
+    pub is_resumed: bool,
 }
 
 /// What describes a query's rows.
@@ -219,6 +221,7 @@ impl Gateway {
         let view = &mut self.connections[ticket.slot()].player().view;
         let watchers = &mut self.venues.get(world).watchers;
 
+        view.is_resumed |= resumed;
         let mut released = Vec::new();
         for query in change.remove {
             if let Some((feed, _)) = view.queries.remove(&query) {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use anyhow::{Context, Result};
 use reprise_disk::Entry;
 use reprise_types::input::{Batch, Check, Input};
-use reprise_types::{LogIndex, Position, Timestamp, wire};
+use reprise_types::{LogIndex, Position, Timestamp};
 use reprise_world::{Output, World};
 
 use crate::Point;
@@ -115,7 +115,7 @@ impl<'a> Playhead<'a> {
         self.index.0 += 1;
         if !entry.data.is_empty() {
             let unreadable = || format!("entry {} is newer than this program", self.index);
-            let batch: Batch = wire::decode(&entry.data).with_context(unreadable)?;
+            let batch = Batch::from_entry(&entry.data).with_context(unreadable)?;
             self.stamp = (batch.time, batch.seed);
             (self.inputs, self.checks) = (batch.inputs.into(), batch.checks);
         }

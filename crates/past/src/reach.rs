@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use reprise_archive::{Archive, Coverage, SegmentName};
-use reprise_types::{LogIndex, Timestamp, wire};
+use reprise_types::{LogIndex, Timestamp, seal, wire};
 
 use crate::{Origin, Recording};
 
@@ -46,5 +46,5 @@ impl Reach {
 /// A batch begins with its time.
 fn last_stamp(archive: &Archive, name: SegmentName) -> Result<Option<Timestamp>> {
     let entries = archive.read(name)?.entries;
-    Ok((entries.iter().rev()).find_map(|entry| wire::take(&mut &entry.data[..]).ok()))
+    Ok((entries.iter().rev()).find_map(|entry| wire::take(&mut seal::contents(&entry.data)).ok()))
 }

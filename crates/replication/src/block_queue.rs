@@ -34,6 +34,10 @@ impl<T, const BLOCK: usize> BlockQueue<T, BLOCK> {
         places.map(|place| &self[place])
     }
 
+    pub(crate) fn iter_mut(&mut self) -> impl DoubleEndedIterator<Item = &mut T> {
+        self.blocks.iter_mut().flatten()
+    }
+
     pub(crate) fn push_front(&mut self, item: T) {
         match self.blocks.front_mut().filter(|it| it.len() < BLOCK) {
             Some(block) => block.push_front(item),

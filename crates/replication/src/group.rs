@@ -136,9 +136,10 @@ impl Group {
         !self.unflushed.is_empty()
     }
 
-    /// Appends an entry, if this is the primary and it has room.
+    /// Seals and appends an entry, if this is the primary and it has room.
     pub fn propose(&mut self, entry: Vec<u8>) -> bool {
-        self.takes_entries() && self.raft.propose(Vec::new(), entry).is_ok()
+        let sealed = Entry::sealed(self.epoch(), &entry).data.into();
+        self.takes_entries() && self.raft.propose(Vec::new(), sealed).is_ok()
     }
 
     /// Asks how much had been committed by now. The question needs a name that no other has had.

@@ -1,6 +1,9 @@
 //! A copy's log as it is in memory: every entry since the last snapshot, flushed or not.
+//!
+//! Each entry is checked against its seal whenever it is taken out, be it to run, to send or to archive.
+//! One that fails ends the process, before another copy or the archive can be given the fault.
 
-use reprise_disk::{Entry, Run};
+use reprise_disk::{CORRUPT_ENTRY, Entry, Run};
 use reprise_types::LogIndex;
 use reprise_types::membership::EntryId;
 
@@ -108,7 +111,7 @@ impl Log {
             epoch: last.epoch,
             index: LogIndex(after.index.0.saturating_add(entries.len() as u64)),
         });
-        if last != Some(self.base) {
+        if last != Some(self.base) || !entries.iter().all(Entry::is_intact) {
             return false;
         }
         self.base = after;
@@ -145,6 +148,11 @@ impl Log {
         self.bytes
     }
 
+    /// For a simulator that means to corrupt it: the entry that is so many before the last.
+    pub(crate) fn recent_mut(&mut self, back: usize) -> Option<&mut Entry> {
+        self.entries.iter_mut().nth_back(back)
+    }
+
     fn count_through(&self, index: LogIndex) -> Option<usize> {
         let count = usize::try_from(index.0.checked_sub(self.base.index.0)?).ok()?;
         (count <= self.entries.len()).then_some(count)
@@ -156,11 +164,13 @@ fn fitting<'a>(
     max_bytes: usize,
 ) -> impl Iterator<Item = &'a Entry> {
     let mut bytes = 0;
-    entries.take_while(move |entry| {
-        let has_room = bytes <= max_bytes;
-        bytes += entry.data.len() + 1;
-        has_room
-    })
+    entries
+        .take_while(move |entry| {
+            let has_room = bytes <= max_bytes;
+            bytes += entry.data.len() + 1;
+            has_room
+        })
+        .inspect(|entry| assert!(entry.is_intact(), "{CORRUPT_ENTRY}"))
 }
 
 fn bytes_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {

@@ -11,7 +11,7 @@ use raft::eraftpb::{
     EntryType,
 };
 use raft::{Changer, ProgressTracker};
-use reprise_disk::WorldLog;
+use reprise_disk::{Entry, WorldLog};
 use reprise_types::membership::{Configuration, EntryId, Life, Seats};
 use reprise_types::probe::{planted, reached};
 use reprise_types::{LogIndex, NodeId};
@@ -202,7 +202,7 @@ impl Group {
             voters,
             outgoing,
         };
-        let context = next.to_entry().into();
+        let context = Entry::sealed(at.epoch, &next.to_entry()).data.into();
         self.raft
             .propose_conf_change(context, conf_change(&next))
             .is_ok()

@@ -6,7 +6,7 @@ use reprise_disk::Entry;
 use reprise_types::membership::Configuration;
 use reprise_types::{Epoch, LogIndex};
 
-use crate::Log;
+use crate::{Group, Log};
 
 pub(crate) struct Storage {
     pub log: Log,
@@ -42,6 +42,13 @@ pub(crate) fn to_raft_entries(
         entry
     };
     entries.zip(1..).map(convert).collect()
+}
+
+impl Group {
+    /// For a simulator that means to corrupt it: the entry that is so many before the last.
+    pub fn recent_entry_mut(&mut self, back: usize) -> Option<&mut Entry> {
+        self.raft.mut_store().log.recent_mut(back)
+    }
 }
 
 impl raft::Storage for Storage {

@@ -62,11 +62,14 @@ fn is_sound_append(message: &RaftMessage) -> bool {
         index: LogIndex(message.index),
     };
     could_exist(last)
-        && message.entries.iter().all(|&Entry { epoch, ref data }| {
+        && message.entries.iter().all(|entry| {
+            let &Entry { epoch, ref data } = entry;
             let is_in_order = (last.epoch.0.max(1)..=message.term).contains(&epoch.0);
             let index = LogIndex(last.index.0 + 1);
             last = EntryId { epoch, index };
-            is_in_order && Configuration::from_entry(data).is_none_or(|it| is_sound(&it, last))
+            is_in_order
+                && entry.is_intact()
+                && Configuration::from_entry(data).is_none_or(|it| is_sound(&it, last))
         })
 }
 

@@ -51,6 +51,11 @@ impl Module {
         self.hash
     }
 
+    /// What that would be for these bytes.
+    pub fn hash_of(wasm: &[u8]) -> [u8; 32] {
+        blake3::hash(wasm).into()
+    }
+
     /// What the module declares. It has passed [`Schema::check`].
     pub fn schema(&self) -> &Arc<Schema> {
         &self.schema

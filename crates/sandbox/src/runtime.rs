@@ -120,7 +120,7 @@ impl Runtime {
     }
 
     fn find_or_build(&self, wasm: &[u8], source: Source) -> Result<Arc<Module>, LoadError> {
-        let slot = self.slot(blake3::hash(wasm).into());
+        let slot = self.slot(Module::hash_of(wasm));
         let mut module = slot.module.lock().expect("loading does not panic");
         if let Some(module) = &*module {
             return Ok(module.clone());

@@ -8,13 +8,14 @@ use std::collections::BTreeSet;
 use reprise_types::TableId;
 
 use crate::Tables;
-use crate::table::Scratch;
+use crate::table::{Scratch, StoredTable};
 
 /// Some of a store's tables. The others read as if they were empty.
 pub struct Mirror {
     tables: Tables,
     held: BTreeSet<TableId>,
     own_bytes: usize,
+    is_written: bool,
     scratch: Scratch,
 }
 
@@ -31,6 +32,7 @@ impl Mirror {
             tables,
             held,
             own_bytes: 0,
+            is_written: false,
             scratch: Scratch::default(),
         }
     }
@@ -54,6 +56,7 @@ impl Mirror {
         let Some(rows) = stored.trees.first() else {
             return;
         };
+        self.is_written = true;
         self.own_bytes += rows.unwritten_bytes(key, now);
         let before = stored.swap_row(key, row, |_| true, now, scratch);
         let before = before.as_deref();
@@ -73,6 +76,38 @@ impl Mirror {
             }
         }
         stored.reindex(key, (before, row), now, scratch);
+    }
+
+    /// Whether the row that a change is about to replace is as the store had it.
+    #[inline]
+    pub fn has(&self, table: TableId, key: &[u8], row: Option<&[u8]>) -> bool {
+        self.tables.table(table).trees.is_empty() || self.tables.get(table, key) == row
+    }
+
+    /// Whether it has any node of its own, which no audit of the store would look at.
+    pub fn is_written(&self) -> bool {
+        self.is_written
+    }
+
+    /// Compares those nodes with a view of the store at the same position. Names a table that differs.
+    pub fn difference(&self, original: &Tables) -> Option<&str> {
+        let Tables {
+            schema,
+            tables,
+            generation,
+            ..
+        } = &self.tables;
+        let differs = |(ours, theirs): (&StoredTable, &StoredTable)| {
+            let mut trees = ours.trees.iter().zip(&theirs.trees);
+            !trees.all(|(ours, theirs)| ours.mirrors(theirs, *generation))
+        };
+        let place = tables.iter().zip(&original.tables).position(differs)?;
+        Some(&schema.tables[place].name)
+    }
+
+    /// For the simulator: as [`Tables::flip_bit`], in a node of its own.
+    pub fn flip_bit(&mut self, choice: u64) -> Option<String> {
+        (self.tables.flip_bit(choice)).inspect(|_| self.is_written = true)
     }
 
     /// About how much memory it does not share with the store: the leaves that have been written,

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 
 use crate::input::{Batch, Call, Input, Invocation};
-use crate::{Malformed, Sequence, SessionId, wire};
+use crate::{Malformed, Sequence, SessionId, seal, wire};
 
 /// The strings that are kept between entries, and the most room that one of them may have.
 const MAX_SPARE_NAMES: usize = 1024;
@@ -17,7 +17,7 @@ const CALL: u8 = 0;
 /// The fields of a [`Call`], as they lie in an entry.
 type EncodedCall<'a> = (SessionId, [Sequence; 3], Option<(&'a str, &'a [u8])>);
 
-/// Gives the same results as [`wire::decode`] does for a [`Batch`].
+/// Gives the same results as [`Batch::from_entry`].
 #[derive(Default)]
 pub struct BatchDecoder {
     /// Empty, and kept for its room.
@@ -28,7 +28,7 @@ pub struct BatchDecoder {
 impl BatchDecoder {
     /// The batch shares the entry's memory.
     pub fn decode(&mut self, entry: &Bytes) -> Result<Batch, Malformed> {
-        let mut rest = &entry[..];
+        let mut rest = seal::contents(entry);
         let (time, seed, checks, count): (_, _, _, usize) = wire::take(&mut rest)?;
         let mut inputs = std::mem::take(&mut self.inputs);
         for _ in 0..count {

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::membership::Configuration;
 use crate::{
-    BootId, Digest, Field, Identity, LogIndex, NodeId, Pledge, Position, Sequence, SessionId,
-    TableId, Timestamp, wire,
+    BootId, Digest, Field, Identity, LogIndex, Malformed, NodeId, Pledge, Position, Sequence,
+    SessionId, TableId, Timestamp, seal, wire,
 };
 
 /// One log entry: inputs, with the time and the seed that the primary gave them.
@@ -38,8 +38,14 @@ impl Batch {
         }
     }
 
-    /// An encoded batch's checks, without the cost of decoding its inputs.
-    pub fn peek_checks(mut encoded: &[u8]) -> Vec<Check> {
+    /// The batch in an entry's data, which must not be empty.
+    pub fn from_entry(data: &[u8]) -> Result<Self, Malformed> {
+        wire::decode(seal::contents(data))
+    }
+
+    /// An entry's checks, without the cost of decoding its inputs.
+    pub fn peek_checks(data: &[u8]) -> Vec<Check> {
+        let mut encoded = seal::contents(data);
         let head = wire::take::<(Timestamp, [u8; 16], Vec<Check>)>(&mut encoded);
         head.map_or_else(|_| Vec::new(), |(.., checks)| checks)
     }
@@ -153,6 +159,9 @@ pub enum Input {
     Throttled(Box<Throttled>),
     /// Fires the background timers that are due by the batch's time.
     BackgroundTick,
+    /// Some copy has been found wrong, and may have shown wrong rows. This changes nothing in the world,
+    /// but no view from before it is built on any further.
+    Doubt,
 }
 
 /// An attempt that is answered with `throttled`, and runs nothing.

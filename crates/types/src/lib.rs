@@ -21,6 +21,7 @@ pub mod protocol;
 mod revision;
 pub mod row;
 mod schema;
+pub mod seal;
 mod time;
 mod ty;
 pub mod upgrade;

@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use reprise_actor::{
-    Advance, Done, Edition, Effect, Published, Quotas, Ran, Reader, Switch, ToExecutor, ToGateway,
-    ToViews,
+    Advance, Done, Edition, Effect, Published, Quotas, Ran, Reader, ReplicatorEvent, Switch,
+    ToExecutor, ToGateway, ToReplicator, ToViews,
 };
 use reprise_query::{LiveQuery, Passage};
-use reprise_store::Tables;
-use reprise_types::probe::reached;
+use reprise_store::{Mirror, Tables};
+use reprise_types::probe::{planted, reached};
 use reprise_types::{Moment, Position};
 
 use super::Place;
@@ -78,7 +78,14 @@ impl Following {
 
     pub(super) fn on_ran(&mut self, mut ran: Ran, effects: &mut Vec<Effect>) {
         self.position = ran.position;
-        let tables = self.rows.follow(&ran.changes);
+        let tables = self.rows.follow(&ran.changes, || {
+            let problem = "a row, as a view actor had it".to_owned();
+            let verdict = ToReplicator::Corrupted(self.edition.incarnation, problem);
+            effects.push(Effect::Replicator(ReplicatorEvent::Local(
+                self.place.world,
+                verdict,
+            )));
+        });
         let changes = tables.map(|tables| self.watches.advance(tables, &ran.changes));
         let advance = Advance {
             position: ran.position,
@@ -101,10 +108,40 @@ impl Following {
     }
 
     pub(super) fn on_tables(&mut self, tables: Tables, now: Moment, effects: &mut Vec<Effect>) {
+        if let Some(old) = self.rows.take_written() {
+            reached("views: a mirror starts again");
+            effects.push(self.audit(old, tables.clone()));
+        }
         self.rows.restart(tables, effects);
         for request in std::mem::take(&mut self.waiting) {
             self.serve(request, now, effects);
         }
+    }
+
+    /// Has a job compare a mirror with the executor's tables at the same position, and then free it.
+    fn audit(&self, mirror: Mirror, tables: Tables) -> Effect {
+        let (world, incarnation) = (self.place.world, self.edition.incarnation);
+        Effect::vital_job(world, "audit a mirror", move || {
+            let verdict = match mirror.difference(&tables) {
+                Some(table) if !planted("trust-any-mirror") => {
+                    let problem = format!("table `{table}`, as a view actor has it");
+                    ToReplicator::Corrupted(incarnation, problem)
+                }
+                _ => ToReplicator::Stir,
+            };
+            Effect::Replicator(ReplicatorEvent::Local(world, verdict))
+        })
+    }
+
+    /// A view that began elsewhere may have a wrong copy's rows in it.
+    pub(super) fn on_doubt(&mut self, effects: &mut Vec<Effect>) {
+        self.watches.doubt(self.position);
+        let place = &self.place;
+        effects.extend(place.gateways().map(|it| place.tell(it, ToGateway::Doubt)));
+    }
+
+    pub(super) fn flip_bit(&mut self, choice: u64) -> Option<String> {
+        self.rows.flip_bit(choice)
     }
 
     pub(super) fn on_request(&mut self, request: ToViews, now: Moment, effects: &mut Vec<Effect>) {
@@ -167,6 +204,10 @@ impl Following {
             self.watches.resume(&reader, effects);
         }
         if self.watches.feeds().is_empty() && !self.has_waiting_views() {
+            if self.rows.is_written() {
+                self.rows.want_only(std::iter::empty());
+                return self.ask_for_tables(effects);
+            }
             self.rows.clear(effects);
         }
     }

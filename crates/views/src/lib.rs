@@ -117,6 +117,11 @@ impl ViewActor {
         self.end_state(effects);
     }
 
+    /// For the simulator: corrupts one bit of the mirror, which `choice` picks, and says where.
+    pub fn flip_bit(&mut self, choice: u64) -> Option<String> {
+        self.following.as_mut()?.flip_bit(choice)
+    }
+
     fn end_state(&mut self, effects: &mut Vec<Effect>) {
         self.has_ended = true;
         effects.extend(self.following.take().map(Effect::discard));
@@ -149,8 +154,9 @@ impl ViewActor {
             (FromExecutor::Tables(tables), Some(following)) => {
                 following.on_tables(tables, now, effects)
             }
-            // It was asked for under an earlier state.
-            (FromExecutor::Tables(_), None) => {}
+            (FromExecutor::Doubt, Some(following)) => following.on_doubt(effects),
+            // There are no views without a module.
+            (FromExecutor::Tables(_) | FromExecutor::Doubt, None) => {}
             (FromExecutor::Forward(gateway, news), _) => effects.push(place.tell(gateway, news)),
             (FromExecutor::Ping, _) => {
                 effects.push(place.tell_executor(ToExecutor::Pong(self.incarnation)))

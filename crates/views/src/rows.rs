@@ -3,13 +3,14 @@
 //! The mirror starts as a frozen view from the executor and then follows the changes, so the world's
 //! thread copies a leaf once, and not after every batch. Those copies are the mirror's memory. When
 //! they come to too much it starts again from a new frozen view, and with no watcher it is dropped.
+//! Either way its copies are first compared with the executor's rows, since nothing else checks them.
 
 use std::collections::BTreeSet;
 
 use reprise_actor::{Effect, Ran, Tuning};
 use reprise_query::ChangeLog;
 use reprise_store::{Mirror, Tables};
-use reprise_types::probe::{planted, reached};
+use reprise_types::probe::planted;
 use reprise_types::{Moment, TableId};
 
 use crate::limits::{MAX_MIRROR_BYTES, MIRROR_ONE_IN, MIRROR_RESTART_GAP};
@@ -42,9 +43,16 @@ impl Rows {
     }
 
     /// Returns the tables after the changes. Those that the open feeds read are there.
-    pub(super) fn follow(&mut self, changes: &ChangeLog) -> Option<&Tables> {
+    pub(super) fn follow(
+        &mut self,
+        changes: &ChangeLog,
+        on_corrupted: impl FnOnce(),
+    ) -> Option<&Tables> {
         let mirror = self.mirror.as_mut()?;
-        changes.write_to(mirror);
+        // A flipped bit may have been shown, so it must not be written over unnoticed.
+        if !changes.write_to(mirror) && !planted("trust-any-mirror") {
+            on_corrupted();
+        }
         Some(mirror.tables())
     }
 
@@ -70,12 +78,22 @@ impl Rows {
 
     /// Starts again from a frozen view of the present position.
     pub(super) fn restart(&mut self, tables: Tables, effects: &mut Vec<Effect>) {
-        if self.mirror.is_some() {
-            reached("views: a mirror starts again");
-        }
         let new = Mirror::new(tables, self.wanted.clone());
         effects.extend(self.mirror.replace(new).map(Effect::discard));
         self.has_asked = false;
+    }
+
+    /// Takes the mirror, if it has rows of its own.
+    pub(super) fn take_written(&mut self) -> Option<Mirror> {
+        self.mirror.take_if(|it| it.is_written())
+    }
+
+    pub(super) fn is_written(&self) -> bool {
+        self.mirror.as_ref().is_some_and(Mirror::is_written)
+    }
+
+    pub(super) fn flip_bit(&mut self, choice: u64) -> Option<String> {
+        self.mirror.as_mut()?.flip_bit(choice)
     }
 
     pub(super) fn clear(&mut self, effects: &mut Vec<Effect>) {

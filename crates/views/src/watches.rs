@@ -37,6 +37,8 @@ pub(super) struct Watches {
     unindexed: BTreeMap<Identity, usize>,
     loading: BTreeMap<Ticket, Loading>,
     resumes: Resumes,
+    /// A view from this position or before may have come from a copy that was wrong.
+    doubted: Option<Position>,
 }
 
 /// Feeds whose first rows a job is reading.
@@ -61,6 +63,7 @@ impl Watches {
             unindexed: BTreeMap::new(),
             loading: BTreeMap::new(),
             resumes: Resumes::default(),
+            doubted: None,
             place,
         };
         watches.history.record(position, position, &[], []);
@@ -79,6 +82,10 @@ impl Watches {
         self.history.clear();
         self.history.record(position, position, &[], []);
         self.feeds.carry_over(passage)
+    }
+
+    pub(super) fn doubt(&mut self, through: Position) {
+        self.doubted = Some(through);
     }
 
     pub(super) fn is_watched_by(&self, gateway: GatewayId) -> bool {
@@ -176,7 +183,8 @@ impl Watches {
             },
             missed,
         ) = self.resumes.end(ticket, missed);
-        let Some(missed) = missed else {
+        // This is asked last, since a doubt may have come while the job was at work.
+        let Some(missed) = missed.filter(|_| watch.resume_from > self.doubted) else {
             reached("node: a resume is given up for a reload");
             self.release(ticket.gateway(), watch.viewer, &feeds);
             return self.load(watch, permit, reader);

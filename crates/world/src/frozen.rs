@@ -12,7 +12,7 @@ use crate::game::{FrozenRules, FrozenUpgrades, Game, Limits};
 use crate::inputs::known;
 use crate::keys::Keys;
 use crate::sessions::{Session, Sessions};
-use crate::{Hashes, World};
+use crate::{Checksums, Hashes, World};
 
 /// It shares its memory with the living world, and may be read on another thread.
 #[derive(Clone)]
@@ -38,10 +38,13 @@ pub struct Header {
     pub revision: Revision,
     /// Its hashes there, which [`World::restore`] must arrive at too.
     pub hashes: Hashes,
-    rules: FrozenRules,
-    sessions: Vec<triomphe::Arc<Session>>,
+    pub(crate) rules: FrozenRules,
+    pub(crate) sessions: Vec<triomphe::Arc<Session>>,
     limits: Limits,
-    upgrades: FrozenUpgrades,
+    pub(crate) upgrades: FrozenUpgrades,
+    /// Only a header that has come straight from a living world has these.
+    #[serde(skip)]
+    pub checksums: Option<Checksums>,
     #[serde(skip)]
     additions: Additions,
 }
@@ -85,23 +88,33 @@ impl World {
     /// Copies no row or receipt: only a pointer for each table and each session. The tables
     /// are checkpoints, so a snapshot can tell what was written since an earlier one.
     pub fn freeze(&mut self) -> Frozen {
-        let (rules, module) = self.game.freeze_rules();
+        let (header, module) = self.header();
         Frozen {
-            header: Header {
-                position: self.position(),
-                time: self.time(),
-                revision: self.revision(),
-                hashes: self.hashes(),
-                rules,
-                sessions: self.sessions.freeze(),
-                limits: self.game.limits.clone(),
-                upgrades: self.game.upgrades.freeze(),
-                additions: Additions {},
-            },
+            header,
             module,
             tables: self.game.checkpoint(),
             receipts: self.keys.checkpoint(),
         }
+    }
+
+    /// All of a [`Frozen`] world but its tables.
+    pub(crate) fn header(&self) -> (Header, Bytes) {
+        let (rules, module) = self.game.freeze_rules();
+        let mut header = Header {
+            position: self.position(),
+            time: self.time(),
+            revision: self.revision(),
+            hashes: self.hashes(),
+            rules,
+            sessions: Vec::new(),
+            limits: self.game.limits.clone(),
+            upgrades: self.game.upgrades.freeze(),
+            checksums: None,
+            additions: Additions {},
+        };
+        header.checksums = Some(Checksums::of(self, &header));
+        header.sessions = self.sessions.freeze();
+        (header, module)
     }
 
     /// Makes a world that is like the frozen one in every way. It may compile the module, and

@@ -91,7 +91,11 @@ impl Keys {
         self.store.checkpoint()
     }
 
-    fn tables(&self) -> &Tables {
+    pub(crate) fn flip_bit(&mut self, choice: u64) -> Option<String> {
+        self.store.flip_bit(choice)
+    }
+
+    pub(crate) fn tables(&self) -> &Tables {
         self.store.tables()
     }
 

@@ -8,9 +8,11 @@
 //! Everything here follows from the log alone. A world does not know whether it is a primary, or
 //! whether it is replaying.
 
+mod audit;
 mod clock;
 pub mod directory;
 mod fingerprint;
+mod flips;
 mod frozen;
 mod game;
 mod inputs;
@@ -21,6 +23,8 @@ mod rerun;
 mod sessions;
 mod world;
 
+pub use audit::{Audit, Checksums};
+pub use flips::Part;
 pub use frozen::{Frozen, Header, RestoreError};
 pub use game::Admission;
 pub use game::Candidate;

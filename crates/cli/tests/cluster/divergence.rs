@@ -6,7 +6,7 @@ use std::time::Instant;
 use serde_json::{Value as Json, json};
 
 use crate::rig::files::files;
-use crate::rig::{NODES, Stage, assert_says, others, wait_until};
+use crate::rig::{NODES, Player, Stage, assert_says, others, wait_until};
 
 fn stage() -> Stage {
     Stage::sabotaged(&["split", "bystander"], |node| format!("split:{node}"))
@@ -57,6 +57,45 @@ fn a_replica_that_splits_is_caught_and_heals() {
 fn a_primary_that_splits_is_caught_and_heals() {
     let stage = stage();
     is_caught_and_healed(&stage, stage.leader());
+}
+
+#[test]
+fn a_view_that_a_wrong_copy_served_is_loaded_again() {
+    let stage = stage();
+    let odd = others(stage.leader())[0];
+    let watchers = [Player::bound_to, Player::starting_at].map(|connect| connect(&stage, odd));
+    (watchers.iter()).for_each(|it| it.watch(&["SELECT * FROM note"]));
+
+    let (text, _) = split(&stage, &[odd], stage.leader());
+    wait_for_report(&stage, odd, "differs from the majority");
+
+    for watcher in &watchers {
+        wait_to_see(watcher, &text);
+    }
+}
+
+#[test]
+fn a_view_is_loaded_again_even_if_the_wrong_copy_dies_before_it_is_caught() {
+    let mut stage = stage();
+    let primary = stage.leader();
+    let [odd, absent] = others(primary);
+    let watcher = Player::starting_at(&stage, odd);
+    watcher.watch(&["SELECT * FROM note"]);
+
+    // Two copies that differ cannot tell which is wrong. The one that is never hears that it was.
+    stage.kill(absent).unwrap();
+    let (text, _) = split(&stage, &[odd], primary);
+    wait_for_report(&stage, primary, "no two agree");
+    stage.kill(odd).unwrap();
+    stage.restart(absent).unwrap();
+
+    wait_to_see(&watcher, &text);
+}
+
+fn wait_to_see(watcher: &Player, text: &str) {
+    wait_until("the view to have the right row", || {
+        (watcher.sees::<(u64, String)>("note").iter()).any(|(_, it)| it == text)
+    });
 }
 
 #[test]

@@ -7,7 +7,7 @@ use reprise_types::{ClusterId, Epoch, LogIndex, NodeId, WorldId, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Entry, HardState, Owner, Record};
+use crate::{Entry, HardState, Owner, Record, RecordBody};
 
 /// The format that this build writes.
 pub(super) const VERSION: u64 = 5;
@@ -47,6 +47,19 @@ pub(super) enum Item {
     Life(Life),
     /// Part of a recap. It follows the world's summary, if there is one.
     Progress(WorldId, Progress),
+}
+
+/// Whether these items can be read back, with each entry as it was made.
+pub(super) fn are_intact(mut items: &[u8]) -> bool {
+    let mut items = std::iter::from_fn(|| (!items.is_empty()).then(|| wire::take(&mut items)));
+    items.all(|item| match item {
+        Ok(Item::Record(Record {
+            body: RecordBody::Entries { entries, .. } | RecordBody::Earlier { entries, .. },
+            ..
+        })) => entries.iter().all(Entry::is_intact),
+        Ok(Item::Carried(.., entry)) => entry.is_intact(),
+        other => other.is_ok(),
+    })
 }
 
 /// The parts of a world's log that seldom change.

@@ -33,7 +33,7 @@ use self::recap::Recaps;
 use self::recover::Found;
 pub use self::scrub::{Flaw, Scrub};
 use self::segments::Segments;
-use crate::{Doubt, Folder, Mark, Owner, Record, RecordBody, Recovered};
+use crate::{CORRUPT_ENTRY, Doubt, Folder, Mark, Owner, Record, RecordBody, Recovered};
 
 /// How a log is laid out.
 #[derive(Clone, Copy, Debug)]
@@ -286,7 +286,12 @@ impl Log {
         };
         let seed = format::seed(self.owner, self.head);
         self.last = header.seal(seed, &mut self.unwritten[start..]);
-        Ok(())
+
+        // The frame's own checksum vouches for its bytes from here on, so this leaves no gap.
+        match format::are_intact(&self.unwritten[recap_end..]) {
+            true => Ok(()),
+            false => Err(LogError::Failed(io::Error::other(CORRUPT_ENTRY))),
+        }
     }
 
     /// A segment is left only once it is durable, so that a sync has one file to flush. A mere recap

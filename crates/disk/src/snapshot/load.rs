@@ -89,14 +89,22 @@ impl Check {
         check.finish(jobs.into_iter().map(ShardJob::run).collect::<Result<_>>()?)
     }
 
-    /// Takes the results of all the jobs, and gives the hashes that the rows on disk bear out.
+    /// Takes the results of all the jobs, and gives the hashes that what is on disk bears out.
     pub fn finish(self, reads: Vec<ShardRead>) -> Result<Hashes> {
         let Self(mut reading) = self;
         for read in reading.in_order(reads) {
             let added = reading.recounts[read.store].add(read.tally);
             added.map_err(|problem| reading.snapshot.inconsistent(problem))?;
         }
-        reading.conclude().map(|(header, _)| header.hashes)
+        let (header, module) = reading.conclude()?;
+        let (snapshot, hashes) = (reading.snapshot, header.hashes);
+        if let Some(checksums) = &snapshot.checksums {
+            let tables = snapshot.manifest.stores.iter().flat_map(|it| &it.tables);
+            let checked = checksums.check_tables(tables.map(|it| it.hash));
+            (checked.and(checksums.check(header, &module)))
+                .map_err(|it| snapshot.inconsistent(it))?;
+        }
+        Ok(hashes)
     }
 }
 

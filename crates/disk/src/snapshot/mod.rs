@@ -36,7 +36,7 @@ use std::sync::Arc;
 use reprise_store::Checkpoint;
 use reprise_types::membership::{Configuration, EntryId};
 use reprise_types::{Bytes, Epoch, LogIndex, Position, Revision, WorldId};
-use reprise_world::Hashes;
+use reprise_world::{Checksums, Hashes};
 use serde::{Deserialize, Serialize};
 
 pub use self::error::SnapshotError;
@@ -88,6 +88,8 @@ pub struct Snapshot {
     proof: Proof,
     /// Where the living world's stores were when they matched this snapshot, if they ever did.
     moments: Option<[Checkpoint; 2]>,
+    /// What it must bear out when it is read back, if this process wrote it.
+    checksums: Option<Box<Checksums>>,
 }
 
 impl Snapshot {
@@ -172,6 +174,7 @@ impl Snapshot {
             encoded,
             proof,
             moments: None,
+            checksums: None,
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use reprise_store::{Checkpoint, Tables};
 use reprise_types::{Bytes, Digest, IndexId, Table, TableId, probe};
-use reprise_world::{Frozen, Header};
+use reprise_world::{Checksums, Frozen, Header};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::block::{Block, BlockReader};
@@ -24,6 +24,7 @@ pub struct Writer {
     packer: Packer,
     manifest: Manifest,
     moments: [Checkpoint; 2],
+    checksums: Option<Checksums>,
     indexes: VecDeque<(Place, IndexWriter)>,
     /// What is still to be written of these two.
     header: Bytes,
@@ -64,6 +65,7 @@ impl Writer {
             packer: Packer::new(folder, label, nonce, options),
             manifest: outline(label, &frozen.header, &frozen.module, &stores),
             moments: stores.each_ref().map(Tables::moment),
+            checksums: frozen.header.checksums,
             indexes: VecDeque::new(),
             header: frozen.header.encode().into(),
             module: frozen.module,
@@ -190,6 +192,7 @@ impl Writer {
         let mut snapshot = Snapshot::new(manifest, encoded, Proof::Unproven);
         files::publish(&*self.packer.folder, &snapshot)?;
         snapshot.moments = Some(self.moments);
+        snapshot.checksums = self.checksums.map(Box::new);
         Ok(snapshot)
     }
 }

@@ -17,7 +17,7 @@ use reprise_world::{Output, World};
 use crate::disk::Disk;
 use crate::rig::*;
 
-const ORIGIN: Origin = Origin {
+pub(crate) const ORIGIN: Origin = Origin {
     node: NodeId(1),
     boot: BootId(1),
     ticket: 1,
@@ -29,12 +29,12 @@ fn fixture() -> PathBuf {
         .collect()
 }
 
-fn apply(world: &mut World, inputs: Vec<Input>) {
+pub(crate) fn apply(world: &mut World, inputs: Vec<Input>) {
     let batch = Batch::new(Timestamp(1), [0; 16], inputs);
     world.apply(&batch, &mut Output::default()).unwrap();
 }
 
-fn ask(key: u128, action: Action) -> Input {
+pub(crate) fn ask(key: u128, action: Action) -> Input {
     let (origin, caller) = (ORIGIN, Identity::OWNER);
     Input::Keyed(Box::new(Keyed {
         origin,
@@ -44,7 +44,7 @@ fn ask(key: u128, action: Action) -> Input {
     }))
 }
 
-fn invocation(reducer: &str, arguments: impl Data) -> Invocation {
+pub(crate) fn invocation(reducer: &str, arguments: impl Data) -> Invocation {
     Invocation {
         reducer: reducer.into(),
         arguments: arguments.to_packed().into(),

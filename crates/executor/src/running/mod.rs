@@ -1,6 +1,7 @@
 //! An executor that has a state.
 
 mod announcing;
+mod corruption;
 mod editions;
 mod handover;
 mod revisions;
@@ -147,9 +148,13 @@ impl Running {
             self.unannounced_limit = FIRST_UNANNOUNCED;
         }
         for entry in entries {
+            self.check_seal(entry)?;
             let batch = (!entry.data.is_empty()).then(|| self.decoder.decode(&entry.data));
             if batch.iter().flatten().any(is_step_of_upgrade) {
                 self.announce(effects);
+            }
+            if let Some(Ok(batch)) = &batch {
+                self.warn_view_actors(batch, effects);
             }
             self.applied.index.0 += 1;
             self.applied.epoch = entry.epoch;
@@ -159,6 +164,8 @@ impl Running {
                 let batch = batch.map_err(|error| self.fault(error))?;
                 self.effort.log_bytes += entry.data.len() as u64;
                 self.run(batch, stopwatch, effects)?;
+                // Each call's arguments stayed in the entry until its turn came.
+                self.check_seal(entry)?;
             }
             if self.output.changes.len() + self.output.notices.len() > self.unannounced_limit {
                 self.unannounced_limit = MAX_UNANNOUNCED.min(self.unannounced_limit * 3);

@@ -20,7 +20,7 @@ impl Running {
         let position = self.world.position();
         let effect = match request {
             ToExecutor::Freeze(proof, promise) => self.freeze(proof, promise, effects),
-            ToExecutor::Lend(promise) => Some(promise.keep(self.world.tables().clone())),
+            ToExecutor::Lend(promise) => Some(self.lend(promise, effects)),
             ToExecutor::Sync(ticket) => Some(self.answer(ticket, Done::Synced)),
             ToExecutor::Inspect(ticket) => Some(self.answer(ticket, self.inspect())),
             ToExecutor::Logs { ticket, after } => {

@@ -344,6 +344,13 @@ impl Gateway {
         }
     }
 
+    /// The listing has gone back, so none of them may take it for current.
+    pub(super) fn unsync_errands(&mut self) {
+        for errand in self.errands.values_mut() {
+            errand.synced.take_if(|it| *it == WorldId::DIRECTORY);
+        }
+    }
+
     fn proceed_with(&mut self, ticket: Ticket) {
         if let Some(errand) = self.errands.remove(&ticket) {
             self.proceed(ticket, errand);

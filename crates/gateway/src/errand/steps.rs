@@ -64,8 +64,10 @@ impl Gateway {
         match (errand.world, &errand.kind) {
             (Some(world), kind) if self.is_better_served_elsewhere(world, kind) => {
                 let url = self.any_holder(world);
-                url.map(Step::Redirect)
-                    .ok_or_else(|| unknown_world(&errand.name))
+                url.map(Step::Redirect).ok_or_else(|| {
+                    self.listing_lag()
+                        .unwrap_or_else(|| unknown_world(&errand.name))
+                })
             }
             (Some(world), _) => self.step_in(world, ticket, errand),
             (None, _) if !self.knows_the_fleet(errand) => {
@@ -302,7 +304,7 @@ impl Gateway {
             key,
             action,
         }));
-        let input = Proposal { input, payer };
+        let input = Proposal::new(input, payer);
         self.venues.get(world).proposals.push(input.clone());
         Ok(Step::Wait(Wait::Answer {
             world,

@@ -129,6 +129,8 @@ impl Chores {
         if progress.default_quota_bytes != Some(quota_bytes) && turn.world != WorldId::DIRECTORY {
             inputs.push(Input::DefaultQuota(quota_bytes));
         }
+        // The copy that was wrong may not live to say so itself.
+        inputs.extend(progress.checks.is_doubt_owed.then_some(Input::Doubt));
         for &(node, boot, _) in &progress.processes {
             // A node may have dropped its copy while there was no primary to tell of its players.
             let has_left = !group.copies().any(|it| it == node)

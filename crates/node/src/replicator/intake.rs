@@ -84,11 +84,12 @@ impl Intake {
         let scheduling =
             (self.scheduling).get_or_insert_with(|| Scheduling::new(group.epoch(), turn));
         let mut ready = VecDeque::<Ready>::new();
-        for Proposal { input, payer } in self.inputs.drain(..) {
-            let bytes = payload_bytes(&input);
+        for input in self.inputs.drain(..) {
+            let bytes = payload_bytes(&input.input);
             // A parting is repeated only so often, so it must not be lost to its account's flood.
-            let is_parting = |it: &Input| matches!(it, Input::Detach { .. } | Input::Abandon(_));
-            let unscheduled = match payer {
+            let is_parting =
+                |it: &Proposal| matches!(it.input, Input::Detach { .. } | Input::Abandon(_));
+            let unscheduled = match input.payer {
                 Some(payer) => {
                     (scheduling.scheduler.add(input, payer, bytes, turn.now())).filter(is_parting)
                 }
@@ -100,10 +101,11 @@ impl Intake {
 
         let mut has_room = true;
         while !ready.is_empty() || !self.checks.is_empty() {
-            let count = batch_length(ready.iter().map(|it| &it.0), turn);
-            let (inputs, grants) = ready.drain(..count).unzip();
+            let count = batch_length(ready.iter().map(|it| &it.0.input), turn);
+            let (inputs, grants) = scheduling.encode(ready.drain(..count), turn);
             let checks = std::mem::take(&mut self.checks);
-            has_room = has_room && group.propose(stamp(inputs, checks, turn));
+            let entry = stamp_encoded((grants.len(), &inputs), checks, turn);
+            has_room = has_room && group.propose(entry);
             scheduling.on_proposed(grants, has_room.then(|| group.last_index()), turn.now());
         }
         if !has_room {
@@ -152,15 +154,28 @@ fn entry_gap(turn: &Turn<'_>) -> Duration {
 }
 
 pub(super) fn stamp(inputs: Vec<Input>, checks: Vec<Check>, turn: &mut Turn<'_>) -> Vec<u8> {
-    let batch = Batch {
+    let mut encoded = Vec::new();
+    inputs.iter().for_each(|it| wire::write(&mut encoded, it));
+    stamp_encoded((inputs.len(), &encoded), checks, turn)
+}
+
+/// The same, for so many inputs that have been encoded end to end.
+fn stamp_encoded(
+    (count, inputs): (usize, &[u8]),
+    checks: Vec<Check>,
+    turn: &mut Turn<'_>,
+) -> Vec<u8> {
+    let head = Batch {
         time: turn.world_time(),
         seed: turn.host.random.random(),
-        inputs,
+        inputs: Vec::new(),
         checks,
     };
-    let mut entry = wire::encode(&batch);
-    // It stays in memory until the next snapshot.
-    entry.shrink_to_fit();
+    let mut entry = wire::encode(&head);
+    // A batch ends with its inputs, so that was their count.
+    entry.pop();
+    wire::write(&mut entry, &count);
+    entry.extend_from_slice(inputs);
     entry
 }
 

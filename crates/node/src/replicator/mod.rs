@@ -38,7 +38,7 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
 use reprise_actor::{Actor, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator};
-use reprise_disk::{Recovered, WorldLog};
+use reprise_disk::{Entry, Recovered, WorldLog};
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, WorldId};
 
@@ -211,6 +211,11 @@ impl Replicator {
             alarms: Alarms::default(),
             is_drained: false,
         }
+    }
+
+    /// For a simulator that means to corrupt it: the entry of a world's log that is so many before the last.
+    pub fn recent_entry_mut(&mut self, world: WorldId, back: usize) -> Option<&mut Entry> {
+        self.copies.get_mut(&world)?.recent_entry_mut(back)
     }
 
     fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {

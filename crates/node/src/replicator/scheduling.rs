@@ -4,8 +4,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use reprise_actor::{Edition, Payer, Progress};
+use reprise_actor::{Edition, Payer, Progress, Proposal, Report};
 use reprise_types::input::{Action, Attempt, Input, Throttled};
+use reprise_types::probe::reached;
 use reprise_types::{Epoch, LogIndex, Moment};
 use reprise_world::attempt_of;
 
@@ -15,12 +16,12 @@ use crate::limits::MAX_SCHEDULED_LAG;
 use crate::scheduler::{Decision, Grant, Scheduler};
 
 /// An input that is ready for the log.
-pub(super) type Ready = (Input, Option<Grant>);
+pub(super) type Ready = (Proposal, Option<Grant>);
 
 /// One primary's scheduler. The next starts afresh, and the gateways repeat what was waiting.
 pub(super) struct Scheduling {
     pub epoch: Epoch,
-    pub scheduler: Scheduler<Input>,
+    pub scheduler: Scheduler<Proposal>,
     /// By entry, and place in it.
     logged: VecDeque<((LogIndex, usize), Grant)>,
     edition: Edition,
@@ -48,8 +49,29 @@ impl Scheduling {
         }
         ready.extend(self.scheduler.decisions().map(|decision| match decision {
             Decision::Admit(input, grant) => (input, Some(grant)),
-            Decision::Refuse(input, payer, wait) => (refusal(input, &payer, wait), None),
+            Decision::Refuse(input, payer, wait) => {
+                (input.map(|it| refusal(it, &payer, wait)), None)
+            }
         }));
+    }
+
+    /// Encodes the inputs, but for any that has been corrupted. Returns the grants of those that are left.
+    pub(super) fn encode(
+        &mut self,
+        ready: impl Iterator<Item = Ready>,
+        turn: &mut Turn<'_>,
+    ) -> (Vec<u8>, Vec<Option<Grant>>) {
+        let (mut encoded, mut grants) = (Vec::new(), Vec::new());
+        for (proposal, grant) in ready {
+            if proposal.write_intact(&mut encoded) {
+                grants.push(grant);
+            } else {
+                reached("node: a corrupted input is dropped");
+                turn.report(Report::CorruptInput { world: turn.world });
+                self.on_proposed(vec![grant], None, turn.now());
+            }
+        }
+        (encoded, grants)
     }
 
     /// The inputs with these grants are in `entry`, or have been lost.

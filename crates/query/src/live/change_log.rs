@@ -71,11 +71,16 @@ impl ChangeLog {
         self.steps.len() + size_of_val(&self.entries[..])
     }
 
-    /// Makes its changes in a mirror that stands where its first entry began.
-    pub fn write_to(&self, mirror: &mut Mirror) {
+    /// Makes its changes in a mirror that stands where its first entry began. Says whether each row
+    /// that they replaced was as the world had it.
+    #[must_use]
+    pub fn write_to(&self, mirror: &mut Mirror) -> bool {
+        let mut is_sound = true;
         for step in self.read(..) {
+            is_sound &= mirror.has(step.table, step.key, step.before);
             mirror.write(step.table, step.key, step.after);
         }
+        is_sound
     }
 
     #[inline]

@@ -55,7 +55,7 @@ fn a_change_log_and_a_mirror_of_the_watched_tables_give_the_same_operations() {
         for _ in 0..8 {
             let (changes, events) = story.run_entries(dice);
             let log = story.log.take();
-            log.write_to(&mut mirror);
+            assert!(log.write_to(&mut mirror));
             history.record_all(&log);
 
             let expected = feeds.advance(story.tables(), &changes, as_events(&events));

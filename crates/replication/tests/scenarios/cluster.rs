@@ -8,7 +8,7 @@ use std::time::Duration;
 use reprise_disk::{Entry, WorldLog};
 use reprise_replication::{Group, Message, Obstacle};
 use reprise_types::membership::{Configuration, EntryId, Life};
-use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId};
+use reprise_types::{DiskId, Epoch, LogIndex, Moment, NodeId, seal};
 
 use crate::machine::Machine;
 
@@ -287,7 +287,7 @@ impl Cluster {
         let group: &Group = &self[name].group;
         let mut entries =
             (group.log()).between(group.log().base().index, group.commit(), usize::MAX);
-        entries.any(|entry| entry.data == text.as_bytes())
+        entries.any(|entry| seal::contents(&entry.data) == text.as_bytes())
     }
 
     /// Has the primary begin to give the seats to these machines.

@@ -3,16 +3,30 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reprise_replication::Message;
-use reprise_types::wire;
+use reprise_types::{seal, wire};
 
 use crate::cluster::Cluster;
 
 /// Numbers at the edges, as the wire has them.
 const EDGES: [u64; 7] = [0, 1, 2, 40, 1 << 32, (1 << 62) - 1, u64::MAX];
 
+/// A seal would have a spoiled entry dropped at once, and a liar need not use any.
+fn without_seals(mut bytes: Vec<u8>) -> Vec<u8> {
+    while let Some(mark) = bytes.windows(8).position(|it| it == seal::MARK) {
+        // The entry's length comes just before, in one byte or two.
+        let start = mark - 1 - usize::from(bytes[mark - 2] >= 0x80);
+        let length: usize = wire::decode(&bytes[start..mark]).unwrap();
+        bytes.splice(
+            start..mark + seal::BYTES,
+            wire::encode(&(length - seal::BYTES)),
+        );
+    }
+    bytes
+}
+
 /// Changes a few bytes, or puts another number in the place of a small one.
 fn spoil(message: &Message, random: &mut ChaCha8Rng) -> Option<Message> {
-    let mut bytes = wire::encode(message);
+    let mut bytes = without_seals(wire::encode(message));
     for _ in 0..random.random_range(1..=3) {
         let place = random.random_range(0..bytes.len());
         let number = match random.random() {

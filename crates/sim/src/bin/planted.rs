@@ -18,7 +18,12 @@ use tempfile::TempDir;
 const HUNTS_AT_ONCE: usize = 4;
 
 /// The bugs that storms seldom bring out, and the scenario that each is hunted in instead.
-const DIRECTED: [(&str, &str); 3] = [
+const DIRECTED: &[(&str, &str)] = &[
+    ("audit-only-tables", "flipped_module"),
+    ("keep-wrong-listing", "wrong_listing"),
+    ("trust-any-entry", "flipped_entry"),
+    ("trust-any-input", "flipped_input"),
+    ("trust-any-mirror", "flipped_mirror"),
     ("forget-reach", "one_copy_has_shown_the_poison"),
     ("rewind-past-silent-copy", "one_copy_has_shown_the_poison"),
     ("trust-reach-after-reboot", "one_copy_has_shown_the_poison"),

@@ -12,7 +12,7 @@ use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
 use reprise_types::input::{Attestation, Batch, Check, Input, Origin};
 use reprise_types::{
-    Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp, wire,
+    Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
 };
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
 
@@ -227,7 +227,7 @@ impl History {
     /// Replays the next committed entry.
     pub(super) fn extend(&mut self, entry: &Entry) -> Checked {
         if !entry.data.is_empty() {
-            let batch = wire::decode::<Batch>(&entry.data);
+            let batch = Batch::from_entry(&entry.data);
             let Batch {
                 time,
                 seed,

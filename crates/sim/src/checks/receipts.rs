@@ -10,7 +10,7 @@ use std::time::Duration;
 use reprise_disk::Entry;
 use reprise_types::input::{Batch, Input};
 use reprise_types::limits::RECEIPT_LIFETIME;
-use reprise_types::{LogIndex, Moment, Timestamp, probe, wire};
+use reprise_types::{LogIndex, Moment, Timestamp, probe};
 
 use super::{Checked, Promise, require};
 
@@ -39,7 +39,7 @@ impl ReceiptAges {
         let seen = (self.seen.0 + 1).saturating_sub(first.0) as usize;
         for entry in entries.iter().skip(seen) {
             self.seen.0 += 1;
-            let batch = wire::decode::<Batch>(&entry.data).ok();
+            let batch = Batch::from_entry(&entry.data).ok();
             let Some(batch) = batch.filter(|it| !it.inputs.is_empty()) else {
                 continue;
             };

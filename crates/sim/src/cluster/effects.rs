@@ -23,7 +23,10 @@ impl Simulation {
     ) -> Checked {
         let now = self.now();
         match effect {
-            Effect::Replicator(event) => self.pass(node, sender, Mail::Replicator(event)),
+            Effect::Replicator(mut event) => {
+                self.flip_input(node, &mut event);
+                self.pass(node, sender, Mail::Replicator(event))
+            }
             Effect::Gateway(gateway, event) => {
                 self.pass(node, sender, Mail::Gateway(gateway, event))
             }
@@ -151,6 +154,7 @@ impl Simulation {
         });
 
         let before = self.checker.history(world)?.position();
+        self.watch_flipped_inputs(entries)?;
         self.checker.committed(node, world, *first, entries)?;
         let ages = &mut self.checker.history_mut(world)?.receipt_ages;
         ages.watch(*first, entries, self.settings.tuning.receipt_lifetime, now)?;

@@ -256,7 +256,15 @@ impl Simulation {
         let time = self.now();
         let now = self.machine(node).now(time);
         let mut effects = Vec::new();
-        let is_tainted = self.is_tainted(node);
+        let is_tainted = self.is_tainted(node)
+            || match address {
+                Address::Replicator => self.has_flipped_entry(node),
+                // It may still be following a state that has been given up.
+                Address::Views(world, _) => {
+                    (self.stray.as_ref()).is_some_and(|it| (it.node, it.world) == (node, world))
+                }
+                _ => false,
+            };
         let run = || self.process(node).run(address, now, &mut effects);
         match (catch_if(is_tainted, run), address) {
             (Ok(()), Address::Executor(world)) => self.watch_copy(node, world)?,
@@ -272,6 +280,7 @@ impl Simulation {
                 return Ok(());
             }
             (Err(_), _) => {
+                probe::reached("sim: corrupt memory makes a process exit");
                 self.stop(node, Ending::Crash);
                 return Ok(());
             }

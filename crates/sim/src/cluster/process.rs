@@ -28,6 +28,8 @@ pub(crate) struct Process {
     pub(super) dialled: BTreeSet<NodeId>,
     pub(crate) paused_until: Moment,
     pub(crate) is_exiting: bool,
+    pub(crate) has_flipped_entry: bool,
+    pub(crate) will_flip_input: bool,
     /// The operator's orders that it has yet to answer, and how many of those a wrong directory has seen.
     pub(crate) open_orders: usize,
     pub(crate) doubtful_orders: usize,
@@ -140,6 +142,8 @@ impl Process {
             dialled: BTreeSet::new(),
             paused_until: Moment(0),
             is_exiting: false,
+            has_flipped_entry: false,
+            will_flip_input: false,
             open_orders: 0,
             doubtful_orders: 0,
         }
@@ -162,6 +166,25 @@ impl Process {
     pub(crate) fn executor_mut(&mut self, world: WorldId) -> Option<&mut Executor> {
         let seat = self.executors.get_mut(&world)?;
         (!seat.has_panicked).then_some(&mut seat.actor)
+    }
+
+    pub(crate) fn replicator_mut(&mut self) -> &mut Replicator {
+        &mut self.replicator.actor
+    }
+
+    pub(crate) fn gateways(&self) -> impl Iterator<Item = &Gateway> {
+        self.gateways.iter().map(|seat| &seat.actor)
+    }
+
+    pub(crate) fn view_actors_mut(
+        &mut self,
+        world: WorldId,
+    ) -> impl Iterator<Item = &mut ViewActor> {
+        let theirs = self
+            .view_actors
+            .iter_mut()
+            .filter(move |it| it.0.0 == world);
+        theirs.map(|(_, seat)| &mut seat.actor)
     }
 
     pub(crate) fn end_executor(&mut self, world: WorldId) {

@@ -44,6 +44,13 @@ pub(crate) enum Fault {
     Twin,
     Misstep,
     BitFlip,
+    /// The same in a module, a session or a receipt.
+    StateFlip,
+    MirrorFlip,
+    /// In the log, as a node has it in memory.
+    EntryFlip,
+    /// In the next call that a node's gateways propose.
+    InputFlip,
     ExecutorPanic,
     ViewActorPanic,
     Poison,
@@ -96,6 +103,10 @@ pub(super) const FAULTS: &[(Fault, u32)] = &[
     (Fault::Twin, 4),
     (Fault::Misstep, 2),
     (Fault::BitFlip, 2),
+    (Fault::StateFlip, 1),
+    (Fault::MirrorFlip, 1),
+    (Fault::EntryFlip, 2),
+    (Fault::InputFlip, 1),
     (Fault::ExecutorPanic, 1),
     (Fault::ViewActorPanic, 1),
     (Fault::Poison, 4),
@@ -147,6 +158,8 @@ impl Fault {
             Self::Misstep | Self::BitFlip | Self::ExecutorPanic | Self::ViewActorPanic => {
                 ("loss", "astray")
             }
+            Self::StateFlip | Self::MirrorFlip => ("loss", "astray"),
+            Self::EntryFlip | Self::InputFlip => ("process", "flip"),
             Self::Poison => ("loss", "poison"),
             Self::Isolate => ("network", "cut off"),
             Self::OneWayCut => ("network", "one way"),

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use reprise_disk::Entry;
 use reprise_node::{ReplicatorEvent, ViewActorId};
-use reprise_store::{Audit, Tables};
-use reprise_types::input::{Action, Batch, Input};
+use reprise_store::Tables;
+use reprise_types::input::{Action, Batch, Input, Invocation};
 use reprise_types::whereabouts::Place;
 use reprise_types::{LogIndex, NodeId, WorldId, probe, wire};
+use reprise_world::Part;
 
 use super::{Blow, Fault};
 use crate::checks::{Checked, Realm};
@@ -31,6 +32,8 @@ pub(crate) struct Stray {
     pub(crate) world: WorldId,
     blows: u32,
     will_misstep: bool,
+    /// What it then runs in place of the call, if not the same with a bit flipped.
+    substitute: Option<Invocation>,
     /// The nodes whose present state of the world has been wrong.
     tainted: BTreeSet<NodeId>,
 }
@@ -42,6 +45,7 @@ impl Stray {
             world,
             blows: 0,
             will_misstep: false,
+            substitute: None,
             tainted: BTreeSet::new(),
         }
     }
@@ -93,7 +97,9 @@ impl Simulation {
                 stray.will_misstep = true;
                 "will run its next call differently".into()
             }
-            Fault::BitFlip => self.flip_bit(node, world)?,
+            Fault::BitFlip | Fault::StateFlip | Fault::MirrorFlip => {
+                self.flip_bit(fault, node, world)?
+            }
             Fault::ViewActorPanic => {
                 self.copy(node, world)?;
                 let actors = self.settings.config(node).view_actors;
@@ -139,12 +145,50 @@ impl Simulation {
         self.inflict(Fault::Misstep, node, self.now());
     }
 
-    fn flip_bit(&mut self, node: NodeId, world: WorldId) -> Option<String> {
+    fn flip_bit(&mut self, fault: Fault, node: NodeId, world: WorldId) -> Option<String> {
         (self.settings.tuning.audit_interval <= LONGEST_AUDIT_INTERVAL).then_some(())?;
         // Finding a second bit to flip would mean walking a tree that may be broken.
         (!self.is_tainted(node)).then_some(())?;
         let choice = self.dice.number();
-        self.flip(node, world, choice)
+        match fault {
+            Fault::StateFlip => {
+                let part = *self.dice.pick(&Part::ALL);
+                self.flip_part(node, world, part)
+            }
+            Fault::MirrorFlip => self.flip_mirror(node, world),
+            _ => self.flip(node, world, choice),
+        }
+    }
+
+    /// Makes this the copy that goes astray in a scenario.
+    pub(super) fn choose_stray(&mut self, node: NodeId, world: WorldId) {
+        self.stray = Some(Stray::new(node, world));
+    }
+
+    /// Has a node's directory run this in place of its next call.
+    pub(super) fn substitute_in_directory(&mut self, node: NodeId, substitute: Invocation) {
+        self.stray = Some(Stray {
+            will_misstep: true,
+            substitute: Some(substitute),
+            ..Stray::new(node, WorldId::DIRECTORY)
+        });
+    }
+
+    pub(super) fn flip_part(&mut self, node: NodeId, world: WorldId, part: Part) -> Option<String> {
+        let choice = self.dice.number();
+        let executor = self.machine(node).process.as_mut()?.executor_mut(world)?;
+        executor.world_mut()?.flip_bit_in(part, choice)?;
+        self.taint(node);
+        Some(format!("has a bit flipped in its {part:?}"))
+    }
+
+    pub(super) fn flip_mirror(&mut self, node: NodeId, world: WorldId) -> Option<String> {
+        self.copy(node, world)?;
+        let choice = self.dice.number();
+        let process = self.machine(node).process.as_mut()?;
+        let place = (process.view_actors_mut(world)).find_map(|it| it.flip_bit(choice))?;
+        self.taint(node);
+        Some(format!("has a bit flipped in a mirror's {place}"))
     }
 
     fn flip(&mut self, node: NodeId, world: WorldId, choice: u64) -> Option<String> {
@@ -179,7 +223,9 @@ impl Simulation {
     pub(crate) fn misstep(&mut self, node: NodeId, world: WorldId, entries: &mut [Entry]) {
         let is_due = |it: &&mut Stray| it.will_misstep && (it.node, it.world) == (node, world);
         if let Some(stray) = self.stray.as_mut().filter(is_due)
-            && entries.iter_mut().any(|entry| alter(entry).is_some())
+            && entries
+                .iter_mut()
+                .any(|it| alter(it, stray.substitute.as_ref()).is_some())
         {
             probe::reached("sim: a copy runs a call differently");
             stray.will_misstep = false;
@@ -236,13 +282,13 @@ impl Simulation {
         })
     }
 
-    /// Whether the node's copy has wrong hashes, or rows that do not bear its hashes out.
+    /// Whether the node's copy has wrong hashes, or contents that do not bear its hashes out.
     pub(crate) fn is_astray(&self, node: NodeId, world: WorldId) -> bool {
         let copy = self.copy(node, world).filter(|_| self.is_tainted(node));
         copy.zip(self.checker.history(world).ok())
             .is_some_and(|(copy, history)| {
                 (history.copy_matches(node, copy.position(), copy.hashes())).is_err()
-                    || Audit::new(copy.tables().clone()).finish().is_err()
+                    || copy.audit().finish().is_err()
             })
     }
 
@@ -256,24 +302,33 @@ impl Simulation {
     }
 }
 
-/// Flips the last bit of the arguments of an entry's first call that has any.
-fn alter(entry: &mut Entry) -> Option<()> {
-    let mut batch: Batch = wire::decode(&entry.data).ok()?;
-    let invocations = batch.inputs.iter_mut().filter_map(|input| match input {
+/// Changes the first of an entry's calls that can be changed.
+fn alter(entry: &mut Entry, substitute: Option<&Invocation>) -> Option<()> {
+    let mut batch = Batch::from_entry(&entry.data).ok()?;
+    batch.inputs.iter_mut().find_map(|input| match substitute {
+        Some(other) => invocation_in(input).map(|it| *it = other.clone()),
+        None => alter_input(input),
+    })?;
+    *entry = Entry::sealed(entry.epoch, &wire::encode(&batch));
+    Some(())
+}
+
+/// Flips the last bit of a call's arguments, if it has any.
+pub(super) fn alter_input(input: &mut Input) -> Option<()> {
+    let arguments = &mut invocation_in(input)?.arguments;
+    let mut altered = arguments.to_vec();
+    *altered.last_mut()? ^= 1;
+    *arguments = altered.into();
+    Some(())
+}
+
+fn invocation_in(input: &mut Input) -> Option<&mut Invocation> {
+    match input {
         Input::Call(call) => call.invocation.as_mut(),
         Input::Keyed(keyed) => match &mut keyed.action {
             Action::Invoke(invocation) => Some(invocation),
             _ => None,
         },
         _ => None,
-    });
-    let arguments = invocations
-        .map(|it| &mut it.arguments)
-        .find(|it| !it.is_empty())?;
-
-    let mut altered = arguments.to_vec();
-    *altered.last_mut()? ^= 1;
-    *arguments = altered.into();
-    entry.data = wire::encode(&batch).into();
-    Some(())
+    }
 }

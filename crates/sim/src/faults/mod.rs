@@ -6,6 +6,7 @@
 
 mod binaries;
 mod clocks;
+mod flips;
 mod harm;
 mod kinds;
 mod lasting;
@@ -26,6 +27,7 @@ mod twins;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use reprise_types::input::Input;
 use reprise_types::{Moment, NodeId, WorldId};
 
 pub(crate) use self::binaries::Binary;
@@ -111,6 +113,8 @@ pub(crate) struct Storm {
     pub(crate) has_needed_operator: bool,
     /// Whether two copies of some world have been harmed at once.
     has_overstepped: bool,
+    /// Inputs as they were once a bit had flipped in them.
+    flipped_inputs: Vec<Input>,
 }
 
 impl Storm {
@@ -138,6 +142,7 @@ impl Storm {
             last_world: None,
             has_needed_operator: false,
             has_overstepped: false,
+            flipped_inputs: Vec::new(),
         }
     }
 
@@ -186,7 +191,10 @@ impl Simulation {
 
     pub(crate) fn fault_event(&mut self, event: FaultEvent) -> Checked {
         match event {
-            FaultEvent::Calm => return self.calm_down(),
+            FaultEvent::Calm => {
+                self.end_flipped_processes();
+                return self.calm_down();
+            }
             FaultEvent::Inspect => self.write_off_what_holds_worlds_up(),
             // But for the rot, which is to be the last fault, the run would have ended by now.
             FaultEvent::Last(_) | FaultEvent::Overstep(..) if self.rot.has_begun() => {}
@@ -287,6 +295,9 @@ impl Simulation {
             Fault::Misstep | Fault::BitFlip | Fault::ExecutorPanic | Fault::ViewActorPanic => {
                 self.lead_astray(fault, node)
             }
+            Fault::StateFlip | Fault::MirrorFlip => self.lead_astray(fault, node),
+            Fault::EntryFlip => self.flip_some_entry(node),
+            Fault::InputFlip => self.doom_next_input(node),
             Fault::Poison => self.brew_poison(),
             Fault::ClockJump => self.jump_clock(node),
             Fault::EveryClockLeaps => self.leap_clocks(),

@@ -7,7 +7,7 @@ use reprise_disk::Entry;
 use reprise_node::{Breadcrumbs, ExecutorEvent, Reach, Report};
 use reprise_types::input::{Action, Batch, Input};
 use reprise_types::whereabouts::Place;
-use reprise_types::{LogIndex, NodeId, Position, WorldId, probe, wire};
+use reprise_types::{LogIndex, NodeId, Position, WorldId, probe};
 
 use super::Blow;
 use super::rewind::Rewinder;
@@ -155,7 +155,7 @@ impl Simulation {
         };
         let history = self.checker.history(world)?;
         let is_next = index.0 == history.entries() + 1;
-        let inputs = wire::decode::<Batch>(&entry.data).map_or(Vec::new(), |it| it.inputs);
+        let inputs = Batch::from_entry(&entry.data).map_or(Vec::new(), |it| it.inputs);
         if inputs.is_empty() || inputs.iter().any(is_publish) || !is_next {
             return Ok(());
         }

@@ -174,7 +174,7 @@ impl Model {
                 self.revision = self.revision.max(least.unwrap_or_default());
             }
             Input::Throttled(ref throttled) => self.throttle(throttled),
-            Input::DefaultQuota(_) | Input::Compiled { .. } => {}
+            Input::DefaultQuota(_) | Input::Compiled { .. } | Input::Doubt => {}
         }
         self.end_sessions();
         mem::take(&mut self.step)

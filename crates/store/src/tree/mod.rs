@@ -6,6 +6,7 @@
 
 mod branch;
 mod build;
+mod comparison;
 mod cursor;
 mod hints;
 mod layout;

@@ -5,7 +5,7 @@ use reprise_types::{Malformed, probe};
 
 use super::layout::{Layout, Probe};
 use super::leaf::Leaf;
-use super::{Generation, Node, Tree};
+use super::{Branch, Generation, Node, Tree};
 
 /// The entries of one index, to be taken once, in order.
 ///
@@ -98,11 +98,7 @@ impl Sweep {
         mut visit: impl FnMut(&[u8]) -> Result<(), Malformed>,
     ) -> Result<bool, Malformed> {
         while let Some(Node::Branch(branch)) = self.nodes.last() {
-            let is_routed = |(place, child): (usize, &Node)| {
-                branch.route(Probe::new(child.first_key(self.layout))) == place
-                    && branch.route(Probe::new(child.last_key(self.layout))) == place
-            };
-            if !branch.children.iter().enumerate().all(is_routed) {
+            if !branch.routes_well(self.layout) {
                 return Err(Malformed("a branch leads searches astray"));
             }
             self.open_branch();
@@ -124,6 +120,16 @@ impl Sweep {
         if let Some(Node::Branch(branch)) = self.nodes.pop() {
             self.nodes.extend(branch.children.iter().rev().cloned());
         }
+    }
+}
+
+impl Branch {
+    /// Whether a search for any child's keys is led to that child.
+    pub(super) fn routes_well(&self, layout: Layout) -> bool {
+        self.children.iter().enumerate().all(|(place, child)| {
+            self.route(Probe::new(child.first_key(layout))) == place
+                && self.route(Probe::new(child.last_key(layout))) == place
+        })
     }
 }
 

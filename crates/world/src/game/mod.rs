@@ -133,6 +133,13 @@ impl Game {
         self.store.flip_bit(choice)
     }
 
+    pub(crate) fn wasm_mut(&mut self) -> Option<&mut Bytes> {
+        match &mut self.rules {
+            Rules::Unpublished | Rules::Directory => None,
+            Rules::Module(live) | Rules::Restoring(live) => Some(&mut live.wasm),
+        }
+    }
+
     pub(crate) fn is_published(&self) -> bool {
         !matches!(self.rules, Rules::Unpublished | Rules::Restoring(_))
     }
@@ -156,11 +163,15 @@ impl Game {
         matches!(self.rules, Rules::Directory)
     }
 
-    pub(crate) fn hash(&self) -> Digest {
-        let rules = match &self.rules {
+    pub(crate) fn rules_hash(&self) -> u128 {
+        match &self.rules {
             Rules::Unpublished | Rules::Directory => 0,
             Rules::Module(live) | Rules::Restoring(live) => live.hash,
-        };
+        }
+    }
+
+    pub(crate) fn hash(&self) -> Digest {
+        let rules = self.rules_hash();
         let tables = match self.rules {
             Rules::Directory => directory::hash(self.tables()),
             _ => self.tables().hash().0,

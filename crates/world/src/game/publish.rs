@@ -147,6 +147,26 @@ impl Game {
     }
 }
 
+impl Terms {
+    /// Of a module that has this hash, under these terms.
+    fn hash(self, module: [u8; 32]) -> u128 {
+        let seed = u64::from(self.metering) << 32 | u64::from(self.ceiling_us);
+        xxh3_128_with_seed(&module, seed)
+    }
+}
+
+impl FrozenRules {
+    /// What [`Game::rules_hash`] is, worked out afresh.
+    pub(crate) fn hash(self, wasm: &[u8]) -> u128 {
+        match self {
+            Self::Unpublished | Self::Directory => 0,
+            Self::Module(terms) | Self::Restoring(terms) | Self::Paused(terms) => {
+                terms.hash(Module::hash_of(wasm))
+            }
+        }
+    }
+}
+
 pub(super) fn load(
     runtime: &Runtime,
     wasm: &Bytes,
@@ -155,13 +175,12 @@ pub(super) fn load(
     let module = runtime.load(wasm, terms.metering)?;
     check_budgets(module.schema(), terms.ceiling_us).map_err(LoadError::Invalid)?;
 
-    let seed = u64::from(terms.metering) << 32 | u64::from(terms.ceiling_us);
     let live = Live {
         timer_tables: TimerTable::all_of(module.schema()),
         instance: Instance::new(&module).map_err(LoadError::Host)?,
         wasm: wasm.clone(),
         terms,
-        hash: xxh3_128_with_seed(&module.hash(), seed),
+        hash: terms.hash(module.hash()),
         is_paused: false,
     };
     Ok((Box::new(live), module))

@@ -199,6 +199,22 @@ impl Sessions {
         sessions
     }
 
+    /// What [`hash`](Self::hash) was when these were frozen, worked out afresh.
+    pub(crate) fn hash_of(frozen: Vec<Arc<Session>>) -> u128 {
+        let hashes = frozen.into_iter().map(Arc::unwrap_or_clone).map(|mut it| {
+            it.receipts.recount();
+            it.hash()
+        });
+        hashes.fold(0, u128::wrapping_add)
+    }
+
+    /// Some session, for a bit to be flipped in.
+    pub(crate) fn pick_mut(&mut self, choice: u64) -> Option<&mut Session> {
+        let place = choice.checked_rem(self.len() as u64)?;
+        let id = self.by_opening.values().nth(place as usize)?;
+        Some(Arc::make_mut(&mut self.by_id.get_mut(id)?.session))
+    }
+
     fn leave_process(&mut self, process: (NodeId, BootId), id: SessionId) {
         let attached = self.by_process.get_mut(&process);
         let attached = attached.expect("every attached session is indexed");

@@ -127,6 +127,14 @@ impl Receipts {
         }
     }
 
+    /// That of the latest call, for a bit to be flipped in.
+    pub(crate) fn last_position_mut(&mut self) -> Option<&mut u64> {
+        match &mut self.kept.back_mut()?.answer {
+            Answer::Ran(outcome) => Some(&mut outcome.position.0),
+            _ => None,
+        }
+    }
+
     pub(super) fn describe(&self, print: Fingerprint) -> Fingerprint {
         (print.word(self.settled.0).word(self.acknowledged.0)).wide(self.kept_hash)
     }

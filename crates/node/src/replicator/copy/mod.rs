@@ -5,7 +5,7 @@ mod messages;
 mod seat;
 
 use reprise_actor::{Effect, Fault, ToReplicator};
-use reprise_disk::WorldLog;
+use reprise_disk::{Entry, WorldLog};
 use reprise_replication::Group;
 use reprise_types::input::Check;
 use reprise_types::probe::reached;
@@ -105,7 +105,11 @@ impl WorldCopy {
             ToReplicator::Faulted(incarnation, fault) if self.delivery.is_current(incarnation) => {
                 self.keeper.on_fault(*fault, &mut self.delivery, turn);
             }
+            ToReplicator::Corrupted(state, problem) if self.delivery.is_current(state) => {
+                self.keeper.on_corrupted(&problem, &mut self.delivery, turn);
+            }
             ToReplicator::Faulted(..)
+            | ToReplicator::Corrupted(..)
             | ToReplicator::Listed(_)
             | ToReplicator::Loss(..)
             | ToReplicator::Stir => {}
@@ -283,6 +287,12 @@ impl WorldCopy {
         self.chores.set_behind(is_behind, turn.now());
         self.chores
             .propose(group, &self.delivery, &mut self.intake, turn);
+        if group.primary().is_some()
+            && let Some(doubt) =
+                (self.keeper.retraction).advance(self.service.is_serving(), &self.delivery, turn)
+        {
+            self.intake.add(vec![doubt.into()], Vec::new());
+        }
         self.intake.submit(group, &self.delivery, turn);
         self.reads.ask(group, turn);
         group.advance(turn);
@@ -301,6 +311,10 @@ impl WorldCopy {
             reached("node: a slow replica skips to a snapshot");
             self.keeper.on_behind(commit, &mut self.delivery, turn);
         }
+    }
+
+    pub(super) fn recent_entry_mut(&mut self, back: usize) -> Option<&mut Entry> {
+        self.group.recent_entry_mut(back)
     }
 
     pub(super) fn awaits_flush(&self) -> bool {

@@ -1,12 +1,11 @@
-//! Recomputing the state's hash from its rows, now and then.
+//! Recomputing the state's hashes from its rows, its receipts and its module, now and then.
 //!
 //! The hash that copies compare is kept up to date by each write, so a bit that flips in a row
 //! which no one writes would never change it.
 
 use reprise_actor::{Pending, ToExecutor};
-use reprise_store::{Audit, Corruption, Tables};
 use reprise_types::Moment;
-use reprise_types::probe::reached;
+use reprise_world::Audit;
 
 use crate::limits::AUDIT_STEP_BYTES;
 use crate::replicator::turn::Turn;
@@ -23,8 +22,8 @@ pub(super) struct Auditor {
 enum Step {
     #[default]
     Idle,
-    Freezing(Pending<Tables>),
-    Reading(Pending<Result<Option<Box<Audit>>, Corruption>>, Moment),
+    Freezing(Pending<Audit>),
+    Reading(Pending<Result<Option<Box<Audit>>, String>>, Moment),
     Resting(Box<Audit>),
 }
 
@@ -42,14 +41,14 @@ impl Auditor {
 
         self.step = match std::mem::take(&mut self.step) {
             Step::Idle => {
-                let (tables, promise) = Pending::new(turn.world);
+                let (frozen, promise) = Pending::new(turn.world);
                 turn.tell_executor(ToExecutor::Lend(promise));
                 self.began_at = turn.now();
-                Step::Freezing(tables)
+                Step::Freezing(frozen)
             }
-            Step::Freezing(tables) => match tables.take() {
-                Some(tables) => read(Box::new(Audit::new(tables)), turn),
-                None => Step::Freezing(tables),
+            Step::Freezing(frozen) => match frozen.take() {
+                Some(audit) => read(Box::new(audit), turn),
+                None => Step::Freezing(frozen),
             },
             Step::Resting(audit) => read(audit, turn),
             Step::Reading(result, since) => match result.take() {
@@ -63,10 +62,7 @@ impl Auditor {
                     self.resume_at = Some(turn.wake_after(rest));
                     Step::Idle
                 }
-                Some(Err(corruption)) => {
-                    reached("node: an audit finds corruption");
-                    return Some(format!("the audit found memory corrupted: {corruption}"));
-                }
+                Some(Err(problem)) => return Some(problem),
             },
         };
         None
@@ -74,6 +70,6 @@ impl Auditor {
 }
 
 fn read(mut audit: Box<Audit>, turn: &mut Turn<'_>) -> Step {
-    let step = move || Ok(audit.step(AUDIT_STEP_BYTES)?.is_none().then_some(audit));
+    let step = move || Ok((!audit.step(AUDIT_STEP_BYTES)?).then_some(audit));
     Step::Reading(turn.spawn("audit", step), turn.now())
 }

@@ -13,6 +13,7 @@ mod fetch;
 mod loans;
 mod need;
 mod restore;
+mod retraction;
 mod save;
 mod scrub;
 mod shards;
@@ -29,6 +30,7 @@ use reprise_types::{LogIndex, Moment, NodeId, Position, Revision};
 use self::audit::Auditor;
 use self::need::Need;
 use self::restore::{Restore, Restored};
+use self::retraction::Retraction;
 use self::save::Saver;
 use self::shelf::Shelf;
 use super::delivery::Delivery;
@@ -42,6 +44,7 @@ pub(super) struct Keeper {
     saver: Saver,
     auditor: Auditor,
     shelf: Shelf,
+    pub retraction: Retraction,
     /// The entry that a rebuilt state must get past to have outlived the last fault.
     strike: Option<LogIndex>,
     rebuilds: u32,
@@ -73,6 +76,7 @@ impl Keeper {
             saver: Saver::default(),
             auditor: Auditor::default(),
             shelf: Shelf::default(),
+            retraction: Retraction::default(),
             strike: None,
             rebuilds: 0,
             stopped: None,
@@ -164,16 +168,17 @@ impl Keeper {
     /// The state is wrong or lost. The first remedy is this node's own snapshot and log. If that
     /// leads to the same place, only a peer's snapshot from beyond it can help.
     pub(super) fn on_fault(&mut self, fault: Fault, delivery: &mut Delivery, turn: &mut Turn<'_>) {
+        if let Some(revision) = fault.unknown_revision {
+            return self.refuse(revision, delivery, turn);
+        }
+        self.retraction.begin(&fault, delivery, turn);
         let Fault {
             reason,
             through,
             place,
             divergence,
-            unknown_revision,
+            ..
         } = fault;
-        if let Some(revision) = unknown_revision {
-            return self.refuse(revision, delivery, turn);
-        }
         let is_repeat = self.strike.is_some_and(|at| delivery.progress().index < at);
         self.rebuilds += 1;
         self.keep_evidence(&reason, divergence.as_deref(), turn);
@@ -199,6 +204,24 @@ impl Keeper {
         self.strike = Some(through);
         self.suspicion = divergence.map(|it| *it);
         self.rebuild(need, delivery, turn);
+    }
+
+    /// An audit has found this wrong with the state.
+    pub(super) fn on_corrupted(
+        &mut self,
+        problem: &str,
+        delivery: &mut Delivery,
+        turn: &mut Turn<'_>,
+    ) {
+        reached("node: an audit finds corruption");
+        let fault = Fault {
+            reason: format!("the audit found memory corrupted: {problem}"),
+            through: delivery.delivered(),
+            place: None,
+            divergence: None,
+            unknown_revision: None,
+        };
+        self.on_fault(fault, delivery, turn);
     }
 
     /// The state has come up to an input that would take the process down.
@@ -301,15 +324,8 @@ impl Keeper {
         (self.saver).advance(&mut self.shelf, delivery, turn);
 
         let Some(restore) = &mut self.restore else {
-            if let Some(reason) = self.auditor.advance(self.saver.take_doubt(), turn) {
-                let fault = Fault {
-                    reason,
-                    through: delivery.delivered(),
-                    place: None,
-                    divergence: None,
-                    unknown_revision: None,
-                };
-                self.on_fault(fault, delivery, turn);
+            if let Some(problem) = self.auditor.advance(self.saver.take_doubt(), turn) {
+                self.on_corrupted(&problem, delivery, turn);
             }
             return None;
         };

@@ -67,6 +67,10 @@ impl Candidate {
         runtime.load(&self.wasm, self.terms.metering).ok()
     }
 
+    fn hash(&self) -> u128 {
+        xxh3_128(&wire::encode(self))
+    }
+
     fn convert(&self, runtime: &Runtime, tables: &Tables) -> Result<Conversion, LoadError> {
         let conversion = Conversion::new(&self.wasm, self.terms, runtime, tables)?;
         conversion.migration.plan().check_consent(&self.destroy)?;
@@ -77,14 +81,29 @@ impl Candidate {
 impl Pending {
     fn new(candidate: Candidate) -> Box<Self> {
         Box::new(Self {
-            hash: xxh3_128(&wire::encode(&candidate)),
+            hash: candidate.hash(),
             candidate,
             conversion: None,
         })
     }
 }
 
+impl FrozenUpgrades {
+    /// What [`Upgrades::candidate_hash`] is, worked out afresh.
+    pub(crate) fn candidate_hash(&self) -> Option<u128> {
+        self.pending.as_ref().map(|(candidate, _)| candidate.hash())
+    }
+}
+
 impl Upgrades {
+    pub(crate) fn candidate_hash(&self) -> Option<u128> {
+        self.pending.as_ref().map(|pending| pending.hash)
+    }
+
+    pub(crate) fn wasm_mut(&mut self) -> Option<&mut Bytes> {
+        Some(&mut self.pending.as_mut()?.candidate.wasm)
+    }
+
     pub(crate) fn standing(&self) -> Option<&Arc<Standing>> {
         self.standing.as_ref()
     }

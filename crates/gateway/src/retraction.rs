@@ -1,0 +1,79 @@
+//! Ceasing to build on what a copy said, once it has been found wrong.
+
+use reprise_actor::{Done, Incarnation, Listing, ToGateway, ToReplicator};
+use reprise_types::probe::reached;
+use reprise_types::{Error, ErrorCode, Identity, WorldId};
+use reprise_world::directory;
+
+use super::Gateway;
+
+/// Which of the directory's states the gateway believes.
+#[derive(Default)]
+pub(super) struct Trust {
+    /// The one that it last heard a listing from.
+    listed_by: Incarnation,
+    /// The last that has been given up.
+    withdrawn: Option<Incarnation>,
+}
+
+impl Gateway {
+    /// What it takes the directory to say.
+    pub fn listing(&self) -> &Listing {
+        &self.listing
+    }
+
+    /// Each of these clients comes back, and is not allowed to resume.
+    pub(super) fn on_doubt(&mut self, world: WorldId) {
+        let error = "a copy that may have served this view was found wrong; reconnect";
+        for slot in self.players_of(world) {
+            if self.connections[slot].player().view.is_resumed {
+                reached("node: a resumed view is doubted");
+                self.close(slot, ErrorCode::Unavailable.because(error));
+            }
+        }
+    }
+
+    /// Goes back to the `agreed` listing, and undoes what it has begun by a later one.
+    pub(super) fn on_withdrawn(&mut self, state: Incarnation, agreed: Listing) {
+        self.trust.withdrawn = Some(state);
+        if self.trust.listed_by > state {
+            return;
+        }
+        reached("node: a gateway goes back to the agreed listing");
+        let wrong = std::mem::replace(&mut self.listing, agreed);
+        self.unsync_errands();
+
+        let name = |listing: &Listing, id| directory::world(listing.tables(), id).map(|it| it.name);
+        let grant = |listing: &Listing, it: Identity| directory::grant_to(listing.tables(), it);
+        let doubtful = self.connections.iter().filter(|(_, it)| {
+            (it.world()).is_some_and(|it| name(&wrong, it) != name(&self.listing, it))
+                || (it.identity()).is_some_and(|it| grant(&wrong, it) != grant(&self.listing, it))
+        });
+        for slot in doubtful.map(|(slot, _)| slot).collect::<Vec<_>>() {
+            let error = "this node's directory was found wrong; reconnect";
+            self.close(slot, ErrorCode::Unavailable.because(error));
+        }
+    }
+
+    /// Whether to act on news of the directory. A state's last words may come after its withdrawal.
+    pub(super) fn heeds(&mut self, news: &ToGateway) -> bool {
+        let speaker = self.venues.get(WorldId::DIRECTORY).edition.incarnation;
+        let is_withdrawn = Some(speaker) <= self.trust.withdrawn;
+        match *news {
+            ToGateway::Listed(_) | ToGateway::Advanced(_) if is_withdrawn => return false,
+            ToGateway::Done(ticket, Done::Synced) if is_withdrawn => {
+                self.tell_replicator(WorldId::DIRECTORY, ToReplicator::Sync(ticket));
+                return false;
+            }
+            ToGateway::Listed(_) => self.trust.listed_by = speaker,
+            _ => {}
+        }
+        true
+    }
+
+    /// Why the listing may lack a world that the gateway has been told of, if it may.
+    pub(super) fn listing_lag(&mut self) -> Option<Error> {
+        self.trust.withdrawn?;
+        self.venues.get(WorldId::DIRECTORY).refusal()
+    }
+}

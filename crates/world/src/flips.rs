@@ -1,0 +1,58 @@
+//! Corrupting a world on purpose, so that the simulator and tests can see the audit catch it.
+
+use reprise_types::Bytes;
+
+use crate::World;
+
+/// Where a bit can flip, besides the game's tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Part {
+    Module,
+    Candidate,
+    Session,
+    SessionReceipt,
+    KeyedReceipt,
+}
+
+impl Part {
+    /// Every one.
+    pub const ALL: [Self; 5] = [
+        Self::Module,
+        Self::Candidate,
+        Self::Session,
+        Self::SessionReceipt,
+        Self::KeyedReceipt,
+    ];
+}
+
+impl World {
+    /// Flips the bit that `choice` picks, behind the back of every hash, unless there is no such part.
+    pub fn flip_bit_in(&mut self, part: Part, choice: u64) -> Option<()> {
+        match part {
+            Part::Module => flip(self.game.wasm_mut()?, choice),
+            Part::Candidate => flip(self.game.upgrades.wasm_mut()?, choice),
+            Part::Session => {
+                self.sessions.pick_mut(choice)?.identity.0 ^= 1 << (choice % 64);
+                Some(())
+            }
+            Part::SessionReceipt => {
+                *self
+                    .sessions
+                    .pick_mut(choice)?
+                    .receipts
+                    .last_position_mut()? ^= 1 << (choice % 64);
+                Some(())
+            }
+            Part::KeyedReceipt => self.keys.flip_bit(choice).map(drop),
+        }
+    }
+}
+
+/// Others may share the bytes, so it takes a copy.
+fn flip(bytes: &mut Bytes, choice: u64) -> Option<()> {
+    let (mut copy, bit) = (bytes.to_vec(), choice.checked_rem(bytes.len() as u64 * 8)?);
+    copy[bit as usize / 8] ^= 1 << (bit % 8);
+    *bytes = copy.into();
+    Some(())
+}
