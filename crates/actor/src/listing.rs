@@ -61,6 +61,16 @@ impl Listing {
         (news.position >= self.position).then(|| std::mem::replace(self, news))
     }
 
+    /// Audits it again. It shares its rows with the state that it came from, and so any bit that flips there.
+    pub fn is_intact(&self) -> bool {
+        UnauditedListing(self.clone()).audit().is_ok()
+    }
+
+    /// The tables, for a simulator that means to corrupt them.
+    pub fn tables_mut(&mut self) -> &mut Tables {
+        Arc::make_mut(&mut self.tables)
+    }
+
     /// Where the directory stood.
     pub fn position(&self) -> Position {
         self.position

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use reprise_types::input::Attestation;
 use reprise_types::upgrade::Standing;
 use reprise_types::whereabouts::Place;
-use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
+use reprise_types::{BootId, Guarded, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_world::Candidate;
 
 use crate::{Divergence, Edition, Incarnation, Listing, Proposal, Ticket, Timings};
@@ -75,7 +75,7 @@ pub struct Progress {
     pub index: LogIndex,
     pub position: Position,
     pub revision: Revision,
-    pub time: Timestamp,
+    pub time: Guarded<Timestamp>,
     pub next_timer: Option<Timestamp>,
     /// The same for background timers, which that leaves out.
     pub next_background: Option<Timestamp>,

@@ -76,10 +76,12 @@ fn main() {
 /// Play goes on between the steps, so that the frozen view has something to hold on to.
 fn write(folder: &Arc<dyn Folder>, game: &mut Game, previous: Option<&Snapshot>) -> Snapshot {
     let (world, index, epoch) = (WorldId(1), LogIndex(game.position), Epoch(1));
-    let frozen = Frozen {
+    let mut frozen = Frozen {
         tables: game.store.checkpoint(),
         ..World::new(game.runtime.clone()).freeze()
     };
+    // No living world has had these parts together.
+    frozen.header.checksums = None;
     let (label, options) = (
         Label {
             configuration: Default::default(),

@@ -16,6 +16,7 @@ use crate::{HostFault, LoadError};
 pub struct Module {
     hash: [u8; 32],
     schema: Arc<Schema>,
+    schema_hash: [u8; 32],
     heritage: Vec<Heritage>,
     linked: InstancePre<Host>,
     image: Image,
@@ -38,6 +39,7 @@ impl Module {
 
         Ok(Self {
             hash,
+            schema_hash: Self::hash_of(&wire::encode(&schema)),
             schema: Arc::new(schema),
             heritage,
             linked,
@@ -59,6 +61,16 @@ impl Module {
     /// What the module declares. It has passed [`Schema::check`].
     pub fn schema(&self) -> &Arc<Schema> {
         &self.schema
+    }
+
+    /// The [hash](Self::hash_of) of that schema's encoding, as it was read.
+    pub fn schema_hash(&self) -> [u8; 32] {
+        self.schema_hash
+    }
+
+    /// A world that is rebuilt because a bit has flipped in its schema must not be given the same again.
+    pub(crate) fn is_intact(&self) -> bool {
+        Self::hash_of(&wire::encode(&*self.schema)) == self.schema_hash
     }
 
     /// What it says of its tables' earlier forms.

@@ -122,7 +122,7 @@ impl Runtime {
     fn find_or_build(&self, wasm: &[u8], source: Source) -> Result<Arc<Module>, LoadError> {
         let slot = self.slot(Module::hash_of(wasm));
         let mut module = slot.module.lock().expect("loading does not panic");
-        if let Some(module) = &*module {
+        if let Some(module) = module.as_ref().filter(|it| it.is_intact()) {
             return Ok(module.clone());
         }
         if let (Some(problem), Source::Request) = (slot.refusal.get(), source) {

@@ -1,9 +1,21 @@
 //! Corrupting a store on purpose, so that the simulator can see the audit and the hashes catch it.
 
+use std::sync::Arc;
+
 use crate::Tables;
 use crate::tree::Edit;
 
 impl Tables {
+    /// Flips a bit in the name of some table's first column, unless there is no table.
+    pub fn flip_bit_in_schema(&mut self, choice: u64) -> Option<()> {
+        let tables = &mut Arc::make_mut(&mut self.schema).tables;
+        let place = choice.checked_rem(tables.len() as u64)?;
+        let name = &mut tables[place as usize].columns.first_mut()?.name;
+        let last = u8::try_from(name.pop()?).ok()?;
+        name.push(char::from(last ^ 1));
+        Some(())
+    }
+
     /// Flips the bit of some row or index entry that `choice` picks, behind the back of every hash
     /// and index. Says where, unless there was nothing there.
     pub fn flip_bit(&mut self, mut choice: u64) -> Option<String> {

@@ -130,6 +130,11 @@ impl Store {
         self.tables.flip_bit(choice)
     }
 
+    /// See [`Tables::flip_bit_in_schema`].
+    pub fn flip_bit_in_schema(&mut self, choice: u64) -> Option<()> {
+        self.tables.flip_bit_in_schema(choice)
+    }
+
     /// Adds a row. If its auto-increment column is 0, returns the number that it got instead.
     pub fn insert(&mut self, table: TableId, row: &[u8]) -> Result<Option<u64>, WriteError> {
         self.write(table, row, Expect::Absent)

@@ -8,6 +8,7 @@ mod data;
 mod decoder;
 mod error;
 mod escape;
+mod guarded;
 mod ids;
 pub mod input;
 #[cfg(feature = "json")]
@@ -34,6 +35,7 @@ pub use data::{Blob, Data, KeyPart};
 pub use decoder::BatchDecoder;
 pub use error::{Error, ErrorCode};
 pub use escape::Escaped;
+pub use guarded::Guarded;
 pub use ids::*;
 pub use outcome::{Answer, Failure, FailureKind, LogLevel, LogLine, Outcome};
 pub use packing::{Malformed, Reader, write_escaped, write_length};

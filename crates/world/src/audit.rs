@@ -3,8 +3,11 @@
 //! The hashes that copies compare are made of parts that are worked out once and kept, so a bit that
 //! flips afterwards does not change them. Here each part is worked out again from what it stands for.
 
+use std::sync::Arc;
+
+use reprise_sandbox::Module;
 use reprise_types::probe::planted;
-use reprise_types::{Bytes, Digest};
+use reprise_types::{Bytes, Digest, Schema, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::sessions::Sessions;
@@ -14,6 +17,7 @@ use crate::{Header, World};
 #[derive(Clone, Copy, Debug)]
 pub struct Checksums {
     rules: u128,
+    schema: Option<[u8; 32]>,
     sessions: u128,
     candidate: Option<u128>,
     /// Of the game's tables and the keyed receipts together.
@@ -24,7 +28,7 @@ pub struct Checksums {
 
 /// A check of one frozen world, done in slices.
 pub struct Audit {
-    header: Option<(Header, Bytes)>,
+    header: Option<((Header, Bytes), Arc<Schema>)>,
     stores: Vec<reprise_store::Audit>,
 }
 
@@ -33,6 +37,7 @@ impl Checksums {
     pub(crate) fn of(world: &World, header: &Header) -> Self {
         Self {
             rules: world.game.rules_hash(),
+            schema: world.game.schema_hash(),
             sessions: world.sessions.hash(),
             candidate: world.game.upgrades.candidate_hash(),
             tables: world.tables().hash().0.wrapping_add(world.keys.hash()),
@@ -40,30 +45,38 @@ impl Checksums {
         }
     }
 
-    /// Says what is wrong with a header and its module, if anything is.
-    pub fn check(&self, mut header: Header, module: &[u8]) -> Result<(), &'static str> {
-        let sessions = std::mem::take(&mut header.sessions);
-        Err(if planted("audit-only-tables") {
-            return Ok(());
-        } else if header.rules.hash(module) != self.rules {
-            "the module does not match its hash"
-        } else if Sessions::hash_of(sessions) != self.sessions {
-            "the sessions and their receipts do not match their hash"
-        } else if header.upgrades.candidate_hash() != self.candidate {
-            "the upgrade's module does not match its hash"
-        } else if xxh3_128(&header.encode()) != self.rest {
-            "the world's header does not match its checksum"
-        } else {
-            return Ok(());
-        })
+    /// Says what is wrong with a header, its module or the schema of its game's tables, if anything is.
+    pub fn check(&self, mut header: Header, module: &[u8], schema: &Schema) -> Result<(), String> {
+        let sessions = Sessions::hash_of(std::mem::take(&mut header.sessions));
+        let schema = Module::hash_of(&wire::encode(schema));
+        let verdicts = [
+            ("the module", header.rules.hash(module) == self.rules),
+            ("the schema", self.schema.is_none_or(|it| it == schema)),
+            ("a session or its receipts", sessions == self.sessions),
+            (
+                "the upgrade's module",
+                header.upgrades.candidate_hash() == self.candidate,
+            ),
+            (
+                "the world's header",
+                xxh3_128(&header.encode()) == self.rest,
+            ),
+        ];
+        match verdicts
+            .iter()
+            .find(|it| !it.1 && !planted("audit-only-tables"))
+        {
+            Some((part, _)) => Err(format!("{part} does not match its hash")),
+            None => Ok(()),
+        }
     }
 
     /// The same for the hashes of all the tables, that of the keyed receipts among them.
-    pub fn check_tables(&self, hashes: impl Iterator<Item = Digest>) -> Result<(), &'static str> {
+    pub fn check_tables(&self, hashes: impl Iterator<Item = Digest>) -> Result<(), String> {
         let sum = hashes.map(|hash| hash.0).fold(0, u128::wrapping_add);
         (sum == self.tables)
             .then_some(())
-            .ok_or("the tables' hashes are not the world's")
+            .ok_or_else(|| "the tables' hashes are not the world's".into())
     }
 }
 
@@ -72,7 +85,7 @@ impl World {
     pub fn audit(&self) -> Audit {
         let stores = [self.keys.tables(), self.tables()].map(Clone::clone);
         Audit {
-            header: Some(self.header()),
+            header: Some((self.header(), self.tables().schema().clone())),
             stores: stores.map(reprise_store::Audit::new).into(),
         }
     }
@@ -81,9 +94,9 @@ impl World {
 impl Audit {
     /// Reads about `bytes` more, and says whether that was all.
     pub fn step(&mut self, bytes: usize) -> Result<bool, String> {
-        if let Some((header, module)) = self.header.take() {
+        if let Some(((header, module), schema)) = self.header.take() {
             let checksums = header.checksums.expect("it came from a living world");
-            checksums.check(header, &module)?;
+            checksums.check(header, &module, &schema)?;
         }
         while let Some(store) = self.stores.last_mut() {
             match store.step(bytes).map_err(|it| it.to_string())? {

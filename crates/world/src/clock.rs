@@ -11,7 +11,10 @@ use crate::limits::{EXPIRY_STEP, MAX_LEAP_POSITION};
 #[derive(Debug, Default)]
 pub(crate) struct Clock {
     pub(crate) position: Position,
+    /// Only `raise_time` changes it.
     pub(crate) time: Timestamp,
+    /// No hash covers the time, and a primary's clock never goes back from it. So it is kept twice.
+    twin: Timestamp,
     pub(crate) seed: [u8; 16],
     pub(crate) revision: Revision,
     /// Whether no transaction has run at `position` yet.
@@ -25,14 +28,29 @@ impl Clock {
         Self {
             position,
             time,
+            twin: time,
             revision,
             ..Self::default()
         }
     }
 
     pub(crate) fn begin_batch(&mut self, batch: &Batch) {
-        self.time = self.time.max(batch.time);
+        self.raise_time(batch.time);
         self.seed = batch.seed;
+    }
+
+    fn raise_time(&mut self, time: Timestamp) {
+        self.time = self.checked_time().max(time);
+        self.twin = self.time;
+    }
+
+    /// A panic has the copy rebuilt.
+    pub(crate) fn checked_time(&self) -> Timestamp {
+        assert!(
+            self.time == self.twin,
+            "memory is corrupted: the world's time differs from its twin"
+        );
+        self.time
     }
 
     pub(crate) fn begin_input(&mut self) {
@@ -68,5 +86,18 @@ impl Clock {
         let step = EXPIRY_STEP.as_micros() as i64;
         let end = (self.time + RECEIPT_LIFETIME).0;
         Timestamp(end.saturating_add((-end).rem_euclid(step)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic = "memory is corrupted"]
+    fn a_time_in_which_a_bit_has_flipped_is_not_built_on() {
+        let mut clock = Clock::default();
+        clock.time.0 ^= 1 << 31;
+        clock.begin_batch(&Batch::new(Timestamp(1), [0; 16], Vec::new()));
     }
 }

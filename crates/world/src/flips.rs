@@ -9,6 +9,7 @@ use crate::World;
 #[allow(missing_docs)]
 pub enum Part {
     Module,
+    Schema,
     Candidate,
     Session,
     SessionReceipt,
@@ -17,8 +18,9 @@ pub enum Part {
 
 impl Part {
     /// Every one.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Module,
+        Self::Schema,
         Self::Candidate,
         Self::Session,
         Self::SessionReceipt,
@@ -31,6 +33,7 @@ impl World {
     pub fn flip_bit_in(&mut self, part: Part, choice: u64) -> Option<()> {
         match part {
             Part::Module => flip(self.game.wasm_mut()?, choice),
+            Part::Schema => self.game.flip_bit_in_schema(choice),
             Part::Candidate => flip(self.game.upgrades.wasm_mut()?, choice),
             Part::Session => {
                 self.sessions.pick_mut(choice)?.identity.0 ^= 1 << (choice % 64);

@@ -97,7 +97,7 @@ impl World {
 
     /// The latest time that any batch has carried.
     pub fn time(&self) -> Timestamp {
-        self.clock.time
+        self.clock.checked_time()
     }
 
     /// The game's tables. There are none before the first publish.

@@ -99,10 +99,11 @@ impl Check {
         let (header, module) = reading.conclude()?;
         let (snapshot, hashes) = (reading.snapshot, header.hashes);
         if let Some(checksums) = &snapshot.checksums {
-            let tables = snapshot.manifest.stores.iter().flat_map(|it| &it.tables);
-            let checked = checksums.check_tables(tables.map(|it| it.hash));
-            (checked.and(checksums.check(header, &module)))
-                .map_err(|it| snapshot.inconsistent(it))?;
+            let stores = &snapshot.manifest.stores;
+            let tables = stores.iter().flat_map(|it| &it.tables);
+            (checksums.check_tables(tables.map(|it| it.hash)))
+                .and_then(|()| checksums.check(header, &module, &stores[0].schema))
+                .map_err(|problem| snapshot.inconsistent(problem))?;
         }
         Ok(hashes)
     }

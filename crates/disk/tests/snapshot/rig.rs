@@ -110,11 +110,13 @@ impl Rig {
     pub(crate) fn writer(&mut self) -> (Box<Writer>, Tables) {
         self.index += 1;
         let tables = self.store.checkpoint();
-        let frozen = Frozen {
+        let mut frozen = Frozen {
             tables: tables.clone(),
             module: Bytes::from(vec![7; 2000]),
             ..World::new(runtime()).freeze()
         };
+        // No living world has had these parts together.
+        frozen.header.checksums = None;
         let (label, previous) = (label(self.index), self.previous.as_ref());
         (
             Writer::new(folder(&self.disk), label, frozen, previous, 0, self.options),

@@ -5,7 +5,7 @@ use reprise_actor::{
 };
 use reprise_disk::snapshot::Label;
 use reprise_types::probe::reached;
-use reprise_types::{Moment, WorldId};
+use reprise_types::{Guarded, Moment, WorldId};
 
 use super::Running;
 use crate::limits::MAX_LOG_LINES;
@@ -50,7 +50,7 @@ impl Running {
             index,
             position: self.world.position(),
             revision: self.world.revision(),
-            time: self.world.time(),
+            time: Guarded::new(self.world.time()),
             next_timer: self.world.next_ordinary_timer(),
             next_background: self.world.next_background_timer(),
             next_expiry: self.world.next_expiry(),

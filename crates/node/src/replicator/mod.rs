@@ -37,7 +37,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand_chacha::ChaCha12Rng;
-use reprise_actor::{Actor, Done, Effect, Now, Process, ReplicatorEvent, Report, ToReplicator};
+use reprise_actor::{
+    Actor, Done, Effect, Listing, Now, Process, ReplicatorEvent, Report, ToReplicator,
+};
 use reprise_disk::{Entry, Recovered, WorldLog};
 use reprise_types::probe::planted;
 use reprise_types::{Moment, NodeId, WorldId};
@@ -216,6 +218,11 @@ impl Replicator {
     /// For a simulator that means to corrupt it: the entry of a world's log that is so many before the last.
     pub fn recent_entry_mut(&mut self, world: WorldId, back: usize) -> Option<&mut Entry> {
         self.copies.get_mut(&world)?.recent_entry_mut(back)
+    }
+
+    /// The same, for the last listing that a majority has borne out.
+    pub fn agreed_listing_mut(&mut self) -> &mut Listing {
+        &mut self.host.agreed_listing
     }
 
     fn start(&mut self, now: Now, effects: &mut Vec<Effect>) {

@@ -4,6 +4,7 @@
 use std::sync::OnceLock;
 
 use reprise_types::{Error, Position, Table, TableId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::anchor::{Anchor, Mark, Shape};
 use super::step::Step;
@@ -35,6 +36,8 @@ struct Entry {
     time: Time,
     /// Where its key, its row before and its row after start, and where the last of them ends.
     bounds: [u32; 4],
+    /// Of those bytes, which may be kept for long before a client is given them.
+    checksum: u64,
 }
 
 #[derive(Clone)]
@@ -72,7 +75,12 @@ impl Segment {
             self.bytes.extend_from_slice(part.unwrap_or_default());
             *end = self.bytes.len() as u32;
         }
-        self.entries.push(Entry { time, bounds });
+        let checksum = xxh3_64(&self.bytes[bounds[0] as usize..]);
+        self.entries.push(Entry {
+            time,
+            bounds,
+            checksum,
+        });
     }
 
     pub(super) fn step(&self, table: TableId, place: u32) -> Step<'_> {
@@ -91,9 +99,13 @@ impl Segment {
 
     /// A stored row has a key, so it is never empty. An event may be.
     fn parts(&self, place: u32) -> [Option<&[u8]>; 3] {
-        let bounds = self.entries[place as usize]
-            .bounds
-            .map(|bound| bound as usize);
+        let entry = &self.entries[place as usize];
+        let bounds = entry.bounds.map(|bound| bound as usize);
+        // Only a job that is vital to the world reads these, so its copy is then rebuilt.
+        assert!(
+            xxh3_64(&self.bytes[bounds[0]..bounds[3]]) == entry.checksum,
+            "memory is corrupted: a change that was kept for resuming views does not match its checksum"
+        );
         let is_event = bounds[0] == bounds[1];
         std::array::from_fn(|part| {
             let bytes = &self.bytes[bounds[part]..bounds[part + 1]];
@@ -183,5 +195,26 @@ impl Segment {
         }
         marks.sort_unstable();
         Index { shape, marks }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic = "memory is corrupted"]
+    fn a_change_in_which_a_bit_has_flipped_is_given_to_no_one() {
+        let step = Step {
+            table: TableId(0),
+            key: &[1],
+            before: None,
+            after: Some(&[1, 2]),
+        };
+        let mut segment = Segment::default();
+        segment.push(Time::NOW, &step);
+
+        segment.bytes[2] ^= 1;
+        segment.step(step.table, 0);
     }
 }

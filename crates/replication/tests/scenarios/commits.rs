@@ -1,7 +1,7 @@
 //! Promise 1, fresh reads, and logs that have been trimmed.
 
 use reprise_replication::Need;
-use reprise_types::LogIndex;
+use reprise_types::{LogIndex, seal};
 
 use crate::cluster::{Cluster, node};
 
@@ -31,7 +31,8 @@ fn two_replicas_do_not_commit_without_the_primarys_disk() {
     cluster['a'].node.is_stalled = true;
     (cluster['b'].is_willing, cluster['c'].is_willing) = (false, false);
     moment(&mut cluster);
-    assert_eq!(cluster.image('b').entries.last().unwrap().data, "ore");
+    let last = cluster.image('b').entries.pop().unwrap();
+    assert_eq!(seal::contents(&last.data), b"ore");
     assert!("abc".chars().all(|it| !cluster.has_committed(it, "ore")));
 
     cluster['a'].node.is_stalled = false;

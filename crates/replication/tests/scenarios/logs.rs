@@ -1,7 +1,7 @@
 //! What a copy keeps on its disk, and what it makes of a log that has been trimmed or damaged.
 
 use reprise_replication::Host;
-use reprise_types::LogIndex;
+use reprise_types::{LogIndex, seal};
 
 use crate::cluster::{Cluster, node};
 use crate::machine::Machine;
@@ -160,7 +160,11 @@ fn a_new_copy_starts_in_the_epoch_of_its_floor() {
 #[test]
 fn a_primary_logs_only_so_much_that_is_not_committed() {
     let mut cluster = Cluster::founded_by("abc");
-    let taken = (0..9).filter(|_| cluster['a'].group.propose(vec![0xff; 1 << 18]));
+    let taken = (0..9).filter(|_| {
+        cluster['a']
+            .group
+            .propose(vec![0xff; (1 << 18) - seal::BYTES])
+    });
     assert_eq!(taken.count(), 4);
 }
 

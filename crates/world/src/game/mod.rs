@@ -69,6 +69,7 @@ struct Live {
     terms: Terms,
     /// Covers `wasm`, and so the schema, and `terms`.
     hash: u128,
+    schema_hash: [u8; 32],
     /// Whether no reducer runs until the next publish. It is hashed with the receipts.
     is_paused: bool,
     /// Those of the schema's tables whose rows are timers.
@@ -133,6 +134,11 @@ impl Game {
         self.store.flip_bit(choice)
     }
 
+    pub(crate) fn flip_bit_in_schema(&mut self, choice: u64) -> Option<()> {
+        self.schema_hash()?;
+        self.store.flip_bit_in_schema(choice)
+    }
+
     pub(crate) fn wasm_mut(&mut self) -> Option<&mut Bytes> {
         match &mut self.rules {
             Rules::Unpublished | Rules::Directory => None,
@@ -167,6 +173,14 @@ impl Game {
         match &self.rules {
             Rules::Unpublished | Rules::Directory => 0,
             Rules::Module(live) | Rules::Restoring(live) => live.hash,
+        }
+    }
+
+    /// That of the module's schema, as it was read.
+    pub(crate) fn schema_hash(&self) -> Option<[u8; 32]> {
+        match &self.rules {
+            Rules::Unpublished | Rules::Directory => None,
+            Rules::Module(live) | Rules::Restoring(live) => Some(live.schema_hash),
         }
     }
 

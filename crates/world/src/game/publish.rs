@@ -181,6 +181,7 @@ pub(super) fn load(
         wasm: wasm.clone(),
         terms,
         hash: terms.hash(module.hash()),
+        schema_hash: module.schema_hash(),
         is_paused: false,
     };
     Ok((Box::new(live), module))

@@ -28,13 +28,22 @@ impl Retraction {
             self.is_urgent |= fault.place.is_none();
             return;
         }
-        // Each listing was audited, so without a divergence it is better than none at all.
-        let (incarnation, agreed) = (delivery.progress().incarnation, &turn.host.agreed_listing);
-        if (fault.divergence.is_some() || agreed.position() > Position(0))
+        let host = &mut *turn.host;
+        let is_corrupted = !host.agreed_listing.is_intact() || !host.listing.is_intact();
+        if !host.agreed_listing.is_intact() {
+            host.agreed_listing = host.process.empty_listing();
+        }
+        if is_corrupted {
+            host.listing = host.agreed_listing.clone();
+        }
+        // A listing that nothing speaks against is better than none at all.
+        let is_suspect = is_corrupted || fault.divergence.is_some();
+        if (is_suspect || host.agreed_listing.position() > Position(0))
             && !planted("keep-wrong-listing")
         {
-            let news = || ToGateway::Withdrawn(incarnation, agreed.clone());
-            (turn.host.process).tell_gateways(turn.world, turn.effects, news);
+            let state = delivery.progress().incarnation;
+            let news = || ToGateway::Withdrawn(state, host.agreed_listing.clone());
+            (host.process).tell_gateways(turn.world, turn.effects, news);
         }
     }
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use reprise_types::probe::{planted, reached};
-use reprise_types::{Moment, Timestamp};
+use reprise_types::{Guarded, Moment, Timestamp};
 
 /// The clock runs fast or slow by one part in this many.
 const SLEW_DIVISOR: u32 = 20;
@@ -32,7 +32,7 @@ pub(in crate::replicator) struct Calendars {
 #[derive(Default)]
 pub(in crate::replicator) struct WorldClock {
     /// The last reading, and when it was taken.
-    last: Option<(Timestamp, Moment)>,
+    last: Guarded<Option<(Timestamp, Moment)>>,
     /// The latest time that this copy has executed.
     executed: Timestamp,
     /// Since when most calendars have been well ahead.
@@ -58,7 +58,7 @@ impl WorldClock {
     pub(super) fn follow(&mut self, executed: Timestamp, now: Moment) {
         if executed > self.executed {
             *self = Self {
-                last: Some((executed, now)),
+                last: Guarded::new(Some((executed, now))),
                 executed,
                 behind_since: None,
             };
@@ -67,8 +67,8 @@ impl WorldClock {
 
     /// A primary's clock is set only by an entry that is ahead of it, which an earlier primary made.
     pub(super) fn raise(&mut self, executed: Timestamp, now: Moment) {
-        if self.last.is_none_or(|(time, _)| time < executed) {
-            self.last = Some((executed.max(self.unsteered(now)), now));
+        if self.last.get().is_none_or(|(time, _)| time < executed) {
+            self.last = Guarded::new(Some((executed.max(self.unsteered(now)), now)));
         }
         self.executed = self.executed.max(executed);
     }
@@ -89,16 +89,19 @@ impl WorldClock {
             reached("node: a world's time steps past a slow calendar");
             time = calendars.median;
         }
-        self.last = Some((time, now));
+        self.last = Guarded::new(Some((time, now)));
         time
     }
 
     fn unsteered(&self, now: Moment) -> Timestamp {
-        (self.last).map_or(Timestamp(0), |(time, at)| time + now.since(at))
+        (self.last.get()).map_or(Timestamp(0), |(time, at)| time + now.since(at))
     }
 
     fn slewed(&self, goal: Timestamp, now: Moment) -> Timestamp {
-        let rest = self.last.map_or(Duration::ZERO, |(_, at)| now.since(at));
+        let rest = self
+            .last
+            .get()
+            .map_or(Duration::ZERO, |(_, at)| now.since(at));
         let (time, slew) = (self.unsteered(now), rest.min(LONGEST_SLEW) / SLEW_DIVISOR);
         let allowed = time.clamp(goal - TOLERANCE, goal + TOLERANCE);
         allowed.clamp(time - slew, time + slew)
@@ -181,6 +184,14 @@ mod tests {
         let mut primary = Primary::new();
         primary.now = primary.now + SECOND * 86_400;
         assert_eq!(primary.run(1, &[DAY, DAY, 0]), 1000);
+    }
+
+    #[test]
+    #[should_panic = "memory is corrupted"]
+    fn a_flipped_bit_does_not_throw_the_time_ahead() {
+        let mut primary = Primary::new();
+        primary.clock.last.one_mut().as_mut().unwrap().0.0 ^= 1 << 31;
+        primary.run(1, &[0, 0, 0]);
     }
 
     #[test]

@@ -41,13 +41,13 @@ impl Ticker {
         let now = turn.now();
         let is_new_world = progress.position == Position(0) && progress.index >= log.commit;
         if !log.is_primary {
-            turn.world_clock().follow(progress.time, now);
+            turn.world_clock().follow(progress.time.get(), now);
         } else if is_new_world {
             // It has no time of its own to go by, and one slow calendar must not decide where it begins.
             let start = turn.calendars().median;
             turn.world_clock().raise(start, now);
         } else {
-            turn.world_clock().raise(progress.time, now);
+            turn.world_clock().raise(progress.time.get(), now);
         }
 
         if progress.next_expiry.is_some() && turn.has_come(self.ages.next_sample_at()) {

@@ -48,7 +48,7 @@ impl ReceiptAges {
         if last.is_none_or(is_stuck) {
             return;
         }
-        self.samples.push_back(progress.time);
+        self.samples.push_back(progress.time.get());
         if self.samples.len() > SAMPLES_PER_LIFETIME as usize {
             self.aged = self.samples.pop_front();
         }
@@ -63,13 +63,15 @@ impl ReceiptAges {
     /// An expiry is rounded up, so a world's last receipts are covered only by a sample of a later time.
     /// In a world that has been idle for a whole lifetime, a tick supplies that time.
     pub(super) fn want_tick(&self, progress: &Progress) -> bool {
-        let is_idle = self.aged == Some(progress.time);
+        let is_idle = self.aged == Some(progress.time.get());
         (progress.next_expiry).is_some_and(|expiry| expiry <= self.cutoff() || is_idle)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use reprise_types::Guarded;
+
     use super::*;
 
     const START: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -84,7 +86,7 @@ mod tests {
     impl Copy {
         fn new() -> Self {
             let progress = Progress {
-                time: START,
+                time: Guarded::new(START),
                 next_expiry: Some(START + RECEIPT_LIFETIME),
                 ..Progress::default()
             };
@@ -103,7 +105,7 @@ mod tests {
         fn serve(&mut self, times: u32, step: Duration) {
             for _ in 0..times {
                 self.progress.index.0 += 1;
-                self.progress.time = self.progress.time + step;
+                self.progress.time = Guarded::new(self.progress.time.get() + step);
                 self.sample(1, Some(LogIndex(u64::MAX)));
             }
         }

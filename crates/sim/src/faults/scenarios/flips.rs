@@ -11,17 +11,22 @@ use crate::faults::Fault;
 use crate::simulation::Simulation;
 
 impl Simulation {
-    /// A bit flips in entries that the primary has run, and that a replica which is away has yet to be sent.
+    /// A bit flips in an entry that has been run, and that a replica which is away has yet to be sent.
     pub(super) fn flipped_entry(&mut self) -> Checked {
         let world = self.play()?;
-        let [primary, away, _] = self.cast(world);
+        let [primary, away, other] = self.cast(world);
         self.inflict(Fault::Stop(Ending::Crash), away, self.now() + ms(2000));
-        self.run_for(ms(1000))?;
+        self.run_for(ms(1500))?;
 
-        let life = self.life(primary);
-        let blow = self.flip_entry(primary, world, 5);
-        self.record(Fault::EntryFlip, blow, self.now());
-        self.until("the primary to exit", |it| it.life(primary) != life)?;
+        // Either may be the primary by then.
+        for node in [primary, other] {
+            let blow = self.flip_entry(node, world, 5);
+            self.record(Fault::EntryFlip, blow, self.now());
+        }
+        self.until("the sender to exit", |it| {
+            it.life(primary).is_none() || it.life(other).is_none()
+        })?;
+        self.end_flipped_processes();
         self.finish()
     }
 
@@ -84,6 +89,32 @@ impl Simulation {
         );
         self.machine(node).hung.clear();
         self.reboot(node, ms(100));
+        self.finish()
+    }
+
+    /// A bit flips in a row that the directory shares with the agreed listing, so that is no use to go back to.
+    pub(super) fn flipped_listing(&mut self) -> Checked {
+        let [node, ..] = self.play().map(|world| self.cast(world))?;
+        self.run_for(ms(2000))?;
+        let process = self.machine(node).process.as_mut().expect("it is up");
+        let listing = process.replicator_mut().agreed_listing_mut();
+        (listing.tables_mut().flip_bit(1 << 40)).expect("it has rows");
+        self.choose_stray(node, WorldId::DIRECTORY);
+        self.fail_executor(
+            node,
+            WorldId::DIRECTORY,
+            "the simulator says so".into(),
+            None,
+        );
+        self.run_for(ms(100))?;
+
+        let process = self.machine(node).process.as_mut().expect("it is up");
+        require!(
+            Promise::SameHash,
+            process.replicator_mut().agreed_listing_mut().is_intact()
+                && process.gateways().all(|it| it.listing().is_intact()),
+            "node {node} goes by a listing in which a bit has flipped"
+        );
         self.finish()
     }
 
