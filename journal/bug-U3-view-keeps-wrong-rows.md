@@ -12,6 +12,7 @@ one itself, until it has seen it. If its process ends before that has reached th
 
 **Test.** `a_view_that_a_wrong_copy_served_is_loaded_again` and `a_view_is_loaded_again_even_if_the_wrong_copy_dies_before_it_is_caught`, in
 `cluster/divergence.rs`.
+The scenario `flipped_module` shows the doubt that follows an audit.
 
 **Cost.** A new kind of input. After any rebuild, every client of that world that has ever resumed on its present connection reconnects,
 loads its view and misses events, on whichever node it was.

@@ -224,6 +224,12 @@ impl History {
         world.position() == position && self.hashes_at(position) == Some(world.hashes())
     }
 
+    /// Whether the log has had this input.
+    pub(crate) fn has_logged(&self, input: &Input) -> bool {
+        let mut batches = (self.entries.iter()).flat_map(|it| Batch::from_entry(&it.0.data));
+        batches.any(|batch| batch.inputs.contains(input))
+    }
+
     /// Replays the next committed entry.
     pub(super) fn extend(&mut self, entry: &Entry) -> Checked {
         if !entry.data.is_empty() {

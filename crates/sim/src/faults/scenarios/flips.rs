@@ -1,6 +1,7 @@
 //! Scenarios in which a bit flips where the copies' hashes do not reach.
 
 use reprise_node::FleetRequest;
+use reprise_types::input::Input;
 use reprise_types::{NodeId, Position, WorldId};
 use reprise_world::{Part, directory};
 
@@ -41,12 +42,20 @@ impl Simulation {
         self.finish()
     }
 
+    /// No other copy can tell, so it must catch itself, and say so.
     pub(super) fn flipped_module(&mut self) -> Checked {
         let world = self.play()?;
         let [primary, ..] = self.cast(world);
         self.choose_stray(primary, world);
         (self.flip_part(primary, world, Part::Module)).expect("it has a module");
         self.until("the audit", |it| !it.is_tainted(primary))?;
+
+        self.run_for(ms(5000))?;
+        require!(
+            Promise::SameHash,
+            self.checker.history(world)?.has_logged(&Input::Doubt),
+            "the views that node {primary} served are not doubted"
+        );
         self.finish()
     }
 
