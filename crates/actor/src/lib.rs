@@ -42,7 +42,7 @@ pub use listing::{Listing, UnauditedListing, unknown_world};
 pub use offenders::Offenders;
 pub use pending::{Pending, Promise};
 pub use process::{Process, empty_world};
-pub use proposal::{Payer, Proposal};
+pub use proposal::{Checksum, Payer, Proposal};
 pub use pulse::Pulse;
 pub use quotas::{Permit, Quotas};
 pub use reader::{Reader, is_too_costly};

@@ -11,7 +11,7 @@ use reprise_types::input::Attestation;
 use reprise_types::membership::EntryId;
 use reprise_types::upgrade::Standing;
 use reprise_types::whereabouts::Place;
-use reprise_types::{BootId, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
+use reprise_types::{BootId, Guarded, LogIndex, NodeId, Position, Revision, Timestamp, WorldId};
 use reprise_world::Candidate;
 
 use crate::{Divergence, Edition, Incarnation, Listing, Proposal, Ticket, Timings};
@@ -59,6 +59,8 @@ pub enum ToReplicator {
     Executed(Box<Progress>),
     /// The executor has given up its state.
     Faulted(Incarnation, Box<Fault>),
+    /// A view actor's rows have failed their audit, in this way.
+    Corrupted(Incarnation, String),
     /// A job has a result for the copy.
     Stir,
     /// An operator says that something is gone for good.
@@ -85,7 +87,7 @@ pub struct Progress {
     pub revision: Revision,
     /// The latest that the world has begun.
     pub era: u64,
-    pub time: Timestamp,
+    pub time: Guarded<Timestamp>,
     pub next_timer: Option<Timestamp>,
     /// The same for background timers, which that leaves out.
     pub next_background: Option<Timestamp>,
@@ -137,6 +139,10 @@ pub struct CheckProgress {
     pub owed: Option<Attestation>,
     /// Another copy has other hashes, and there is no majority to say who is right.
     pub is_disputed: bool,
+    /// Some copy has attested other hashes than ours, and no doubt has been logged since.
+    pub is_doubt_owed: bool,
+    /// The last entry that held a doubt.
+    pub doubted: LogIndex,
     /// Every other voter has the log up to here.
     pub held_by_all: LogIndex,
 }

@@ -15,6 +15,7 @@ mod greeting;
 mod heartbeat;
 mod limits;
 mod outbox;
+mod retraction;
 mod retry;
 mod schedule;
 mod shedding;
@@ -41,6 +42,7 @@ use self::connection::Connection;
 use self::departures::Departures;
 use self::errand::{Arrivals, Errand};
 use self::heartbeat::Heartbeats;
+use self::retraction::Trust;
 use self::schedule::Schedule;
 use self::venue::Venue;
 use crate::limits::UNHURRIED_WRITES_PER_POLL;
@@ -57,6 +59,7 @@ pub struct Gateway {
 
     listing: Listing,
     arrivals: Arrivals,
+    trust: Trust,
     venues: Venues,
 
     connections: Slab<Connection>,
@@ -160,6 +163,7 @@ impl Gateway {
         Self {
             id,
             listing: process.empty_listing(),
+            trust: Trust::default(),
             schedule: Schedule::new(&process.config.tuning),
             process,
             random,
@@ -181,6 +185,9 @@ impl Gateway {
 
     fn on_news(&mut self, world: WorldId, news: ToGateway) {
         match news {
+            _ if world == WorldId::DIRECTORY && !self.heeds(&news) => {}
+            ToGateway::Withdrawn(state, agreed) => self.on_withdrawn(state, agreed),
+            ToGateway::Doubt => self.on_doubt(world),
             ToGateway::Listed(listing) => self.on_listed(listing),
             ToGateway::Status(status) => self.on_status(world, status),
             ToGateway::Catalog(edition, _) if edition < self.venues.get(world).edition => {}

@@ -39,7 +39,7 @@ pub trait Recording {
 
 /// `None` for the empty entry that a primary begins with.
 pub(crate) fn batch_of(entry: &Entry) -> Result<Option<Batch>> {
-    let batch = (!entry.data.is_empty()).then(|| wire::decode(&entry.data));
+    let batch = (!entry.data.is_empty()).then(|| Batch::from_entry(&entry.data));
     Ok(batch.transpose()?)
 }
 

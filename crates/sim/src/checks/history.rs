@@ -12,7 +12,7 @@ use reprise_sandbox::Runtime;
 use reprise_store::{Change, Tables};
 use reprise_types::input::{Attestation, Batch, Check, Input, Origin};
 use reprise_types::{
-    Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp, wire,
+    Answer, Identity, LogIndex, NodeId, Position, Revision, Sequence, SessionId, Timestamp,
 };
 use reprise_world::{Hashes, Notice, NoticeBody, Output, World, directory};
 
@@ -228,10 +228,16 @@ impl History {
         world.position() == position && self.hashes_at(position) == Some(world.hashes())
     }
 
+    /// Whether the log has had this input.
+    pub(crate) fn has_logged(&self, input: &Input) -> bool {
+        let mut batches = (self.entries.iter()).flat_map(|it| Batch::from_entry(&it.0.data));
+        batches.any(|batch| batch.inputs.contains(input))
+    }
+
     /// Replays the next committed entry.
     pub(super) fn extend(&mut self, entry: &Entry) -> Checked {
         if !entry.data.is_empty() {
-            let batch = wire::decode::<Batch>(&entry.data);
+            let batch = Batch::from_entry(&entry.data);
             let Batch {
                 time,
                 seed,

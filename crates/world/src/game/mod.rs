@@ -70,6 +70,7 @@ struct Live {
     terms: Terms,
     /// Covers `wasm`, and so the schema, and `terms`.
     hash: u128,
+    schema_hash: [u8; 32],
     /// Whether no reducer runs until the next publish. It is hashed with the receipts.
     is_paused: bool,
     /// Those of the schema's tables whose rows are timers.
@@ -134,6 +135,18 @@ impl Game {
         self.store.flip_bit(choice)
     }
 
+    pub(crate) fn flip_bit_in_schema(&mut self, choice: u64) -> Option<()> {
+        self.schema_hash()?;
+        self.store.flip_bit_in_schema(choice)
+    }
+
+    pub(crate) fn wasm_mut(&mut self) -> Option<&mut Bytes> {
+        match &mut self.rules {
+            Rules::Unpublished | Rules::Directory => None,
+            Rules::Module(live) | Rules::Restoring(live) => Some(&mut live.wasm),
+        }
+    }
+
     pub(crate) fn is_published(&self) -> bool {
         !matches!(self.rules, Rules::Unpublished | Rules::Restoring(_))
     }
@@ -157,11 +170,23 @@ impl Game {
         matches!(self.rules, Rules::Directory)
     }
 
-    pub(crate) fn hash(&self) -> Digest {
-        let rules = match &self.rules {
+    pub(crate) fn rules_hash(&self) -> u128 {
+        match &self.rules {
             Rules::Unpublished | Rules::Directory => 0,
             Rules::Module(live) | Rules::Restoring(live) => live.hash,
-        };
+        }
+    }
+
+    /// That of the module's schema, as it was read.
+    pub(crate) fn schema_hash(&self) -> Option<[u8; 32]> {
+        match &self.rules {
+            Rules::Unpublished | Rules::Directory => None,
+            Rules::Module(live) | Rules::Restoring(live) => Some(live.schema_hash),
+        }
+    }
+
+    pub(crate) fn hash(&self) -> Digest {
+        let rules = self.rules_hash();
         let tables = match self.rules {
             Rules::Directory => directory::hash(self.tables()),
             _ => self.tables().hash().0,

@@ -41,11 +41,11 @@ impl Ticker {
         let now = turn.now();
         let is_new_world = progress.position == Position(0) && progress.index >= log.commit;
         if !log.is_primary {
-            turn.world_clock().follow(progress.time, now);
+            turn.world_clock().follow(progress.time.get(), now);
         } else if is_new_world {
             start_clock(turn);
         } else {
-            turn.world_clock().raise(progress.time, now);
+            turn.world_clock().raise(progress.time.get(), now);
         }
 
         if progress.next_expiry.is_some() && turn.has_come(self.ages.next_sample_at()) {

@@ -1,0 +1,134 @@
+//! Scenarios in which a bit flips where the copies' hashes do not reach.
+
+use reprise_node::FleetRequest;
+use reprise_types::input::Input;
+use reprise_types::{NodeId, Position, WorldId};
+use reprise_world::{Part, directory};
+
+use super::script::ms;
+use crate::checks::{Checked, Promise, require};
+use crate::cluster::Ending;
+use crate::faults::Fault;
+use crate::simulation::Simulation;
+
+impl Simulation {
+    /// A bit flips in an entry that has been run, and that a replica which is away has yet to be sent.
+    pub(super) fn flipped_entry(&mut self) -> Checked {
+        let world = self.play()?;
+        let [primary, away, other] = self.cast(world);
+        self.inflict(Fault::Stop(Ending::Crash), away, self.now() + ms(2000));
+        self.run_for(ms(1500))?;
+
+        // Either may be the primary by then.
+        for node in [primary, other] {
+            let blow = self.flip_entry(node, world, 5);
+            self.record(Fault::EntryFlip, blow, self.now());
+        }
+        self.until("the sender to exit", |it| {
+            it.life(primary).is_none() || it.life(other).is_none()
+        })?;
+        self.end_flipped_processes();
+        self.finish()
+    }
+
+    /// A bit flips in a call on each node. It is dropped, and its gateway repeats it.
+    pub(super) fn flipped_input(&mut self) -> Checked {
+        let world = self.play()?;
+        for node in self.cast(world) {
+            self.inflict(Fault::InputFlip, node, self.now());
+        }
+        self.until("a flip", |it| !it.storm.flipped_inputs.is_empty())?;
+        self.run_for(ms(2000))?;
+        self.finish()
+    }
+
+    /// No other copy can tell, so it must catch itself, and say so.
+    pub(super) fn flipped_module(&mut self) -> Checked {
+        let world = self.play()?;
+        let [primary, ..] = self.cast(world);
+        self.choose_stray(primary, world);
+        (self.flip_part(primary, world, Part::Module)).expect("it has a module");
+        self.until("the audit", |it| !it.is_tainted(primary))?;
+
+        self.run_for(ms(5000))?;
+        require!(
+            Promise::SameHash,
+            self.checker.history(world)?.has_logged(&Input::Doubt),
+            "the views that node {primary} served are not doubted"
+        );
+        self.finish()
+    }
+
+    /// A bit flips in the rows of some node's view actor.
+    pub(super) fn flipped_mirror(&mut self) -> Checked {
+        let world = self.play()?;
+        for node in self.cast(world).into_iter().cycle().take(300) {
+            self.run_for(ms(100))?;
+            self.choose_stray(node, world);
+            if self.flip_mirror(node, world).is_some() {
+                self.until("the audit", |it| !it.is_tainted(node))?;
+                return self.finish();
+            }
+        }
+        Err(Promise::Progress.broken("no one watches a row"))
+    }
+
+    /// One node's directory deletes a world by mistake, and is slow to be rebuilt once it has been caught.
+    pub(super) fn wrong_listing(&mut self) -> Checked {
+        self.play()?;
+        let create = || FleetRequest::CreateWorld;
+        let find = |it: &Self, name| directory::find(it.directory(), name).map(|it| it.id);
+        self.insist(create, "quiet", |it| find(it, "quiet").is_some())?;
+        self.until_settled()?;
+        self.run_for(ms(2000))?;
+
+        let [_, node, _] = self.cast(WorldId::DIRECTORY);
+        let quiet = find(self, "quiet").expect("it was created");
+        self.substitute_in_directory(node, directory::calls::delete_world(quiet, Position(0)));
+        self.give_order(create(), "other".into());
+        self.until("the mistake", |it| it.is_tainted(node))?;
+        self.until("it to be caught", |it| !it.is_tainted(node))?;
+        self.inflict(Fault::HungExecutor(WorldId::DIRECTORY), node, self.now());
+        self.run_for(ms(1000))?;
+
+        require!(
+            Promise::SameHash,
+            self.gateways_list(node, "quiet"),
+            "the gateways of node {node} go by a directory that has been caught wrong"
+        );
+        self.machine(node).hung.clear();
+        self.reboot(node, ms(100));
+        self.finish()
+    }
+
+    /// A bit flips in a row that the directory shares with the agreed listing, so that is no use to go back to.
+    pub(super) fn flipped_listing(&mut self) -> Checked {
+        let [node, ..] = self.play().map(|world| self.cast(world))?;
+        self.run_for(ms(2000))?;
+        let process = self.machine(node).process.as_mut().expect("it is up");
+        let listing = process.replicator_mut().agreed_listing_mut();
+        (listing.tables_mut().flip_bit(1 << 40)).expect("it has rows");
+        self.choose_stray(node, WorldId::DIRECTORY);
+        self.fail_executor(
+            node,
+            WorldId::DIRECTORY,
+            "the simulator says so".into(),
+            None,
+        );
+        self.run_for(ms(100))?;
+
+        let process = self.machine(node).process.as_mut().expect("it is up");
+        require!(
+            Promise::SameHash,
+            process.replicator_mut().agreed_listing_mut().is_intact()
+                && process.gateways().all(|it| it.listing().is_intact()),
+            "node {node} goes by a listing in which a bit has flipped"
+        );
+        self.finish()
+    }
+
+    fn gateways_list(&mut self, node: NodeId, name: &str) -> bool {
+        let process = self.machine(node).process.as_ref().expect("it is up");
+        (process.gateways()).all(|it| it.listing().world(name).is_some())
+    }
+}
