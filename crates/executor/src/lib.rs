@@ -52,9 +52,12 @@ impl Actor for Executor {
             _ => self.held.push_back(event),
         }
         for _ in 0..HELD_EVENTS_AT_ONCE {
-            if self.may_go_on(now, effects)
-                && let Some(event) = self.held.pop_front()
-            {
+            if !self.may_go_on(now, effects) {
+                break;
+            }
+            if self.running.as_ref().is_some_and(|it| it.has_more()) {
+                self.go_on(effects);
+            } else if let Some(event) = self.held.pop_front() {
                 self.act(event, now, effects);
             }
         }
@@ -107,9 +110,10 @@ impl Executor {
         self.running.as_mut().map(|running| &mut running.world)
     }
 
-    /// Whether an event is held that need wait no longer.
+    /// Whether an event is held, or was left unfinished, that need wait no longer.
     fn may_go_on(&mut self, now: Now, effects: &mut Vec<Effect>) -> bool {
         match (self.held.front(), &mut self.running) {
+            (_, Some(running)) if running.has_more() => running.make_room(now.steady, effects),
             (Some(ExecutorEvent::Committed { .. }), Some(running)) => {
                 running.make_room(now.steady, effects)
             }
@@ -138,22 +142,28 @@ impl Executor {
             }
             (ExecutorEvent::Local(ToExecutor::Continue), _) => {}
             (ExecutorEvent::Committed { first, entries, at }, Some(running)) => {
-                self.stopwatch.start();
-                let applied = running.apply(first, &entries, at, &mut *self.stopwatch, effects);
-                let place = whereabouts::leave().map(|(_, place)| place);
-                if applied.is_err() && Interrupt::is_raised_here() {
-                    // A `Retire` is on its way, and nothing is wrong with the input.
-                    self.retire(effects);
-                } else if let Err(fault) = applied {
-                    let place = place.filter(|_| fault.divergence.is_none());
-                    self.give_up(Fault { place, ..fault }, effects);
-                }
+                running.accept(first, entries, at);
+                self.go_on(effects);
             }
             (ExecutorEvent::Local(request), Some(running)) => {
                 running.serve(request, now.steady, effects)
             }
             // The gateways are told that there is no state, and give up what they asked for.
             (_, None) => {}
+        }
+    }
+
+    fn go_on(&mut self, effects: &mut Vec<Effect>) {
+        let running = self.running.as_mut().expect("only a state takes entries");
+        self.stopwatch.start();
+        let applied = running.go_on(&mut *self.stopwatch, effects);
+        let place = whereabouts::leave().map(|(_, place)| place);
+        if applied.is_err() && Interrupt::is_raised_here() {
+            // A `Retire` is on its way, and nothing is wrong with the input.
+            self.retire(effects);
+        } else if let Err(fault) = applied {
+            let place = place.filter(|_| fault.divergence.is_none());
+            self.give_up(Fault { place, ..fault }, effects);
         }
     }
 

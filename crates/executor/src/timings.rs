@@ -18,18 +18,20 @@ impl Stopwatch for Metered {
     }
 }
 
+/// Runs the next part of a batch, and says whether that was the last.
 pub(super) fn apply_timed(
     world: &mut World,
     (entry, batch): (LogIndex, &Batch),
+    done: &mut usize,
     output: &mut Output,
     stopwatch: &mut dyn Stopwatch,
     timings: &mut Timings,
-) -> Result<(), HostFault> {
-    let (mut place, mut runs, mut costs) = (0, output.runs.len(), output.costs.len());
+) -> Result<bool, HostFault> {
+    let (mut place, mut runs, mut costs) = (*done, output.runs.len(), output.costs.len());
     // What came before the entry's first input is no fault of its caller.
     stopwatch.lap(Duration::ZERO);
 
-    world.apply_with(batch, output, |output| {
+    world.apply_part(batch, done, output, |output| {
         // A publish empties these.
         let new_runs = output.runs.get(runs..).unwrap_or_default();
         let new_costs = output.costs.get(costs..).unwrap_or_default();

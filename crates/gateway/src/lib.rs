@@ -62,6 +62,7 @@ pub struct Gateway {
     /// Paused connections whose waiting calls are to be tried again.
     resumable: BTreeSet<Ticket>,
     errands: BTreeMap<Ticket, Errand>,
+    shares: Vec<errand::Share>,
     tickets_issued: u64,
     schedule: Schedule,
     heartbeats: Heartbeats,
@@ -164,6 +165,7 @@ impl Gateway {
             slots: FxHashMap::default(),
             resumable: BTreeSet::new(),
             errands: BTreeMap::new(),
+            shares: Vec::new(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
             sweep_at: None,

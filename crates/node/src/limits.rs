@@ -8,6 +8,8 @@ pub(crate) const MAX_WAITING_INPUTS: usize = 1 << 16;
 pub(crate) const BUSY_BATCH_INPUTS: usize = 2;
 /// How many of `Tuning::entry_gap` its next batch may then be late by, if nothing else happens.
 pub(crate) const BUSY_ALARM_GAPS: u32 = 3;
+/// An entry takes no more inputs once their budgets come to this.
+pub(crate) const MAX_ENTRY_BUDGETS_US: u32 = 128_000;
 /// A replica takes no more entries while its disk owes this much.
 pub(crate) const MAX_UNFLUSHED_BYTES: usize = 64 << 20;
 /// Entries that an executor has been given and has not yet run.
@@ -28,6 +30,8 @@ pub(crate) const MAX_TIME_OVER_METERED: u32 = 100;
 /// What each byte of arguments costs, beyond the first few. It comes to 5 MB a second.
 pub(crate) const BYTE_COST: Duration = Duration::from_nanos(200);
 pub(crate) const FREE_BYTES: usize = 128;
+/// What an encoded call is taken to have beside its arguments. [`WAITING_CALL_BYTES`] covers it.
+pub(crate) const CALL_ENVELOPE_BYTES: usize = 96;
 /// It takes this many accounts in a row to show that a reducer is usually as costly as this...
 pub(crate) const LEAST_COST_SAMPLES: usize = 3;
 pub(crate) const FIRST_USUAL_COST: Duration = Duration::from_millis(1);
@@ -48,6 +52,7 @@ pub(crate) const LIGHT_USE: Duration = Duration::from_millis(30);
 pub(crate) const BACK_OFF_ONE_IN: u32 = 8;
 /// The budgets that one account may have in the log and not yet run.
 pub(crate) const MAX_WINDOW_US: u32 = 128_000;
+pub(crate) const MAX_ISSUED_TOKEN_WINDOW_US: u32 = 1_024_000;
 pub(crate) const MAX_OWNER_WINDOW_US: u32 = 8_000_000;
 /// After a call that costs this much, its account has one in flight at a time, and earns more anew.
 pub(crate) const COSTLY_CALL: Duration = Duration::from_millis(2);

@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use reprise_actor::{
     Actor, Breadcrumbs, Config, Done, Edition, Effect, ExecutorEvent, GatewayEvent, GatewayId,
-    Incarnation, Now, Process, Purpose, Reach, State, Ticket, ToExecutor, ToGateway, ToViews,
-    Tuning, ViewActorId, ViewEvent, Watch,
+    Incarnation, Now, Process, Purpose, Reach, ReplicatorEvent, State, Ticket, ToExecutor,
+    ToGateway, ToReplicator, ToViews, Tuning, ViewActorId, ViewEvent, Watch,
 };
 use reprise_disk::{Entry, File, Folder};
 use reprise_executor::Executor;
 use reprise_node::Node;
 use reprise_query::Catalog;
-use reprise_sandbox::{Compilation, Runtime};
+use reprise_sandbox::{Compilation, METERING_VERSION, Runtime};
 use reprise_types::input::{Action, Batch, Input, Invocation, Keyed, Origin};
 use reprise_types::whereabouts::Place;
 use reprise_types::{
-    ClusterId, Epoch, Identity, LogIndex, Moment, NodeId, Position, Timestamp, WorldId, wire,
+    ClusterId, Data, Epoch, Identity, LogIndex, Moment, NodeId, Position, Timestamp, WorldId, wire,
 };
 use reprise_views::{ViewActor, ViewActors};
 use reprise_world::World;
@@ -92,6 +92,45 @@ fn an_executor_stops_for_a_view_actor_that_is_behind_and_goes_on_in_order() {
     );
 }
 
+/// No primary makes such an entry any more, but an old log may hold one.
+#[test]
+fn an_executor_hands_a_large_entry_over_in_parts_and_stops_within_it() {
+    let mut rig = Rig::of(WorldId(7), 1000);
+    rig.restore(World::new(rig.process.runtime.clone()));
+    rig.log([Action::Publish {
+        module: reprise_builder::bundled_module("mischief").unwrap().into(),
+        metering: METERING_VERSION,
+        ceiling_us: None,
+        destroy: Vec::new(),
+    }]);
+    rig.catch_up();
+    let position = |rig: &Rig| rig.executor.world().unwrap().position();
+    let last = Position(position(&rig).0 + 1000);
+
+    let shout = Action::Invoke(Invocation {
+        reducer: "shout".into(),
+        arguments: "x".repeat(50_000).to_packed().into(),
+    });
+    rig.log(vec![shout; 1000]);
+    rig.ask(ToExecutor::Sync(ticket()));
+
+    assert!(
+        position(&rig).0 < last.0 - 400,
+        "it waits after 30 MB at most"
+    );
+    assert_eq!(
+        rig.executed,
+        LogIndex(1),
+        "the replicator hears of whole entries"
+    );
+    let heard = rig.catch_up();
+    assert_eq!(
+        heard[heard.len() - 2..],
+        [Heard::Reply(last), Heard::Synced]
+    );
+    assert_eq!(rig.executed, LogIndex(2));
+}
+
 #[derive(Debug, PartialEq)]
 enum Heard {
     Watching,
@@ -112,45 +151,56 @@ struct Rig {
     catalog: Option<(Edition, Arc<Catalog>)>,
     incarnation: Incarnation,
     entries: u64,
+    /// As far as the replicator has heard.
+    executed: LogIndex,
     jobs: usize,
     now: Now,
 }
 
 impl Rig {
     fn watching(inline_rows: usize) -> Self {
+        let mut rig = Self::of(WORLD, inline_rows);
+        rig.begin_state();
+        rig
+    }
+
+    fn of(world: WorldId, inline_rows: usize) -> Self {
         let now = Now {
             steady: Moment(0),
             wall: Timestamp::default(),
         };
         let process = process(inline_rows, now);
-        let mut rig = Self {
-            executor: Executor::new(WORLD, process.clone()),
-            view_actor: ViewActors::new(process.clone(), 0).make(WORLD, ViewActorId(0)),
+        Self {
+            executor: Executor::new(world, process.clone()),
+            view_actor: ViewActors::new(process.clone(), 0).make(world, ViewActorId(0)),
             process,
             inbox: VecDeque::new(),
             heard: Vec::new(),
             catalog: None,
             incarnation: Incarnation::default(),
             entries: 0,
+            executed: LogIndex(0),
             jobs: 0,
             now,
-        };
-        rig.begin_state();
-        rig
+        }
     }
 
-    /// Gives the executor a new directory, founds it, and watches its worlds.
-    fn begin_state(&mut self) {
+    fn restore(&mut self, world: World) {
         (self.incarnation, self.entries) = (self.incarnation.next(), 0);
         self.execute(ExecutorEvent::Restore(Box::new(State {
             incarnation: self.incarnation,
-            world: Box::new(World::directory(self.process.runtime.clone())),
+            world: Box::new(world),
             index: LogIndex(0),
             epoch: Epoch(0),
             configuration: Default::default(),
             voters: Default::default(),
             suspicion: None,
         })));
+    }
+
+    /// Gives the executor a new directory, founds it, and watches its worlds.
+    fn begin_state(&mut self) {
+        self.restore(World::directory(self.process.runtime.clone()));
         let founder = Newcomer {
             name: "a".into(),
             url: "http://a:1".into(),
@@ -180,18 +230,26 @@ impl Rig {
     }
 
     fn call(&mut self, invocation: Invocation) {
+        self.log([Action::Invoke(invocation)]);
+    }
+
+    /// As one entry.
+    fn log(&mut self, actions: impl IntoIterator<Item = Action>) {
         self.entries += 1;
-        let input = Input::Keyed(Box::new(Keyed {
-            origin: Origin {
-                node: self.process.config.node,
-                boot: self.process.boot,
-                ticket: ticket().0,
-            },
-            caller: Identity::OWNER,
-            key: self.entries.into(),
-            action: Action::Invoke(invocation),
-        }));
-        let data = wire::encode(&Batch::new(self.now.wall, [0; 16], vec![input])).into();
+        let input = |(place, action): (u128, _)| {
+            Input::Keyed(Box::new(Keyed {
+                origin: Origin {
+                    node: self.process.config.node,
+                    boot: self.process.boot,
+                    ticket: ticket().0,
+                },
+                caller: Identity::OWNER,
+                key: place << 64 | u128::from(self.entries),
+                action,
+            }))
+        };
+        let inputs = (0..).zip(actions).map(input).collect();
+        let data = wire::encode(&Batch::new(self.now.wall, [0; 16], inputs)).into();
         let epoch = Epoch(1);
         self.execute(ExecutorEvent::Committed {
             first: LogIndex(self.entries),
@@ -242,6 +300,9 @@ impl Rig {
                 Effect::Views(_, _, event) => self.inbox.push_back(event),
                 Effect::Executor(_, event) => self.execute(event),
                 Effect::Gateway(_, GatewayEvent::Local(_, news)) => self.hear(news),
+                Effect::Replicator(ReplicatorEvent::Local(_, ToReplicator::Executed(progress))) => {
+                    self.executed = progress.index;
+                }
                 Effect::Run(job) => {
                     self.jobs += 1;
                     self.deliver(job.run());

@@ -12,8 +12,8 @@ thread_local! {
     static GUARD: RefCell<Option<Interrupt>> = const { RefCell::new(None) };
 }
 
-/// Lets one thread stop the calls that another is making. No further call begins, and one with a
-/// long budget stops at the next [`Runtime::tick`](crate::Runtime::tick).
+/// Lets one thread stop the calls that another is making. No further call begins, and the present one
+/// stops at its next import, or the next [`Runtime::tick`](crate::Runtime::tick).
 #[derive(Clone, Default)]
 pub struct Interrupt(Arc<AtomicUsize>);
 
@@ -46,7 +46,8 @@ impl Interrupt {
     }
 }
 
-/// Each call looks as it begins, and a long one at each tick too.
+/// Each call looks as it begins, at each import, and at each tick.
+#[inline]
 pub(crate) fn check() -> Result<(), HostFault> {
     match Interrupt::is_raised_here() {
         true => Err(HostFault("the call was interrupted".into())),

@@ -56,7 +56,7 @@ pub(crate) const NATIVE_STACK_BYTES: usize =
 /// Compiled modules that are kept although no world is using them, and their memory in all.
 pub(crate) const MAX_UNUSED_MODULES: usize = 128;
 pub(crate) const MAX_UNUSED_MODULE_BYTES: usize = 128 << 20;
-/// Instances of one module that are kept for the next world that wants one.
+/// Instances, of all modules together, that are kept for the next world that wants one.
 pub(crate) const MAX_SPARE_INSTANCES: usize = 256;
 /// What a buffer may keep between calls.
 pub(crate) const MAX_IDLE_BUFFER_BYTES: usize = 4096;

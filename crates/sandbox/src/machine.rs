@@ -1,6 +1,6 @@
 //! One running copy of a rewritten module: its memory, its globals and its way in.
 
-use reprise_types::{Bytes, Failure, abi, probe};
+use reprise_types::{Bytes, Failure, Revision, abi, probe};
 use wasmtime::{Global, InstancePre, TypedFunc, UpdateDeadline};
 
 use crate::host::Host;
@@ -88,7 +88,8 @@ impl Machine {
         enter: impl FnOnce(&mut Self) -> wasmtime::Result<()>,
     ) -> Result<Ran, HostFault> {
         interrupt::check()?;
-        self.panel().start(fuel, MAX_STACK_BYTES);
+        let counts_joins = self.host().revision >= Revision::CORRECTIONS;
+        self.panel().start(fuel, MAX_STACK_BYTES, counts_joins);
         let ended = enter(self);
 
         let gauges = self.panel().gauges();

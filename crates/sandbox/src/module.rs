@@ -1,5 +1,6 @@
 //! A module that is ready to run: compiled, prepared and described.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use reprise_types::upgrade::Heritage;
@@ -10,6 +11,7 @@ use crate::host::Host;
 use crate::image::Image;
 use crate::limits::MAX_SPARE_INSTANCES;
 use crate::machine::Machine;
+use crate::rewrite::export;
 use crate::{HostFault, LoadError};
 
 /// A published module, shared by all the worlds that run it.
@@ -19,8 +21,28 @@ pub struct Module {
     heritage: Vec<Heritage>,
     linked: InstancePre<Host>,
     image: Image,
+    fits_the_stack: bool,
     /// A machine that has been reset is as good as new, and saves a round of system calls.
-    spares: Mutex<Vec<Machine>>,
+    spares: Mutex<Vec<(Machine, SparePlace)>>,
+}
+
+/// Each machine reserves gigabytes of addresses, so spares are counted over the whole process.
+static SPARES: AtomicUsize = AtomicUsize::new(0);
+
+/// One of those.
+struct SparePlace;
+
+impl SparePlace {
+    fn take() -> Option<Self> {
+        let place = Self;
+        (SPARES.fetch_add(1, Relaxed) < MAX_SPARE_INSTANCES).then_some(place)
+    }
+}
+
+impl Drop for SparePlace {
+    fn drop(&mut self) {
+        SPARES.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Module {
@@ -31,10 +53,14 @@ impl Module {
     ) -> Result<Self, LoadError> {
         let linked = linker.instantiate_pre(compiled).map_err(HostFault::from)?;
 
-        let mut machine = Machine::new(&linked).map_err(explain_instantiation)?;
-        run_once(&mut machine, abi::PREPARE)?;
-        let image = machine.capture();
-        let (schema, heritage) = read_description(&run_once(&mut machine, abi::DESCRIBE)?)?;
+        // A module that is in a log must load as it always has, so the stricter count only marks it.
+        let strictly = prepare(&linked, Revision::CORRECTIONS);
+        let fits_the_stack = strictly.is_ok() && compiled.get_export(export::OVERWEIGHT).is_none();
+        let (image, description) = match strictly {
+            Err(LoadError::Invalid(_)) => prepare(&linked, Revision::FIRST)?,
+            prepared => prepared?,
+        };
+        let (schema, heritage) = read_description(&description)?;
 
         Ok(Self {
             hash,
@@ -42,6 +68,7 @@ impl Module {
             heritage,
             linked,
             image,
+            fits_the_stack,
             spares: Mutex::default(),
         })
     }
@@ -70,6 +97,11 @@ impl Module {
         }
     }
 
+    /// Whether the count of its depth is sure to stop it before the native stack runs out.
+    pub(crate) fn fits_the_stack(&self) -> bool {
+        self.fits_the_stack
+    }
+
     /// Roughly the memory that keeping it takes: its code, its image, and its spare machines.
     pub(crate) fn bytes(&self) -> usize {
         let code = self.linked.module().image_range();
@@ -84,7 +116,7 @@ impl Module {
     /// A machine in the state of the image.
     pub(crate) fn take_machine(&self) -> Result<Machine, HostFault> {
         let spare = self.spares.lock().expect("popping does not panic").pop();
-        if let Some(machine) = spare {
+        if let Some((machine, _)) = spare {
             return Ok(machine);
         }
         let mut machine = Machine::new(&self.linked)?;
@@ -97,10 +129,18 @@ impl Module {
         // With that bug, a spare would carry one simulation's memory into another.
         let is_clean = !probe::planted("skip-memory-reset");
         let mut spares = self.spares.lock().expect("pushing does not panic");
-        if is_clean && spares.len() < MAX_SPARE_INSTANCES {
-            spares.push(machine);
+        if is_clean && let Some(place) = SparePlace::take() {
+            spares.push((machine, place));
         }
     }
+}
+
+/// Returns the image that every call starts from, and the module's description.
+fn prepare(linked: &InstancePre<Host>, revision: Revision) -> Result<(Image, Bytes), LoadError> {
+    let mut machine = Machine::new(linked).map_err(explain_instantiation)?;
+    machine.host().revision = revision;
+    run_once(&mut machine, abi::PREPARE)?;
+    Ok((machine.capture(), run_once(&mut machine, abi::DESCRIBE)?))
 }
 
 fn explain_instantiation(error: wasmtime::Error) -> LoadError {

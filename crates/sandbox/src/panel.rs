@@ -1,7 +1,7 @@
 //! What a rewritten module keeps count of, in a second memory that none of its own code can name.
 //!
 //! ```text
-//! fuel: i64 | stack: i32 | growth: i32 | spare | a byte for each card of the module's own memory
+//! fuel: i64 | stack: i32 | growth: i32 | joins: i32 | spare | a byte for each card of the module's own memory
 //! ```
 //!
 //! Globals would do as well for the module, but the host reads and writes the fuel around every
@@ -17,6 +17,8 @@ pub(crate) const FUEL: usize = 0;
 pub(crate) const STACK: usize = 8;
 /// What came of the call's last `memory.grow`, or 0.
 pub(crate) const GROWTH: usize = 12;
+/// All ones if a frame's weight includes its joins, as it does from revision 5, and otherwise 0.
+pub(crate) const JOINS: usize = 16;
 /// The card map, in which 1 says that a card was written.
 pub(crate) const CARDS: usize = 64;
 
@@ -40,9 +42,10 @@ pub(crate) struct Gauges {
 impl<'a> Panel<'a> {
     /// Readies the counts for a call.
     #[inline]
-    pub(crate) fn start(&mut self, fuel: i64, stack_bytes: u32) {
+    pub(crate) fn start(&mut self, fuel: i64, stack_bytes: u32, counts_joins: bool) {
         self.set_fuel(fuel);
         *self.at(STACK) = stack_bytes.to_le_bytes();
+        *self.at(JOINS) = (-i32::from(counts_joins)).to_le_bytes();
         *self.at(GROWTH) = 0_i32.to_le_bytes();
     }
 

@@ -4,10 +4,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use wasmtime::{Config, Engine, Linker};
 
+use crate::error::require;
 use crate::host::{self, Host};
-use crate::limits::{
-    DEFAULT_CEILING_US, MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES,
-};
+use crate::limits::{MAX_UNUSED_MODULE_BYTES, MAX_UNUSED_MODULES, NATIVE_STACK_BYTES};
 use crate::rewrite::rewrite;
 use crate::{HostFault, LoadError, METERING_VERSION, Module};
 
@@ -42,10 +41,8 @@ pub unsafe trait Compiler: Send + Sync {
 
 /// Loads modules. One serves a whole process.
 pub struct Runtime {
-    /// For most modules, whose budgets end every call soon enough.
-    plain: Linker<Host>,
-    /// For those that declare long budgets. Its code looks for a [tick](Self::tick) in every loop.
-    interruptible: Linker<Host>,
+    /// Its code looks for a [tick](Self::tick) in every loop. No budget bounds a call's real time.
+    linker: Linker<Host>,
     /// Without one, it compiles in this process, and with no bound but the module's own limits.
     compiler: Option<Arc<dyn Compiler>>,
     /// The most recently wanted last.
@@ -76,8 +73,7 @@ impl Runtime {
         compiler: Option<Arc<dyn Compiler>>,
     ) -> Result<Arc<Self>, HostFault> {
         Ok(Arc::new(Self {
-            plain: linker(compilation, false)?,
-            interruptible: linker(compilation, true)?,
+            linker: linker(compilation)?,
             compiler,
             slots: Mutex::default(),
         }))
@@ -93,30 +89,28 @@ impl Runtime {
         self.find_or_build(wasm, Source::Log)
     }
 
-    /// Loads a module that is offered for publishing, unless it costs too much to compile.
+    /// Loads a module that is offered for publishing, unless it costs too much to compile or could
+    /// overflow the native stack.
     pub fn admit(&self, wasm: &[u8]) -> Result<Arc<Module>, LoadError> {
-        self.find_or_build(wasm, Source::Request)
+        let module = self.find_or_build(wasm, Source::Request)?;
+        require!(
+            module.fits_the_stack(),
+            "the module could overflow the native stack; split its largest functions, or nest calls \
+             less deeply while it is prepared"
+        );
+        Ok(module)
     }
 
     /// Does all that loading does, and returns the machine code. This is a [`Compiler`]'s work.
     pub fn compile(&self, wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
-        let mut compiled = compile_for(&self.plain, wasm)?;
-        // Only by running a module can its budgets be known.
-        let module = Module::build(&self.plain, &compiled, [0; 32])?;
-        let mut budgets = module.schema().reducers.iter().map(|it| it.budget_us);
-        let is_interruptible = budgets.any(|it| it > Some(DEFAULT_CEILING_US));
-        if is_interruptible {
-            compiled = compile_for(&self.interruptible, wasm)?;
-        }
-        let mut code = compiled.serialize().map_err(HostFault::from)?;
-        code.push(is_interruptible.into());
-        Ok(code)
+        let compiled = compile_for(&self.linker, wasm)?;
+        Module::build(&self.linker, &compiled, [0; 32])?;
+        Ok(compiled.serialize().map_err(HostFault::from)?)
     }
 
-    /// Has running calls look at their [`Interrupt`](crate::Interrupt), if a [`Compiler`] made their
-    /// code and their module declares a budget over the default ceiling.
+    /// Has running calls look at their [`Interrupt`](crate::Interrupt).
     pub fn tick(&self) {
-        self.interruptible.engine().increment_epoch();
+        self.linker.engine().increment_epoch();
     }
 
     fn find_or_build(&self, wasm: &[u8], source: Source) -> Result<Arc<Module>, LoadError> {
@@ -137,13 +131,9 @@ impl Runtime {
 
     fn build(&self, wasm: &[u8], source: Source, hash: [u8; 32]) -> Result<Module, LoadError> {
         let Some(compiler) = &self.compiler else {
-            return Module::build(&self.plain, &compile_for(&self.plain, wasm)?, hash);
+            return Module::build(&self.linker, &compile_for(&self.linker, wasm)?, hash);
         };
-        let mut code = compiler.compile(wasm, source)?;
-        let linker = match code.pop() {
-            Some(1) => &self.interruptible,
-            _ => &self.plain,
-        };
+        let (linker, code) = (&self.linker, compiler.compile(wasm, source)?);
         // SAFETY: a `Compiler` returns only what `Module::serialize` gave in this program.
         let loaded = unsafe { wasmtime::Module::deserialize(linker.engine(), code) };
         Module::build(linker, &loaded.map_err(HostFault::from)?, hash)
@@ -168,12 +158,12 @@ impl Runtime {
     }
 }
 
-fn linker(compilation: Compilation, is_interruptible: bool) -> wasmtime::Result<Linker<Host>> {
+fn linker(compilation: Compilation) -> wasmtime::Result<Linker<Host>> {
     let mut config = Config::new();
     config
         .parallel_compilation(compilation == Compilation::Parallel)
         .cranelift_nan_canonicalization(true)
-        .epoch_interruption(is_interruptible)
+        .epoch_interruption(true)
         .max_wasm_stack(NATIVE_STACK_BYTES)
         // A module's data is small, and copying it is cheaper than mapping and faulting it.
         .memory_init_cow(false)

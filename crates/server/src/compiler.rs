@@ -9,15 +9,17 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, mpsc};
+use std::thread::ThreadId;
 use std::{env, thread};
 
 use anyhow::{Result, anyhow};
+use parking_lot::{Condvar, Mutex};
 use reprise_sandbox::{Compilation, Compiler, HostFault, Interrupt, LoadError, Runtime, Source};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::limits::{
     COMPILE_CPU, COMPILE_MEMORY_BYTES, COMPILER_NICENESS, COMPILER_THREADS, INTERRUPT_TICK,
-    LOGGED_MODULE_LEEWAY, MAX_MACHINE_CODE_BYTES, STACK_BYTES,
+    LOGGED_COMPILATIONS, LOGGED_MODULE_LEEWAY, MAX_MACHINE_CODE_BYTES, STACK_BYTES,
 };
 
 /// A program that runs a node must call [`compile_for_parent`] when this is its first argument.
@@ -25,11 +27,42 @@ pub const COMPILER_ARGUMENT: &str = "compile-for-parent";
 /// The child's exit code when it has written what is wrong with the module, and no code.
 const INVALID: i32 = 65;
 
-struct ChildCompiler;
+#[derive(Default)]
+struct ChildCompiler {
+    /// The threads that want a module from a log compiled, in order. The first few have their turns.
+    line: Mutex<Vec<ThreadId>>,
+    line_moved: Condvar,
+}
+
+/// A thread's place in that line.
+struct Place<'a>(&'a ChildCompiler);
+
+impl ChildCompiler {
+    /// Any number of worlds may want their modules at once, and each compiler may take a gigabyte.
+    fn wait_for_turn(&self) -> io::Result<Place<'_>> {
+        let (me, place) = (thread::current().id(), Place(self));
+        let mut line = self.line.lock();
+        line.push(me);
+        while !line.iter().take(LOGGED_COMPILATIONS).any(|it| *it == me) {
+            if Interrupt::is_raised_here() {
+                return Err(io::ErrorKind::Interrupted.into());
+            }
+            self.line_moved.wait_for(&mut line, INTERRUPT_TICK);
+        }
+        Ok(place)
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        (self.0.line.lock()).retain(|it| *it != thread::current().id());
+        self.0.line_moved.notify_all();
+    }
+}
 
 /// A runtime for a node.
 pub(crate) fn runtime() -> Result<Arc<Runtime>, HostFault> {
-    Runtime::with_compiler(Arc::new(ChildCompiler))
+    Runtime::with_compiler(Arc::new(ChildCompiler::default()))
 }
 
 // SAFETY: the bytes come over a pipe from this same program, which exits with success only once it
@@ -37,7 +70,11 @@ pub(crate) fn runtime() -> Result<Arc<Runtime>, HostFault> {
 unsafe impl Compiler for ChildCompiler {
     fn compile(&self, wasm: &[u8], source: Source) -> Result<Vec<u8>, LoadError> {
         let fault = |why: String| HostFault(format!("the compiler's process failed: {why}"));
-        let output = run_child(wasm, source).map_err(|error| fault(error.to_string()))?;
+        let output = match source {
+            Source::Request => run_child(wasm, source),
+            Source::Log => (self.wait_for_turn()).and_then(|_place| run_child(wasm, source)),
+        };
+        let output = output.map_err(|error| fault(error.to_string()))?;
         let (status, stderr) = (output.status, String::from_utf8_lossy(&output.stderr));
 
         let excess = match (status.code(), status.signal(), source) {

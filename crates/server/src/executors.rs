@@ -1,7 +1,8 @@
 //! Runs each world's executor on the pool, on one thread at a time and only while it has events.
 //!
 //! When more worlds are busy than there are threads, they take short turns, so a quiet world never
-//! waits for a busy one's whole backlog. A world that is about to be retired gives up its thread at
+//! waits for a busy one's whole backlog. A turn that overruns has another thread [started in its
+//! place](crate::pool), and the directory has one to itself. A world that is about to be retired gives up its thread at
 //! once, even in the middle of a call. A world that has [a core of its own](crate::cores) keeps its
 //! thread, and spins between events.
 
@@ -27,6 +28,7 @@ use crate::supervisor::panic_message;
 
 pub(crate) struct Executors {
     pool: Pool,
+    directory_pool: Pool,
     cores: Cores,
     worlds: RwLock<FxHashMap<WorldId, Arc<Slot>>>,
 }
@@ -56,10 +58,11 @@ struct Running {
 }
 
 impl Executors {
-    pub(crate) fn new(pool: Pool, cores: Cores) -> Self {
+    pub(crate) fn new(pool: Pool, directory_pool: Pool, cores: Cores) -> Self {
         let worlds = RwLock::default();
         Self {
             pool,
+            directory_pool,
             cores,
             worlds,
         }
@@ -122,7 +125,11 @@ impl Executors {
         slot.has_news.store(true, Ordering::Release);
 
         if running.is_some() {
-            self.pool.submit(move || {
+            let pool = match world {
+                WorldId::DIRECTORY => &self.directory_pool,
+                _ => &self.pool,
+            };
+            pool.submit(move || {
                 running = running.take().and_then(|running| slot.serve(running));
                 running.is_some()
             });
@@ -135,6 +142,7 @@ impl Slot {
     fn serve(&self, mut running: Box<Running>) -> Option<Box<Running>> {
         running = self.take_turn(running)?;
         while let Some(until) = running.claim.held_until() {
+            Pool::note_turn();
             if running.events.is_empty() {
                 self.spin(until);
             }
@@ -154,6 +162,7 @@ impl Slot {
 
     fn spin(&self, until: Moment) {
         while !self.has_news.load(Ordering::Relaxed) && clock::steady() < until {
+            Pool::note_turn();
             std::hint::spin_loop();
         }
     }

@@ -81,6 +81,8 @@ pub(crate) const MAX_HEADER_BYTES: usize = 64 << 10;
 pub(crate) const MAX_JSON_BYTES: usize = 2 << 20;
 /// A step of a restore, which may hold the largest module or a million players' identities.
 pub(crate) const MAX_RESTORE_BYTES: usize = 20 << 20;
+/// Its parts, of which a row has two, and so does each player who was present.
+pub(crate) const MAX_RESTORE_PARTS: usize = 2 * reprise_world::limits::MAX_SESSIONS + (1 << 16);
 /// The bodies that are being read or answered: one administrator's, one player's, and all players'...
 pub(crate) const ADMINISTRATOR_BODY_BYTES: usize = 64 << 20;
 pub(crate) const PLAYER_BODY_BYTES: usize = 4 << 20;
@@ -135,8 +137,7 @@ pub(crate) const TOKEN_LEEWAY: Duration = Duration::from_secs(60);
 
 /// Every thread's stack, which is more than a module may use.
 pub(crate) const STACK_BYTES: usize = reprise_sandbox::THREAD_STACK_BYTES + (4 << 20);
-/// Executors get a thread for each core, within these bounds. The least leaves room for worlds to
-/// run while others compile a module.
+/// Executors get a thread for each core, within these bounds, and the directory's one more.
 pub(crate) const EXECUTOR_THREADS: (usize, usize) = (4, 32);
 /// The same for view actors.
 pub(crate) const VIEW_THREADS: (usize, usize) = (2, 16);
@@ -147,6 +148,12 @@ pub(crate) const LIGHT_WORLD_ONE_IN: u32 = 4;
 pub(crate) const WORLD_LOAD_PERIOD: Duration = Duration::from_millis(200);
 /// An executor lets others have its thread after this long, as soon as an entry ends.
 pub(crate) const EXECUTOR_SLICE: Duration = Duration::from_millis(1);
+/// A turn that has lasted this long, while others wait, has another thread started in its place...
+pub(crate) const OVERRUN: Duration = Duration::from_millis(5);
+/// ...and once it has lasted so many times as long, it stands back this far for the node's other threads.
+pub(crate) const OVERRUNS_BEFORE_DEMOTION: u32 = 200;
+#[cfg(target_os = "linux")]
+pub(crate) const OVERRUN_NICENESS: i32 = 10;
 /// How often it is decided whether a world has a core of its own.
 pub(crate) const CORE_REVIEW: Duration = Duration::from_millis(500);
 /// It wants one if it runs this many transactions a second, or runs for this share of the time...
@@ -175,6 +182,8 @@ pub(crate) const COMPILER_NICENESS: i32 = 5;
 pub(crate) const LOGGED_MODULE_LEEWAY: u64 = 8;
 /// The offered modules that a node compiles at once. One token has at most one of them.
 pub(crate) const COMPILATIONS: usize = 2;
+/// The modules from its worlds' logs and snapshots that it compiles at once, beside those.
+pub(crate) const LOGGED_COMPILATIONS: usize = 2;
 /// How often running calls look at whether they have been interrupted.
 pub(crate) const INTERRUPT_TICK: Duration = Duration::from_millis(100);
 /// The threads that speak HTTP. They also make every TLS handshake, thousands at once when

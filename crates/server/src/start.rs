@@ -108,6 +108,7 @@ fn start_threads(
     gauges: Arc<Gauges>,
 ) -> io::Result<Arc<Addresses>> {
     let pool = |name, threads| Pool::start(name, threads, limits::STACK_BYTES);
+    let shared_pool = |name, threads| Pool::with_stand_ins(name, threads, limits::STACK_BYTES);
     let jobs = |name, width| pool(name, width + 1).map(|pool| Jobs::new(pool, width));
     let reactor = Reactor::new()?;
     let reactors = node.gateways.iter().map(|_| Reactor::new());
@@ -118,10 +119,14 @@ fn start_threads(
         waiting_writes: node.waiting_writes,
         replicator: reactor.mailbox(),
         gateways: reactors.iter().map(Reactor::mailbox).collect(),
-        executors: Executors::new(pool("executor", executor_threads)?, cores),
+        executors: Executors::new(
+            shared_pool("executor", executor_threads)?,
+            pool("directory", 1)?,
+            cores,
+        ),
         views: Views::new(
             node.view_actors,
-            pool("views", threads(limits::VIEW_THREADS))?,
+            shared_pool("views", threads(limits::VIEW_THREADS))?,
         ),
         jobs: jobs("job", threads(limits::JOB_THREADS))?,
         remote_jobs: match settings.config.archiving {

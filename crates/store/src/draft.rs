@@ -60,9 +60,10 @@ impl Draft {
 
     fn write(&mut self, row: &[u8], is_added: bool) -> Result<(), WriteError> {
         let (plan, Scratch { key, entry }) = (&self.table.plan, &mut self.scratch);
-        plan.tree_key(&mut self.primary_key, IndexId::PRIMARY, row)?;
+        let located = plan.locate(row);
+        plan.tree_key(&mut self.primary_key, IndexId::PRIMARY, &located)?;
         for &index in &self.building {
-            plan.tree_key(key, index, row)?;
+            plan.tree_key(key, index, &located)?;
             let value = match index {
                 IndexId::PRIMARY => row,
                 _ => &self.primary_key,

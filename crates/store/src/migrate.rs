@@ -129,13 +129,16 @@ impl Migration {
         Ok(true)
     }
 
-    /// Repeats on the drafts what whole transactions did behind the frontier.
+    /// Repeats on the drafts what whole transactions did behind the frontier. A row may become far
+    /// larger than it was, so this fails as soon as [the new rows](Self::logical_bytes) pass `most_bytes`.
     pub fn follow<E: From<String>>(
         &mut self,
         changes: &[Change],
         tables: &Tables,
+        most_bytes: u64,
         functions: &mut Functions<'_, E>,
     ) -> Result<(), E> {
+        let mut bytes = self.logical_bytes(tables);
         let (frontier, mut converted) = ((self.frontier.0, &self.frontier.1[..]), Vec::new());
         for (&id, draft) in self.drafts.range_mut(..=frontier.0) {
             let mut net = BTreeMap::new();
@@ -152,10 +155,17 @@ impl Migration {
             for before in net.values().filter_map(|(before, _)| before.as_ref()) {
                 convert(&self.plan, id, before, &mut converted, functions)?;
                 draft.remove(&converted)?;
+                bytes -= converted.len() as u64;
             }
             for after in net.values().filter_map(|(_, after)| after.as_ref()) {
                 convert(&self.plan, id, after, &mut converted, functions)?;
                 draft.add(&converted, tables)?;
+                bytes += converted.len() as u64;
+                if bytes > most_bytes {
+                    let problem = "the converted rows would pass the world's quota; delete some, \
+                                   or raise it with `reprise quota`";
+                    return Err(problem.to_owned().into());
+                }
             }
         }
         Ok(())

@@ -65,9 +65,10 @@ impl Mirror {
             return;
         }
 
-        for (index, tree) in stored.plan.secondaries().zip(&stored.trees[1..]) {
-            for row in [before, row].into_iter().flatten() {
-                let written = stored.plan.tree_key(&mut scratch.key, index, row);
+        for row in [before, row].into_iter().flatten() {
+            let row = stored.plan.locate(row);
+            for (index, tree) in stored.plan.secondaries().zip(&stored.trees[1..]) {
+                let written = stored.plan.tree_key(&mut scratch.key, index, &row);
                 written.expect("the row's keys were checked");
                 self.own_bytes += tree.unwritten_bytes(&scratch.key, now);
             }

@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use reprise_types::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
+use reprise_types::row::Located;
 use reprise_types::{Index, IndexId, Table, Type, row};
 
 use crate::WriteError;
@@ -16,6 +17,8 @@ pub(crate) struct Plan {
     /// For each index whose columns are at the same place in every row, those places.
     extents: Vec<Option<Vec<Range<usize>>>>,
     layouts: Vec<Layout>,
+    /// The columns up to the last that is in any index.
+    indexed_columns: usize,
 }
 
 impl Plan {
@@ -31,7 +34,9 @@ impl Plan {
 
         let columns = definition.columns.iter();
         let indexes = definition.indexes.iter();
+        let indexed = indexes.clone().flat_map(|index| &index.columns);
         Self {
+            indexed_columns: indexed.max().map_or(0, |&last| usize::from(last) + 1),
             layouts: indexes
                 .clone()
                 .enumerate()
@@ -74,6 +79,12 @@ impl Plan {
         row::check(&self.definition.columns, row).map_err(WriteError::Malformed)
     }
 
+    /// Readies a checked row for any number of its keys to be taken.
+    #[inline]
+    pub(crate) fn locate<'a>(&'a self, row: &'a [u8]) -> Located<'a> {
+        Located::new(&self.definition.columns[..self.indexed_columns], row)
+    }
+
     /// Replaces `key` with what orders a checked row in an index's tree: the index's key and then,
     /// if there can be ties, the primary key.
     #[inline]
@@ -81,7 +92,7 @@ impl Plan {
         &self,
         key: &mut Vec<u8>,
         index: IndexId,
-        row: &[u8],
+        row: &Located<'_>,
     ) -> Result<(), WriteError> {
         key.clear();
         self.write_key(key, index, row);
@@ -108,22 +119,27 @@ impl Plan {
                 value_start: 0,
             } if usize::from(key_end) <= MAX_KEY_BYTES => Ok(&row[..key_end.into()]),
             _ => self
-                .tree_key(scratch, IndexId::PRIMARY, row)
+                .tree_key(scratch, IndexId::PRIMARY, &self.locate(row))
                 .map(|()| &scratch[..]),
         }
     }
 
     /// Whether two checked rows agree in an index's columns.
     #[inline]
-    pub(crate) fn has_same_key(&self, index: IndexId, left: &[u8], right: &[u8]) -> bool {
+    pub(crate) fn has_same_key(
+        &self,
+        index: IndexId,
+        left: &Located<'_>,
+        right: &Located<'_>,
+    ) -> bool {
         let place = usize::from(index.0);
         if let Some(extents) = &self.extents[place] {
+            let (left, right) = (left.bytes(), right.bytes());
             return (extents.iter())
                 .all(|it| compare(&left[it.clone()], &right[it.clone()]).is_eq());
         }
-        let column = |row, place| row::column(&self.definition.columns, row, place);
         let columns = &self.definition.indexes[place].columns;
-        (columns.iter()).all(|&place| column(left, place) == column(right, place))
+        (columns.iter()).all(|&place| left.column(place) == right.column(place))
     }
 
     /// Where a checked row has its auto-increment column.
@@ -136,12 +152,13 @@ impl Plan {
     }
 
     #[inline]
-    fn write_key(&self, out: &mut Vec<u8>, index: IndexId, row: &[u8]) {
-        match &self.extents[usize::from(index.0)] {
+    fn write_key(&self, out: &mut Vec<u8>, index: IndexId, row: &Located<'_>) {
+        let place = usize::from(index.0);
+        match &self.extents[place] {
             Some(extents) => {
-                (extents.iter()).for_each(|it| out.extend_from_slice(&row[it.clone()]))
+                (extents.iter()).for_each(|it| out.extend_from_slice(&row.bytes()[it.clone()]))
             }
-            None => self.definition.write_key(out, index, row),
+            None => row.write_key(out, &self.definition.indexes[place].columns),
         }
     }
 }

@@ -91,14 +91,15 @@ impl Tally {
         let misfit = |_| Malformed("a row does not fit its table");
         let Scratch { key, entry } = &mut self.scratch;
         self.plan.check_row(row).map_err(misfit)?;
-        (self.plan.tree_key(key, IndexId::PRIMARY, row)).map_err(misfit)?;
+        let located = &self.plan.locate(row);
+        (self.plan.tree_key(key, IndexId::PRIMARY, located)).map_err(misfit)?;
         if key != primary_key {
             return Err(Malformed("a row is under another's key"));
         }
         self.totals.add(row);
 
         for (index, balance) in self.plan.indexes().zip(&mut self.balances).skip(1) {
-            self.plan.tree_key(key, index, row).map_err(misfit)?;
+            self.plan.tree_key(key, index, located).map_err(misfit)?;
             let expected = self.plan.layout(index).entry(key, primary_key, entry);
             *balance = balance.wrapping_add(xxh3_64(expected));
         }

@@ -131,6 +131,7 @@ impl StoredTable {
     /// Whether going from one row to the other leaves every other index as it is.
     #[inline]
     pub(crate) fn keeps_indexes(&self, before: &[u8], after: &[u8]) -> bool {
+        let (before, after) = (&self.plan.locate(before), &self.plan.locate(after));
         (self.plan.secondaries()).all(|index| self.plan.has_same_key(index, before, after))
     }
 
@@ -141,6 +142,8 @@ impl StoredTable {
         row: &[u8],
         scratch: &mut Scratch,
     ) -> Result<(), WriteError> {
+        let before = before.map(|it| self.plan.locate(it));
+        let (before, row) = (before.as_ref(), &self.plan.locate(row));
         for (index, tree) in self.plan.secondaries().zip(&self.trees[1..]) {
             if before.is_some_and(|before| self.plan.has_same_key(index, before, row)) {
                 continue;
@@ -233,6 +236,8 @@ impl StoredTable {
     ) {
         const CHECKED: &str = "the row's keys were checked";
         let plan = &self.plan;
+        let [before, after] = [before, after].map(|row| row.map(|it| plan.locate(it)));
+        let (before, after) = (before.as_ref(), after.as_ref());
         for (index, tree) in plan.secondaries().zip(&mut self.trees[1..]) {
             if (before.zip(after)).is_some_and(|(old, new)| plan.has_same_key(index, old, new)) {
                 continue;

@@ -127,7 +127,8 @@ impl Tables {
         row: &[u8],
     ) -> KeyRange {
         let (mut key, mut rest) = (Vec::new(), range.clone());
-        let written = self.table(table).plan.tree_key(&mut key, index, row);
+        let plan = &self.table(table).plan;
+        let written = plan.tree_key(&mut key, index, &plan.locate(row));
         written.expect("the row came from this index");
         match direction {
             Direction::Forward => {

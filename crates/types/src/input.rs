@@ -295,7 +295,8 @@ pub enum Restoration {
 pub struct Import {
     /// The table's name.
     pub table: String,
-    /// What the rows were packed for, in case a publish comes before their turn.
+    /// What the rows were packed for, in case a publish comes before their turn. Columns that take
+    /// much to describe are given as one, which is named after their hash.
     pub columns: Vec<Field>,
     /// Each takes the place of any row with its primary key.
     pub rows: Vec<Bytes>,

@@ -4,6 +4,8 @@
 //! of them in the form that sorts. The two forms differ only for text and bytes, so a key of
 //! leading numeric columns is a prefix of its row.
 
+use std::cell::OnceCell;
+
 use crate::{Field, Malformed, Reader, Type, write_escaped};
 
 /// Checks that `row` holds one value for each field and nothing else.
@@ -33,12 +35,52 @@ pub fn column<'a>(fields: &[Field], row: &'a [u8], column: u16) -> &'a [u8] {
 /// Appends the key made of `key_columns`. The row must have passed [`check`].
 #[inline]
 pub fn write_key(out: &mut Vec<u8>, fields: &[Field], key_columns: &[u16], row: &[u8]) {
-    for &place in key_columns {
-        write_key_part(
-            out,
-            &fields[usize::from(place)].ty,
-            column(fields, row, place),
-        );
+    let reach = key_columns.iter().max().map_or(0, |&last| last + 1);
+    Located::new(&fields[..reach.into()], row).write_key(out, key_columns);
+}
+
+/// A checked row that is walked once at most, however many of its columns are wanted. A walk passes
+/// every item of every list, so one for each column of each key would be work that no one pays for.
+pub struct Located<'a> {
+    fields: &'a [Field],
+    row: &'a [u8],
+    columns: OnceCell<Vec<&'a [u8]>>,
+}
+
+impl<'a> Located<'a> {
+    /// The fields may stop at the last that will be wanted.
+    #[inline]
+    pub fn new(fields: &'a [Field], row: &'a [u8]) -> Self {
+        Self {
+            fields,
+            row,
+            columns: OnceCell::new(),
+        }
+    }
+
+    /// The whole row.
+    #[inline]
+    pub fn bytes(&self) -> &'a [u8] {
+        self.row
+    }
+
+    /// One column's packed value.
+    #[inline]
+    pub fn column(&self, place: u16) -> &'a [u8] {
+        if self.fields.len() == 1 {
+            return column(self.fields, self.row, place);
+        }
+        let locate = || columns(self.fields, self.row).collect();
+        self.columns.get_or_init(locate)[usize::from(place)]
+    }
+
+    /// Appends the key made of `key_columns`.
+    #[inline]
+    pub fn write_key(&self, out: &mut Vec<u8>, key_columns: &[u16]) {
+        for &place in key_columns {
+            let ty = &self.fields[usize::from(place)].ty;
+            write_key_part(out, ty, self.column(place));
+        }
     }
 }
 

@@ -2,14 +2,14 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::limits::MAX_TYPE_DEPTH;
 use crate::{Data, Malformed, Reader};
 
 /// What a packed value holds.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(into = "Vec<Node>", try_from = "Vec<Node>")]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
+#[serde(try_from = "Vec<Node>")]
 #[allow(missing_docs)]
 pub enum Type {
     Bool,
@@ -168,32 +168,37 @@ impl fmt::Display for Type {
 /// A type travels as a flat list, each node before its parts, so that a hostile schema cannot
 /// overflow the decoder's stack.
 #[derive(Serialize, Deserialize)]
-enum Node {
+enum Node<Name = String> {
     Scalar(u8),
     Option,
     List,
-    Struct(Vec<String>),
-    Enum(Vec<String>),
+    Struct(Vec<Name>),
+    Enum(Vec<Name>),
 }
 
-impl From<Type> for Vec<Node> {
-    fn from(ty: Type) -> Self {
-        let split = |fields: Vec<Field>| fields.into_iter().map(|it| (it.name, it.ty)).unzip();
-        let (node, parts): (Node, Vec<Type>) = match ty {
-            Type::Option(inner) => (Node::Option, vec![*inner]),
-            Type::List(item) => (Node::List, vec![*item]),
-            Type::Struct(fields) => {
-                let (names, types) = split(fields);
-                (Node::Struct(names), types)
-            }
-            Type::Enum(variants) => {
-                let (names, types) = split(variants);
-                (Node::Enum(names), types)
-            }
-            scalar => (Node::Scalar(scalar.scalar_tag() as u8), Vec::new()),
-        };
-        let parts = parts.into_iter().flat_map(Self::from);
-        std::iter::once(node).chain(parts).collect()
+impl Serialize for Type {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut nodes = Vec::new();
+        flatten(self, &mut nodes);
+        nodes.serialize(serializer)
+    }
+}
+
+fn flatten<'a>(ty: &'a Type, nodes: &mut Vec<Node<&'a str>>) {
+    let names = |fields: &'a [Field]| fields.iter().map(|it| it.name.as_str()).collect();
+    nodes.push(match ty {
+        Type::Option(_) => Node::Option,
+        Type::List(_) => Node::List,
+        Type::Struct(fields) => Node::Struct(names(fields)),
+        Type::Enum(variants) => Node::Enum(names(variants)),
+        scalar => Node::Scalar(scalar.scalar_tag() as u8),
+    });
+    match ty {
+        Type::Option(part) | Type::List(part) => flatten(part, nodes),
+        Type::Struct(parts) | Type::Enum(parts) => {
+            parts.iter().for_each(|part| flatten(&part.ty, nodes))
+        }
+        _ => {}
     }
 }
 

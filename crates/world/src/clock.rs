@@ -5,6 +5,7 @@ use reprise_types::input::Batch;
 use reprise_types::limits::RECEIPT_LIFETIME;
 use reprise_types::{Position, Revision, Timestamp, whereabouts};
 
+use crate::inputs::Spent;
 use crate::limits::{EXPIRY_STEP, MAX_LEAP_POSITION};
 
 /// Hands out positions. Every input takes at least one, and no two transactions share one.
@@ -18,6 +19,8 @@ pub(crate) struct Clock {
     is_vacant: bool,
     /// Where a replay is to stop, even in the middle of a tick.
     pub(crate) halt: Option<Position>,
+    /// What a tick had spent on timers when its output became full. It is `None` between batches.
+    pub(crate) unfinished_tick: Option<Spent>,
 }
 
 impl Clock {

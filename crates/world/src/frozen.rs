@@ -112,7 +112,8 @@ impl World {
         let revision = known(header.revision).map_err(RestoreError::Host)?;
 
         let game = Game::restore(runtime, header.rules, &frozen.module, frozen.tables);
-        let game = game.and_then(|mut it| it.restore_upgrades(header.upgrades).map(|()| it));
+        let game =
+            game.and_then(|mut it| it.restore_upgrades(header.upgrades, revision).map(|()| it));
         let mut world = Self {
             clock: Clock::at(header.position, header.time, revision),
             game: game.map_err(|error| match error {

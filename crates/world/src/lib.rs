@@ -25,6 +25,7 @@ pub use frozen::{Frozen, Header, RestoreError};
 pub use game::Admission;
 pub use game::Candidate;
 pub use game::Room;
+pub use game::import_columns;
 pub use inputs::attempt_of;
 pub use output::{Cost, Footprint, Notice, NoticeBody, Output, Pause, Refusal, Run, Transaction};
 pub use reprise_sandbox::{Event, HostFault};

@@ -14,12 +14,21 @@ pub const TIMER_PAUSE_FACTOR: u64 = 50;
 
 /// The most work that one step of an upgrade can be told to do.
 pub const MAX_SLICE_US: u32 = 10_000;
+/// An upgrade fails if its functions take more than this to convert what one input has changed...
+pub(crate) const FOLLOW_US: u64 = 1_000_000;
+pub(crate) const FOLLOW_US_PER_CHANGE: u64 = 100;
+/// ...or as soon as its tables are this far over the quota. They may be a little over for a moment,
+/// when rows move from one table to another.
+pub(crate) const FOLLOW_SLACK_BYTES: u64 = 32 << 20;
 
 /// Timers and disconnects may take a world past its quota by one part in this many.
 pub const QUOTA_LEEWAY_DIVISOR: u64 = 8;
 
 /// Sessions in a world, including those that linger only for their receipts.
 pub const MAX_SESSIONS: usize = 1 << 20;
+/// A restore may bring a session for each so many bytes of the quota, or this many if that is more.
+pub(crate) const RESTORED_SESSION_BYTES: u64 = 1 << 10;
+pub(crate) const LEAST_RESTORED_SESSIONS: u64 = 1 << 14;
 /// The values and messages in one session's receipts. The call that crosses this is the last.
 pub const MAX_SESSION_RECEIPT_BYTES: usize = 4 << 20;
 /// The receipts of all keyed requests together may take as much as the world's quota, within these.
@@ -37,6 +46,8 @@ pub const EXPIRY_STEP: Duration = Duration::from_secs(1);
 pub const MAX_TICK_STEPS: u32 = 256;
 /// A tick starts no more timers once they have done this much work, and the same for disconnects.
 pub const MAX_TICK_WORK_US: u32 = 1_000;
+/// A timer's work is at least a microsecond for each so many bytes that it gives out, its own row included.
+pub(crate) const TIMER_BYTES_PER_US: usize = 1_000;
 /// Keyed receipts that one tick drops.
 pub const MAX_TICK_EXPIRED_KEYS: usize = 1024;
 
@@ -50,6 +61,13 @@ pub const MAX_TIMER_CATCH_UP: Duration = Duration::from_secs(1);
 pub const MAX_LEAP_POSITION: i64 = 1 << 52;
 /// The rows that an import may look through for those that it leaves out.
 pub const MAX_REPLACED_ROWS: u64 = 100_000;
+/// What the rows that an import replaces or deletes may weigh.
+pub const MAX_REPLACED_BYTES: u64 = 256 << 20;
+/// The encoded columns that an import may carry.
+pub(crate) const MAX_DESCRIBED_BYTES: usize = 4 << 10;
+/// A part of a batch ends with the input, or the timer, that takes its output past this. It decides
+/// no outcome.
+pub const MAX_PART_BYTES: usize = 4 << 20;
 
 /// A node's URL, or its peer address, in the directory.
 pub const MAX_ADDRESS_BYTES: usize = 256;

@@ -13,6 +13,8 @@ use reprise_types::{
     TableId, Timestamp,
 };
 
+use crate::limits::MAX_PART_BYTES;
+
 /// What some batches did, in order. [`World::apply`](crate::World::apply) appends to it.
 #[derive(Debug, Default)]
 pub struct Output {
@@ -36,6 +38,9 @@ pub struct Output {
     pub pauses: Vec<Pause>,
     /// How many timers fired.
     pub timers_fired: u32,
+    /// The bytes of the rows, events, results and log lines of the latest
+    /// [part of a batch](crate::World::apply_part), with a little for each. Every copy counts the same.
+    pub part_bytes: usize,
     /// Whether a module became live. The changes, events, costs and refusals from before that were
     /// dropped, since their ids belonged to the old schema.
     pub published: bool,
@@ -177,6 +182,19 @@ impl Output {
         self.published = false;
         self.plan = None;
         self.spent.clear();
+    }
+
+    /// Whether the present part of a batch must end.
+    #[inline]
+    pub(crate) fn is_full(&self) -> bool {
+        self.part_bytes > MAX_PART_BYTES
+    }
+
+    /// Counts an item of so many bytes.
+    #[inline]
+    pub(crate) fn weigh(&mut self, bytes: usize) {
+        const ITEM_BYTES: usize = 64;
+        self.part_bytes += ITEM_BYTES + bytes;
     }
 
     /// Goes on from what the first transaction of a new module did.

@@ -64,24 +64,35 @@ impl World {
     /// A fault is this machine's trouble and not an outcome. It leaves the batch half done, so
     /// this copy, and all that it appended to `out`, must be thrown away.
     pub fn apply(&mut self, batch: &Batch, out: &mut Output) -> Result<(), HostFault> {
-        self.apply_with(batch, out, |_| {})
+        let mut done = 0;
+        while !self.apply_part(batch, &mut done, out, |_| {})? {}
+        Ok(())
     }
 
-    /// The same, calling `after_each` as each input ends, so that the inputs can be timed.
-    pub fn apply_with(
+    /// Executes a batch from after the inputs that are `done`, until its output is large enough to be
+    /// handed on, and says whether it came to the end. If not, the rest must come before anything else
+    /// but reading the tables. Every copy stops at the same places.
+    ///
+    /// It calls `after_each` as each input ends, so that the inputs can be timed.
+    pub fn apply_part(
         &mut self,
         batch: &Batch,
+        done: &mut usize,
         out: &mut Output,
         mut after_each: impl FnMut(&Output),
-    ) -> Result<(), HostFault> {
+    ) -> Result<bool, HostFault> {
         if !batch.inputs.is_empty() {
             self.clock.begin_batch(batch);
         }
-        for inputs in batch.inputs.chunks(LOOK_AHEAD) {
-            self.apply_inputs(inputs, out, &mut after_each)?;
+        out.part_bytes = 0;
+        for inputs in batch.inputs[*done..].chunks(LOOK_AHEAD) {
+            *done += self.apply_inputs(inputs, out, &mut after_each)?;
+            if out.is_full() {
+                break;
+            }
         }
         whereabouts::move_to(None);
-        Ok(())
+        Ok(*done == batch.inputs.len())
     }
 
     /// Whether the game would let a player in at `now`. It changes nothing, even after a fault, so

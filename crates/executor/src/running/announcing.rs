@@ -17,10 +17,11 @@ impl Running {
         self.rested_at = Some(now);
     }
 
-    /// Tells the view actors and the replicator what the latest entries did.
+    /// Tells the view actors and the replicator what the latest entries did. The replicator hears
+    /// only of whole ones.
     pub(crate) fn announce(&mut self, effects: &mut Vec<Effect>) {
         let Label { world, index, .. } = self.applied;
-        if self.announced.replace(index) == Some(index) {
+        if self.announced == Some(index) {
             return;
         }
         self.process.breadcrumbs.reach(world).note_run(index);
@@ -44,7 +45,12 @@ impl Running {
         self.logs
             .drain(..self.logs.len().saturating_sub(MAX_LOG_LINES));
         self.output.clear();
+        self.output_bytes = 0;
+        if self.unfinished.is_some() {
+            return;
+        }
 
+        self.announced = Some(index);
         let progress = ToReplicator::Executed(Box::new(Progress {
             incarnation: self.incarnation(),
             index,

@@ -21,6 +21,7 @@ use reprise_query::Event;
 use reprise_types::input::Batch;
 use reprise_types::upgrade::Standing;
 use reprise_types::{BatchDecoder, LogIndex, LogLine, Moment, WorldId, whereabouts};
+use reprise_world::limits::MAX_PART_BYTES;
 use reprise_world::{Frozen, Output, World};
 
 use self::editions::is_step_of_upgrade;
@@ -36,8 +37,14 @@ pub(super) struct Running {
     applied: Label,
     process: Arc<Process>,
     decoder: BatchDecoder,
+    /// The entries that it has been given and has yet to begin, and when it was given them.
+    given: (std::vec::IntoIter<Entry>, Moment),
+    /// The batch of `applied` while only a part of it has run, and how many of its inputs have.
+    unfinished: Option<(Batch, usize)>,
     /// What the entries after `announced` did.
     output: Output,
+    /// What that weighs.
+    output_bytes: usize,
     timings: Timings,
     announced: Option<LogIndex>,
     /// The first actions of a flush have waited longest for the disks, and decide the tail. So they
@@ -97,7 +104,10 @@ impl Running {
             meter,
             process,
             decoder: BatchDecoder::default(),
+            given: Default::default(),
+            unfinished: None,
             output: Output::default(),
+            output_bytes: 0,
             timings: Timings::new(),
             announced: None,
             unannounced_limit: FIRST_UNANNOUNCED,
@@ -130,14 +140,8 @@ impl Running {
         self.list(effects)
     }
 
-    pub(super) fn apply(
-        &mut self,
-        first: LogIndex,
-        entries: &[Entry],
-        at: Moment,
-        stopwatch: &mut dyn Stopwatch,
-        effects: &mut Vec<Effect>,
-    ) -> Result<(), Fault> {
+    /// Takes entries, for [`go_on`](Self::go_on) to run.
+    pub(super) fn accept(&mut self, first: LogIndex, entries: Vec<Entry>, at: Moment) {
         assert_eq!(first.0, self.applied.index.0 + 1, "entries arrive in order");
         if self
             .rested_at
@@ -146,19 +150,35 @@ impl Running {
         {
             self.unannounced_limit = FIRST_UNANNOUNCED;
         }
-        for entry in entries {
-            let batch = (!entry.data.is_empty()).then(|| self.decoder.decode(&entry.data));
-            if batch.iter().flatten().any(is_step_of_upgrade) {
-                self.announce(effects);
+        self.given = (entries.into_iter(), at);
+    }
+
+    /// Whether it has yet to run all that it has accepted.
+    pub(super) fn has_more(&self) -> bool {
+        self.unfinished.is_some() || self.given.0.len() > 0
+    }
+
+    /// Runs what it has accepted. It stops early, even within an entry, once it has handed over so
+    /// much that it may have to wait for its view actors.
+    pub(super) fn go_on(
+        &mut self,
+        stopwatch: &mut dyn Stopwatch,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Fault> {
+        while self.has_more() {
+            if self.unfinished.is_none() {
+                self.begin_entry(effects)?;
             }
-            self.applied.index.0 += 1;
-            self.applied.epoch = entry.epoch;
             whereabouts::enter(self.applied.world, self.applied.index);
-            self.waiting_since.get_or_insert(at);
-            if let Some(batch) = batch {
-                let batch = batch.map_err(|error| self.fault(error))?;
-                self.effort.log_bytes += entry.data.len() as u64;
-                self.run(batch, stopwatch, effects)?;
+            self.waiting_since.get_or_insert(self.given.1);
+            if let Some(unfinished) = self.unfinished.take() {
+                self.run(unfinished, stopwatch, effects)?;
+            }
+
+            if self.output_bytes > MAX_PART_BYTES {
+                self.list(effects)?;
+                self.announce(effects);
+                break;
             }
             if self.output.changes.len() + self.output.notices.len() > self.unannounced_limit {
                 self.unannounced_limit = MAX_UNANNOUNCED.min(self.unannounced_limit * 3);
@@ -169,9 +189,26 @@ impl Running {
         self.list(effects)
     }
 
+    fn begin_entry(&mut self, effects: &mut Vec<Effect>) -> Result<(), Fault> {
+        let entry = self.given.0.next().expect("there is more");
+        let batch = (!entry.data.is_empty()).then(|| self.decoder.decode(&entry.data));
+        if batch.iter().flatten().any(is_step_of_upgrade) {
+            self.announce(effects);
+        }
+        self.applied.index.0 += 1;
+        self.applied.epoch = entry.epoch;
+        whereabouts::enter(self.applied.world, self.applied.index);
+        if let Some(batch) = batch {
+            self.unfinished = Some((batch.map_err(|error| self.fault(error))?, 0));
+            self.effort.log_bytes += entry.data.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Runs the next part of a batch, which for most is all of it.
     fn run(
         &mut self,
-        batch: Batch,
+        (batch, mut done): (Batch, usize),
         stopwatch: &mut dyn Stopwatch,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Fault> {
@@ -182,6 +219,7 @@ impl Running {
         let applied = apply_timed(
             &mut self.world,
             entry,
+            &mut done,
             &mut self.output,
             stopwatch,
             &mut self.timings,
@@ -189,7 +227,8 @@ impl Running {
         if self.world.revision() != revision {
             self.on_revised(effects)?;
         }
-        applied.map_err(|fault| self.fault(fault))?;
+        let has_ended = applied.map_err(|fault| self.fault(fault))?;
+        self.output_bytes += self.output.part_bytes;
         let to = self.world.position();
         // A restored world opens with a leap of positions, which is no work.
         let positions = if self.output.published {
@@ -216,6 +255,10 @@ impl Running {
         }
 
         self.checks.follow(&mut self.output.footprints);
+        if !has_ended {
+            self.unfinished = Some((batch, done));
+            return Ok(());
+        }
         self.decoder.recycle(batch.inputs);
         let has_checks = !batch.checks.is_empty();
         for check in batch.checks {

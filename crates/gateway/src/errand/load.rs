@@ -27,7 +27,7 @@ impl Gateway {
         })?;
         let import = Import {
             table: name.to_owned(),
-            columns: table.columns.clone(),
+            columns: reprise_world::import_columns(&table.columns),
             rows: pack(table, rows)?,
             is_whole,
         };

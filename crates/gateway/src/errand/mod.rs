@@ -9,6 +9,7 @@ mod load;
 mod losses;
 mod publish;
 mod quotas;
+mod shares;
 mod steps;
 mod tokens;
 
@@ -25,6 +26,7 @@ use reprise_types::{
 };
 use serde_json::Value as Json;
 
+pub(crate) use self::shares::Share;
 use self::steps::Stepped;
 use super::{Gateway, describe};
 use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};

@@ -280,6 +280,7 @@ impl Gateway {
         returns: Type,
     ) -> Stepped {
         (self.venues.get(world)).check_room(0, 0, &self.process.config.tuning)?;
+        self.take_share(ticket, errand, &action)?;
         let payer = self.payer(world, errand, &action);
 
         // Without the client's key, one of our own still makes our own retries safe.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::Rng;
 use reprise_actor::{Progress, Proposal};
 use reprise_replication::Group;
-use reprise_types::input::{Action, Batch, Check, Import, Input, Restoration};
+use reprise_types::input::{Batch, Check, Input};
 use reprise_types::probe::reached;
 use reprise_types::{Moment, WorldId, wire};
 
@@ -17,7 +17,11 @@ use super::delivery::Delivery;
 use super::message::Message;
 use super::scheduling::{Ready, Scheduling};
 use super::turn::Turn;
-use crate::limits::{BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, MAX_WAITING_INPUTS};
+use crate::limits::{
+    BUSY_ALARM_GAPS, BUSY_BATCH_INPUTS, CALL_ENVELOPE_BYTES, MAX_ENTRY_BUDGETS_US,
+    MAX_WAITING_INPUTS,
+};
+use crate::scheduler::Grant;
 
 #[derive(Default)]
 pub(super) struct Intake {
@@ -85,7 +89,7 @@ impl Intake {
             (self.scheduling).get_or_insert_with(|| Scheduling::new(group.epoch(), turn));
         let mut ready = VecDeque::<Ready>::new();
         for Proposal { input, payer } in self.inputs.drain(..) {
-            let bytes = payload_bytes(&input);
+            let bytes = payload_bytes(&input).saturating_sub(CALL_ENVELOPE_BYTES);
             // A parting is repeated only so often, so it must not be lost to its account's flood.
             let is_parting = |it: &Input| matches!(it, Input::Detach { .. } | Input::Abandon(_));
             let unscheduled = match payer {
@@ -100,7 +104,7 @@ impl Intake {
 
         let mut has_room = true;
         while !ready.is_empty() || !self.checks.is_empty() {
-            let count = batch_length(ready.iter().map(|it| &it.0), turn);
+            let count = batch_length(within_budget(&ready), turn);
             let (inputs, grants) = ready.drain(..count).unzip();
             let checks = std::mem::take(&mut self.checks);
             has_room = has_room && group.propose(stamp(inputs, checks, turn));
@@ -140,6 +144,16 @@ fn batch_length<'a>(inputs: impl Iterator<Item = &'a Input>, turn: &Turn<'_>) ->
     fitting.count()
 }
 
+/// The first of these, as far as their budgets may share an entry. That bounds an executor's turn.
+fn within_budget(ready: &VecDeque<Ready>) -> impl Iterator<Item = &Input> {
+    let mut budgets_us = 0;
+    ready.iter().map_while(move |(input, grant)| {
+        let has_room = budgets_us < MAX_ENTRY_BUDGETS_US;
+        budgets_us += grant.as_ref().map_or(0, Grant::budget_us);
+        has_room.then_some(input)
+    })
+}
+
 /// Each of the directory's entries goes to every node. Spacing them by as much keeps what its primary
 /// sends in a second the same in a fleet of any size.
 fn entry_gap(turn: &Turn<'_>) -> Duration {
@@ -165,19 +179,5 @@ pub(super) fn stamp(inputs: Vec<Input>, checks: Vec<Check>, turn: &mut Turn<'_>)
 }
 
 fn payload_bytes(input: &Input) -> usize {
-    match input {
-        Input::Call(call) => call.invocation.as_ref().map_or(0, |it| it.arguments.len()),
-        Input::Keyed(keyed) => match &keyed.action {
-            Action::Invoke(invocation) => invocation.arguments.len(),
-            Action::Publish { module, .. } => module.len(),
-            Action::SetQuota(_) => 0,
-            Action::Restore(Restoration::Begin { module, .. }) => module.len(),
-            Action::Restore(
-                Restoration::Open { present, .. } | Restoration::OpenPaused { present, .. },
-            ) => size_of_val(&present[..]),
-            Action::Restore(Restoration::Rows { rows, .. })
-            | Action::Import(Import { rows, .. }) => rows.iter().map(|row| row.len()).sum(),
-        },
-        _ => 0,
-    }
+    wire::Size::of(input).bytes
 }

@@ -13,7 +13,7 @@ use super::cost::{self, Cost};
 use super::queue::Place;
 use crate::limits::{
     COSTLY_CALL, DEBT_RELIEF_ONE_IN, IDLE_HALF_LIVES, LATE_WORK_ONE_IN, MAX_ACCOUNT_BYTES,
-    MAX_OWNER_WINDOW_US, MAX_WINDOW_US, WAITING_CALL_BYTES,
+    MAX_ISSUED_TOKEN_WINDOW_US, MAX_OWNER_WINDOW_US, MAX_WINDOW_US, WAITING_CALL_BYTES,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -204,10 +204,10 @@ impl<T: PartialEq> Account<T> {
         self.in_flight_us -= payer.budget_us;
         self.used += cost.time;
 
-        let most_us = if payer.caller.is_owner() {
-            MAX_OWNER_WINDOW_US
-        } else {
-            MAX_WINDOW_US
+        let most_us = match payer.caller {
+            Identity::OWNER => MAX_OWNER_WINDOW_US,
+            caller if caller.is_owner() => MAX_ISSUED_TOKEN_WINDOW_US,
+            _ => MAX_WINDOW_US,
         };
         self.window_us = match cost.total < COSTLY_CALL {
             true => most_us.min(self.window_us + payer.budget_us),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reprise_actor::{Payer, Timing};
+use reprise_types::Identity;
 
 use crate::limits::{
     BYTE_COST, EXHAUSTED_COST_FACTOR, FREE_BYTES, LONG_CALL, MAX_TIME_OVER_METERED,
@@ -26,10 +27,14 @@ pub(crate) fn time_taken(timing: Timing) -> Duration {
 /// with the square of the time, and long calls get so small a share that few players meet one.
 pub(super) fn of_time(timing: Timing, payer: &Payer) -> Cost {
     // What the owner loads on purpose is the owner's business.
-    if payer.caller.is_owner() && !timing.is_exhausted {
+    if payer.caller == Identity::OWNER && !timing.is_exhausted {
         return Cost::default();
     }
     let time = time_taken(timing);
+    // A tenant may keep its own players waiting, but the thread is not its own.
+    if payer.caller.is_owner() && !timing.is_exhausted {
+        return Cost { time, total: time };
+    }
     let waiting_ns = time.as_nanos().pow(2) / LONG_CALL.as_nanos();
     let waiting = Duration::from_nanos(waiting_ns.try_into().unwrap_or(u64::MAX));
     let factor = if timing.is_exhausted {

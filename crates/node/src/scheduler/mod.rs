@@ -74,6 +74,12 @@ pub(crate) struct Grant {
     is_heavy: bool,
 }
 
+impl Grant {
+    pub(crate) fn budget_us(&self) -> u32 {
+        self.payer.budget_us
+    }
+}
+
 impl<T: PartialEq> Scheduler<T> {
     pub(crate) fn new(patience: Duration) -> Self {
         Self {

@@ -500,3 +500,51 @@ fn idle_accounts_are_forgotten() {
     assert!(model.scheduler.accounts.is_empty() && model.scheduler.is_idle());
     assert_eq!(model.scheduler.waiting_bytes, 0);
 }
+
+fn issued_token(reducer: u16) -> Payer {
+    Payer {
+        caller: Identity::administrator(1),
+        ..payer(0, reducer)
+    }
+}
+
+#[test]
+fn an_issued_tokens_slow_calls_do_not_fill_the_log_though_none_uses_up_its_budget() {
+    let mut model = Model::new();
+    (0..4000).for_each(|_| model.send(issued_token(0), Call::hostile(10 * MILLISECOND)));
+    for _ in 0..3 * STEPS_PER_SECOND {
+        model.step();
+        assert!(model.log.len() <= 1);
+    }
+    assert!(model.hostile.waits.len() > 50, "but they have their turns");
+}
+
+#[test]
+fn an_issued_tokens_deep_pipeline_of_cheap_calls_fills_most_of_the_thread_unrefused() {
+    let mut model = Model::new();
+    let mut sent = 0;
+    for _ in 0..3 * STEPS_PER_SECOND {
+        while sent < model.honest.waits.len() + 4096 {
+            model.send(issued_token(0), Call::honest(CHEAP));
+            sent += 1;
+        }
+        model.step();
+    }
+    assert_eq!(model.honest.refused, 0);
+    assert!(model.honest.time > Duration::from_millis(2700), "{sent}");
+}
+
+#[test]
+fn five_thousand_players_who_make_thirty_thousand_calls_a_second_do_not_wait() {
+    let mut model = Model::new();
+    for step in 0..3 * STEPS_PER_SECOND {
+        for turn in step * 6..(step + 1) * 6 {
+            let player = HONEST + u128::from(turn % 5000);
+            model.send(payer(player, 0), Call::honest(CHEAP));
+        }
+        model.send(issued_token(1), Call::hostile(CHEAP));
+        model.step();
+    }
+    model.assert_unharmed();
+    assert_eq!(model.hostile.refused, 0);
+}

@@ -19,7 +19,7 @@ use wasmtime::{Caller, Engine, Linker};
 use self::guest::Guest;
 use crate::memories::{self, Memories};
 use crate::verdict::Stopped;
-use crate::{Ending, Event, price};
+use crate::{Ending, Event, interrupt, price};
 
 /// What the imports work on during a call.
 pub(crate) struct Host {
@@ -139,6 +139,7 @@ fn serve<T>(
     mut caller: Caller<'_, Host>,
     import: impl FnOnce(&mut Host, &mut Guest<'_>) -> Result<T, Failure>,
 ) -> wasmtime::Result<T> {
+    interrupt::check()?;
     let (memory, mut panel, host) = memories::split(&mut caller);
 
     let mut guest = Guest::new(memory, panel.fuel());

@@ -15,6 +15,7 @@ use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
 use wasm_encoder::{Function, InstructionSink, ValType};
 use wasmparser::{FuncToValidate, FunctionBody, MemArg, Operator, ValidatorResources};
 
+use super::frame::{Frame, Totals};
 use super::helpers::{check_fuel, in_panel, load_fuel, mark_card, pay, stop_if};
 use super::{Added, frame};
 use crate::limits::CARD_SHIFT;
@@ -45,10 +46,10 @@ pub(super) fn rewrite(
     function: FuncToValidate<ValidatorResources>,
     body: &FunctionBody<'_>,
     added: Added,
-    module_tangle: &mut u64,
+    totals: &mut Totals,
 ) -> Result<Function, LoadError> {
     let mut validator = function.into_validator(Default::default());
-    let frame_bytes = frame::weigh(&mut validator, body, module_tangle)?;
+    let frame = frame::weigh(&mut validator, body, totals)?;
 
     let mut locals = Vec::new();
     for group in body.get_locals_reader()? {
@@ -65,7 +66,7 @@ pub(super) fn rewrite(
         run_is_checked: true,
     };
 
-    writer.enter(frame_bytes);
+    writer.enter(&frame);
     let mut operators = body.get_operators_reader()?;
     while !operators.eof() {
         let start = operators.original_position() - body.range().start;
@@ -118,11 +119,15 @@ impl Writer {
         InstructionSink::new(&mut self.run)
     }
 
-    fn enter(&mut self, frame_bytes: u32) {
+    fn enter(&mut self, frame: &Frame) {
         let (left, fuel) = (self.local(Local::StackLeft), self.local(Local::Fuel));
         let code = &mut self.function.instructions();
         code.i32_const(0).i32_load(in_panel(panel::STACK));
-        code.i32_const(frame_bytes as i32).i32_sub();
+        code.i32_const(frame.bytes as i32).i32_sub();
+        if frame.join_bytes > 0 {
+            code.i32_const(0).i32_load(in_panel(panel::JOINS));
+            code.i32_const(frame.join_bytes as i32).i32_and().i32_sub();
+        }
         code.local_tee(left).i32_const(0).i32_lt_s();
         stop_if(code, panel::STACK, -1);
         load_fuel(code, fuel);

@@ -1,11 +1,12 @@
 //! Weighs a function's frame, from its WebAssembly alone, at no less than any compiler will make it.
 //!
 //! Counting locals and operands is not enough. An optimiser that sees the same value computed twice
-//! may keep the first, so a function with no locals can still need a slot for every value in it.
+//! may keep the first, so a function with no locals can still need a slot for every value in it. And
+//! where paths [join](super::joins), a local becomes a new value although nothing is computed.
 
 use wasmparser::{FuncValidator, FunctionBody, Operator, ValType, ValidatorResources};
 
-use super::stored;
+use super::{joins, stored};
 use crate::LoadError;
 use crate::error::require;
 use crate::limits::{MAX_FRAME_BYTES, MAX_FUNCTION_BYTES, MAX_FUNCTION_TANGLE, MAX_MODULE_TANGLE};
@@ -16,13 +17,28 @@ const INTEGER_BYTES: u64 = 8;
 /// Floats are spilled as whole vector registers.
 const WIDEST_BYTES: u64 = 16;
 
-/// Returns the weight in bytes, and leaves `validator` knowing the function's locals. Adds to
-/// `module_tangle` a measure of what the function will take to compile.
+/// A function's weight.
+pub(super) struct Frame {
+    pub(super) bytes: u32,
+    /// What is added to that from revision 5 on.
+    pub(super) join_bytes: u32,
+}
+
+/// What a module's functions come to.
+#[derive(Default)]
+pub(super) struct Totals {
+    /// A measure of what they will take to compile.
+    tangle: u64,
+    /// Whether the joins of one weigh more than its frame has room for.
+    pub(super) is_overweight: bool,
+}
+
+/// Leaves `validator` knowing the function's locals.
 pub(super) fn weigh(
     validator: &mut FuncValidator<ValidatorResources>,
     body: &FunctionBody<'_>,
-    module_tangle: &mut u64,
-) -> Result<u32, LoadError> {
+    totals: &mut Totals,
+) -> Result<Frame, LoadError> {
     validator.read_locals(&mut body.get_binary_reader())?;
     let (mut computed_bytes, mut most_operands, mut branches) = (0, 0, 1);
     for item in body.get_operators_reader()?.into_iter_with_offsets() {
@@ -53,12 +69,20 @@ pub(super) fn weigh(
          `#[inline(never)]`",
         validator.index()
     );
-    *module_tangle += tangle;
+    totals.tangle += tangle;
     require!(
-        *module_tangle <= MAX_MODULE_TANGLE,
+        totals.tangle <= MAX_MODULE_TANGLE,
         "the module has too many large functions to compile; build it with less inlining"
     );
-    Ok(weight as u32)
+
+    let slots = (0..validator.len_locals()).map(|it| slot_bytes(validator.get_local_type(it)));
+    let join_bytes = joins::weigh(body, &Vec::from_iter(slots))?;
+    let room = u64::from(MAX_FRAME_BYTES) - weight;
+    totals.is_overweight |= join_bytes > room;
+    Ok(Frame {
+        bytes: weight as u32,
+        join_bytes: join_bytes.min(room) as u32,
+    })
 }
 
 fn branches_of(operator: &Operator<'_>) -> u64 {

@@ -9,6 +9,7 @@
 mod body;
 mod frame;
 mod helpers;
+mod joins;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use wasm_encoder::{
 };
 
 pub(crate) use self::body::stored;
+use self::frame::Totals;
 use self::survey::Survey;
 use crate::limits::{CARD_SHIFT, MAX_MEMORY_PAGES, PAGE_BYTES};
 use crate::{LoadError, panel};
@@ -34,6 +36,8 @@ pub(crate) mod export {
     pub(crate) const PANEL: &str = "panel";
     /// Starts the name of each of the module's own mutable globals.
     pub(crate) const GLOBAL: &str = "global ";
+    /// Is there only if a function's frame, with its joins, is heavier than a frame may be.
+    pub(crate) const OVERWEIGHT: &str = "overweight";
 }
 
 const OWN_MEMORY: u32 = 0;
@@ -58,9 +62,9 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
     };
 
     let mut code = CodeSection::new();
-    let mut tangle = 0;
+    let mut totals = Totals::default();
     for (function, body) in std::mem::take(&mut survey.bodies) {
-        code.function(&body::rewrite(function, &body, added, &mut tangle)?);
+        code.function(&body::rewrite(function, &body, added, &mut totals)?);
     }
     code.function(&helpers::wrote());
     code.function(&helpers::grow(survey.max_pages));
@@ -82,7 +86,7 @@ pub(crate) fn rewrite(wasm: &[u8]) -> Result<Vec<u8>, LoadError> {
     copy(&mut module, SectionId::Table);
     module.section(&memories(&survey));
     copy(&mut module, SectionId::Global);
-    module.section(&exports(&survey, added));
+    module.section(&exports(&survey, added, &totals));
     copy(&mut module, SectionId::Element);
     module.section(&code);
     copy(&mut module, SectionId::Data);
@@ -123,7 +127,7 @@ fn memories(survey: &Survey<'_>) -> MemorySection {
 }
 
 /// The module's other exports are dropped, so that none can clash with ours.
-fn exports(survey: &Survey<'_>, added: Added) -> ExportSection {
+fn exports(survey: &Survey<'_>, added: Added, totals: &Totals) -> ExportSection {
     let mut exports = ExportSection::new();
     for name in [abi::PREPARE, abi::DESCRIBE] {
         if let Some(&function) = survey.entries.get(name) {
@@ -134,6 +138,9 @@ fn exports(survey: &Survey<'_>, added: Added) -> ExportSection {
     exports.export(abi::CALL, ExportKind::Func, added.enter);
     exports.export(export::MEMORY, ExportKind::Memory, OWN_MEMORY);
     exports.export(export::PANEL, ExportKind::Memory, PANEL_MEMORY);
+    if totals.is_overweight {
+        exports.export(export::OVERWEIGHT, ExportKind::Memory, PANEL_MEMORY);
+    }
     for &(global, _) in &survey.mutable_globals {
         let name = format!("{}{global}", export::GLOBAL);
         exports.export(&name, ExportKind::Global, global);

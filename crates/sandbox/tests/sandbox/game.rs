@@ -169,6 +169,12 @@ impl Game {
         finished
     }
 
+    /// Whether a call ends without an outcome.
+    pub(crate) fn faults(&mut self, context: CallContext<'_>) -> bool {
+        let finished = (self.instance).call(&mut self.store, context, &mut self.emitted);
+        finished.is_err()
+    }
+
     /// The bytes that the reducer gave to `$give`.
     pub(crate) fn value(&mut self, arguments: &[u8]) -> Vec<u8> {
         let context = CallContext {

@@ -144,3 +144,14 @@ fn rules_from_a_later_release_are_the_nodes_fault_and_not_the_modules() {
     let loaded = RUNTIME.load(&module("", ""), METERING_VERSION + 1);
     assert!(matches!(loaded, Err(LoadError::Host(_))));
 }
+
+/// Each instance reserves 8 GiB, and a process has some 128 TiB of addresses.
+#[test]
+fn the_spare_instances_of_many_modules_do_not_use_up_the_address_space() {
+    let load_number = |number| load(&module(&format!("(global i32 (i32.const {number}))"), ""));
+    let modules = Vec::from_iter((0..70).map(|number| load_number(number).unwrap()));
+    for module in &modules {
+        let mut games = Vec::from_iter((0..250).map(|_| Game::running(module)));
+        games.iter_mut().for_each(|game| _ = game.value(&[]));
+    }
+}

@@ -1,7 +1,10 @@
 //! Reducers that would never end, or would take the process with them.
 
-use reprise_sandbox::{CallContext, DEFAULT_BUDGET_US, Finished, THREAD_STACK_BYTES};
+use reprise_sandbox::{
+    CallContext, Compilation, DEFAULT_BUDGET_US, Finished, Interrupt, Runtime, THREAD_STACK_BYTES,
+};
 use reprise_types::FailureKind::{self, *};
+use reprise_types::Revision;
 
 use crate::game::*;
 
@@ -102,6 +105,110 @@ fn a_frame_that_the_optimiser_inflates_is_stopped_by_our_count_on_the_least_stac
         let thread = std::thread::Builder::new().stack_size(THREAD_STACK_BYTES);
         let failure = thread.spawn(move || game.failure()).unwrap().join();
         assert_eq!(failure.unwrap().kind, TooDeep);
+    }
+}
+
+/// `$f` only copies locals, some under a condition, and calls itself while its last parameter is not 0.
+fn copying_function(segments: usize) -> String {
+    let get =
+        |locals: &[usize]| String::from_iter(locals.iter().map(|it| format!("(local.get {it})")));
+    let copy = |to: &[usize], from: &[usize]| {
+        let set = |(to, from)| format!("(local.set {to} (local.get {from}))");
+        String::from_iter(to.iter().zip(from).map(set))
+    };
+    let all = Vec::from_iter(0..60);
+    let (kept, mut first, mut second) = (&all[..20], &all[20..40], &all[40..]);
+    let mut body = String::new();
+    for _ in 0..segments {
+        let (same, turned) = (
+            copy(second, first),
+            copy(second, &[&first[1..], &first[..1]].concat()),
+        );
+        body += &format!(
+            "{same} (if (local.get 60) (then {turned})) (call $sink {})",
+            get(first)
+        );
+        (first, second) = (second, first);
+    }
+    format!(
+        "(func $sink (param {few})) (func $f (param {few} {few} {few} i32 i32) {body}
+            (if (local.get 61) (then (call $f {} (local.get 60) (i32.sub (local.get 61) (i32.const 1)))))
+            (call $sink {}) (call $sink {}))",
+        get(&all),
+        get(kept),
+        get(first),
+        few = "f64 ".repeat(20),
+    )
+}
+
+fn dive(depth: u32) -> String {
+    let floats = "(f64.const 0)".repeat(60);
+    format!("(call $f {floats} (i32.const 0) (i32.const {depth}))")
+}
+
+#[test]
+fn values_that_are_made_where_paths_join_are_stopped_by_our_count_on_the_least_stack_we_ask_for() {
+    for segments in [10, 40, 200] {
+        let mut game = Game::new(&copying_function(segments), &dive(u32::MAX));
+        let context = CallContext {
+            budget_us: 10_000,
+            ..CONTEXT
+        };
+
+        let thread = std::thread::Builder::new().stack_size(THREAD_STACK_BYTES);
+        let finished = thread.spawn(move || game.call(context)).unwrap().join();
+        assert_eq!(finished.unwrap().result.unwrap_err().kind, TooDeep);
+    }
+}
+
+#[test]
+fn joins_weigh_nothing_under_the_earlier_revisions() {
+    let mut game = Game::new(&copying_function(40), &dive(60));
+    let earlier = CallContext {
+        revision: Revision::BOXES_AND_SUBQUERIES,
+        ..CONTEXT
+    };
+
+    assert!(game.call(earlier).result.is_ok());
+    assert_eq!(game.failure().kind, TooDeep);
+}
+
+#[test]
+fn a_module_that_the_count_cannot_hold_is_not_admitted_but_still_loads_from_a_log() {
+    let prepare = format!(r#"(func (export "reprise_prepare") {})"#, dive(60));
+    for items in [copying_function(1300), copying_function(40) + &prepare] {
+        let wasm = module(&items, "");
+
+        let refusal = RUNTIME.admit(&wasm).map(drop).unwrap_err().to_string();
+        assert!(refusal.contains("native stack"), "{refusal}");
+        assert!(load(&wasm).is_ok());
+    }
+}
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "the call must be under way")]
+fn a_call_is_interrupted_at_a_tick_or_at_an_import_whatever_its_module_declares() {
+    for (body, ticks) in [("", true), ("(drop (call $count (i32.const 0)))", false)] {
+        // No other test's ticks reach this runtime.
+        let runtime = Runtime::new(Compilation::Serial).unwrap();
+        let wasm = module("", &format!("(loop {body} (br 0))"));
+        let mut game = Game::running(&runtime.admit(&wasm).unwrap());
+        let context = CallContext {
+            budget_us: 30_000_000,
+            ..CONTEXT
+        };
+        let interrupt = Interrupt::default();
+
+        std::thread::scope(|scope| {
+            let call = scope.spawn(|| interrupt.guard(|| game.faults(context)));
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            interrupt.raise();
+            while ticks && !call.is_finished() {
+                runtime.tick();
+                std::thread::yield_now();
+            }
+            assert!(call.join().unwrap());
+        });
     }
 }
 

@@ -8,6 +8,7 @@ use reprise_node::{
     Until,
 };
 use reprise_sandbox::DEFAULT_CEILING_US;
+use reprise_types::input::Restoration;
 use reprise_types::limits::{MAX_MODULE_BYTES, MAX_SQL_BYTES};
 use reprise_types::protocol::Freshness;
 use reprise_types::{Error, ErrorCode, Identity, NodeId, Position, wire};
@@ -16,7 +17,9 @@ use serde_json::{Value, json};
 
 use super::HttpRequest;
 use super::bodies::Collector;
-use crate::limits::{BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES};
+use crate::limits::{
+    BODY_TIMEOUT, DEFAULT_TOKEN_WORLDS, MAX_JSON_BYTES, MAX_RESTORE_BYTES, MAX_RESTORE_PARTS,
+};
 
 /// What anyone may ask for, with no token.
 pub(super) enum Open {
@@ -127,8 +130,7 @@ async fn of_world(
             return Err(ErrorCode::Forbidden.because("that needs an admin token"));
         }
         ("POST", ["restore"]) => RequestKind::Restore {
-            step: wire::decode(&body(http, MAX_RESTORE_BYTES).await?)
-                .map_err(|_| malformed("that is no step of a restore; use `reprise restore`"))?,
+            step: restoration(&body(http, MAX_RESTORE_BYTES).await?)?,
             key: header(http, "Idempotency-Key")?.map(str::to_owned),
         },
         ("POST", &["import", table]) => RequestKind::Import {
@@ -189,6 +191,17 @@ fn freshness(http: &HttpRequest) -> Result<Freshness, Error> {
         Some("local") => Ok(Freshness::Local),
         Some(_) => Err(malformed("`freshness` must be `latest` or `local`")),
     }
+}
+
+fn restoration(body: &[u8]) -> Result<Restoration, Error> {
+    wire::decode_within(body, MAX_RESTORE_PARTS).map_err(|why| match why {
+        wire::Undecoded::TooManyParts => {
+            ErrorCode::TooLarge.because("that step has too many rows or counters; send fewer")
+        }
+        wire::Undecoded::Malformed => {
+            malformed("that is no step of a restore; use `reprise restore`")
+        }
+    })
 }
 
 fn until(http: &HttpRequest) -> Result<Until, Error> {

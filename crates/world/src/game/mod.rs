@@ -28,6 +28,7 @@ use reprise_types::{
 use serde::{Deserialize, Serialize};
 
 pub use self::admission::Admission;
+pub use self::import::import_columns;
 pub(crate) use self::limits::Limits;
 pub use self::quota::Room;
 use self::timers::TimerTable;
@@ -267,10 +268,12 @@ impl Game {
 
         let written = self.store.pending().len() + self.emitted.events.len();
         if !self.emitted.logs.is_empty() {
+            (self.emitted.logs.iter()).for_each(|line| out.weigh(line.message.len()));
             out.logs.append(&mut self.emitted.logs);
         }
         match &finished.result {
-            Ok(_) => {
+            Ok(value) => {
+                out.weigh(value.len());
                 self.commit(clock, out);
                 self.keep_endings(reducer, session);
             }
@@ -282,6 +285,7 @@ impl Game {
         }
         for mut event in self.emitted.events.drain(..) {
             event.changes_before = out.changes.len();
+            out.weigh(event.row.len());
             out.events.push(event);
         }
         out.runs.push(Run {
@@ -331,6 +335,10 @@ impl Game {
     /// Every write to the game's tables must be kept this way, or an upgrade would miss it.
     #[inline]
     fn keep(&mut self, out: &mut Output) {
+        for change in self.store.pending() {
+            let rows = change.before.iter().chain(&change.after);
+            out.weigh(change.key.len() + rows.map(|row| row.len()).sum::<usize>());
+        }
         self.upgrades.note(self.store.pending());
         self.store.commit(&mut out.changes);
     }

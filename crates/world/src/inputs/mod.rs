@@ -15,17 +15,19 @@ use reprise_types::Trigger;
 use reprise_types::input::Input;
 
 pub(crate) use self::revise::known;
+pub(crate) use self::tick::Spent;
 use crate::game::timers::ALL_TIMERS;
 use crate::{Output, World};
 
 impl World {
-    /// While each input runs, what the next will read is on its way from memory.
+    /// While each input runs, what the next will read is on its way from memory. Returns how many
+    /// have ended, which is all of them unless the output is full.
     pub(crate) fn apply_inputs(
         &mut self,
         inputs: &[Input],
         out: &mut Output,
         after_each: &mut impl FnMut(&Output),
-    ) -> Result<(), HostFault> {
+    ) -> Result<usize, HostFault> {
         let calls = inputs.iter().filter_map(|input| match input {
             Input::Call(call) => Some(call),
             _ => None,
@@ -34,21 +36,34 @@ impl World {
 
         let mut ahead = calls;
         ahead.next().inspect(|call| self.sessions.warm(call));
-        inputs.iter().try_for_each(|input| {
+        for (done, input) in inputs.iter().enumerate() {
+            if out.is_full() {
+                return Ok(done);
+            }
             ahead.next().inspect(|call| self.sessions.warm(call));
-            self.apply_input(input, out).map(|()| after_each(out))
-        })
+            self.apply_input(input, out)?;
+            if self.clock.unfinished_tick.is_some() {
+                return Ok(done);
+            }
+            after_each(out);
+        }
+        Ok(inputs.len())
     }
 
     #[inline]
     fn apply_input(&mut self, input: &Input, out: &mut Output) -> Result<(), HostFault> {
-        self.clock.begin_input();
+        if self.clock.unfinished_tick.is_none() {
+            self.clock.begin_input();
+        }
         self.carry_out(input, out)?;
+        if self.clock.unfinished_tick.is_some() {
+            return Ok(());
+        }
         if !self.game.endings.is_empty() {
             self.end_sessions(out);
         }
         match self.game.upgrades.candidate() {
-            Some(_) => self.game.follow_upgrade(out),
+            Some(_) => self.game.follow_upgrade(&self.clock, out),
             None => Ok(()),
         }
     }

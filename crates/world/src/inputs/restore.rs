@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use reprise_sandbox::{HostFault, LoadError};
 use reprise_types::input::Restoration;
-use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, SessionId, probe};
+use reprise_types::{Answer, Bytes, ErrorCode, Identity, Outcome, Revision, SessionId, probe};
 
-use crate::limits::MAX_SESSIONS;
+use crate::limits::{LEAST_RESTORED_SESSIONS, MAX_SESSIONS, RESTORED_SESSION_BYTES};
 use crate::sessions::{Presence, Receipts, Session};
 use crate::{Output, World};
 
@@ -49,6 +49,13 @@ impl World {
             return refuse(ErrorCode::Forbidden, problem);
         }
 
+        if let Restoration::Open { present, .. } | Restoration::OpenPaused { present, .. } = step
+            && !self.has_room_for_sessions(present.len())
+        {
+            let problem = "the world's quota has no room for so many players; raise it";
+            return refuse(ErrorCode::TooLarge, problem);
+        }
+
         let taken = match step {
             Restoration::Begin {
                 module,
@@ -79,6 +86,13 @@ impl World {
         }
         let (position, result) = (self.clock.position, Ok(Bytes::new()));
         Ok(Answer::Ran(Outcome { position, result }))
+    }
+
+    /// The sessions of a restore have cost no one a connection, so the quota bounds them.
+    fn has_room_for_sessions(&self, count: usize) -> bool {
+        let room = self.room().quota_bytes.unwrap_or(u64::MAX);
+        let most = (room / RESTORED_SESSION_BYTES).max(LEAST_RESTORED_SESSIONS);
+        count as u64 <= most || self.revision() < Revision::CORRECTIONS
     }
 
     /// No session outlives a restore, since its calls may have been undone. But the game must still

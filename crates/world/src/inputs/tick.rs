@@ -4,14 +4,34 @@
 //! together they cannot starve calls. What is left over keeps [`World::next_due`] in the past.
 
 use reprise_sandbox::HostFault;
-use reprise_types::{SessionId, Timestamp, Trigger, probe};
+use reprise_types::{Revision, SessionId, Timestamp, Trigger, probe};
 
-use crate::limits::{MAX_TICK_STEPS, MAX_TICK_WORK_US};
+use crate::limits::{MAX_TICK_STEPS, MAX_TICK_WORK_US, TIMER_BYTES_PER_US};
 use crate::sessions::Presence;
 use crate::{Output, World};
 
 /// The work that one due thing took, or `None` if there was nothing to do.
 type Stepped = Result<Option<u32>, HostFault>;
+
+/// How much of one of its allowances a tick has used.
+#[derive(Debug, Default)]
+pub(crate) struct Spent {
+    steps: u32,
+    work_us: u32,
+}
+
+impl Spent {
+    fn add(&mut self, work_us: u32) {
+        (self.steps, self.work_us) = (self.steps + 1, self.work_us + work_us);
+        if !self.is_within_allowance() {
+            probe::reached("world: a tick used its whole allowance");
+        }
+    }
+
+    fn is_within_allowance(&self) -> bool {
+        self.steps < MAX_TICK_STEPS && self.work_us < MAX_TICK_WORK_US
+    }
+}
 
 impl World {
     /// Receipts go if their expiry is no later than `cutoff`.
@@ -22,8 +42,11 @@ impl World {
         out: &mut Output,
     ) -> Result<(), HostFault> {
         self.fire_timers(kinds, out)?;
+        if self.clock.unfinished_tick.is_some() {
+            return Ok(());
+        }
         if !self.game.is_paused() {
-            self.repeat(|world, out| world.expire_session(cutoff, out), out)?;
+            self.expire_sessions(cutoff, out)?;
         }
         self.keys.expire(cutoff);
         Ok(())
@@ -34,23 +57,27 @@ impl World {
         kinds: &[Trigger],
         out: &mut Output,
     ) -> Result<(), HostFault> {
-        self.repeat(|world, out| world.fire_timer(kinds, out), out)
+        let mut spent = self.clock.unfinished_tick.take().unwrap_or_default();
+        while spent.is_within_allowance() {
+            if out.is_full() {
+                self.clock.unfinished_tick = Some(spent);
+                break;
+            }
+            match self.fire_timer(kinds, out)? {
+                Some(work_us) => spent.add(work_us),
+                None => break,
+            }
+        }
+        Ok(())
     }
 
-    fn repeat(
-        &mut self,
-        step: impl Fn(&mut Self, &mut Output) -> Stepped,
-        out: &mut Output,
-    ) -> Result<(), HostFault> {
-        let (mut steps, mut work_us) = (0, 0);
-        while steps < MAX_TICK_STEPS && work_us < MAX_TICK_WORK_US {
-            let Some(step_us) = step(self, out)? else {
-                return Ok(());
-            };
-            steps += 1;
-            work_us += step_us;
+    fn expire_sessions(&mut self, cutoff: Timestamp, out: &mut Output) -> Result<(), HostFault> {
+        let mut spent = Spent::default();
+        while spent.is_within_allowance()
+            && let Some(work_us) = self.expire_session(cutoff, out)?
+        {
+            spent.add(work_us);
         }
-        probe::reached("world: a tick used its whole allowance");
         Ok(())
     }
 
@@ -58,9 +85,16 @@ impl World {
         if self.clock.has_halted() {
             return Ok(None);
         }
+        let bytes_before = out.part_bytes;
         let ran = self.game.fire_timer(kinds, &mut self.clock, out)?;
         out.timers_fired += u32::from(ran.is_some());
-        Ok(ran.map(|ran| ran.work_us))
+
+        // No budget pays for deleting or advancing the timer's own row.
+        let least_us = match self.revision() >= Revision::CORRECTIONS {
+            true => ((out.part_bytes - bytes_before) / TIMER_BYTES_PER_US) as u32,
+            false => 0,
+        };
+        Ok(ran.map(|ran| ran.work_us.max(least_us)))
     }
 
     fn expire_session(&mut self, cutoff: Timestamp, out: &mut Output) -> Stepped {

@@ -1,5 +1,6 @@
 //! Stories about one world, told through its inputs.
 
+mod bulk;
 mod calls;
 mod directory;
 mod history;

@@ -2,6 +2,7 @@
 
 mod amplification;
 mod bodies;
+mod entries;
 mod grants;
 mod holding;
 mod modules;
@@ -33,6 +34,10 @@ fn ask(stage: &Stage, token: &str, request: &str, body: &[u8]) -> Response {
 
 /// A module whose one reducer, `spin`, loops over a slow instruction. It also has `functions`.
 fn spinning_module(budget_us: u32, functions: &str) -> Vec<u8> {
+    module_with(&spinning_schema(budget_us), functions)
+}
+
+fn spinning_schema(budget_us: u32) -> Schema {
     let spin = Reducer {
         name: "spin".into(),
         trigger: Trigger::Owner,
@@ -40,11 +45,10 @@ fn spinning_module(budget_us: u32, functions: &str) -> Vec<u8> {
         returns: Type::UNIT,
         budget_us: Some(budget_us),
     };
-    let schema = Schema {
+    Schema {
         tables: Vec::new(),
         reducers: vec![spin],
-    };
-    module_with(&schema, functions)
+    }
 }
 
 /// A module that declares anything, and loops in every reducer.
@@ -87,6 +91,8 @@ fn assemble(schema: &Schema, data: &[u8], call: &str, functions: &str) -> Vec<u8
     let module = format!(
         r#"(module
             (import "reprise_v1" "finish" (func $finish (param i32 i32 i32)))
+            (import "reprise_v1" "upsert" (func $upsert (param i32 i32 i32) (result i32)))
+            (import "reprise_v1" "emit" (func $emit (param i32 i32 i32)))
             (memory (export "memory") {pages}) (table 1 funcref) (data (i32.const 0) "{data}")
             (func (export "reprise_describe")
                 (call $finish (i32.const 0) (i32.const {start}) (i32.const {length})))

@@ -1,12 +1,14 @@
 //! Modules that are made to take a node's memory or its threads.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
 use reprise_harness::Usage;
+use reprise_types::Revision;
 
-use super::{ask, peak_megabytes, spinning_module, tenant};
+use super::{ask, assemble, peak_megabytes, spinning_module, spinning_schema, tenant};
 use crate::rig::{Crowd, Stage, assert_says, find, run, wait_until};
 
 /// Each `call_indirect` is a few bytes, which the compiler makes into several blocks.
@@ -135,9 +137,106 @@ fn a_compiler_that_is_killed_decides_nothing() {
     }
 }
 
+#[test]
+fn a_node_compiles_only_two_of_its_worlds_modules_at_once() {
+    let stage = &Stage::with("bank");
+    let modules = [0, 1, 2].map(|more| slow_module(1, 12_000 + more));
+    let signal = |name: &str, pid: &str| {
+        let command = format!("kill -{name} {pid}");
+        _ = Command::new("sh").args(["-c", &command]).output();
+    };
+
+    // Each compiler is held still, so that any which the node would run together are seen together.
+    let mut held = BTreeSet::new();
+    let together = thread::scope(|scope| {
+        let offers = Vec::from_iter(modules.iter().enumerate().map(|(number, module)| {
+            let publish = format!("POST worlds/t-{number}/publish");
+            scope.spawn(move || ask(stage, &stage.token, &publish, module))
+        }));
+        let mut looks_left = 100;
+        wait_until("the publishes", || {
+            for pid in compilers_of(stage, 1).filter(|pid| held.insert(pid.clone())) {
+                signal("STOP", &pid);
+            }
+            looks_left -= u32::from(held.len() >= 2 || offers.iter().all(|it| it.is_finished()));
+            looks_left == 0
+        });
+        let together = compilers_of(stage, 1)
+            .filter(|it| held.contains(it))
+            .count();
+        held.iter().for_each(|pid| signal("CONT", pid));
+        together
+    });
+
+    assert!(together <= 2, "{together}");
+    for number in 0..3 {
+        let path = format!("worlds/t-{number}/schema");
+        wait_until("the node to have every module", || {
+            let schema = stage.http(1, "GET", &path, &stage.token, b"");
+            schema.is_ok_and(|it| it.body.to_string().contains("spin"))
+        });
+    }
+}
+
+/// `spin` calls a function that recurses, and only copies locals, some under a condition.
+fn copying_module(segments: usize) -> Vec<u8> {
+    let get =
+        |first: usize| String::from_iter((0..20).map(|it| format!("(local.get {})", first + it)));
+    let copy = |to: usize, from: usize, turn: usize| {
+        let set = |it| {
+            format!(
+                "(local.set {} (local.get {}))",
+                to + it,
+                from + (it + turn) % 20
+            )
+        };
+        String::from_iter((0..20).map(set))
+    };
+    let segment = |(to, from)| {
+        let (same, turned) = (copy(to, from, 0), copy(to, from, 1));
+        format!(
+            "{same} (if (local.get 60) (then {turned})) (call $sink {})",
+            get(from)
+        )
+    };
+    let body = [(40, 20), (20, 40)]
+        .map(segment)
+        .concat()
+        .repeat(segments / 2);
+    let (floats, [kept, first, second]) = ("f64 ".repeat(20), [0, 20, 40].map(get));
+    let functions = format!(
+        "(func $sink (param {floats})) (func $deep (param {floats} {floats} {floats} i32) {body}
+            (call $deep {kept} {first} {second} (local.get 60)) (call $sink {kept}) (call $sink {first}))"
+    );
+    let call = format!("(call $deep {} (i32.const 0))", "(f64.const 0)".repeat(60));
+    assemble(&spinning_schema(10_000), &[], &call, &functions)
+}
+
+#[test]
+fn no_module_overflows_the_native_stack() {
+    let stage = Stage::start("mischief", &[], &[]);
+    let owner = |request, body: &[u8]| ask(&stage, &stage.token, request, body);
+
+    let refusal = owner("POST worlds/deep/publish", &copying_module(1300));
+    assert_eq!(refusal.body["error"]["code"], "bad_module");
+
+    (owner("POST worlds/deep/publish", &copying_module(10)).success()).unwrap();
+    wait_until("the newest rules", || {
+        stage.copy(0, "deep")["revision"] == Revision::NEWEST.0
+    });
+    assert_says(
+        owner("POST worlds/deep/call/spin", b"").body,
+        "nested too deeply",
+    );
+}
+
 fn compiler_of(stage: &Stage, node: usize) -> Option<String> {
+    compilers_of(stage, node).next()
+}
+
+fn compilers_of(stage: &Stage, node: usize) -> impl Iterator<Item = String> + use<> {
     let parent = stage.pid(node).unwrap().to_string();
-    states_in("/proc").find_map(|state| {
+    states_in("/proc").filter_map(move |state| {
         let (own, rest) = state.rsplit_once(") ")?;
         let pid = own.split(' ').next()?;
         (rest.split(' ').nth(1)? == parent).then(|| pid.to_owned())
@@ -145,7 +244,7 @@ fn compiler_of(stage: &Stage, node: usize) -> Option<String> {
 }
 
 /// The `stat` of each process or thread in a folder of `/proc`.
-fn states_in(folder: &str) -> impl Iterator<Item = String> + use<> {
+pub(super) fn states_in(folder: &str) -> impl Iterator<Item = String> + use<> {
     let entries = std::fs::read_dir(folder).unwrap();
     entries.flat_map(|it| std::fs::read_to_string(it?.path().join("stat")))
 }

@@ -9,6 +9,7 @@ use reprise_types::{Bytes, Identity, Position, Revision, Timestamp};
 
 use crate::game::publish::load;
 use crate::game::{Live, Terms};
+use crate::limits::{FOLLOW_SLACK_BYTES, FOLLOW_US, FOLLOW_US_PER_CHANGE};
 
 pub(super) struct Conversion {
     converter: Converter,
@@ -21,6 +22,7 @@ pub(super) struct Conversion {
 struct Converter {
     live: Box<Live>,
     void: Box<Store>,
+    revision: Revision,
 }
 
 impl Conversion {
@@ -30,16 +32,26 @@ impl Conversion {
         terms: Terms,
         runtime: &Runtime,
         tables: &Tables,
+        revision: Revision,
     ) -> Result<Self, LoadError> {
         let (live, module) = load(runtime, wasm, terms)?;
         let schema = module.schema().clone();
         let plan = Plan::new(tables.schema().clone(), schema.clone(), module.heritage())?;
         let void = Box::new(Store::new(schema));
         Ok(Self {
-            converter: Converter { live, void },
+            converter: Converter {
+                live,
+                void,
+                revision: for_functions(revision),
+            },
             migration: Migration::new(Arc::new(plan)),
             unfollowed: Vec::new(),
         })
+    }
+
+    /// Whether its functions run as those of one that began at `revision` would.
+    pub(super) fn suits(&self, revision: Revision) -> bool {
+        self.converter.revision == for_functions(revision)
     }
 
     /// Converts a slice, and says whether it was the last.
@@ -55,9 +67,26 @@ impl Conversion {
         (self.converter).lend(|functions| self.migration.catch_up(frontier, tables, functions))
     }
 
-    pub(super) fn follow(&mut self, tables: &Tables) -> Result<(), LoadError> {
+    /// No budget pays for this, so it has bounds of its own.
+    pub(super) fn follow(&mut self, tables: &Tables, quota: Option<u64>) -> Result<(), LoadError> {
         let changes = std::mem::take(&mut self.unfollowed);
-        (self.converter).lend(|functions| self.migration.follow(&changes, tables, functions))
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let (mut most_bytes, mut left_us) = (u64::MAX, u64::MAX);
+        if self.converter.revision >= Revision::CORRECTIONS {
+            let room = quota.unwrap_or(u64::MAX).max(tables.logical_bytes());
+            most_bytes = room.saturating_add(FOLLOW_SLACK_BYTES);
+            left_us = FOLLOW_US + FOLLOW_US_PER_CHANGE * changes.len() as u64;
+        }
+
+        self.converter.lend(|functions| {
+            (self.migration).follow(&changes, tables, most_bytes, &mut |reducer, row| {
+                let (converted, work_us) = functions(reducer, row)?;
+                left_us = left_us.checked_sub(work_us.into()).ok_or_else(too_slow)?;
+                Ok((converted, work_us))
+            })
+        })
     }
 
     pub(super) fn finish(self, old: &Tables) -> (Box<Live>, Store) {
@@ -83,7 +112,7 @@ impl Converter {
                 position: Position(0),
                 seed: [0; 16],
                 budget_us: self.live.budget_us(schema.reducer(reducer)),
-                revision: Revision::FIRST,
+                revision: self.revision,
             };
             let instance = &mut self.live.instance;
             let finished = instance.call(&mut self.void, context, &mut Emitted::default())?;
@@ -98,4 +127,18 @@ impl Converter {
             }
         })
     }
+}
+
+/// The revision that migration functions run under, in a world that is at `revision`.
+fn for_functions(revision: Revision) -> Revision {
+    match revision >= Revision::CORRECTIONS {
+        true => Revision::CORRECTIONS,
+        false => Revision::FIRST,
+    }
+}
+
+fn too_slow() -> LoadError {
+    let problem = "the migration functions could not keep up with the rows that one call wrote; \
+                   make them cheaper, or publish again when no such call is made";
+    LoadError::Invalid(problem.into())
 }

@@ -10,9 +10,9 @@ mod conversion;
 use std::sync::Arc;
 
 use reprise_sandbox::{HostFault, LoadError, METERING_VERSION, Runtime};
-use reprise_store::{Change, Frontier, Tables};
+use reprise_store::{Change, Frontier};
 use reprise_types::upgrade::{Stage, Standing};
-use reprise_types::{Bytes, NodeId, Position, Trigger, probe, wire};
+use reprise_types::{Bytes, NodeId, Position, Revision, Trigger, probe, wire};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -67,8 +67,9 @@ impl Candidate {
         runtime.load(&self.wasm, self.terms.metering).ok()
     }
 
-    fn convert(&self, runtime: &Runtime, tables: &Tables) -> Result<Conversion, LoadError> {
-        let conversion = Conversion::new(&self.wasm, self.terms, runtime, tables)?;
+    fn convert(&self, game: &Game, revision: Revision) -> Result<Conversion, LoadError> {
+        let (runtime, tables) = (&game.runtime, game.tables());
+        let conversion = Conversion::new(&self.wasm, self.terms, runtime, tables, revision)?;
         conversion.migration.plan().check_consent(&self.destroy)?;
         Ok(conversion)
     }
@@ -223,7 +224,7 @@ impl Game {
     ) -> Result<Stage, LoadError> {
         let conversion = match &mut pending.conversion {
             Some(conversion) => conversion,
-            none => none.insert(pending.candidate.convert(&self.runtime, self.tables())?),
+            none => none.insert(pending.candidate.convert(self, clock.revision)?),
         };
         let is_done = conversion.advance(budget_us, self.tables())?;
         self.check_room_for(conversion.migration.logical_bytes(self.tables()))?;
@@ -259,8 +260,18 @@ impl Game {
     /// Shows the conversion what an input has changed. If the new schema has no room for that, it is
     /// the upgrade that fails and not the player's action.
     #[cold]
-    pub(crate) fn follow_upgrade(&mut self, out: &mut Output) -> Result<(), HostFault> {
-        match (self.upgrades.conversion()).map(|it| it.follow(self.store.tables())) {
+    pub(crate) fn follow_upgrade(
+        &mut self,
+        clock: &Clock,
+        out: &mut Output,
+    ) -> Result<(), HostFault> {
+        // A function must give the same answer whenever it is asked. So under new rules, all begins again.
+        let outdated = (self.upgrades.pending.as_mut())
+            .and_then(|it| it.conversion.take_if(|it| !it.suits(clock.revision)));
+        out.spent.extend(outdated.map(|it| Box::new(it) as _));
+
+        let quota = self.limits.quota_bytes();
+        match (self.upgrades.conversion()).map(|it| it.follow(self.store.tables(), quota)) {
             Some(Err(error)) => self.upgrades.fail(error, out),
             _ => Ok(()),
         }
@@ -279,14 +290,19 @@ impl Game {
         if !self.is_published() {
             return self.found(wasm, terms, clock, out).map(drop);
         }
-        let mut conversion = Conversion::new(wasm, terms, &self.runtime, self.tables())?;
+        let mut conversion =
+            Conversion::new(wasm, terms, &self.runtime, self.tables(), clock.revision)?;
         while !conversion.advance(u32::MAX, self.tables())? {}
         self.upgrades.cancel(out);
         self.switch(conversion, clock, out)
     }
 
     /// Converts again all that had been converted.
-    pub(crate) fn restore_upgrades(&mut self, frozen: FrozenUpgrades) -> Result<(), LoadError> {
+    pub(crate) fn restore_upgrades(
+        &mut self,
+        frozen: FrozenUpgrades,
+        revision: Revision,
+    ) -> Result<(), LoadError> {
         let pending = frozen.pending.filter(|_| frozen.standing.is_some());
         self.upgrades.standing = frozen.standing;
         let Some((candidate, frontier)) = pending else {
@@ -295,7 +311,7 @@ impl Game {
         let mut pending = Pending::new(candidate);
         if let Some(frontier) = frontier {
             probe::reached("world: restored in the middle of a conversion");
-            let conversion = pending.candidate.convert(&self.runtime, self.tables())?;
+            let conversion = pending.candidate.convert(self, revision)?;
             (pending.conversion.insert(conversion)).catch_up(frontier, self.tables())?;
         }
         self.upgrades.pending = Some(pending);

@@ -1,0 +1,337 @@
+//! Small inputs that would change a great many bytes, or take a great deal of work that no budget pays for.
+
+use reprise_types::input::{Action, Batch, Import, Input, Restoration};
+use reprise_types::upgrade::{Heritage, Stage as Progress};
+use reprise_types::*;
+use reprise_world::limits::MAX_PART_BYTES;
+use reprise_world::{Output, World, import_columns};
+
+use crate::stage::*;
+
+const BEFORE: Revision = Revision::BOXES_AND_SUBQUERIES;
+
+/// Memory begins with `data`, and the reducers are `bodies`.
+fn module(schema: &Schema, heritage: &[Heritage], data: &[u8], bodies: &[String]) -> Bytes {
+    let quoted = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("\\{it:02x}")));
+    let description = wire::encode(&(schema, heritage));
+    let case =
+        |(number, body)| format!("(if (i32.eq (local.get 0) (i32.const {number})) (then {body}))");
+    let text = format!(
+        r#"(module
+            (import "reprise_v1" "input" (func $input (param i32)))
+            (import "reprise_v1" "upsert" (func $upsert (param i32 i32 i32) (result i32)))
+            (import "reprise_v1" "finish" (func $finish (param i32 i32 i32)))
+            (memory 40) (data (i32.const 0) "{}") (data (i32.const 0x110000) "{}")
+            (func (export "reprise_describe")
+                (call $finish (i32.const 0) (i32.const 0x110000) (i32.const {})))
+            (func (export "reprise_call") (param i32 i32) (local $i i32) {}))"#,
+        quoted(data),
+        quoted(&description),
+        description.len(),
+        String::from_iter(bodies.iter().enumerate().map(case)),
+    );
+    wat::parse_str(text).unwrap().into()
+}
+
+/// The first column is its key.
+fn table(name: &str, columns: &[Field]) -> Table {
+    Table {
+        name: name.into(),
+        kind: TableKind::Rows,
+        visibility: Visibility::Public,
+        columns: columns.to_vec(),
+        indexes: vec![index(0, true)],
+        auto_increment: None,
+    }
+}
+
+fn index(column: u16, unique: bool) -> Index {
+    Index {
+        name: format!("by_{column}"),
+        columns: vec![column],
+        unique,
+    }
+}
+
+fn reducer(name: &str, trigger: Trigger, parameters: Vec<Field>) -> Reducer {
+    Reducer {
+        name: name.into(),
+        trigger,
+        parameters,
+        returns: Type::UNIT,
+        budget_us: Some(10_000),
+    }
+}
+
+fn repeat(count: u32, body: &str) -> String {
+    format!(
+        "(loop {body}
+            (br_if 0 (i32.lt_u (local.tee $i (i32.add (local.get $i) (i32.const 1))) (i32.const {count}))))"
+    )
+}
+
+fn upsert(table: u32, length: usize) -> String {
+    format!("(drop (call $upsert (i32.const {table}) (i32.const 0) (i32.const {length})))")
+}
+
+fn revise(stage: &mut Stage, revision: Revision) {
+    let node = NodeId(1);
+    stage.apply([Input::Revise(vec![Pledge { node, revision }])]);
+}
+
+fn published(module: Bytes, revision: Revision) -> Stage {
+    let mut stage = Stage::unpublished();
+    revise(&mut stage, revision);
+    stage.apply([Input::DefaultQuota(10 << 20)]);
+    value(stage.ask(publish(module, None)));
+    stage
+}
+
+/// It has one timer of 200 KB, which repeats each millisecond and is 900 of them behind.
+fn with_a_heavy_timer(revision: Revision) -> Stage {
+    let columns = [
+        Field::new("id", Type::U8),
+        Field::new("due", Type::Timestamp),
+        Field::new("every", Type::Duration),
+        Field::new("pad", Type::String),
+    ];
+    let mut timers = table("timer", &columns);
+    timers.indexes.push(index(1, false));
+    timers.kind = TableKind::Timers {
+        reducer: ReducerId(1),
+        due: IndexId(1),
+        every: Some(2),
+    };
+    let row = Field::new("row", Type::Struct(columns.to_vec()));
+    let schema = Schema {
+        tables: vec![timers],
+        reducers: vec![
+            reducer("set", Trigger::Anyone, Vec::new()),
+            reducer("fire", Trigger::Timer, vec![row]),
+        ],
+    };
+    let row = (0_u8, START, MILLISECOND, "x".repeat(200_000)).to_packed();
+
+    let mut stage = published(
+        module(&schema, &[], &row, &[upsert(0, row.len())]),
+        revision,
+    );
+    value(stage.ask(invoke("set", ())));
+    stage.now = stage.now + 900 * MILLISECOND;
+    stage
+}
+
+#[test]
+fn a_timers_own_row_counts_towards_its_ticks_work() {
+    let mut stage = with_a_heavy_timer(Revision::CORRECTIONS);
+    stage.apply([Input::Tick]);
+    assert_eq!(stage.out.timers_fired, 3);
+}
+
+#[test]
+fn a_tick_of_an_earlier_revision_fires_as_many_as_it_did_but_in_small_parts() {
+    let mut stage = with_a_heavy_timer(BEFORE);
+    let first = stage.world.position();
+    let batch = Batch::new(stage.now, [7; 16], vec![Input::Tick, Input::BackgroundTick]);
+
+    let (mut done, mut ends, mut fired) = (0, 0, 0);
+    loop {
+        let out = &mut Output::default();
+        let has_ended = stage
+            .world
+            .apply_part(&batch, &mut done, out, |_| ends += 1);
+        assert!(out.changes.len() * 400_000 < MAX_PART_BYTES + 500_000);
+        fired += out.timers_fired;
+        if has_ended.unwrap() {
+            break;
+        }
+    }
+
+    assert_eq!((fired, ends), (256, 2));
+    assert_eq!(stage.world.position().0, first.0 + 257);
+    assert_eq!(stage.world.next_timer(), Some(START + 256 * MILLISECOND));
+}
+
+/// `early` has been converted and is empty, while `late` has not. `fill_early` writes 2,000 rows.
+fn converting(revision: Revision, default_bytes: usize, function_loops: Option<u32>) -> Stage {
+    let (id, pad) = (Field::new("id", Type::U16), Field::new("pad", Type::String));
+    let fill = |table| {
+        let number = "(i32.store16 (i32.const 0) (local.get $i))";
+        repeat(2000, &format!("{number} {}", upsert(table, 2)))
+    };
+    let schema = |columns: &[Field]| Schema {
+        tables: vec![table("early", columns), table("late", columns)],
+        reducers: Vec::from(
+            ["fill_early", "fill_late"].map(|it| reducer(it, Trigger::Anyone, vec![])),
+        ),
+    };
+    let (old, mut bodies) = (schema(std::slice::from_ref(&id)), vec![fill(0), fill(1)]);
+    let mut stage = published(module(&old, &[], &[], &bodies), revision);
+    value(stage.ask(invoke("fill_late", ())));
+
+    let mut new = schema(&[id.clone(), pad.clone()]);
+    let heritage = [("early", default_bytes), ("late", 0)].map(|(table, bytes)| Heritage {
+        table: table.into(),
+        defaults: vec![("pad".into(), "x".repeat(bytes).to_packed().into())],
+        ..Heritage::default()
+    });
+    if let Some(loops) = function_loops {
+        let old_row = Field::new("early", Type::Struct(vec![id.clone()]));
+        new.reducers.push(Reducer {
+            returns: Type::Struct(vec![id, pad]),
+            ..reducer("convert", Trigger::Migration, vec![old_row])
+        });
+        let give =
+            "(call $input (i32.const 0)) (call $finish (i32.const 0) (i32.const 32) (i32.const 3))";
+        bodies.push(repeat(loops, "") + give);
+    }
+    stage.begin(module(&new, &heritage, &[], &bodies), None);
+    stage.apply([stage.step(100)]);
+    assert!(rows_converted(&stage) > 0);
+    stage
+}
+
+#[track_caller]
+fn rows_converted(stage: &Stage) -> u64 {
+    match &stage.world.upgrade().unwrap().stage {
+        Progress::Converting { done, .. } => *done,
+        progress => panic!("{progress:?}"),
+    }
+}
+
+#[test]
+fn an_upgrade_is_given_up_within_a_call_whose_rows_it_has_no_room_or_no_time_for() {
+    for (bytes, loops, words) in [(50_000, None, "quota"), (0, Some(2_000_000), "keep up")] {
+        let mut stage = converting(Revision::CORRECTIONS, bytes, loops);
+
+        value(stage.ask(invoke("fill_early", ())));
+
+        assert!(stage.world.candidate().is_none());
+        assert!(stage.finish().unwrap_err().contains(words));
+        assert_eq!(stage.world.tables().len(TableId(0)), 2000);
+    }
+}
+
+#[test]
+fn an_upgrade_follows_a_large_call_if_its_rows_fit_and_its_function_is_of_a_usual_cost() {
+    for (bytes, loops) in [(4000, None), (0, Some(100_000))] {
+        let mut stage = converting(Revision::CORRECTIONS, bytes, loops);
+        value(stage.ask(invoke("fill_early", ())));
+        assert_eq!(stage.finish(), Ok(()));
+    }
+}
+
+#[test]
+fn an_upgrade_of_an_earlier_revision_fails_only_at_its_next_step() {
+    let mut stage = converting(BEFORE, 50_000, None);
+    value(stage.ask(invoke("fill_early", ())));
+    assert!(stage.world.candidate().is_some());
+    assert!(stage.finish().unwrap_err().contains("quota"));
+}
+
+#[test]
+fn a_conversion_begins_again_under_the_corrections_and_a_snapshot_agrees() {
+    let mut stage = converting(BEFORE, 0, Some(1));
+    let first_slice = rows_converted(&stage);
+    revise(&mut stage, Revision::CORRECTIONS);
+    stage.apply([stage.step(100)]);
+    assert_eq!(rows_converted(&stage), first_slice);
+
+    let mut twin = Stage::over(World::restore(runtime(), stage.world.freeze()).unwrap());
+    for stage in [&mut stage, &mut twin] {
+        stage.apply([stage.step(100)]);
+        assert!(rows_converted(stage) > first_slice);
+    }
+    assert_eq!(twin.world.hashes(), stage.world.hashes());
+}
+
+#[test]
+fn a_small_import_cannot_replace_any_amount_of_large_rows() {
+    let columns = [Field::new("id", Type::U16), Field::new("pad", Type::String)];
+    let schema = Schema {
+        tables: vec![table("heavy", &columns)],
+        reducers: Vec::new(),
+    };
+    let import = |ids: std::ops::Range<u16>, bytes: usize, is_whole| {
+        let row = |id| (id, "x".repeat(bytes)).to_packed().into();
+        Action::Import(Import {
+            table: "heavy".into(),
+            columns: columns.to_vec(),
+            rows: ids.map(row).collect(),
+            is_whole,
+        })
+    };
+    let mut stage = published(module(&schema, &[], &[], &[]), Revision::CORRECTIONS);
+    value(stage.ask(Action::SetQuota(Some(1 << 30))));
+    for first in (0..270).step_by(10) {
+        value(stage.ask(import(first..first + 10, 1_000_000, false)));
+    }
+    let before = stage.world.hashes().state;
+
+    for greedy in [import(0..0, 0, true), import(0..270, 0, false)] {
+        assert_eq!(never_runs(stage.ask(greedy)), ErrorCode::TooLarge);
+        assert_eq!(stage.world.hashes().state, before);
+    }
+    value(stage.ask(import(0..200, 0, false)));
+    value(stage.ask(import(0..0, 0, true)));
+}
+
+#[test]
+fn an_import_names_wide_columns_by_their_hash_and_is_refused_if_they_have_changed() {
+    let wide = |last: &str| {
+        let names = (0..500)
+            .map(|it| format!("field_{it:09}"))
+            .chain([last.to_owned()]);
+        let fields = names.map(|name| Field::new(&name, Type::U8));
+        [
+            Field::new("id", Type::U8),
+            Field::new("wide", Type::Struct(fields.collect())),
+        ]
+    };
+    let schema = Schema {
+        tables: vec![table("wide", &wide("a"))],
+        reducers: Vec::new(),
+    };
+    let mut stage = published(module(&schema, &[], &[], &[]), Revision::CORRECTIONS);
+    let import = |columns| {
+        Action::Import(Import {
+            table: "wide".into(),
+            columns,
+            rows: vec![vec![0; 502].into()],
+            is_whole: false,
+        })
+    };
+
+    assert!(wire::encode(&import_columns(&wide("a"))).len() < 64);
+    value(stage.ask(import(import_columns(&wide("a")))));
+    value(stage.ask(import(wide("a").into())));
+    let outdated = stage.ask(import(import_columns(&wide("b"))));
+    assert_eq!(never_runs(outdated), ErrorCode::BadArguments);
+}
+
+#[test]
+fn a_restore_brings_no_more_players_than_the_quota_has_room_for() {
+    let original = Stage::new();
+    let mut steps = Vec::from_iter(original.world.restoration(1 << 20).unwrap());
+    let open = steps.pop().unwrap();
+    let with_players = |count| {
+        let mut open = open.clone();
+        if let Restoration::Open { present, .. } = &mut open {
+            present.extend((1..=count).map(|id| (Identity(9), SessionId(id))));
+        }
+        Action::Restore(open)
+    };
+    let mut stage = Stage::unpublished();
+    revise(&mut stage, Revision::CORRECTIONS);
+    stage.apply([Input::DefaultQuota(1 << 20)]);
+    for step in steps {
+        value(stage.ask(Action::Restore(step)));
+    }
+
+    assert_eq!(
+        never_runs(stage.ask(with_players(100_000))),
+        ErrorCode::TooLarge
+    );
+    assert!(!stage.world.is_published());
+    value(stage.ask(with_players(15_000)));
+}

@@ -1,0 +1,14 @@
+# X5. A module of 3 KB overflowed the native stack, and one call stopped all three copies
+
+**How it showed.** A recursive function that only copied locals under conditions ended in `call stack exhausted`, a fault of the host, before it was `TooDeep`.
+
+**Cause.** A frame's weight gave nothing for copying a local. But where paths join, each local that differs becomes a new value, which may get a slot of its own.
+
+**Fix.** The rewriting pass finds the locals that are set inside each join and live after it, and weighs a slot for each (`rewrite/joins.rs`). That goes by
+the WebAssembly alone, so every copy and every processor finds the same. A mask in the panel makes it count from revision 5, for modules that are
+already published too, and such a call is now `TooDeep`. A module that the count cannot hold, since one frame would be over 384 KiB or it is too deep
+while it is prepared, is refused when it is offered. Migration functions must always give the same answer, so a conversion begins again when the revision rises.
+
+**Tests.** `cluster/tenants/modules.rs`; `sandbox/tests/sandbox/runaways.rs`, on the least stack that a thread may have; the conversion in `world/tests/scenarios/bulk.rs`.
+
+**Cost.** The frames of the bundled modules weigh 17% more in all, and the heaviest 31%, so they recurse less deeply. A function with joins has one more load as it begins.
