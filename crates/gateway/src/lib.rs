@@ -67,6 +67,7 @@ pub struct Gateway {
     /// Paused connections whose waiting calls are to be tried again.
     resumable: BTreeSet<Ticket>,
     errands: BTreeMap<Ticket, Errand>,
+    shares: Vec<errand::Share>,
     tickets_issued: u64,
     schedule: Schedule,
     heartbeats: Heartbeats,
@@ -176,6 +177,7 @@ impl Gateway {
             slots: FxHashMap::default(),
             resumable: BTreeSet::new(),
             errands: BTreeMap::new(),
+            shares: Vec::new(),
             tickets_issued: 0,
             heartbeats: Heartbeats::default(),
             sweep_at: None,

@@ -11,6 +11,7 @@ mod losses;
 mod naming;
 mod publish;
 mod quotas;
+mod shares;
 mod steps;
 mod tokens;
 
@@ -31,6 +32,7 @@ use serde_json::Value as Json;
 
 use self::deletion::Deletion;
 pub(super) use self::naming::Arrivals;
+pub(crate) use self::shares::Share;
 use self::steps::Stepped;
 use super::{Gateway, describe};
 use crate::limits::{MAX_ERRANDS, PUBLISH_TIMEOUT};

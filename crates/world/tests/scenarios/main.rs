@@ -1,6 +1,7 @@
 //! Stories about one world, told through its inputs.
 
 mod beginnings;
+mod bulk;
 mod calls;
 mod directory;
 mod history;
