@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{env, fs};
@@ -91,11 +91,26 @@ pub(crate) fn default_to_running_project(command: clap::Command) -> clap::Comman
         || env::args_os().any(|word| is_choice(&word.to_string_lossy()));
 
     let here = env::current_dir().unwrap_or_default();
-    let file = (here.ancestors()).find_map(|folder| fs::read(folder.join(VARIABLES_FILE)).ok());
-    match file.and_then(|bytes| serde_json::from_slice(&bytes).ok()) {
+    let user = rustix::process::geteuid().as_raw();
+    match (here.ancestors()).find_map(|folder| read_variables(&folder.join(VARIABLES_FILE), user)) {
         Some(variables) if !has_chosen => with_defaults(command, &variables),
         _ => command,
     }
+}
+
+/// Anyone may leave such a file in a shared folder, and a clone may bring one. So it counts only if it is
+/// the user's own, and says no more than `reprise dev` does.
+fn read_variables(path: &Path, user: u32) -> Option<BTreeMap<String, String>> {
+    let is_own = |it: fs::Metadata| it.is_file() && it.uid() == user;
+    // Opening someone else's pipe would wait for ever, and they could swap the file before it is opened.
+    fs::symlink_metadata(path).is_ok_and(is_own).then_some(())?;
+    let file = fs::File::open(path).ok()?;
+    file.metadata().is_ok_and(is_own).then_some(())?;
+
+    let mut variables: BTreeMap<String, String> = serde_json::from_reader(file).ok()?;
+    variables
+        .retain(|name, _| ["REPRISE_URL", "REPRISE_TOKEN", "REPRISE_WORLD"].contains(&&**name));
+    Some(variables)
 }
 
 /// Has a command behave as if these variables were set.
@@ -115,4 +130,24 @@ pub(crate) fn with_defaults(
         }
     });
     command.mut_subcommands(|it| with_defaults(it, variables))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_names_only_a_world_and_only_for_its_owner() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(
+            &file,
+            r#"{"REPRISE_WORLD": "meadow", "REPRISE_ARCHIVE": "/loot"}"#,
+        )
+        .unwrap();
+        let owner = fs::metadata(&file).unwrap().uid();
+
+        let variables = read_variables(file.path(), owner).unwrap();
+        assert_eq!(Vec::from_iter(variables.keys()), ["REPRISE_WORLD"]);
+        assert_eq!(read_variables(file.path(), owner + 1), None);
+    }
 }

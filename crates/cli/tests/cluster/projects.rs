@@ -7,7 +7,7 @@ use std::process::Command;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::rig::{Stage, run};
+use crate::rig::{Stage, assert_says, output, run};
 
 const REPRISE: &str = env!("CARGO_BIN_EXE_reprise");
 
@@ -82,4 +82,17 @@ fn a_fresh_clone_of_a_new_project_is_checked_by_cargo_and_played_by_the_simulato
     // A project from before the SDK was committed has none.
     fs::remove_dir_all(home.path().join("clone/.reprise")).unwrap();
     in_folder("clone", REPRISE, "sim --module . --seed 1");
+}
+
+#[test]
+fn a_projects_file_cannot_choose_an_archive() {
+    let home = TempDir::new().unwrap();
+    fs::create_dir(home.path().join(".reprise")).unwrap();
+    let planted = json!({"REPRISE_ARCHIVE": home.path()}).to_string();
+    fs::write(home.path().join(".reprise/dev.json"), planted).unwrap();
+
+    let mut list = Command::new(REPRISE);
+    let listed = output(list.args(["backups"]).current_dir(&home));
+
+    assert_says(listed.unwrap_err(), "--archive");
 }
