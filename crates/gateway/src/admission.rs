@@ -13,7 +13,7 @@ use reprise_actor::Tuning;
 use reprise_types::Moment;
 use reprise_types::probe::reached;
 
-use crate::limits::PATIENCE_DELAYS;
+use crate::limits::{PATIENCE_DELAYS, PROMPT_ONE_IN};
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -85,7 +85,10 @@ impl Admission {
             return true;
         }
         reached("node: an overloaded gateway refuses a call");
-        self.limited_until = Some(now + patience(tuning));
+        // Limiting keeps the wait near its target. Far below that, it is not the world that holds calls up.
+        if self.wait > tuning.queue_delay / PROMPT_ONE_IN {
+            self.limited_until = Some(now + patience(tuning));
+        }
         false
     }
 
@@ -214,6 +217,22 @@ mod tests {
 
         assert!(model.refused[0] > 0);
         assert_eq!(model.refusals(), model.refused[0]);
+    }
+
+    #[test]
+    fn refusals_do_not_keep_a_prompt_world_limited() {
+        let mut model = Model::new(5);
+        model.play(3000, 200, 0);
+        assert!(model.admission.is_limiting());
+
+        // Thousands of calls stay in flight for some other reason, while entries come at once.
+        let (admission, tuning) = (&mut model.admission, &model.tuning);
+        let admitted = (1..=20).map(|tenth| {
+            let now = model.now + STEP * 100 * tenth;
+            admission.on_advance(now, tuning, now);
+            admission.admits(30_000, 0, tuning, now)
+        });
+        assert_eq!(Vec::from_iter(admitted)[10..], [true; 10]);
     }
 
     #[test]

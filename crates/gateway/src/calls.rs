@@ -226,7 +226,7 @@ impl Calls {
         let after = place
             .checked_sub(1)
             .map_or(Sequence(0), |before| self.unanswered[before].sequence);
-        // The world does not answer a call that has been acknowledged.
+        // The world forgets what came of a call that has been acknowledged.
         let answered = Sequence(self.unanswered[0].sequence.0 - 1);
         let (session, acknowledged) = (self.session, self.acknowledged.min(answered));
         call.payer.propose(Input::Call(Call {

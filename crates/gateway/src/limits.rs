@@ -9,6 +9,8 @@ pub(crate) const MAX_CALL_BYTES_IN_FLIGHT: usize = 64 << 20;
 /// For how many of `Tuning::queue_delay` calls must keep waiting too long before any is refused. A
 /// failover, a publish or a pause makes a queue too, but one that drains.
 pub(crate) const PATIENCE_DELAYS: u32 = 10;
+/// A refusal does not prolong that while entries wait less than one part in this many of the delay.
+pub(crate) const PROMPT_ONE_IN: u32 = 4;
 /// The bytes of one player's unanswered calls.
 pub(crate) const MAX_SESSION_CALL_BYTES: usize = 1 << 20;
 /// Once half of a gateway's room is taken, the rest is for calls within `SMALL_CALL_BYTES`,

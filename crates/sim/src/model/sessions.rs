@@ -62,7 +62,11 @@ impl Model {
         session.acknowledged = session.acknowledged.max(call.acknowledged);
         session.settled = session.settled.max(call.acknowledged);
         let is_new = call.sequence > session.settled;
-        if call.sequence <= session.acknowledged || (is_new && call.after > session.settled) {
+        if call.sequence <= session.acknowledged {
+            let reply = Told::Reply(call.sequence, Fate::NotRun(ErrorCode::Malformed));
+            return (self.step.told).extend(session.connection.map(|origin| (origin, reply)));
+        }
+        if is_new && call.after > session.settled {
             return;
         }
 

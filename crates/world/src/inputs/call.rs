@@ -55,6 +55,9 @@ fn answer(
 
     Ok(Some(match (receipts.turn(call), &call.invocation) {
         (Turn::PassOver, _) => return Ok(None),
+        (Turn::Acknowledged, _) => {
+            Answer::Refused(ErrorCode::Malformed.because("that call has already been acknowledged"))
+        }
         (Turn::Settled(Some(answer)), _) => {
             probe::reached("world: a retry got its receipt");
             answer.clone()

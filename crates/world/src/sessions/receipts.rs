@@ -15,8 +15,10 @@ use crate::limits::MAX_SESSION_RECEIPT_BYTES;
 
 /// What one attempt at a call needs.
 pub(crate) enum Turn<'a> {
-    /// Nothing: no one awaits it, or it must wait for an earlier call.
+    /// Nothing: it must wait for an earlier call.
     PassOver,
+    /// To be refused. Its client has said that it would not ask again, but a gateway may not know that.
+    Acknowledged,
     /// The answer that it got before, if one was kept.
     Settled(Option<&'a Answer>),
     /// To be settled now.
@@ -74,7 +76,7 @@ impl Receipts {
     pub(crate) fn turn(&self, call: &Call) -> Turn<'_> {
         if call.sequence <= self.acknowledged {
             probe::reached("world: a call came after its acknowledgement");
-            Turn::PassOver
+            Turn::Acknowledged
         } else if call.sequence <= self.settled {
             let place = (self.kept).binary_search_by_key(&call.sequence, |it| it.sequence);
             Turn::Settled(place.ok().map(|place| &self.kept[place].answer))

@@ -130,7 +130,7 @@ fn a_withdrawal_stops_a_call_unless_it_has_run() {
 }
 
 #[test]
-fn acknowledged_calls_are_neither_run_nor_answered_nor_waited_for() {
+fn acknowledged_calls_are_refused_and_neither_run_nor_waited_for() {
     let mut stage = Stage::new();
     let session = stage.join(2);
     stage.answer(act(session, 1, 1));
@@ -138,7 +138,10 @@ fn acknowledged_calls_are_neither_run_nor_answered_nor_waited_for() {
     // Call 2 was lost, and the client has given it up.
     value(stage.answer(act_with(session, 3, 2, 2)));
 
-    assert_eq!(stage.apply([act(session, 1, 1), act(session, 2, 2)]), []);
+    for late in [act(session, 1, 1), act(session, 2, 2)] {
+        let answer = stage.answer(late);
+        assert!(matches!(answer, Answer::Refused(it) if it.code == ErrorCode::Malformed));
+    }
     assert_eq!(stage.ran(), ["act(1)", "act(3)"]);
 }
 
